@@ -2,8 +2,8 @@
 
 use std::net::IpAddr;
 
+use foldhash::HashMap;
 use qgate_cell::Instant;
-use rustc_hash::FxHashMap;
 
 /// Picks the longest idle connection of the host that holds the most, so that a host which floods
 /// a port or leaks connections only ever displaces itself.
@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 pub(crate) fn most_expendable<K>(
     connections: impl Iterator<Item = (K, IpAddr, Instant)> + Clone,
 ) -> Option<K> {
-    let mut held = FxHashMap::<IpAddr, usize>::default();
+    let mut held = HashMap::<IpAddr, usize>::default();
     for (_, host, _) in connections.clone() {
         *held.entry(host).or_default() += 1;
     }

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use qgate_admin::Histogram;
 use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::{Hash, Outcome, WriteRef};
 use qgate_store::{Log, Notice};
-use rustc_hash::FxHashMap;
 
 /// The store's [`Log`], which also measures how long flushes take and forwarded writes wait.
 pub(crate) struct MeteredLog {
@@ -16,7 +16,7 @@ pub(crate) struct MeteredLog {
     /// Who awaits each flush that is under way. `None` is the engine.
     flushes: VecDeque<Option<Sender<()>>>,
     flush_times: Histogram,
-    waits: FxHashMap<CellId, Histogram>,
+    waits: HashMap<CellId, Histogram>,
 }
 
 impl MeteredLog {

@@ -1,12 +1,12 @@
 //! The controllers' side of an event loop: which line to drive, and when.
 
+use foldhash::HashMap;
 use mio::Registry;
 use mio::event::Event;
 use qgate_cell::{ControllerId, Instant};
 use qgate_config::Controller;
 use qgate_device::{Line, Report};
 use qgate_fence::Fence;
-use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::pace::{Pace, Streak};
@@ -18,7 +18,7 @@ pub(crate) struct Lines {
     registry: Registry,
     fence: Fence,
     lines: Slab<Entry>,
-    slots: FxHashMap<ControllerId, usize>,
+    slots: HashMap<ControllerId, usize>,
     to_drive: Vec<usize>,
     /// No line's timer is due before this.
     timers_from: Instant,
@@ -41,7 +41,7 @@ impl Lines {
     pub(crate) fn set_controllers(
         &mut self,
         engine: &mut Engine,
-        controllers: &FxHashMap<ControllerId, &Controller>,
+        controllers: &HashMap<ControllerId, &Controller>,
     ) {
         for (_, slot) in self.slots.extract_if(|id, _| !controllers.contains_key(id)) {
             self.lines.remove(slot).line.close(clock::now(), engine);

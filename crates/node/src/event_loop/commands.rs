@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use qgate_admin::{BackendError, CellSnapshot, ControllerSnapshot, Declaration, LineState};
 use qgate_cell::{CellConfig, CellId, ControllerConfig, DeclareError, Now};
 use qgate_config::{Cell, Controller};
-use rustc_hash::FxHashMap;
 
 use super::{EventLoop, Guarded};
 use crate::command::{CellPlan, Command, LoopSnapshot, Plan};
@@ -63,7 +63,7 @@ impl EventLoop {
             self.cells.insert(id, Guarded { cell: cell.clone(), change_log, changed });
         }
 
-        let (mut controllers, mut ports) = (FxHashMap::default(), Vec::new());
+        let (mut controllers, mut ports) = (HashMap::default(), Vec::new());
         for CellPlan { cell, listeners, .. } in &cells {
             for (settings, listeners) in cell.controllers.iter().zip(listeners) {
                 let controller = self.controller_id(cell, settings);
