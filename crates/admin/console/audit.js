@@ -86,17 +86,24 @@ async function find(cell, search, signal) {
   const query = new URLSearchParams(search);
   query.delete("cell");
   query.set("last", String(PAGE_ROWS));
+  query.set("partial", "true");
   for (const name of ["from", "to"]) {
     if (query.has(name)) query.set(name, new Date(`${query.get(name)}Z`).toISOString());
   }
   const response = await get(`/api/cell/${encodeURIComponent(cell)}/log?${query}`, signal);
-  /** @type {Write[]} */
-  const writes = (await response.text())
+  const lines = (await response.text())
     .split("\n")
     .filter(Boolean)
-    .map((line) => JSON.parse(line))
-    .reverse();
-  if (!writes.length) return notice("No logged write matches.");
+    .map((line) => JSON.parse(line));
+  const archived = lines[0]?.archived_before
+    ? `Records before ${whole(lines.shift().archived_before)} are archived, and were not ` +
+      "searched. Use `qgate log` on the archive."
+    : "";
+  /** @type {Write[]} */
+  const writes = lines.reverse();
+  if (!writes.length) {
+    return notice(archived ? `No newer write matches. ${archived}` : "No logged write matches.");
+  }
 
   const older = new URLSearchParams(search);
   older.set("before", String(writes[writes.length - 1].index));
@@ -106,6 +113,7 @@ async function find(cell, search, signal) {
     table([">Record", ...headings, ">Wait", "Chain"], writes.map(row)),
     writes.length === PAGE_ROWS &&
       h("a", { class: "button", href: `#/audit?${older}` }, "Older writes"),
+    archived !== "" && h("p", {}, archived),
   );
 }
 

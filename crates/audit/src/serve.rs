@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 
 use qgate_config::{Plant, PublicKeys};
 
-use crate::chain::Chain;
 use crate::error::Error;
-use crate::log::{self, Query, Time};
+use crate::log::{self, Query};
 use crate::signers::Signers;
 use crate::source::Source;
 use crate::witness;
@@ -33,37 +32,15 @@ pub fn serve(
         "log" => {
             let query = Query::from_url_query(query)?;
             let signers = Signers::of(plant, &PublicKeys::load(plant)?, &query.window.cell);
-            let options = log::Options { signers: Some(&signers), one_thread: true };
+            let options =
+                log::Options { signers: Some(&signers), one_thread: true, refuses_partial: true };
             let source = Source::open(&data.into(), None)?;
-            refuse_archived(&source.chain(&query.window.cell)?, &query)?;
             let silence_max = if query.follow { Duration::ZERO } else { SILENCE_MAX };
             log::print(&source, &query, options, &mut Heartbeat::new(out, silence_max))
         }
         "heads" => witness::answer(&data.into(), query, out),
         _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or heads"))),
     }
-}
-
-/// A node doesn't read the archive, and part of an answer would pass for all of it.
-fn refuse_archived(chain: &Chain, query: &Query) -> Result<(), Error> {
-    let (first, window) = (chain.range().start, &query.window);
-    if first == 0 {
-        return Ok(());
-    }
-    let held_since = chain.scopes(first)?.first().map_or(i64::MAX, |(_, scope)| scope.earliest.0);
-    let is_archived = |time: &Time| time.0.as_microsecond() < held_since;
-    let ends_early =
-        window.before.is_some_and(|end| end <= first) || window.to.iter().any(is_archived);
-    let starts_early = match (window.start, &window.from) {
-        (Some(start), _) => start < first,
-        (None, Some(from)) => is_archived(from),
-        (None, None) => query.last.is_none(),
-    };
-    if starts_early || ends_early {
-        let cure = "search them with `qgate log ARCHIVE`, or start later";
-        return Err(Error::Refused(format!("the records before {first} are archived; {cure}")));
-    }
-    Ok(())
 }
 
 /// Sends a blank line with a flush that has had nothing to send for a while. It tells the caller

@@ -27,10 +27,13 @@ pub struct Options<'a> {
     pub signers: Option<&'a Signers>,
     /// Stay on this thread, so as to leave a node's cores to its writes.
     pub one_thread: bool,
+    /// Refuse a query whose answer may lie partly in an archive, since nobody else will say so.
+    pub refuses_partial: bool,
 }
 
 /// Prints the answer to `query`. If the chain is damaged, it prints what comes before the damage
-/// and then fails. It flushes `out` after each block, matches or not. When following, it returns only once `out` fails or the window is over.
+/// and then fails. It flushes `out` after each block, matches or not. When following, it returns
+/// only once `out` fails or the window is over.
 pub fn print(
     source: &Source,
     query: &Query,
@@ -47,10 +50,14 @@ pub fn print(
         let end = if waits_for_outcomes { chain.settled_len()? } else { chain.range().end };
         let mut records = next..end.min(wanted.end);
         let search = Search::new(&chain, query, options, records.clone())?;
+        if let (Some(lines), None) = (query.last, &reopened) {
+            records.start = search.start_of_last(lines, out)?.unwrap_or(next);
+        }
+        if reaches_archive(&chain, &query.window, records.start)? {
+            own_up(chain.range().start, query, options, out)?;
+        }
         if reopened.is_none() {
             render::heading(query, out)?;
-            records.start =
-                query.last.map_or(Ok(next), |lines| search.start_of_last(lines, out))?;
         }
         print_pages(&chain, &search, records.clone(), out)?;
         next = next.max(records.end);
@@ -69,6 +76,32 @@ pub fn print(
         thread::sleep(FOLLOW_PAUSE);
         reopened = Some(source.reopen()?);
     }
+}
+
+/// Whether `window` may have records from index `start` on that `chain` no longer holds.
+fn reaches_archive(chain: &Chain, window: &Window, start: u64) -> Result<bool, Error> {
+    let first = chain.range().start;
+    let (true, Some(from)) = (start < first, window.from) else { return Ok(start < first) };
+    let oldest = chain.scopes(first)?.into_iter().next();
+    Ok(oldest.is_none_or(|(_, scope)| from.0.as_microsecond() < scope.earliest.0))
+}
+
+/// Sees to it that an answer without the records before `first` can't pass for a whole one.
+fn own_up(
+    first: u64,
+    query: &Query,
+    options: Options<'_>,
+    out: &mut dyn Write,
+) -> Result<(), Error> {
+    if query.partial {
+        writeln!(out, r#"{{"archived_before":{first}}}"#)?;
+    } else if options.refuses_partial {
+        return Err(Error::Refused(format!(
+            "the records before {first} are archived, and the answer may be among them; search \
+             them with `qgate log ARCHIVE`, or start at {first}"
+        )));
+    }
+    Ok(())
 }
 
 fn print_pages(

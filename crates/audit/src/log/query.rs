@@ -75,6 +75,9 @@ pub struct Query {
     /// How to print
     #[arg(long, value_enum, default_value_t)]
     pub format: Format,
+    /// If some of the answer may be archived, give the rest, after a line of JSON that says so.
+    #[arg(skip)]
+    pub partial: bool,
 }
 
 /// How to print.
@@ -166,14 +169,14 @@ impl Filter {
 impl Query {
     /// The query string that asks this of the admin port's `log` route.
     pub fn to_url_query(&self) -> String {
-        let Self { window, filter, last, events, follow, format } = self.clone();
+        let Self { window, filter, last, events, follow, format, partial } = self.clone();
         let Window { cell, from, to, start, before } = window;
         let Filter { controller, station, register, coil, outcome } = filter;
         let format = Some(format);
         #[rustfmt::skip]
         let flat = UrlQuery {
             cell, from, to, start, before, controller, station, register, coil, outcome,
-            last, events, follow, format,
+            last, events, follow, format, partial,
         };
         serde_urlencoded::to_string(flat).expect("every field is text or a number")
     }
@@ -184,7 +187,7 @@ impl Query {
         let flat: UrlQuery = serde_urlencoded::from_str(&given.join("&"))
             .map_err(|error| Error::Refused(error.to_string()))?;
         let UrlQuery { cell, from, to, start, before, last, events, follow, format, .. } = flat;
-        let UrlQuery { controller, station, register, coil, outcome, .. } = flat;
+        let UrlQuery { controller, station, register, coil, outcome, partial, .. } = flat;
         Ok(Self {
             window: Window { cell, from, to, start, before },
             filter: Filter { controller, station, register, coil, outcome },
@@ -192,6 +195,7 @@ impl Query {
             events,
             follow,
             format: format.unwrap_or(Format::Jsonl),
+            partial,
         })
     }
 
@@ -199,6 +203,9 @@ impl Query {
         if !self.shows_writes() && self.filter != Filter::default() {
             let problem = "filters on writes don't go with --events or --format raw";
             return Err(Error::Refused(problem.into()));
+        }
+        if self.partial && matches!(self.format, Format::Table | Format::Csv) {
+            return Err(Error::Refused("partial goes only with the formats jsonl and raw".into()));
         }
         self.window.check()
     }
@@ -228,6 +235,8 @@ struct UrlQuery {
     #[serde(default)]
     follow: bool,
     format: Option<Format>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    partial: bool,
 }
 
 impl Fate {

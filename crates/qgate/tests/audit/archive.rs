@@ -22,20 +22,45 @@ fn a_folder_takes_over_old_segments() {
     site.qgate("archive plant a --to a/history --keep-days 0").expect(2, "inside a node's data");
     fs::create_dir(site.path("shelf")).unwrap();
     takes_over(&site, "shelf");
-    let plant = Plant::load(site.path("plant")).unwrap();
-    let serve = |query| qgate_audit::serve(&site.path("a"), &plant, "log", query, &mut Vec::new());
-    serve("cell=paint&from=&last=1").unwrap();
-    for query in [
-        "cell=paint",
-        "cell=paint&start=7",
-        "cell=paint&from=2027-01-01T00:00:00Z",
-        "cell=paint&last=1&before=7",
-        "cell=paint&last=1&to=2027-01-01T00:00:01Z",
-    ] {
-        assert!(serve(query).unwrap_err().to_string().contains("are archived"));
-    }
     fs::remove_file(site.path(ARCHIVED)).unwrap();
     assert_eq!(site.qgate("verify plant a --archive shelf").located("a"), (0, 0));
+}
+
+#[test]
+fn the_admin_port_never_passes_off_part_of_an_answer_as_all_of_it() {
+    let site = sealed();
+    let plant = Plant::load(site.path("plant")).unwrap();
+    let serve = |query: &str| {
+        let (query, mut out) = (format!("cell=paint&{query}"), Vec::new());
+        let served = qgate_audit::serve(&site.path("a"), &plant, "log", &query, &mut out);
+        let text = String::from_utf8(out).unwrap();
+        let lines = Vec::from_iter(text.lines().filter(|l| !l.is_empty()).map(str::to_owned));
+        assert!(served.is_ok() || lines.is_empty(), "a refusal must come before any line");
+        served.map(|()| lines)
+    };
+    let last = |lines| format!("format=raw&before={}&last={lines}", SEGMENT_RECORDS + 10);
+    let across_the_cut = serve(&last(11)).unwrap();
+    assert_eq!(across_the_cut.len(), 11);
+
+    Folder(site.path("a/history/paint")).release(SEGMENT_RECORDS).unwrap();
+    let held = &across_the_cut[1..];
+    for whole in [last(10), last(10) + "&start=7", last(10) + "&partial=true"] {
+        assert_eq!(serve(&whole).unwrap(), held, "{whole}");
+    }
+    assert_eq!(serve(&format!("{}&start={SEGMENT_RECORDS}", last(11))).unwrap(), held);
+    let marked = serve(&(last(11) + "&partial=true")).unwrap();
+    assert_eq!((&*marked[0], &marked[1..]), (r#"{"archived_before":1048576}"#, held));
+    for query in [
+        "",
+        "start=7",
+        "from=2027-01-01T00:00:00Z",
+        "last=1&before=7",
+        "from=&last=1&to=2027-01-01T00:00:01Z",
+        "last=1&controller=none&format=csv",
+        &last(11),
+    ] {
+        assert!(serve(query).unwrap_err().to_string().contains("are archived"), "{query}");
+    }
 }
 
 #[test]
