@@ -1,13 +1,13 @@
 //! Whose signatures count for a cell, and how far they reach.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::{fmt, iter};
 
 use ed25519_dalek::VerifyingKey;
-use qgate_chain::{Hash, Outcome, Record};
+use qgate_chain::Hash;
 use qgate_config::{Plant, PublicKeys};
-use qgate_history::{Flaw, SignedHead};
+use qgate_history::{BusySeconds, Flaw, SignedHead, UNSIGNED_SECONDS_MAX};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
@@ -15,11 +15,6 @@ use crate::error::Error;
 
 /// Whoever owns one node has its key, so it takes this many nodes to vouch for a record.
 pub(crate) const SIGNERS_MIN: usize = 2;
-
-/// Nodes sign about once a second, and no write is forwarded unless two of them are up. So unsigned
-/// writes that were forwarded in more seconds than this are not just the newest: someone has
-/// removed signatures that they couldn't forge. Idle time and clock steps don't add to the count.
-const UNSIGNED_SECONDS_MAX: usize = 30;
 
 /// The public keys of a cell's nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,25 +117,10 @@ pub(crate) fn span_at_most(
     records: Range<u64>,
     seconds_max: usize,
 ) -> Result<bool, Error> {
-    let (mut open, mut seconds) = (BTreeMap::new(), BTreeSet::new());
+    let mut busy = BusySeconds::default();
     for run in chain.walk(records.clone()) {
-        for linked in run?.iter().filter(|linked| records.contains(&linked.index)) {
-            match linked.record() {
-                Record::Write(write) => {
-                    open.insert(linked.index, write.time.0.div_euclid(1_000_000));
-                }
-                // Writes refused during an outage are logged together after it, with their times.
-                Record::Outcomes(outcomes) => {
-                    // A write in doubt stays open, since `log` shows what it's amended to.
-                    for (index, outcome) in outcomes.filter(|(_, outcome)| outcome.is_final()) {
-                        let forwarded = matches!(outcome, Outcome::Forwarded { .. });
-                        seconds.extend(open.remove(&index).filter(|_| forwarded));
-                    }
-                }
-                _ => {}
-            }
-        }
-        if seconds.len() > seconds_max {
+        run?.iter().filter(|linked| records.contains(&linked.index)).for_each(|l| busy.add(l));
+        if busy.count() > seconds_max {
             return Ok(false);
         }
     }

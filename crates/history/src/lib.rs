@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod block;
+mod busy;
 mod columns;
 mod error;
 mod frame;
@@ -30,6 +31,7 @@ mod tail;
 mod writer;
 
 pub use block::{Block, Checked, Scope};
+pub use busy::{BusySeconds, UNSIGNED_SECONDS_MAX};
 pub use error::{Damage, Error, Flaw};
 pub use frame::FRAME_BYTES_MAX;
 pub use head::SignedHead;

@@ -9,10 +9,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use qgate_cell::CellId;
-use qgate_history::SignedHead;
-
-use super::wire::{Connection, Fault, Request, Wish};
+use super::wire::{Connection, Fault, Wish};
 use super::{Context, Stream};
 use crate::error::Error;
 use crate::ledger::{Concern, Ledger};
@@ -22,7 +19,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
 pub(super) fn run(context: &Arc<Context>) -> Result<(), Error> {
-    let node = context.shared.flushed()?.state.owner.node.clone();
+    let node = context.node()?;
     // A thread for each peer, so that a silent one delays nobody else's signatures.
     let mut askers: HashMap<String, SyncSender<Vec<Wish>>> = HashMap::new();
     while context.rest(INTERVAL) {
@@ -88,10 +85,7 @@ fn ask(
     wishes: Vec<Wish>,
     connection: &mut Connection<impl Stream>,
 ) -> Result<(), Fault> {
-    let asked = wishes.len();
-    connection.send(&Request::Sign(wishes))?;
-    let heads: Vec<(CellId, SignedHead)> = connection.receive()?;
-    for (cell, head) in heads.into_iter().take(asked) {
+    for (cell, head) in connection.sign(wishes)? {
         let Some(ledger) = context.ledger_with(peer, cell) else { continue };
         let Some(ours) = ledger.hash_at(&context.shared, head.len)? else { continue };
         if head.node != peer || !context.network.is_genuine(&ledger.name, &head) {

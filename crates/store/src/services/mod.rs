@@ -3,7 +3,9 @@
 //! It all runs on threads of its own, behind the event loops, over blocking connections.
 
 mod catch_up;
+mod fetcher;
 mod heads;
+mod intake;
 mod scrub;
 mod server;
 mod wire;
@@ -11,6 +13,7 @@ mod wire;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -110,12 +113,12 @@ impl Context {
         self: &Arc<Self>,
         name: &str,
         work: impl FnOnce(&Arc<Self>) -> Result<(), crate::Error> + Send + 'static,
-    ) {
+    ) -> JoinHandle<()> {
         let context = Arc::clone(self);
         self.shared.spawn(name, move || {
             crate::yield_to_loops(NICENESS);
             work(&context)
-        });
+        })
     }
 
     /// Waits, and says whether to go on.
@@ -134,6 +137,17 @@ impl Context {
     fn ledger_with(&self, peer: &str, cell: CellId) -> Option<Arc<Ledger>> {
         let ledger = self.shared.ledgers.lock().get(&cell).cloned()?;
         self.network.peers(&ledger.name).iter().any(|other| other == peer).then_some(ledger)
+    }
+
+    /// This node's name.
+    fn node(&self) -> Result<String, crate::Error> {
+        Ok(self.shared.flushed()?.state.owner.node.clone())
+    }
+
+    /// Brings a cell's history up to all that this node knows to be committed.
+    fn seal(&self, ledger: &Ledger) -> Result<(), crate::Error> {
+        let log = self.shared.flushed()?.state.cells.get(&ledger.cell).cloned();
+        ledger.seal(&self.shared, &mut log.unwrap_or_default())
     }
 
     fn connect(&self, peer: &str) -> io::Result<wire::Connection<Box<dyn Stream>>> {

@@ -1,6 +1,8 @@
 //! Answers a peer's requests.
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
 use qgate_cell::CellId;
 use qgate_chain::Summary;
@@ -8,9 +10,10 @@ use qgate_history::{SignedHead, Snapshot, segment_of};
 
 use super::wire::{Connection, Fault, Offer, Request, Segment, Wish};
 use super::{Context, Stream};
+use crate::ledger::Ledger;
 
 pub(super) fn serve(
-    context: &Context,
+    context: &Arc<Context>,
     peer: &str,
     mut connection: Connection<impl Stream>,
 ) -> Result<Infallible, Fault> {
@@ -44,13 +47,15 @@ fn sign(
 }
 
 fn send_segment(
-    context: &Context,
+    context: &Arc<Context>,
     peer: &str,
     cell: CellId,
     from: u64,
     connection: &mut Connection<impl Stream>,
 ) -> Result<(), Fault> {
-    let opened = match context.ledger_with(peer, cell) {
+    let ledger = context.ledger_with(peer, cell);
+    ledger.iter().for_each(|ledger| seal_last_segment(context, ledger, from));
+    let opened = match ledger {
         Some(ledger) => Snapshot::open(&ledger.path)
             .and_then(|snapshot| Ok((describe(&snapshot, from)?, snapshot)))
             .map_err(|error| error.to_string()),
@@ -68,6 +73,18 @@ fn send_segment(
         connection.send_block(Some(&block))?;
     }
     connection.send_block(None)
+}
+
+/// A node's newest head replaces its earlier ones in the same block, and is ahead of the history.
+/// The asker needs the records up to it, or it would find that whole block unsigned.
+fn seal_last_segment(context: &Arc<Context>, ledger: &Arc<Ledger>, from: u64) {
+    let len = ledger.history.lock().summary().len();
+    if segment_of(len) <= segment_of(from) && context.rest(Duration::ZERO) {
+        let ledger = Arc::clone(ledger);
+        // A failure here must stop the node, and not just this connection.
+        let sealing = context.spawn("seal", move |context| context.seal(&ledger));
+        sealing.join().expect("sealing doesn't panic");
+    }
 }
 
 fn describe(snapshot: &Snapshot, from: u64) -> Result<Segment, qgate_history::Error> {

@@ -57,6 +57,9 @@ pub(super) enum Fault {
     Malformed,
     #[error("its copy is of no use: {0}")]
     BadCopy(String),
+    /// Its copy is sound in itself, but may have been rewritten.
+    #[error("{0}")]
+    Unproven(String),
     /// This node's own disk is at fault, which must stop the node.
     #[error(transparent)]
     Local(#[from] crate::Error),
@@ -87,6 +90,15 @@ impl<S: Read + Write> Connection<S> {
         let mut body = vec![0; len];
         self.0.read_exact(&mut body)?;
         postcard::from_bytes(&body).map_err(|_| Fault::Malformed)
+    }
+
+    /// Asks for signatures, and gives at most one for each wish.
+    pub(super) fn sign(&mut self, wishes: Vec<Wish>) -> Result<Vec<(CellId, SignedHead)>, Fault> {
+        let asked = wishes.len();
+        self.send(&Request::Sign(wishes))?;
+        let mut heads: Vec<_> = self.receive()?;
+        heads.truncate(asked);
+        Ok(heads)
     }
 
     /// Asks for part of a segment. Read [`Self::next_block`] to its end before asking again.

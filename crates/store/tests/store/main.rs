@@ -1,5 +1,6 @@
 //! The store on a real disk, driven as an event loop drives it.
 
+mod catch_up;
 mod crashes;
 mod disk;
 mod format;
@@ -7,3 +8,4 @@ mod rig;
 mod sealing;
 mod services;
 mod startup;
+mod trio;
