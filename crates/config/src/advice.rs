@@ -1,8 +1,8 @@
 //! Settings that are allowed, but will cost writes or weaken a promise.
 
-use std::collections::HashMap;
-use std::net::IpAddr;
+use std::collections::{HashMap, HashSet};
 
+use crate::values::{canonical_host, ip_of};
 use crate::{Controller, FencePolicy, Node, Plant};
 
 impl Plant {
@@ -21,7 +21,7 @@ impl Plant {
         for (_, cell, controller) in self.controllers() {
             let name = format!("{}/{}", cell.name, controller.name);
             warnings.extend(self.missed_deadline(controller).map(|why| format!("{name}: {why}")));
-            if let Some(other) = devices.insert(&controller.address, name.clone()) {
+            if let Some(other) = devices.insert(controller.address.canonical(), name.clone()) {
                 warnings.push(format!(
                     "{name} has the same address as {other}, and writes are in order only within \
                      each; list a device once, even if it has several unit ids"
@@ -29,9 +29,9 @@ impl Plant {
             }
         }
         for cell in &self.cells {
-            let [a, b, c] =
-                cell.nodes.each_ref().map(|name| self.node(name).map(|node| &node.host));
-            if (a == b || b == c || a == c) && !a.is_some_and(|host| is_loopback(host)) {
+            let hosts = cell.nodes.iter().filter_map(|name| self.node(name)).map(|node| &node.host);
+            let mut seen = HashSet::new();
+            if hosts.filter(|host| !is_loopback(host)).any(|h| !seen.insert(canonical_host(h))) {
                 warnings.push(format!(
                     "{}: two of its nodes share a host, and can be lost together; use three machines",
                     cell.name
@@ -69,5 +69,5 @@ impl Plant {
 }
 
 fn is_loopback(host: &str) -> bool {
-    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    ip_of(host).is_some_and(|ip| ip.is_loopback())
 }

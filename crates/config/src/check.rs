@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use qgate_modbus::Access;
 
-use crate::values::is_host;
+use crate::values::{ip_of, is_host};
 use crate::{Cell, Controller, FLOATING_PORT, MatchReplies, NAME_LEN_MAX, Node, Plant, Protocol};
 
 /// The first broken rule, and the setting to change.
@@ -76,7 +76,9 @@ impl Plant {
     fn check_ports(&self) -> Checked {
         let mut uses = HashMap::new();
         let mut claim = |at: Section, key, node: &Node, port, purpose: String| {
-            let Some(first) = uses.insert(node.address(port), purpose) else { return Ok(()) };
+            let Some(first) = uses.insert(node.address(port).canonical(), purpose) else {
+                return Ok(());
+            };
             let host = &node.host;
             at.fail(key, format!("port {port} on {host} is already used by {first}; pick another"))
         };
@@ -91,8 +93,12 @@ impl Plant {
                 claim(at, "port", node, controller.port, purpose)?;
             }
         }
-        for (at, _, Controller { address, .. }) in self.controllers() {
-            if let Some(purpose) = uses.get(address) {
+        for (at, cell, Controller { address, .. }) in self.controllers() {
+            let nodes = cell.nodes.iter().filter_map(|name| self.node(name));
+            let dialling_themselves = nodes.filter(|node| is_own_host(node, &address.host));
+            let aliases = dialling_themselves.map(|node| node.address(address.port));
+            let mut targets = aliases.chain([address.clone()]);
+            if let Some(purpose) = targets.find_map(|target| uses.get(&target.canonical())) {
                 let problem = format!("{address} is the gate's own port for {purpose}");
                 return at.fail("address", format!("{problem}; give the real device's address"));
             }
@@ -103,9 +109,11 @@ impl Plant {
     fn check_floating_addresses(&self) -> Checked {
         let devices = self.controllers().map(|(_, _, controller)| &controller.address.host);
         let hosts = self.nodes.iter().map(|node| &node.host).chain(devices);
-        let mut taken: HashSet<IpAddr> = hosts.filter_map(|host| host.parse().ok()).collect();
+        let mut taken: HashSet<IpAddr> = hosts.filter_map(|host| ip_of(host)).collect();
         for (at, cell, controller) in self.controllers() {
-            let Some(address) = controller.floating_address else { continue };
+            let Some(address) = controller.floating_address.map(|ip| ip.to_canonical()) else {
+                continue;
+            };
             if address.is_unspecified() || address.is_multicast() || !taken.insert(address) {
                 let message = format!("{address} is not free; pick an address that nothing uses");
                 return at.fail("floating_address", message);
@@ -133,9 +141,19 @@ impl Plant {
     }
 }
 
+/// Whether `node` reaches its own ports when it connects to `host`.
+fn is_own_host(node: &Node, host: &str) -> bool {
+    let listens_on = node.listen_address(0).ip();
+    ip_of(host).is_some_and(|ip| {
+        let is_this_machine = ip.is_loopback() || ip.is_unspecified();
+        let takes_all = listens_on.is_unspecified() && (listens_on.is_ipv6() || ip.is_ipv4());
+        ip == listens_on || is_this_machine && takes_all
+    })
+}
+
 fn check_node(at: Section, node: &Node) -> Checked {
     at.present("host", !node.host.is_empty())?;
-    if !is_host(&node.host) || node.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified()) {
+    if !is_host(&node.host) || ip_of(&node.host).is_some_and(|ip| ip.is_unspecified()) {
         let problem = format!("others can't reach a node at {:?}", node.host);
         return at.fail("host", format!("{problem}; give its IP address or name, with no port"));
     }

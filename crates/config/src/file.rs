@@ -1,7 +1,7 @@
 //! Reads a plant file, and turns each mistake into one message with its line and its cure.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use toml::de::{DeTable, DeValue};
 
@@ -11,7 +11,7 @@ use crate::check::Mistake;
 /// Why a plant file can't be used.
 #[derive(Debug, thiserror::Error)]
 pub enum PlantError {
-    /// The file could not be read as text.
+    /// The file could not be read.
     #[error("can't read the plant file {}: {cause}", path.display())]
     Unreadable {
         /// The plant file.
@@ -41,7 +41,7 @@ impl Plant {
     pub fn load_as_written(path: impl AsRef<Path>) -> Result<Self, PlantError> {
         let path = path.as_ref();
         let unreadable = |cause| PlantError::Unreadable { path: path.to_owned(), cause };
-        Self::checked(&fs::read_to_string(path).map_err(unreadable)?, path)
+        Self::checked(&crate::text::read(path).map_err(unreadable)?, path)
     }
 
     /// Like [`Self::load`], for a file whose text is already at hand.

@@ -10,6 +10,7 @@ pub mod import;
 pub mod keepalived;
 pub mod keys;
 mod plant;
+mod text;
 mod tls;
 mod values;
 

@@ -1,13 +1,13 @@
 //! The settings of a plant file. Each struct's `Default` gives the defaults of its optional ones.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use qgate_modbus::{Access, Malformed, Span, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::values::{Address, micros, millis, span, spans};
+use crate::values::{Address, ip_of, micros, millis, span, spans};
 
 /// The longest name of a node, cell, hall or controller, in bytes.
 pub const NAME_LEN_MAX: usize = 64;
@@ -124,8 +124,11 @@ impl Node {
         Address { host: self.host.clone(), port }
     }
 
-    /// Where this node listens for `port`.
+    /// Where this node listens for `port`. `0.0.0.0` would leave out a host that is IPv6.
     pub fn listen_address(&self, port: u16) -> SocketAddr {
+        if self.bind.is_unspecified() && ip_of(&self.host).is_some_and(|host| host.is_ipv6()) {
+            return (Ipv6Addr::UNSPECIFIED, port).into();
+        }
         SocketAddr::new(self.bind, port)
     }
 }

@@ -1,6 +1,6 @@
 //! How single settings are spelled in the plant file.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, io};
@@ -25,6 +25,11 @@ impl Address {
         let found = (self.host.as_str(), self.port).to_socket_addrs()?;
         found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
+
+    /// The one spelling of all that surely mean this address, for comparing them.
+    pub(crate) fn canonical(&self) -> Self {
+        Self { host: canonical_host(&self.host), port: self.port }
+    }
 }
 
 impl From<SocketAddr> for Address {
@@ -41,7 +46,13 @@ impl FromStr for Address {
             let (host, port) = text.split_once(':').filter(|(host, _)| is_host(host))?;
             Some(Self { host: host.to_owned(), port: port.parse().ok()? })
         };
-        let address = text.parse::<SocketAddr>().map(Self::from).ok().or_else(named);
+        let numeric = text.parse().ok();
+        if matches!(numeric, Some(SocketAddr::V6(address)) if address.scope_id() != 0) {
+            return Err(format!(
+                "{text:?} would differ between nodes; use an address without a zone"
+            ));
+        }
+        let address = numeric.map(Self::from).or_else(named);
         address.filter(|address| address.port != 0).ok_or_else(|| {
             format!("{text:?} is not a host and a port; write it like \"10.0.2.1:502\"")
         })
@@ -71,15 +82,31 @@ impl fmt::Display for Address {
 
 /// Whether `text` is an IP address or a host name.
 ///
-/// A name can't end in a number. The resolver would read `10.0.2` or `10.0.2.010` as some other
-/// address than the one meant.
+/// A name can't end in a number. The resolver would read `10.0.2`, `10.0.2.010` or `10.0.2.0x10` as
+/// some other address than the one meant.
 pub(crate) fn is_host(text: &str) -> bool {
     let is_label = |label: &str| {
         !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
     };
     let name = text.strip_suffix('.').unwrap_or(text);
-    let ends_in_number = name.rsplit('.').next().is_some_and(|last| last.parse::<u64>().is_ok());
+    let last = name.rsplit('.').next().unwrap_or(name).to_ascii_lowercase();
+    let (digits, radix) = last.strip_prefix("0x").map_or((&*last, 10), |digits| (digits, 16));
+    let ends_in_number = digits.chars().all(|c| c.is_digit(radix));
     text.parse::<IpAddr>().is_ok() || (name.split('.').all(is_label) && !ends_in_number)
+}
+
+/// The IP address that `host` is known to stand for without a look-up.
+pub(crate) fn ip_of(host: &str) -> Option<IpAddr> {
+    canonical_host(host).parse().ok()
+}
+
+pub(crate) fn canonical_host(host: &str) -> String {
+    let name = host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase();
+    match name.parse::<IpAddr>() {
+        Ok(ip) => ip.to_canonical().to_string(),
+        Err(_) if name == "localhost" => Ipv4Addr::LOCALHOST.to_string(),
+        Err(_) => name,
+    }
 }
 
 pub(crate) fn three_nodes<'de, D: Deserializer<'de>>(input: D) -> Result<[String; 3], D::Error> {

@@ -31,6 +31,7 @@ fn the_way_it_was_saved_makes_no_difference() {
         format!("\u{feff}{}", LIST.replace('\n', "\r\n")).into_bytes(),
         format!("Controllers;;\n\n{}\n;;;\n", LIST.replace(',', ";")).into_bytes(),
         LIST.replace(",6001,", ", 6001.0 ,").replace(",tcp,", ",TCP,").into_bytes(),
+        LIST.replace("Rührwerk", "\"Two\r\n\"\"lines\"\", a, b\"").into_bytes(),
         utf16.encode_utf16().flat_map(u16::to_le_bytes).collect(),
         LIST.chars().map(|latin_1| latin_1 as u8).collect(),
     ];
@@ -50,6 +51,8 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("10.0.2.1,", "10.0.2.010,", 2, "not a host and a port"),
         ("Mixer", "Oven 1", 3, "line 2 already lists Oven-1"),
         ("Rührwerk", "a,b", 3, "more fields than the header"),
+        ("Rührwerk", "\"12 inch", 3, "a quotation mark"),
+        ("h1,h1-c02", "H\u{fffd},h1-c02", 4, "save the sheet as CSV in UTF-8"),
         ("h1,h1-c02", "\n\nh1,", 6, "this row has no cell"),
         ("h1-c02", "h1-c01", 4, "is already on"),
         ("6003", "6001", 4, "already used by h1-c01/Oven-1"),

@@ -112,3 +112,30 @@ fn a_replaced_key_opens_links_until_it_is_retired() {
     assert!(link(&b, "a", &old_a).is_err());
     assert_eq!(PublicKeys::load(&plant).unwrap().of("a")[0].key, old_key);
 }
+
+/// A crash between the two files of a replacement leaves the new public key and the old secret.
+#[test]
+fn the_only_key_with_a_secret_is_not_retired() {
+    let (plant, _folder) = new_plant();
+    let old_secret = fs::read(plant.keys.join("a.key")).unwrap();
+    keys::replace_node_key(&plant, "a").unwrap();
+    fs::write(plant.keys.join("a.key"), old_secret).unwrap();
+    assert!(matches!(keys::retire_node_keys(&plant, "a"), Err(KeyError::NotReplaced(_))));
+    NodeSecret::load(&plant, "a").unwrap();
+}
+
+#[test]
+fn key_files_saved_by_an_editor_read_the_same_and_init_finds_a_damaged_id() {
+    let (plant, _folder) = new_plant();
+    keys::replace_node_key(&plant, "a").unwrap();
+    let load = || (PublicKeys::load(&plant).unwrap(), Role::Read.load_token(&plant).unwrap());
+    let before = load();
+    for path in ["a.pub", "plant.id", "read.token"].map(|file| plant.keys.join(file)) {
+        let text = fs::read_to_string(&path).unwrap().replace('\n', "\r\n\r\n");
+        fs::write(path, format!("\u{feff}{text}")).unwrap();
+    }
+    assert_eq!(load(), before);
+
+    fs::write(plant.keys.join("plant.id"), "").unwrap();
+    assert!(matches!(keys::init(&plant), Err(KeyError::Damaged(_))));
+}

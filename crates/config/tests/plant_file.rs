@@ -28,6 +28,8 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("10.0.1.2", "10.0.1.2:7400", 11, "with no port"),
         ("10.0.1.2", "10.0.1.010", 11, "give its IP address or name"),
         ("10.0.1.2", "10.0.1.1", 12, "already used by the peer_port of a"),
+        ("10.0.1.2", "10.0.1.0x2", 11, "give its IP address or name"),
+        ("10.0.1.2", "Gate-C.example.", 18, "already used by the peer_port of b"),
         ("7401", "74010", 7, "up to 65535"),
         ("[[cell]]", "[cell]", 21, "needs double brackets"),
         (", \"c\"]", "]", 24, "list exactly three"),
@@ -37,6 +39,11 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("\"mixer\"", "\"oven\"", 32, "another controller in this cell"),
         ("10.0.2.2:502", "10.0.2.2", 33, "write it like \"10.0.2.1:502\""),
         ("10.0.2.2:502", "10.0.1.2:6001", 33, "give the real device's address"),
+        ("10.0.2.2:502", "GATE-C.example:6001", 33, "give the real device's address"),
+        ("10.0.2.2:502", "[::ffff:10.0.1.2]:6001", 33, "give the real device's address"),
+        ("10.0.2.2:502", "localhost:6002", 33, "give the real device's address"),
+        ("10.0.2.2:502", "0.0.0.0:7401", 33, "give the real device's address"),
+        ("10.0.2.2:502", "[fe80::1%2]:502", 33, "without a zone"),
         ("6002", "6001", 34, "already used by paint/oven on node a"),
         ("6002", "7401", 34, "already used by the admin_port of a"),
         ("6002", "6002\nport = 6003", 35, "set twice"),
@@ -60,6 +67,29 @@ fn a_file_saved_on_windows_reads_the_same() {
     assert_eq!(Plant::parse(&text, "site/plant.toml").unwrap(), plant());
     let error = Plant::parse(&text.replace("6002", "6001"), "plant.toml").unwrap_err();
     assert!(error.to_string().contains("line 34"));
+}
+
+#[test]
+fn a_file_in_another_encoding_reads_the_same() {
+    let (text, file) = (format!("# Rührwerk\n{PLANT}"), tempfile::NamedTempFile::new().unwrap());
+    let utf16 = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for bytes in [utf16, Vec::from_iter(text.chars().map(|latin_1| latin_1 as u8))] {
+        std::fs::write(&file, bytes).unwrap();
+        assert_eq!(Plant::load(&file).unwrap().fingerprint(), plant().fingerprint());
+    }
+}
+
+#[test]
+fn a_node_with_an_ipv6_host_listens_there() {
+    let nodes = edited("10.0.1.2", "fd00::2").unwrap().nodes;
+    assert_eq!(nodes[0].listen_address(7400).to_string(), "0.0.0.0:7400");
+    assert_eq!(nodes[1].listen_address(7400).to_string(), "[::]:7400");
+}
+
+#[test]
+fn a_device_that_is_listed_twice_is_reported_however_it_is_spelled() {
+    let warnings = edited("10.0.2.2:502", "[::ffff:10.0.2.1]:502").unwrap().warnings();
+    assert!(warnings[0].starts_with("paint/mixer has the same address as paint/oven"));
 }
 
 #[test]

@@ -37,6 +37,11 @@ pub(super) struct Entry<'a>(BTreeMap<&'a str, &'a str>);
 impl<'a> Entry<'a> {
     /// `columns` has `None` for each column that is left out.
     pub(super) fn new(columns: &'a [Option<String>], row: &'a Row) -> Result<Self, String> {
+        if row.swallows_lines {
+            return Err(
+                "a quotation mark in this row is never closed; close it, or remove it".into()
+            );
+        }
         if row.fields.iter().skip(columns.len()).any(|field| !field.is_empty()) {
             return Err("this row has more fields than the header; quote any with a comma".into());
         }
@@ -49,6 +54,10 @@ impl<'a> Entry<'a> {
     /// The name in `column`, with hyphens for its spaces.
     pub(super) fn name(&self, column: &str) -> Result<String, String> {
         Ok(self.required(column)?.split_whitespace().collect::<Vec<_>>().join("-"))
+    }
+
+    pub(super) fn hall(&self) -> Result<Option<String>, String> {
+        self.0.contains_key("hall").then(|| self.name("hall")).transpose()
     }
 
     /// The nodes that the row names, each as `NAME`, `HOST` or `NAME=HOST`.

@@ -94,7 +94,7 @@ impl Builder {
         let cell = &mut self.plant.cells[c];
         cell.name = cell_name;
 
-        if let Ok(hall) = entry.name("hall") {
+        if let Some(hall) = entry.hall()? {
             let first = cell.hall.get_or_insert_with(|| hall.clone());
             if *first != hall {
                 return Err(format!("cell {} is already in hall {first}; rename one", cell.name));

@@ -11,13 +11,14 @@ pub(super) struct Sheet {
 pub(super) struct Row {
     pub(super) line: u64,
     pub(super) fields: Vec<String>,
+    /// A quotation mark that is never properly closed has drawn later lines into a field.
+    pub(super) swallows_lines: bool,
 }
 
 impl Sheet {
     /// The header is the first row that names the required columns, under any usual delimiter.
     pub(super) fn read(bytes: &[u8], required: &[&str]) -> Result<Self, ImportError> {
-        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
-        let text = text.replace("\r\n", "\n").replace('\r', "\n");
+        let text = crate::text::decode(bytes).replace("\r\n", "\n").replace('\r', "\n");
         for delimiter in *b",;\t|" {
             let mut rows = rows(&text, delimiter).into_iter();
             let names_all = |row: &Row| {
@@ -65,9 +66,12 @@ fn rows(text: &str, delimiter: u8) -> Vec<Row> {
     let row = |record: csv::Result<csv::StringRecord>| {
         let record = record.expect("text in memory, of any width, always reads");
         let position = record.position().expect("the reader sets it");
-        let skipped = text[position.byte() as usize..].bytes().take_while(|&byte| byte == b'\n');
+        let rest = &text[position.byte() as usize..];
+        let skipped = rest.bytes().take_while(|&byte| byte == b'\n');
         let fields = record.iter().map(|field| field.trim().to_owned()).collect();
-        Row { line: position.line() + skipped.count() as u64, fields }
+        let is_quoted = |field: &str| rest.contains(&format!("\"{}\"", field.replace('"', "\"\"")));
+        let swallows_lines = record.iter().any(|field| field.contains('\n') && !is_quoted(field));
+        Row { line: position.line() + skipped.count() as u64, fields, swallows_lines }
     };
     let filled = |row: &Row| row.fields.iter().any(|field| !field.is_empty());
     reader.records().map(row).filter(filled).collect()

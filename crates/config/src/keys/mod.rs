@@ -38,6 +38,7 @@ pub fn init(plant: &Plant) -> Result<Vec<PathBuf>, KeyError> {
         }
         folder.write(PlantId::FILE, &format!("{}\n", PlantId(random())), PUBLIC)?;
     }
+    PlantId::load(plant)?;
     for node in &plant.nodes {
         node::init(plant, &mut folder, &node.name)?;
     }
@@ -85,6 +86,10 @@ pub enum KeyError {
     UnknownNode(#[from] UnknownNode),
     #[error("{0}.key matches no active key in {0}.pub; copy both from where the key was made")]
     Mismatch(String),
+    #[error(
+        "{0}.key is not the newest key in {0}.pub; copy it from where it was made, or replace it"
+    )]
+    NotReplaced(String),
     #[error("nodes {0} and {1} have the same key; give one its own with `qgate key replace`")]
     Shared(String, String),
 }
@@ -136,7 +141,7 @@ impl Folder {
 
 fn read<T>(plant: &Plant, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<T, KeyError> {
     let path = plant.keys.join(name);
-    let text = fs::read_to_string(&path).map_err(KeyError::io(&path))?;
+    let text = crate::text::read(&path).map_err(KeyError::io(&path))?;
     parse(text.trim()).ok_or(KeyError::Damaged(path))
 }
 

@@ -113,6 +113,11 @@ pub fn retire_node_keys(plant: &Plant, node: &str) -> Result<Vec<PathBuf>, KeyEr
     let mut folder = Folder::lock(plant)?;
     let mut keys = read_public(plant, node)?;
     let older = keys.len() - 1;
+    if folder.has(&secret_file(node))
+        && read_secret(plant, node)?.verifying_key() != keys[older].key
+    {
+        return Err(KeyError::NotReplaced(node.to_owned()));
+    }
     if keys[..older].iter().any(|public| !public.retired) {
         keys[..older].iter_mut().for_each(|public| public.retired = true);
         write_public(&mut folder, node, &keys)?;
@@ -158,7 +163,10 @@ fn read_public(plant: &Plant, node: &str) -> Result<Vec<PublicKey>, KeyError> {
         };
         Some(PublicKey { key: VerifyingKey::from_bytes(&from_hex(hex)?).ok()?, retired })
     };
-    read(plant, &public_file(node), |text| text.split('\n').map(parse_line).collect())
+    read(plant, &public_file(node), |text| {
+        let keys = text.lines().filter(|line| !line.trim().is_empty()).map(parse_line);
+        keys.collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())
+    })
 }
 
 fn write_public(folder: &mut Folder, node: &str, keys: &[PublicKey]) -> Result<(), KeyError> {
