@@ -51,7 +51,7 @@ pub enum FenceMode {
     On,
     /// Every controller is on this machine, where no packet is lost and sent again.
     Loopback,
-    /// Only the node's own clock checks and resets.
+    /// Only the node's own clock checks and resets. If the plant file wants a fence, it's broken.
     #[default]
     Off,
 }

@@ -5,7 +5,7 @@ use futures_util::{StreamExt, stream};
 use qgate_config::Cell;
 
 use super::{Client, ClientError};
-use crate::{Declaration, Report};
+use crate::Declaration;
 
 /// Each takes a connection to both survivors.
 const CELLS_AT_ONCE: usize = 16;
@@ -32,7 +32,8 @@ impl Client {
         cells: &[&'a Cell],
         accept_loss: bool,
     ) -> Vec<(&'a Cell, Result<(), Objection>)> {
-        let running = self.runtime.block_on(self.dialer.get::<Report>(lost, "/api/node")).is_ok();
+        // Proving its key shows that it runs, even if it could give no report.
+        let running = self.runtime.block_on(self.dialer.reaches(lost));
         let declare = async |cell: &Cell| {
             if running {
                 return Err(Objection::Running(lost.to_owned()));

@@ -79,6 +79,11 @@ impl Dialer {
         within(COMMAND_TIME_MAX, self.exchange(node, Method::POST, path, body)).await
     }
 
+    /// Whether `node` proves its key on a new connection.
+    pub(crate) async fn reaches(&self, node: &str) -> bool {
+        within(ANSWER_TIME_MAX, self.connect(node)).await.is_ok()
+    }
+
     /// Gets an answer of any length, on a connection of its own.
     pub(crate) async fn stream(&self, node: &str, path: &str) -> Result<Body, ClientError> {
         let mut connection = within(ANSWER_TIME_MAX, self.connect(node)).await?;

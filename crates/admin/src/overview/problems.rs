@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qgate_cell::Phase;
 use qgate_chain::DropReason;
-use qgate_config::Plant;
+use qgate_config::{FencePolicy, Plant};
 use serde::Serialize;
 
 use super::Health::{self, Critical, Warning};
@@ -37,7 +37,7 @@ pub struct Problem {
 pub(super) fn find(plant: &Plant, reports: &Reports, cells: &[Views<'_>]) -> Vec<Problem> {
     let mut found = Found::default();
     for views in cells.iter().filter(|views| !views.is_writable()) {
-        found.unwritable(views);
+        found.unwritable(views, reports);
     }
     let fingerprint = plant.fingerprint().to_string();
     for node in plant.nodes.iter().map(|node| &*node.name) {
@@ -76,10 +76,15 @@ impl Found {
         &mut self.problems[index]
     }
 
-    fn unwritable(&mut self, views: &Views<'_>) {
+    fn unwritable(&mut self, views: &Views<'_>, reports: &Reports) {
         let answering = |node: &&String| views.by_node.iter().any(|(name, _)| name == node);
         let recovering = views.iter().any(|view| view.status.phase == Phase::Recovering);
+        let running = views.cell.nodes.iter().filter(|n| matches!(reports.get(*n), Some(Ok(_))));
         let (title, advice) = match (views.by_node.len(), recovering) {
+            (guarding, _) if guarding < running.count() => (
+                "Writes are refused: running nodes lack the cell",
+                "Give them the plant file that has it, and have them reload it.",
+            ),
             (0, _) => (
                 "No node of the cell answers",
                 "Check that the nodes are running, and that this machine reaches their admin ports.",
@@ -127,18 +132,17 @@ impl Found {
             self.add(severity, title, advice).node(node);
         };
         let free = |parts: u64| disk.free_bytes < disk.total_bytes / parts;
-        let days = |limit: f64| disk.days_left.is_some_and(|days| days < limit);
         let make_room = "Archive old history with `qgate archive`, or enlarge the disk. A node \
                          whose disk is full stops.";
-        if days(14.0) || free(20) {
-            let severity = if days(2.0) || free(100) { Critical } else { Warning };
-            let title = match disk.days_left.filter(|_| days(14.0)) {
-                Some(days) if days < 2.0 => "Disk full in under 2 days".to_owned(),
-                Some(days) => format!("Disk full in {days:.0} days"),
-                None if free(100) => "Disk over 99% full".to_owned(),
-                None => "Disk over 95% full".to_owned(),
-            };
-            flag(severity, &title, make_room);
+        // Nodes are listed together by title, so each title has one severity.
+        match disk.days_left {
+            Some(..2.0) => flag(Critical, "Disk full in under 2 days", make_room),
+            _ if free(100) => flag(Critical, "Disk over 99% full", make_room),
+            Some(days @ ..14.0) => {
+                flag(Warning, &format!("Disk full in {days:.0} days"), make_room)
+            }
+            _ if free(20) => flag(Warning, "Disk over 95% full", make_room),
+            _ => {}
         }
         let slow = |us: u64| u128::from(us) > plant.deadline.as_micros() * 2 / 5;
         if report.recent_flushes.quantile_us(0.99).is_some_and(slow) {
@@ -146,7 +150,12 @@ impl Found {
                           the other two nodes flush quickly.";
             flag(Warning, "Flushes take much of the deadline", advice);
         }
-        if snapshot.fence == FenceMode::Off {
+        let has_this_file = snapshot.plant_digest.starts_with(fingerprint);
+        if snapshot.fence == FenceMode::Off && plant.fence != FencePolicy::Off && has_this_file {
+            let advice = "The node sends nothing to the controllers that it can't fence. Its log \
+                          says what is in the way, and so does `qgate doctor` on its machine.";
+            flag(Critical, "The fence is down", advice);
+        } else if snapshot.fence == FenceMode::Off {
             let advice = "A paused node could let a late write out. Remove `fence = \"off\"` from \
                           the plant file, and check the node's privileges with `qgate doctor`.";
             flag(Warning, "The fence is off", advice);
@@ -155,7 +164,7 @@ impl Found {
             let advice = "The node runs on the file that it had before. Correct the new one.";
             flag(Warning, &format!("A changed plant file was refused: {error}"), advice);
         }
-        if !snapshot.plant_digest.starts_with(fingerprint) {
+        if !has_this_file {
             let advice = "Give every machine the same file, and have the nodes reload it.";
             flag(Warning, "The node's plant file differs from this one", advice);
         }

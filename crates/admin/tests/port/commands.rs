@@ -1,6 +1,7 @@
 //! Declaring a node lost, and audit queries.
 
 use std::io::{self, Read};
+use std::sync::atomic::Ordering;
 
 use qgate_admin::{Client, ClientError, Objection};
 
@@ -23,6 +24,8 @@ fn declared(rig: &Rig) -> [Vec<String>; 2] {
 fn a_loss_is_declared_only_where_both_survivors_agree() {
     let mut rig = Rig::start();
     let admin = Client::admin(&rig.plant).unwrap();
+    assert!(matches!(declare(&admin, &rig, true)[0], Err(Objection::Running(_))));
+    rig.backends[2].is_stuck.store(true, Ordering::Relaxed);
     assert!(matches!(declare(&admin, &rig, true)[0], Err(Objection::Running(_))));
     rig.servers[2] = None;
     assert!(declare(&Client::new(&rig.plant).unwrap(), &rig, true).iter().all(Result::is_err));

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use qgate_admin::{
@@ -30,6 +30,7 @@ pub(crate) struct Rig {
 pub(crate) struct Script {
     pub(crate) snapshot: Mutex<Snapshot>,
     pub(crate) snapshots_taken: AtomicUsize,
+    pub(crate) is_stuck: AtomicBool,
     pub(crate) refuses_cell: Mutex<Option<String>>,
     pub(crate) declared: Mutex<Vec<String>>,
 }
@@ -176,6 +177,9 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
 impl Backend for Script {
     fn snapshot(&self) -> Result<Snapshot, BackendError> {
         self.snapshots_taken.fetch_add(1, Ordering::Relaxed);
+        if self.is_stuck.load(Ordering::Relaxed) {
+            return Err(BackendError::Unavailable);
+        }
         Ok(self.snapshot.lock().unwrap().clone())
     }
 

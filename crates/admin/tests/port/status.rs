@@ -4,6 +4,7 @@ use std::net::TcpListener;
 
 use qgate_admin::{Client, FenceMode, Health, LineState, Overview, Snapshot};
 use qgate_cell::Phase;
+use qgate_config::{FencePolicy, Plant};
 use serde_json::{Value, json};
 
 use crate::rig::{Rig, healthy};
@@ -68,7 +69,7 @@ fn each_kind_of_trouble_is_named() {
         (Critical, "under 2 days", |n| n.disk.days_left = Some(0.5)),
         (Warning, "full in 9 days", |n| n.disk.days_left = Some(9.0)),
         (Warning, "95% full", |n| n.disk.free_bytes = 3),
-        (Warning, "fence is off", |n| n.fence = FenceMode::Off),
+        (Critical, "fence is down", |n| n.fence = FenceMode::Off),
         (Warning, "plant file differs", |n| n.plant_digest = "other".into()),
         (Warning, "declared lost", |n| n.cells[0].status.lost = Some("c".into())),
         (Warning, "no link", |n| n.peers[0].connected = false),
@@ -87,10 +88,46 @@ fn each_kind_of_trouble_is_named() {
     }
 }
 
+/// The problems of `plant` after `edit` has had each node's snapshot.
+fn problems(plant: &Plant, edit: impl Fn(&mut Snapshot)) -> Vec<(Health, String)> {
+    let reports = plant.nodes.iter().map(|node| {
+        let mut snapshot = healthy(plant, &node.name);
+        edit(&mut snapshot);
+        (node.name.clone(), Ok(qgate_admin::Report { snapshot, ..Default::default() }))
+    });
+    let problems = Overview::new(plant, &reports.collect()).problems;
+    problems.into_iter().map(|problem| (problem.severity, problem.title)).collect()
+}
+
+#[test]
+fn a_fence_that_the_plant_file_turns_off_is_only_a_warning() {
+    let plant = Plant { fence: FencePolicy::Off, ..Plant::clone(&Rig::start().plant) };
+    let found = problems(&plant, |node| node.fence = FenceMode::Off);
+    assert_eq!(found, [(Health::Warning, "The fence is off".into())]);
+}
+
+#[test]
+fn a_full_disk_is_not_hidden_behind_one_that_fills_as_fast() {
+    let found = problems(&Rig::start().plant, |node| {
+        node.disk.days_left = Some(9.0);
+        node.disk.free_bytes *= u64::from(node.name != "c");
+    });
+    assert_eq!(found[0], (Health::Critical, "Disk over 99% full".into()));
+}
+
+#[test]
+fn running_nodes_that_lack_a_new_cell_are_not_called_down() {
+    let found = problems(&Rig::start().plant, |node| node.cells.truncate(1));
+    assert_eq!(
+        found,
+        [(Health::Critical, "Writes are refused: running nodes lack the cell".into())]
+    );
+}
+
 #[test]
 fn a_large_plant_in_trouble_fits_one_screen() {
     let rig = Rig::start();
-    let mut plant = qgate_config::Plant::clone(&rig.plant);
+    let mut plant = Plant::clone(&rig.plant);
     let (node, cell) = (plant.nodes[0].clone(), plant.cells[0].clone());
     (plant.nodes, plant.cells) = (Vec::new(), Vec::new());
     for hall in 1..=9 {
