@@ -70,8 +70,17 @@ pub(crate) fn expired_packet_is_dropped(netlink: &Netlink, interface: u32) -> Re
         Ok(socket)
     };
     let socket = prepare().map_err(Error::of("mark packets for the fence"))?;
-    match socket.send_to(&[], &SocketAddr::from((Ipv4Addr::BROADCAST, DISCARD_PORT)).into()) {
-        Ok(_) => Err(Error::Bypassed { interface: netlink.name_of(interface) }),
-        Err(_) => Ok(()),
+    let sent = socket.send_to(&[], &SocketAddr::from((Ipv4Addr::BROADCAST, DISCARD_PORT)).into());
+    let interface = netlink.name_of(interface);
+    match sent {
+        Ok(_) => return Err(Error::Bypassed { interface }),
+        Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => {}
+        // A strict firewall is no reason to refuse writes, but the packet has shown nothing.
+        Err(error) => tracing::warn!(
+            interface,
+            %error,
+            "the fence is up but untested; let UDP broadcasts to port 9 through the firewall"
+        ),
     }
+    Ok(())
 }

@@ -3,7 +3,7 @@
 //! Netlink calls can wait for a kernel lock, so they run on a thread of their own, and the event
 //! loop reads the result from a [`Cover`].
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -80,7 +80,8 @@ impl Fence {
         if policy == Policy::Off {
             return Ok(fence);
         }
-        let keeper = Keeper { policy, routes: fence.routes.clone(), netlink: Netlink::open()? };
+        let (routes, netlink) = (fence.routes.clone(), Netlink::open()?);
+        let mut keeper = Keeper { policy, routes, netlink, tested: HashSet::new() };
         let mut raised = Vec::new();
         for address in controllers.into_iter().map(|address| address.to_canonical()) {
             let route = keeper.survey(address, &Route::Unknown, &mut raised)?;
@@ -155,10 +156,12 @@ struct Keeper {
     policy: Policy,
     routes: Arc<Routes>,
     netlink: Netlink,
+    /// The interfaces whose present filter has passed its test. No controller uses any other.
+    tested: HashSet<u32>,
 }
 
 impl Keeper {
-    fn run(self, woken: &Receiver<()>) {
+    fn run(mut self, woken: &Receiver<()>) {
         let mut interval = SURVEY_INTERVAL_WHILE_UNKNOWN;
         while woken.recv_timeout(interval) != Err(RecvTimeoutError::Disconnected) {
             woken.try_iter().for_each(drop);
@@ -182,7 +185,12 @@ impl Keeper {
     }
 
     /// Finds the route to `address` and fences it. `raised` lists interfaces already seen to.
-    fn survey(&self, address: IpAddr, old: &Route, raised: &mut Vec<u32>) -> Result<Route, Error> {
+    fn survey(
+        &mut self,
+        address: IpAddr,
+        old: &Route,
+        raised: &mut Vec<u32>,
+    ) -> Result<Route, Error> {
         let interface = match address.is_loopback() {
             true => Some(LOOPBACK_INDEX),
             false => self.netlink.interface_to(address, Mark::NONE),
@@ -202,14 +210,15 @@ impl Keeper {
             check::marks_keep_the_route(netlink, address, interface)?;
         }
         if !raised.contains(&interface) {
-            let was_missing = filter::ensure(netlink, interface)?;
-            if was_missing {
+            if filter::ensure(netlink, interface)? {
                 tracing::info!(interface = netlink.name_of(interface), "raised the fence");
-            }
-            if was_missing || route != *old {
-                check::expired_packet_is_dropped(netlink, interface)?;
+                self.tested.remove(&interface);
             }
             raised.push(interface);
+        }
+        if !self.tested.contains(&interface) {
+            check::expired_packet_is_dropped(netlink, interface)?;
+            self.tested.insert(interface);
         }
         Ok(route)
     }

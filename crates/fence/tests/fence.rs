@@ -11,6 +11,8 @@ use socket2::SockRef;
 
 const CONTROLLER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 2));
 const LOCALHOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+const REWRITE_MARKS: &str =
+    "nft 'table ip t { chain c { type route hook output priority 0; meta mark set 7; }; }'";
 const MS: u64 = 1_000_000;
 
 #[test]
@@ -171,6 +173,26 @@ fn a_running_node_restores_the_fence_and_follows_a_new_route() {
 
 #[test]
 #[ignore = "needs root, ip and nft"]
+fn a_bypassed_fence_is_down_for_all_its_controllers_until_it_works() {
+    let (node, _controller) = Host::pair();
+    let addresses = [2, 3, 4, 5].map(|host| IpAddr::from([10, 0, 0, host]));
+    let fence = node.run(|| Fence::raise(Policy::Auto, addresses)).unwrap();
+    let all_become = |wanted: fn(&Route) -> bool| {
+        let (start, routes) = (Instant::now(), || addresses.map(|ip| fence.cover(ip).route()));
+        while !routes().iter().all(wanted) {
+            assert!(start.elapsed() < Duration::from_secs(10), "{:?}", routes());
+            sleep(Duration::from_millis(20));
+        }
+    };
+    node.sh(REWRITE_MARKS);
+    node.run(remove).unwrap();
+    all_become(|route| matches!(route, Route::Broken(_)));
+    node.sh("nft delete table ip t");
+    all_become(|route| matches!(route, Route::Fenced(_)));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
 fn loopback_is_fenced_only_on_request() {
     let (node, _controller) = Host::pair();
     let own = [LOCALHOST, "10.0.0.1".parse().unwrap()];
@@ -189,9 +211,7 @@ fn start_up_names_whatever_would_defeat_the_fence() {
         node.sh(script);
         raise(&node, CONTROLLER).err()
     };
-    let rewrite =
-        "nft 'table ip t { chain c { type route hook output priority 0; meta mark set 7; }; }'";
-    assert!(matches!(refusal(rewrite), Some(Error::Bypassed { .. })));
+    assert!(matches!(refusal(REWRITE_MARKS), Some(Error::Bypassed { .. })));
     let divert = "ip rule add pref 9 fwmark 0x80000/0xff0000 unreachable";
     assert!(matches!(refusal(divert), Some(Error::MarkRouted { priority: 9, .. })));
     assert!(matches!(refusal("tc qdisc add dev wire ingress"), Some(Error::Occupied { .. })));
