@@ -27,6 +27,7 @@ try {
   await signIn();
   await openCell();
   await findAWrite();
+  await gapsInProofShow();
   await markupStaysText();
   await troubleShows();
   assert.deepEqual(surprises, []);
@@ -105,6 +106,23 @@ async function findAWrite() {
     await page.waitForTimeout(500);
   } while (!(await signed.isVisible()));
   assert.equal(await page.locator("tbody tr", { hasNotText: "holding 60000" }).count(), 0);
+}
+
+/** A young plant has archived nothing and signs within a second, so a real answer is edited. */
+async function gapsInProofShow() {
+  const search = /\/log\?.*partial=true/;
+  const real = await page.evaluate(
+    async ([path, key]) =>
+      (await fetch(path, { headers: { authorization: `Bearer ${key}` } })).text(),
+    [`/api/cell/${cell}/log?last=1`, key],
+  );
+  const unsigned = JSON.stringify({ ...JSON.parse(real), signed: false });
+  const body = `{"archived_before":1048576}\n${unsigned}\n`;
+  await page.route(search, (route) => route.fulfill({ body }), { times: 1 });
+  await page.getByRole("button", { name: "Search" }).click();
+  await page.getByText(/Records before 1.048.576 are archived/).waitFor();
+  await page.locator("tbody tr", { hasText: "not signed yet" }).waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 1);
 }
 
 async function markupStaysText() {

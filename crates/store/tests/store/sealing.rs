@@ -118,8 +118,11 @@ fn the_log_waits_for_a_sealer_that_is_hopelessly_behind() {
         });
         // 64 MiB of log hold a little over 700,000 of these records.
         eventually(|| flushed.load(SeqCst) >= 700_000);
-        thread::sleep(Duration::from_millis(500));
-        let stuck_at = flushed.load(SeqCst);
+        // A log that only slows down, or a slow machine, must not pass for one that waits.
+        let mut stuck_at = 0;
+        while std::mem::replace(&mut stuck_at, flushed.load(SeqCst)) != stuck_at {
+            thread::sleep(Duration::from_secs(1));
+        }
         drop(release);
         assert!(stuck_at < 780_000, "{stuck_at}");
     });
