@@ -2,9 +2,10 @@
 
 ## What was planned
 380 cells on 300 two-core machines, with stations and controllers on 127 more. **That run has not been made.** The
-machines weren't to be had: requests for 427, 300 and then 48 were each refused. What follows is the rehearsal.
+machines weren't to be had: requests for 427, 300 and then 48 were each refused, and two hours later so were requests for
+412, 305 and 101. What follows is two rehearsals on 15.
 
-## The rehearsal
+## The first rehearsal
 Commit 86c6907, before the loops were paced. 12 cells on 9 two-core machines, as dense as the full plant would be, with
 stations and controllers on 6 more. The network is a tunnel with a round trip of at least 2 ms, which uses the machines' own
 cores. Zipf 0.3, controllers at 50-150 µs, flush p50 0.24 ms, fence on. One 8 s run of each.
@@ -16,7 +17,7 @@ cores. Zipf 0.3, controllers at 50-150 µs, flush p50 0.24 ms, fence on. One 8 s
 | The same, with 1 ms between packets to a peer | 43 | 6.6 ms | infinite | 0.88 |
 | 4,740 writes and 4,740 polls, that gap, and all on the nodes' machines | 1 of 37,743 | 5.9 ms | 31.6 ms | 1.09 |
 
-## What it showed
+### What it showed
 - A write crosses the network about four and two-thirds times, so here the median can't be much under 4.7 ms. A p99.9 of
   10 ms is out of reach on this network, whatever the gate does.
 - The flood's verdict wasn't clean. Two writes reached their controller 52.7 and 54.5 ms after the station sent them. The
@@ -26,3 +27,40 @@ cores. Zipf 0.3, controllers at 50-150 µs, flush p50 0.24 ms, fence on. One 8 s
   CPU by 10%, but that run also had four times the stolen time, and its tail was worse. It's inconclusive.
 - We first read 14,600 segments a second from each machine, far more than a write needs. The kernel's TCP counters include the
   tunnel's own connection. The report now counts packets on the node's interface.
+
+## The second rehearsal
+Commit 80ea584, on as many machines, with `loops = 1`. This time it had every phase of the planned run: normal load, a skewed
+flood with polls, HAProxy, and the flood with a pause, a kill, a cut, a power cut and a replaced machine.
+[performance.md](../docs/performance.md#on-many-machines) has the tables. The checker found nothing in any of the 12 runs,
+and no write was late: the slowest took 47.9 ms.
+
+### What limits it
+Packets, and the CPU that the machines' host spends on them. In the flood a node's machine sent about 6,300 packets a second
+and read itself as 55% busy, yet from outside the busiest were at 94-99% of their quota. The node's own process took only
+0.29 cores. A UDP echo between the same machines had a p99.9 of 14 ms under qgate's flood and 6.6 ms under HAProxy's,
+so much of the tail is the machines' stalling under the packets that qgate sends: 12.0 a write, to HAProxy's 4.6.
+
+### The packet gap, settled
+The first rehearsal left it open, so we alternated three settings twice, at 1.4 times the flood's writes, which stands for a busy
+group of the whole plant. A gap of 1 ms cut packets a write from 9.1 to 6.9, and the p99.9 by about 10 ms in both pairs. It added
+0.6 ms to the median. A flush gap of 2 ms on top saved a tenth of the nodes' CPU and didn't clearly change the tail.
+The two rounds differ by as much as the settings do, so only the pairs mean anything.
+
+### Surprises
+- We had put the median's floor at 4.7 ms, and a p99.9 of 10 ms out of reach. At normal load they were 4.35 and 10.4 ms, and 8
+  of 12 cells were within 10 ms.
+- Leaders changed without any fault: 6 times in 30 s of flood. Most were handovers, and in the logs that we read, each cell went
+  back to its first leader 10 s later. That run lost no write. We didn't find what set them off.
+- 38 of the 39 drops in the worst run were `controller_busy`, though a controller is only a few percent busy at such a load. With one
+  request in flight, each write or poll holds it for a network round trip, which is 20 times its service time here.
+- Fewer polls helped more than their packets suggest. With stations on four machines, a quarter of the polls gave a p99.9 of 20 ms in
+  place of 35, for a fifth fewer packets. It also lost 5 writes in place of 2. Each is one run.
+
+### Timing faults that someone else makes
+A cut or a power cut comes when the machines' owner gets to it, so its time isn't known beforehand, and a wide window would charge
+a fault with unrelated drops. Each machine with stations sent its nodes ten UDP echoes a second, and wrote its own `--faults`
+file from the longest silence. That puts a fault on the stations' clock to within 0.1 s.
+
+### The layout that we would try
+70 groups of three two-core machines, with 5 or 6 cells each, and 95 more with the stations and controllers of 4 cells each: 305 in all.
+Its flood would have a poll for every four writes, and both longer gaps. An average group's load is then just under that of the gap trial.
