@@ -47,7 +47,48 @@ may lag. `verify` says where the signatures end, and a second copy or a witness 
 4. *A paused machine that was replaced takes no packets.* Right, or it would cut off its successor after the faults have ended.
 
 ## Left
-- `node` hashes its maps with `rustc-hash`, and `cell` and `history` with `foldhash`.
-- Over the admin port, `last=N` gives fewer lines without a word if the older matches are archived.
 - A relaying node that is restarted forgets the answers that it passed on. Noting them in the boot memo would cost every relayed write.
-- A node that is stopped within a second or two of catching up has a folder that passes `verify` only beside a peer's.
+- A node that is stopped within a second or two of catching up may have a folder that passes `verify` only beside a peer's.
+
+# A second review
+
+Another reader took what the first had left: `config`, `admin`, `fence`, catch-up, the simulated plant's checker and the model.
+
+## Bugs found and fixed
+Each has a test that was seen to fail first. Where a test is a table of cases, that was its first new case.
+
+| where | what was wrong |
+| --- | --- |
+| catch-up | An empty node installed any chain with sound links, and then signed it. See [sealing-and-catch-up.md](sealing-and-catch-up.md) |
+| `audit` | `last=N` gave fewer lines in silence if older records were archived. Across segments that the node holds, it was right |
+| `fence` | The test of a restored filter was skipped for all but the first controller on an interface, so the others stayed in use behind a fence that had failed it |
+| `config` | An unclosed quote made `import` drop every later row, since the `csv` crate never rejects input. A hall that wasn't UTF-8 was dropped too |
+| `config` | Hosts were compared as text, so `localhost`, capitals or a mapped IPv6 address hid a loop back into the gate. A zone was discarded, and `10.0.1.0x2` passed as a name |
+| `config` | A node with an IPv6 host listened on IPv4 alone. UTF-16, a Latin-1 comment or a key file's byte order mark made a file unusable |
+| `config` | After a crash halfway through `key replace`, `key retire` ended the only key that had a secret |
+| `admin` | A broken fence got the advice for `fence = "off"`, a full disk took another's lower severity, and nodes that lacked a cell were called down |
+| `admin` | `declare-lost` took any failed report for a stopped node, even one from a node that had just proved its key |
+
+The fence's test also took any error of `send` for a drop by the filter, a firewall's refusal included. It now logs that it has shown nothing, and that line has no test.
+All maps are now hashed with `foldhash`. The clone detector lists 67 pairs, and none of the first 25 is logic.
+
+## Tests that were changed after they failed
+Each was run against a product that was broken on purpose, beside its old form where there is one.
+
+| test | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The log's backlog | Only one form was ever committed, so we can't say | It caught no bound and a bound of 80 MiB, but passed a log that merely paused 200 ms a batch. It now waits until progress stops, and catches all three |
+| Copied heads | Yes, by reading: the running signer's newer head could replace the expected one | Yes, but it expected a true signature on other records to be dropped quietly. That now refuses the copy. It demands every good head, and fails if heads are dropped or go unchecked |
+| `without_a_quorum…` | Yes: it fails if the survivor is the leader | Yes. Both forms catch polls that stop, refused writes that are sent later, and an exception in place of silence |
+| `a_long_pipeline…` | Yes: on one crowded core it failed 2 of 8, and the new one none | Yes. Both catch a write that overtakes a poll, and a hang-up at a half close. **Neither catches a poll that overtakes a write**; with a poll in every fourth place instead of every third, the new one does |
+| The browser | Yes: it fails on a sound product, since it waits for a refusal to quote text that the refusal doesn't hold | It catches markup that is parsed, and a filter that is ignored. It passed a console that called every write signed, and now doesn't |
+
+## The checker and the model
+Reading found no rule that is checked wrongly. These limit what a clean verdict says:
+- The checker prints "P1 to P5 held" even if no fault took a quorum away, and no rule bounds the writes that are lost or in doubt without any fault.
+- It sees P1 only in the folders at the end, and P5 only where one fault hits two nodes. The order of flush and send rests on the simulator.
+- Three of the four bounds that run with the tests have one record, so two logs never differ in them except by length. Truncation after a crash is searched only in the longer runs.
+
+## Left
+- A firewall rule that starts to rewrite marks under a running node defeats the fence unnoticed. Testing every second would swamp the filter's count of dropped packets.
+- With `on_drop = "exception"`, a leader that has lost both peers gives silence, where a follower gives the exception.

@@ -52,8 +52,40 @@ of two earlier runs there. A killed node was up again in 0.27-0.29 s with either
 drops no write in a hall's flood is not shown: the machine dropped writes without any catch-up too. Of
 several runs at a third of a flood, one lost none while it caught up, and at 500 writes a second none did.
 
+We suspected something worse than linear in those 154 s, and there is nothing. With `long_history` in memory-backed
+storage, two cells, a light load and eight nearly idle cores:
+
+| writes | seconds, two runs | CPU seconds of the whole run | the same, before blocks were held for a signature |
+| --- | --- | --- | --- |
+| 10 million | 3.4 and 5.5 | 12 and 14 | 5.6 and 5.6 s; 16 and 15 |
+| 30 million | 10.6 and 11.1 | 35 and 37 | 10.5 and 11.0 s; 32 and 35 |
+| 100 million | 31.8 | 97 | 32.3 s; 94 |
+
+The times near 5.5 s include waiting for the load to end. The node peaked at 22-25 MiB in each. Catch-up gives way to
+all other work: with a busy loop on each of the eight cores, 10 million took 38.6 s.
+
 A test that asked again right after a catch-up ended hung now and then. The notice went out before the
 job left the queue, so the new request passed for a repeat.
+
+## What to demand of a copy
+Catch-up first checked only links, and dropped a head that didn't match. But a node signs whatever its history holds. So the owner of
+one node could rewrite its chain, wait for a peer to lose its disk, and have two signatures on the forgery. A test showed the copy going in.
+
+History is never cut back, so the check has to come before the install. These were weighed by reasoning:
+
+| option | why not, or why |
+| --- | --- |
+| Refuse a head that contradicts the records | The forger deletes those heads |
+| Always ask the third node | A lagging node must catch up while the third is dead |
+| Check only the blocks' headers against a trusted hash | A forged block is in before the next one's lie is found |
+| Hold blocks until another node's head covers them; ask the third node where none does; take the rest only if `verify` would (kept) | Nearly every block has such a head, so two are held at a time, and the cost is lost in the noise above |
+
+Two things had to be added. A rewritten third node could veto a true copy, so it's also asked about the part that is already vouched for,
+and ignored if it differs there. And a node's newest head replaces its others in the block while it's still ahead of the sealed history, which would
+leave hours of a quiet cell unsigned. So the source seals before it serves its last segment.
+
+With the third node down, a forger can still pass off up to 30 busy seconds at the end, as with `verify`. A leader's live records are trusted, as in Raft.
+In 80 wipes, rollbacks, kills and partitions of 2.5 s, at 16,000 writes a second in one cell and with archivers running, the checker found nothing, and we saw no copy refused.
 
 ## Signatures are asked for, not sent
 If each node sent its heads, the receiver would have to hold those that are ahead of it, and the sender
