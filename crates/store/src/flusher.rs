@@ -16,6 +16,10 @@ use crate::spares::FILE_BYTES;
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;
+/// A flush that takes this long is followed by a rest of an eighth of its time,
+const SLOW_FLUSH: Duration = Duration::from_millis(1);
+/// but of no more than this.
+const REST_MAX: Duration = Duration::from_micros(600);
 
 pub(crate) enum Order {
     Flush(Vec<u8>, Mailbox),
@@ -49,9 +53,10 @@ impl Flusher {
                     Order::Stop => stop = true,
                 }
             }
+            let mut took = Duration::ZERO;
             if !payload.is_empty() {
                 self.wait_for_sealer();
-                self.write(&payload, &mut framed)?;
+                took = self.write(&payload, &mut framed)?;
             }
             if self.shared.failure().is_some() {
                 break;
@@ -60,11 +65,17 @@ impl Flusher {
             if stop {
                 break;
             }
+            // A loop orders its next flush only when it hears of this one. Without time for that,
+            // the loops would take turns, and each would wait out the others' flushes too.
+            if took >= SLOW_FLUSH {
+                thread::sleep((took / 8).min(REST_MAX));
+            }
         }
         Ok(())
     }
 
-    fn write(&mut self, payload: &[u8], framed: &mut Vec<u8>) -> Result<(), Error> {
+    /// Makes one batch durable, and says how long the disk took.
+    fn write(&mut self, payload: &[u8], framed: &mut Vec<u8>) -> Result<Duration, Error> {
         let end = self.position.offset + Position::framed_len(payload) as u64;
         // Without a spare the file grows, which is slower than overwriting but needs no waiting.
         if end > FILE_BYTES
@@ -84,11 +95,12 @@ impl Flusher {
         {
             return Err(cause).context("flush", &self.shared.folder.file(file));
         }
-        self.shared.last_flush_us.store(began.elapsed().as_micros() as u64, Relaxed);
+        let took = began.elapsed();
+        self.shared.last_flush_us.store(took.as_micros() as u64, Relaxed);
         self.shared.backlog_bytes.fetch_add(framed.len() as u64, Relaxed);
         self.shared.memo.flushed(self.position);
         let _ = self.flushed.send(self.position);
-        Ok(())
+        Ok(took)
     }
 
     /// If the sealer is hopelessly behind, the node acts as one with a slow disk.
