@@ -20,6 +20,8 @@ use crate::wire::{self, Message, PACKET_BYTES_MAX, PacketError};
 
 /// Overdue requests are looked for every this many beats. Nothing that must be on time waits for it.
 const SWEEP_BEATS: u32 = 2;
+/// The same while no cell has a request.
+const SWEEP_BEATS_AT_REST: u32 = 10;
 
 /// All the cells of one event loop, and its links to their other nodes.
 pub struct Engine<J> {
@@ -28,6 +30,8 @@ pub struct Engine<J> {
     touched: Vec<CellId>,
     ticked_at: Instant,
     swept_at: Instant,
+    /// No cell had anything under way at the last sweep, or has had any input since.
+    is_at_rest: bool,
     /// Above every sequence that a removed cell used, in case it's added again.
     first_sequence: u64,
     host: Host<J>,
@@ -53,6 +57,7 @@ impl<J: Journal> Engine<J> {
             touched: Vec::new(),
             ticked_at: now.instant,
             swept_at: now.instant,
+            is_at_rest: false,
             first_sequence: 1,
             host,
         }
@@ -157,6 +162,10 @@ impl<J: Journal> Engine<J> {
         }
         if !verdict.accept {
             return Ok(());
+        }
+        if messages.is_empty() {
+            let timing = &self.host.timing;
+            self.host.links.iter_mut().for_each(|link| link.join_beat(now.instant, timing));
         }
         self.handle_messages(peer, messages).inspect_err(|_| {
             // The rest of the packet is lost, which is a gap like any other.
@@ -296,7 +305,8 @@ impl<J: Journal> Engine<J> {
         self.ticked_at = now;
         self.host.disk.watch(now, &timing, pause);
 
-        let mut sweep = self.host.alarm.min(self.swept_at + timing.beat() * SWEEP_BEATS) <= now;
+        let beats = if self.is_at_rest { SWEEP_BEATS_AT_REST } else { SWEEP_BEATS };
+        let mut sweep = self.host.alarm.min(self.swept_at + timing.beat() * beats) <= now;
         for peer in 0..self.host.links.len() {
             let link = &mut self.host.links[peer];
             link.liveness.excuse(now, pause);
@@ -314,6 +324,8 @@ impl<J: Journal> Engine<J> {
             self.swept_at = now;
             self.host.alarm = Instant::NEVER;
             self.for_each(Replica::sweep);
+            self.advance();
+            self.is_at_rest = self.cells.values().all(|replica| replica.is_at_rest());
         }
         self.advance();
     }
@@ -441,6 +453,7 @@ impl<J: Journal> Engine<J> {
     /// Gives out a cell to be changed, and lists it to be advanced.
     fn touch(&mut self, cell: CellId) -> Option<(&mut Replica, &mut Host)> {
         let replica = self.cells.get_mut(&cell)?;
+        self.is_at_rest = false;
         if !std::mem::replace(&mut replica.touched, true) {
             self.touched.push(cell);
         }
@@ -448,6 +461,7 @@ impl<J: Journal> Engine<J> {
     }
 
     fn for_each(&mut self, mut act: impl FnMut(&mut Replica, &mut Host)) {
+        self.is_at_rest = false;
         for (&cell, replica) in &mut self.cells {
             if !std::mem::replace(&mut replica.touched, true) {
                 self.touched.push(cell);

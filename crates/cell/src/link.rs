@@ -161,6 +161,12 @@ impl Link {
         self.urgent |= self.remote.is_some();
     }
 
+    /// Brings a beat that is nearly due forward to a peer's. Waking is most of what an idle node
+    /// does, and nodes that beat in step wake half as often.
+    pub(crate) fn join_beat(&mut self, now: Instant, timing: &Timing) {
+        self.urgent |= now >= self.sent_at + timing.beat() * 2 / 3;
+    }
+
     pub(crate) fn is_urgent(&self) -> bool {
         self.urgent
     }

@@ -225,6 +225,12 @@ impl Replica {
             && SEATS.into_iter().all(|seat| self.has_told_status(host, seat))
     }
 
+    /// Whether it holds no request that could run out of time.
+    pub(crate) fn is_at_rest(&self) -> bool {
+        let is_empty = |it: &Controller| !it.queue.has_writes() && !it.queue.has_polls();
+        self.is_calm && self.relay.is_idle() && self.controllers.iter().all(is_empty)
+    }
+
     /// Deals with all that has run out of time.
     pub(crate) fn sweep(&mut self, host: &mut Host) {
         self.is_calm = false;

@@ -121,6 +121,15 @@ fn resend_of_a_confirmed_write_is_answered_from_the_chain() {
     });
 }
 
+/// Resends a write, and demands that it's either answered from the chain or linked to the first.
+fn resend_is_recognised(mut world: World, first: usize) {
+    let again = world.resend(first).unwrap();
+    world.run_for(ms(60));
+    let history = passes(world);
+    assert!(history.requests[again].heard);
+    assert!(logged(&history, again).is_none_or(|(_, write)| write.retry_of.is_some()));
+}
+
 #[test]
 fn resend_is_recognised_after_every_node_has_restarted() {
     on_one_cell(|mut world| {
@@ -129,12 +138,24 @@ fn resend_is_recognised_after_every_node_has_restarted() {
             world.inject(Fault::Kill(node, Moment::Now), ms(50));
         }
         world.run_for(ms(1_500));
-        let again = world.resend(first).unwrap();
-        world.run_for(ms(60));
+        resend_is_recognised(world, first);
+    });
+}
+
+#[test]
+fn resend_that_lay_in_a_cut_off_node_is_linked_though_a_later_one_overtook_it() {
+    on_one_cell(|mut world| {
+        let first = unheard_write(&mut world);
+        world.inject(Fault::Isolate(C), ms(300));
+        world.run_for(ms(30));
+        let stranded = world.resend_through(C, first).unwrap();
+        world.run_for(ms(100));
+        world.resend_through(A, first);
+        world.run_for(ms(600));
         let history = passes(world);
-        assert!(history.requests[again].heard);
-        // It's either answered from the chain, or linked to the first.
-        assert!(logged(&history, again).is_none_or(|(_, write)| write.retry_of.is_some()));
+        let first_index = NonZeroU64::new(logged(&history, first).unwrap().0);
+        assert_eq!(outcomes(&history, stranded), ["dropped"]);
+        assert_eq!(logged(&history, stranded).unwrap().1.retry_of, first_index);
     });
 }
 
@@ -172,11 +193,7 @@ fn resend_is_recognised_after_its_node_stopped_hearing_the_leader() {
         world.inject(Fault::CutOneWay(A, B), ms(100));
         let first = world.write(B, 0).unwrap();
         world.run_for(ms(300));
-        let again = world.resend(first).unwrap();
-        world.run_for(ms(60));
-        let history = passes(world);
-        assert!(history.requests[again].heard);
-        assert!(logged(&history, again).is_none_or(|(_, write)| write.retry_of.is_some()));
+        resend_is_recognised(world, first);
     });
 }
 
