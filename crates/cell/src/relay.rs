@@ -59,6 +59,8 @@ struct Pending {
     reply_by: Instant,
     /// The term in which it was last offered. A poll takes an answer from that term only.
     offered_in: Option<u64>,
+    /// Whether it was ever offered to another node.
+    has_left: bool,
     payload: Payload,
 }
 
@@ -227,6 +229,7 @@ impl Relay {
         if term > 0 || matches!(pending.payload, Payload::Poll { .. }) {
             pending.offered_in = Some(term);
         }
+        pending.has_left |= matches!(self.route, Route::Leader { seat: Some(_), .. });
         if let Payload::Record { deadline, .. } = pending.payload
             && pending.ticket.is_some()
         {
@@ -270,6 +273,14 @@ impl Relay {
             _ => Reply::Silence,
         };
         host.events.push_back(Event::Reply { ticket, reply, write: Some(self.id(sequence)) });
+    }
+
+    /// Notes that this node, as the leader, has dropped a write whose record isn't committed. If no
+    /// other node has it by its deadline, its station needn't wait for a quorum to hear so.
+    pub(crate) fn withdraw(&mut self, sequence: u64) {
+        if let Some(pending) = self.pending.get_mut(&sequence).filter(|pending| !pending.has_left) {
+            pending.offered_in = None;
+        }
     }
 
     /// Ends a poll, unless it has been offered elsewhere since `term`. Says whether it did.
@@ -343,7 +354,15 @@ impl Relay {
 
     fn push(&mut self, ticket: Option<Ticket>, slot: usize, reply_by: Instant, payload: Payload) {
         let connection = ticket.map_or(0, |ticket| ticket.connection);
-        let pending = Pending { ticket, connection, slot, reply_by, offered_in: None, payload };
+        let pending = Pending {
+            ticket,
+            connection,
+            slot,
+            reply_by,
+            offered_in: None,
+            has_left: false,
+            payload,
+        };
         self.pending.insert(self.next_sequence, pending);
         self.next_sequence += 1;
     }

@@ -40,14 +40,15 @@ pub(crate) struct Clock {
 
 impl Clock {
     /// A clock that has nothing in common with the machine's last one.
-    pub(crate) fn boot(now: Time, rng: &mut Rng) -> Self {
+    pub(crate) fn boot(now: Time, wall_error: Duration, rng: &mut Rng) -> Self {
         let (slowest, fastest) = (MILLION - DRIFT_PPM_MAX, MILLION + DRIFT_PPM_MAX);
         let uptime_bits = rng.u32(30..56);
+        let error_us = (nanos(wall_error) / 1000).cast_signed();
         Self {
             booted: now,
             reading_at_boot_ns: rng.u64(1 << 29..1 << uptime_bits),
             rate_ppm: [slowest, fastest, rng.u64(slowest..=fastest)][rng.usize(..3)],
-            wall_offset_us: WALL_ORIGIN_US + rng.i64(-2_000_000..2_000_000),
+            wall_offset_us: WALL_ORIGIN_US + rng.i64(-error_us..error_us),
         }
     }
 

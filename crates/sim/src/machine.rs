@@ -35,7 +35,7 @@ impl Machine {
     pub(crate) fn new(seat: Seat, env: &mut Env) -> Self {
         Self {
             seat,
-            clock: Clock::boot(env.now, &mut env.rng),
+            clock: Clock::boot(env.now, env.settings.wall_error, &mut env.rng),
             disk: Disk::default(),
             backups: Vec::new(),
             boot: env.rng.u64(..),
@@ -92,7 +92,7 @@ impl Machine {
             }
         }
         if how == Stop::PowerCut {
-            self.clock = Clock::boot(env.now, &mut env.rng);
+            self.clock = Clock::boot(env.now, env.settings.wall_error, &mut env.rng);
             self.boot = env.rng.u64(..);
             self.notes.clear();
         }

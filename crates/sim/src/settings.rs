@@ -25,6 +25,8 @@ pub struct Settings {
     pub load: Load,
     /// The links between nodes, when all is well.
     pub weather: Weather,
+    /// How far a machine's wall clock may be from true time. More than zero.
+    pub wall_error: Duration,
     /// A flush takes from half of this to all of it.
     pub flush_time: Duration,
     /// How often committed records move to sealed history.
@@ -81,6 +83,7 @@ impl Default for Settings {
                 patience: ms(500),
             },
             weather: Weather::clear(us(200)),
+            wall_error: ms(2_000),
             flush_time: ms(1),
             seal_every: ms(200),
             wire_time: us(200),

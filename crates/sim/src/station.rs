@@ -88,6 +88,14 @@ impl World {
         self.send(station_of(first), first.ticket.transaction, first.pdu.clone())
     }
 
+    /// The same, over a new connection to the node on `seat`.
+    pub fn resend_through(&mut self, seat: Seat, request: usize) -> Option<usize> {
+        let station = station_of(&self.env.history.requests[request]);
+        let id = self.env.history.requests.len() as u64;
+        self.env.stations[station].connection = Some(self.connect(seat, id)?);
+        self.resend(request)
+    }
+
     pub(crate) fn schedule_burst(&mut self, station: usize) {
         let wait = self.env.settings.load.gap.mul_f64(-(1.0 - self.env.rng.f64()).ln());
         self.env.after(wait, Action::Burst { station });
@@ -165,7 +173,8 @@ impl World {
             let process = self.process(open.process).filter(|process| !process.leaving);
             process.is_some_and(|process| !process.owes(ticket(open.id), &self.env.history))
         });
-        let mut connection = usable.or_else(|| self.connect(station, number as u64))?;
+        let home = self.env.stations[station].home;
+        let mut connection = usable.or_else(|| self.connect(home, number as u64))?;
         let previous = connection.last_transaction.replace(transaction);
         let state = &mut self.env.stations[station];
         state.connection = Some(connection);
@@ -200,11 +209,10 @@ impl World {
         Some(number)
     }
 
-    /// Connects to the station's own node, or else to the next that is listening.
-    fn connect(&self, station: usize, id: u64) -> Option<Connection> {
-        let home = self.env.stations[station].home;
+    /// Connects to the node on `seat`, or else to the next that is listening.
+    fn connect(&self, seat: Seat, id: u64) -> Option<Connection> {
         let mut running =
-            (0..3).filter_map(|step| self.machines[(home + step) % 3].process.as_ref());
+            (0..3).filter_map(|step| self.machines[(seat + step) % 3].process.as_ref());
         let process = running.find(|process| !process.leaving)?.caller.process;
         Some(Connection { id, process, last_transaction: None })
     }

@@ -35,6 +35,8 @@ pub(crate) struct Ledger {
 pub(crate) enum Concern {
     /// This peer has signed another chain.
     Fork(String),
+    /// This peer offered a history that no other node has signed.
+    Unvouched(String),
     /// The log doesn't continue the history.
     Joint,
     /// The segment that starts at this index is damaged.

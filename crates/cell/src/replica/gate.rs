@@ -333,6 +333,9 @@ impl Replica {
             let (index, outcome) = (write.index, outcome.owned());
             let place = self.deferred.partition_point(|deferred| deferred.index < index);
             self.deferred.insert(place, Deferred { index, sender, write: Some(write), outcome });
+            if sender.seat.is_none() {
+                self.relay.withdraw(sender.origin.sequence);
+            }
         }
     }
 }

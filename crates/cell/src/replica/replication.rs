@@ -176,6 +176,14 @@ impl Replica {
         if len <= self.log.committed().len() {
             return;
         }
+        self.commit_and_settle(host, len);
+        self.controllers.iter_mut().for_each(|controller| controller.queue.stir());
+        self.release_deferred(host);
+        self.wrote(host, 0, Haste::Lazy);
+    }
+
+    /// Commits records, and ends the claims, holds and stations' waits that their outcomes settle.
+    fn commit_and_settle(&mut self, host: &mut Host, len: u64) {
         let Self { log, claims, controllers, relay, resends, .. } = self;
         // The leader's word may have been lost with its link, and the station is still waiting.
         let mut reply = |origin: Origin, outcome: Outcome<&[u8]>| {
@@ -201,9 +209,6 @@ impl Replica {
                 }
             }
         });
-        self.controllers.iter_mut().for_each(|controller| controller.queue.stir());
-        self.release_deferred(host);
-        self.wrote(host, 0, Haste::Lazy);
     }
 
     /// How soon this node has something to tell the peer that it copies from.

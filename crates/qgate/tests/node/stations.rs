@@ -39,7 +39,7 @@ fn a_long_pipeline_takes_effect_in_order_even_after_a_half_close() {
     });
     let (_, follower) = rig.keep_two_nodes();
     let mut station = rig.station(follower, 0);
-    let requests = Vec::from_iter((0..600).map(|n| if n % 3 == 0 { read(9) } else { write(n) }));
+    let requests = Vec::from_iter((0..600).map(|n| if n % 4 == 0 { read(9) } else { write(n) }));
     let frames = (0..).zip(&requests).flat_map(|(id, pdu)| frame(id, pdu));
     station.socket.write_all(&Vec::from_iter(frames)).unwrap();
     station.socket.shutdown(Shutdown::Write).unwrap();

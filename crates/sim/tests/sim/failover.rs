@@ -104,6 +104,20 @@ fn leaders_spread_back_without_losing_a_write() {
 }
 
 #[test]
+fn lead_returns_soon_to_a_node_that_failed_once_but_not_to_one_that_keeps_failing() {
+    on_one_cell(|mut world| {
+        world.run_for(ms(1_000));
+        for expected in [true, false, false] {
+            world.inject(Fault::Pause(A, Moment::Now), ms(100));
+            world.run_for(ms(700));
+            assert_eq!(world.leader(0) == Some(A), expected);
+        }
+        assert!(world.run_until(ms(2_000), |world| world.leader(0) == Some(A)));
+        passes(world);
+    });
+}
+
+#[test]
 fn one_cut_link_strands_nobody() {
     for fault in [Fault::CutLink(A, B), Fault::CutOneWay(A, B), Fault::CutOneWay(B, A)] {
         on_one_cell(|mut world| {

@@ -84,6 +84,18 @@ fn refused_writes_are_logged_when_the_quorum_returns() {
 }
 
 #[test]
+fn leader_that_has_just_lost_its_quorum_tells_its_station_of_a_drop() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Isolate(A), ms(300));
+        let request = world.write(A, 0).unwrap();
+        world.run_for(ms(100));
+        let replies = &world.history().requests[request].replies;
+        assert_eq!(replies[0].1, Reply::Dropped(DropReason::NoQuorum));
+        assert_eq!(outcomes(&passes(world), request), ["dropped"]);
+    });
+}
+
+#[test]
 fn long_outage_is_counted_in_bounded_memory() {
     let usual = Settings::default();
     let load = Load { gap: us(600), polls: 0.0, ..usual.load };
@@ -144,7 +156,8 @@ fn resend_is_recognised_after_every_node_has_restarted() {
 
 #[test]
 fn resend_that_lay_in_a_cut_off_node_is_linked_though_a_later_one_overtook_it() {
-    on_one_cell(|mut world| {
+    for seed in 0..8 {
+        let mut world = plant(Settings { wall_error: ms(10), ..Settings::default() }, seed);
         let first = unheard_write(&mut world);
         world.inject(Fault::Isolate(C), ms(300));
         world.run_for(ms(30));
@@ -156,7 +169,7 @@ fn resend_that_lay_in_a_cut_off_node_is_linked_though_a_later_one_overtook_it() 
         let first_index = NonZeroU64::new(logged(&history, first).unwrap().0);
         assert_eq!(outcomes(&history, stranded), ["dropped"]);
         assert_eq!(logged(&history, stranded).unwrap().1.retry_of, first_index);
-    });
+    }
 }
 
 #[test]

@@ -95,8 +95,7 @@ fn take_turn(
 ) -> Result<Step, Fault> {
     let Some(ledger) = context.ledger_with(peer, cell) else { return Ok(Step::Useless(vec![])) };
     let mut peers = context.network.peers(&ledger.name);
-    // Not the peer's bare name, under which the exchange of signatures raises and clears its own.
-    let concern = |peer: &str| Concern::Fork(format!("{peer}'s history"));
+    let concern = |peer: &str| Concern::Unvouched(peer.to_owned());
     match fetcher.fetch(&ledger) {
         Ok(Some(summary)) => {
             peers.iter().for_each(|peer| _ = ledger.set_trouble(concern(peer), None));
