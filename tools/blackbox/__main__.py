@@ -40,7 +40,7 @@ def parse() -> argparse.Namespace:
     node.add_argument("--node", required=True)
     node.add_argument("--data", type=Path, required=True)
     node.add_argument("--memo", type=Path, required=True, help="a folder for the boot memo")
-    stations.add_argument("--rate", type=float, default=360, help="pipelined writes a second")
+    stations.add_argument("--rate", type=float, default=400, help="pipelined writes a second")
     stations.add_argument("--busy", type=int, default=0, help="busy resenders on each node")
     return parser.parse_args()
 

@@ -74,12 +74,14 @@ def outcomes_are_true(trace: Trace) -> Findings:
 
 @check
 def in_chain_order(trace: Trace) -> Findings:
-    latest: dict[str, float] = {}
+    """Frames that arrive together have one time, so this goes by their places."""
+    places = {id(receipt): place for place, receipt in enumerate(trace.record.receipts)}
+    latest: dict[str, int] = {}
     for journey in trace.journeys:
         if receipt := journey.receipt:
-            if receipt.time < latest.get(receipt.controller, 0):
+            if places[id(receipt)] < latest.get(receipt.controller, 0):
                 yield f"overtook an earlier record: {journey}"
-            latest[receipt.controller] = receipt.time
+            latest[receipt.controller] = places[id(receipt)]
 
 
 @check
@@ -133,6 +135,7 @@ def no_quorum_no_writes(trace: Trace) -> Findings:
 @check
 def answers_are_the_controllers_own(trace: Trace) -> Findings:
     yield from (f"an answer to no request: {stray}" for stray in trace.record.strays)
+    telling = trace.record.telling
     ports = {controller.name: controller.port for controller in trace.record.controllers}
     for request in trace.record.requests:
         if request.answer is None:
@@ -142,8 +145,13 @@ def answers_are_the_controllers_own(trace: Trace) -> Findings:
             right = request.answer == wire.poll_answer(
                 request.pdu, ports[request.controller], serial
             )
+        elif request.kind == "malformed":
+            illegal = [wire.exception(request.pdu, code) for code in (1, 3)]
+            right = request.controller in telling and request.answer in illegal
+        elif request.refused:
+            right = request.controller in telling
         else:
-            right = request.kind == "write" and request.answer == wire.write_answer(request.pdu)
+            right = request.answer == wire.write_answer(request.pdu)
         if not right:
             yield str(request)
 
@@ -152,7 +160,8 @@ def answers_are_the_controllers_own(trace: Trace) -> Findings:
 def an_answer_means_that_it_arrived(trace: Trace) -> Findings:
     """A repeat of an answered write is a new command, so it needs a receipt of its own."""
     for key, requests in trace.sent.items():
-        answered = sorted((r for r in requests if r.answer), key=lambda r: r.answered)
+        answered = [r for r in requests if r.answer and not r.refused]
+        answered.sort(key=lambda request: request.answered)
         receipts = trace.received.get(key, [])
         for place, request in enumerate(answered):
             needed = place + 1 if request.style.startswith("repeat") else 1
@@ -200,6 +209,22 @@ def resends_are_marked(trace: Trace) -> Findings:
 
 
 @check
+def only_resends_are_marked(trace: Trace) -> Findings:
+    """`retry_of` names a first attempt with the same id. An answered write's repeat has none."""
+    by_index = {journey.logged.index: journey for journey in trace.journeys}
+    for journey in trace.journeys:
+        logged, request = journey.logged, journey.request
+        if logged.retry_of is None or not (first := by_index.get(logged.retry_of)):
+            continue
+        if first.logged.retry_of is not None or first.logged.transaction != logged.transaction:
+            yield f"{logged} names {first.logged}"
+        if request and request.style.startswith("repeat") and trace.calm(request.time):
+            attempts = trace.sent[logged.unit, logged.pdu]
+            if not any(attempt.refused for attempt in attempts):
+                yield f"a repeat of an answered write has retry_of: {logged}"
+
+
+@check
 def times_are_those_of_arrival(trace: Trace) -> Findings:
     """`on_time_or_never` counts from these times, so one that is too late could hide a delay."""
     for journey in trace.journeys:
@@ -214,22 +239,21 @@ def times_are_those_of_arrival(trace: Trace) -> Findings:
 @check
 def polls_go_on_without_a_quorum(trace: Trace) -> Findings:
     polls = [r for r in trace.record.requests if r.kind == "poll" and r.style == "pipeline"]
-    for absent, begin, end in trace.without_quorum():
-        for node in set(trace.record.raw) - absent:
-            stopped = [o for o in trace.outages(node) if o[2] != "cut-peers"]
-            if not any(down - SCHEDULE_SLACK < end and begin < up for down, up, _ in stopped):
-                during = [r for r in polls if r.node == node and begin < r.time < end]
-                if lost := sum(not request.answer for request in during):
-                    yield f"{node} left {lost} of {len(during)} polls unanswered, from {begin}"
+    for node, begin, end in trace.left_alone():
+        during = [r for r in polls if r.node == node and begin < r.time < end]
+        if lost := sum(not request.answer for request in during):
+            since = begin - trace.record.start
+            yield f"{node} left {lost} of {len(during)} polls unanswered, from {since:.3f} s"
 
 
 @check
 def connections_stay_open(trace: Trace) -> Findings:
     record = trace.record
+    harmless = ("pause", "slow-disk", "cut-peers", "cut-link", "cut-inbound", "cut-outbound")
     for when, node in record.hangups:
         if not any(
             node in fault.nodes
-            and fault.kind not in ("pause", "cut-peers", "cut-link", "cut-inbound", "cut-outbound")
+            and fault.kind not in harmless
             and -SCHEDULE_SLACK
             < when - record.start - fault.at
             < fault.seconds + 5 * SCHEDULE_SLACK
@@ -243,11 +267,13 @@ def the_plant_ends_healthy(trace: Trace) -> Findings:
     record = trace.record
     if record.verify[0] != 0:
         yield f"verify: {record.verify}"
+    statuses = {event["node"]: event for event in record.events if event["event"] == "status"}
+    yield from (str(last) for last in statuses.values() if last["code"] != 0)
     for event in record.events:
-        failed = event["event"] in ("status", "declare-lost") and event["code"] != 0
+        failed = event["event"] == "declare-lost" and event["code"] != 0
         if failed or event["event"] == "died":
             yield str(event)
     end = record.requests[-1].time
     last = [r for r in record.requests if r.time > end - 2 and r.controller != SLUGGISH]
-    served = Counter(r.node for r in last if r.kind == "write" and r.answer)
+    served = Counter(r.node for r in last if r.kind == "write" and r.answer and not r.refused)
     yield from (f"{node} serves no write at the end" for node in record.raw if not served[node])

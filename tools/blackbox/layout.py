@@ -5,7 +5,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 NODE_NAMES = ("a", "b", "c")
-CONTROLLERS = ("oven", "mixer", "pump", "press", "sluggish")
+CONTROLLERS = ("oven", "mixer", "pump", "press", "dryer", "valve", "fan", "belt", "sluggish")
+SETTINGS = {
+    "pump": 'on_drop = "exception"\n',
+    "press": "max_in_flight = 4\n",
+    "belt": 'on_drop = "exception"\nmax_in_flight = 4\n',
+}
 # This controller holds some answers back, so that stations resend even without a fault.
 SLUGGISH = "sluggish"
 
@@ -17,6 +22,7 @@ class Controller:
     name: str
     address: Address
     port: int
+    on_drop: str = "silence"
 
 
 @dataclass(frozen=True)
@@ -42,7 +48,8 @@ def read_plant(path: Path) -> Plant:
     for cell in file["cell"]:
         for entry in cell["controller"]:
             host, port = entry["address"].rsplit(":", 1)
-            controller = Controller(entry["name"], (host, int(port)), entry["port"])
+            on_drop = entry.get("on_drop", "silence")
+            controller = Controller(entry["name"], (host, int(port)), entry["port"], on_drop)
             cells.setdefault(cell["name"], []).append(controller)
     hosts = {node["name"]: node["host"] for node in file["node"]}
     return Plant(hosts, cells, file.get("deadline_ms", 50) / 1000)
@@ -54,7 +61,7 @@ def read_schedule(path: Path) -> list[Fault]:
 
 
 def plant_text(node_hosts: list[str], cell_hosts: list[str], first_port: int) -> str:
-    """A plant with default settings, and one cell for each of `cell_hosts`."""
+    """A plant with one cell for each of `cell_hosts`."""
     ports = iter(range(first_port, 65536))
     text = ""
     for name, host in zip(NODE_NAMES, node_hosts, strict=True):
@@ -67,5 +74,5 @@ def plant_text(node_hosts: list[str], cell_hosts: list[str], first_port: int) ->
         for name in CONTROLLERS:
             text += f'[[cell.controller]]\nname = "{name}"\naddress = "{host}:{next(ports)}"\n'
             text += f"port = {next(ports)}\n"
-            text += "max_in_flight = 4\n\n" if name == "press" else "\n"
+            text += SETTINGS.get(name, "") + "\n"
     return text

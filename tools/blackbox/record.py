@@ -32,6 +32,10 @@ class Request:
     answer: bytes | None = None
     answered: float = 0
 
+    @property
+    def refused(self) -> bool:
+        return self.answer == wire.exception(self.pdu, wire.NO_PATH)
+
 
 @dataclass(slots=True)
 class Receipt:
@@ -74,6 +78,11 @@ class Record:
     jsonl: dict[str, list[str]] = field(default_factory=dict)
     log: list[Logged] = field(default_factory=list)
     verify: tuple[int, str] = (0, "")
+
+    @property
+    def telling(self) -> set[str]:
+        """The controllers whose stations are told of a drop."""
+        return {each.name for each in self.controllers if each.on_drop == "exception"}
 
 
 def load(plant: Plant, cell: str, schedule: list[Fault], out: Path, qgate: Path) -> Record:

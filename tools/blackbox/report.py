@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import score
+from . import score, service
 from .checks import CHECKS
 from .layout import Fault, Plant, read_plant
 from .record import load
@@ -21,8 +21,12 @@ def report(plant_file: Path, schedule: list[Fault], out: Path, qgate: Path) -> b
     for node in plant.hosts:
         shutil.unpack_archive(out / f"{node}.data.tar.gz", out / node)
     line = [str(qgate), "verify", str(plant_file), *(str(out / node) for node in plant.hosts)]
-    done = subprocess.run(line, capture_output=True, text=True, check=False)
-    verify = (done.returncode, done.stdout + done.stderr)
+    witnesses = [["--witness", str(out / f"{node}.witness")] for node in plant.hosts]
+    runs = [
+        subprocess.run(line + each, capture_output=True, text=True, check=False)
+        for each in ([], *witnesses)
+    ]
+    verify = max((done.returncode, done.stdout + done.stderr) for done in runs)
     with ProcessPoolExecutor(len(plant.cells)) as pool:
         cells = list(pool.map(partial(examine, plant, schedule, out, qgate, verify), plant.cells))
     print(score.HEADING)
@@ -44,4 +48,6 @@ def examine(
         if evidence := list(check(trace)):
             findings.append(f"FAILED in {cell}: {check.__name__}, {len(evidence)} times")
             findings += [f"    {each}" for each in evidence[:SHOWN_FINDINGS]]
-    return [*score.rows(trace), score.totals(trace)], findings
+    returns = [round(seconds, 2) for _, seconds in service.lead_returns(trace)]
+    totals = f"{score.totals(trace)}; the lead came back after {returns} s"
+    return [*score.rows(trace), totals], findings

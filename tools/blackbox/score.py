@@ -27,13 +27,15 @@ def totals(trace: Trace) -> str:
     writes = [r for r in record.requests if r.kind == "write" and r.style == "pipeline"]
     delays = sorted(d for r in writes if (d := delay(trace, r)) < inf)
     kinds = Counter(json.loads(line)["kind"] for line in next(iter(record.raw.values())))
+    calm = sorted(delay(trace, r) for r in writes if trace.calm(r.time)) or [inf]
     retries = [j for j in trace.journeys if j.logged.retry_of is not None]
     return (
         f"{record.cell}: sent {dict(Counter(r.kind for r in record.requests if r.sent))}, "
         f"outcomes {dict(Counter(logged.outcome for logged in record.log))}, "
         f"retries {len(retries)}, resends answered from the log {kinds['resend']}; "
         f"send to receipt: median {delays[len(delays) // 2] * 1e3:.1f} ms, "
-        f"longest {delays[-1] * 1e3:.1f} ms"
+        f"longest {delays[-1] * 1e3:.1f} ms; between faults, lost {calm.count(inf)} of "
+        f"{len(calm)}, 99.9th percentile {calm[len(calm) * 999 // 1000] * 1e3:.1f} ms"
     )
 
 
@@ -42,6 +44,10 @@ def terms(trace: Trace) -> Iterator[tuple[float, str]]:
         if '"term"' in line:
             body = bytes.fromhex(json.loads(line)["body"])
             yield int.from_bytes(body[9:17]) / 1e6, body[18:].decode()
+
+
+def leader_at(leaders: list[tuple[float, str]], when: float) -> str:
+    return max((term for term in leaders if term[0] < when), default=(0, "-"))[1]
 
 
 def losses(trace: Trace, requests: list[Request]) -> str:
@@ -64,7 +70,7 @@ def rows(trace: Trace) -> Iterator[str]:
         others = [request for request in during if request.node not in failed]
         own = [request for request in during if request.node in failed]
         polls = sum(request.kind == "poll" and not request.answer for request in others)
-        leader = max((term for term in leaders if term[0] < begin), default=(0, "-"))[1]
+        leader = leader_at(leaders, begin)
         yield (
             f"{record.cell:4} {fault.at:5.0f}  {fault.kind:16} {','.join(fault.nodes):6} "
             f"{leader:7} {losses(trace, others)} {polls:11}{losses(trace, own)} "

@@ -6,7 +6,7 @@ import unittest
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import checks, wire
+from . import checks, service, wire
 from .layout import NODE_NAMES, Controller, Fault
 from .record import Logged, Receipt, Record, Request
 from .trace import Trace
@@ -36,8 +36,35 @@ def sound_record() -> Record:
         poll.answer = wire.poll_answer(poll.pdu, PORT, 2)
         record.requests.append(poll)
     record.raw = {node: list(raw) for node in NODE_NAMES}
-    record.events.append({"event": "log", "node": "a", "cell": "c0", "out": raw[3] + "\n"})
+    note(record, "log", 2.2, out=raw[3] + "\n")
+    note(record, "witness", 2.2)
+    note_status(record, 2.2)
     return record
+
+
+def note(record: Record, event: str, when: float, code: int = 0, out: str = "") -> None:
+    times = {"began": when, "time": when + 0.01}
+    result = {"code": code, "out": out, "error": ""}
+    record.events.append({"event": event, "node": "a", "cell": "c0", **times, **result})
+
+
+def note_status(
+    record: Record, when: float, code: int = 0, writable: bool = True, state: str = "up"
+) -> None:
+    cells, nodes = [{"name": "c0", "writable": writable}], [{"name": "b", "state": state}]
+    note(record, "status", when, code, json.dumps({"cells": cells, "nodes": nodes}))
+
+
+def append(record: Record, kind: str, body: bytes) -> None:
+    record.raw["a"].append(json.dumps({"kind": kind, "body": body.hex()}))
+
+
+def tell_of_drops(record: Record) -> None:
+    record.controllers[0] = replace(record.controllers[0], on_drop="exception")
+
+
+def refuse(record: Record) -> None:
+    record.requests[0].answer = wire.exception(record.requests[0].pdu, wire.NO_PATH)
 
 
 def without_b_and_c(record: Record) -> None:
@@ -82,6 +109,68 @@ def altered_body(record: Record) -> None:
     record.raw["a"][2] = record.raw["a"][2].replace('"body": "', '"body": "00')
 
 
+def swapped_in_one_segment(record: Record) -> None:
+    record.receipts[0].time = record.receipts[1].time
+    record.receipts[:2] = record.receipts[1::-1]
+
+
+def names_a_second_attempt(record: Record) -> None:
+    record.log.append(replace(record.log[0], index=6, retry_of=0))
+    record.log.append(replace(record.log[0], index=7, retry_of=6))
+
+
+def marked_repeat(record: Record) -> None:
+    record.requests[0].style = "repeat-id"
+    record.log.append(replace(record.log[0], index=6, retry_of=0))
+
+
+def stall_in_a_followers_pause(record: Record) -> None:
+    record.schedule.append(Fault(0.5, "pause", ("c",), 0.3))
+    del record.receipts[:2]
+
+
+def refused_in_doubt(record: Record) -> None:
+    refuse(record)
+    record.receipts.pop(0)
+    record.log[0].outcome = "in_doubt"
+
+
+def silent_without_quorum(record: Record) -> None:
+    tell_of_drops(record)
+    without_b_and_c(record)
+    refuse(record)
+    record.requests[1].answer = None
+
+
+def silent_when_cut_off(record: Record) -> None:
+    tell_of_drops(record)
+    record.schedule.append(Fault(-1, "cut-peers", ("a",), 2))
+    record.requests[0].answer = record.requests[1].answer = None
+
+
+def silent_on_a_malformed_frame(record: Record) -> None:
+    tell_of_drops(record)
+    record.requests[0].kind, record.requests[0].answer = "malformed", None
+
+
+def lead_stays_away(record: Record) -> None:
+    record.schedule.append(Fault(5, "pause", ("a",), 1))
+    for when, node in ((0, b"a"), (5.02, b"b"), (7.1, b"a")):
+        append(record, "term", bytes(9) + int(when * 1e6).to_bytes(8) + b"\1" + node)
+
+
+def writable_without_quorum(record: Record) -> None:
+    without_b_and_c(record)
+    record.schedule.append(Fault(0, "kill", ("b", "c"), 3))
+    note_status(record, 0.5, state="unreachable")
+
+
+def up_while_dead(record: Record) -> None:
+    without_b_and_c(record)
+    record.schedule.append(Fault(0, "kill", ("b", "c"), 3))
+    note_status(record, 0.5, 1, writable=False)
+
+
 SPOILERS: list[tuple[Callable[[Trace], checks.Findings], Callable[[Record], object]]] = [
     (checks.logged_first_and_forwarded_once, lambda r: r.log.pop()),
     (checks.logged_first_and_forwarded_once, lambda r: r.receipts.append(r.receipts[0])),
@@ -115,6 +204,34 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], Callable[[Record], obje
     (checks.connections_stay_open, hangup_in_a_one_way_cut),
     (checks.the_plant_ends_healthy, lambda r: setattr(r, "verify", (1, "NOT INTACT"))),
     (checks.the_plant_ends_healthy, lambda r: r.events.append({"event": "died", "node": "a"})),
+    (checks.the_plant_ends_healthy, lambda r: note_status(r, 3, 1)),
+    (checks.in_chain_order, swapped_in_one_segment),
+    (checks.no_quorum_no_writes, lambda r: r.schedule.append(Fault(0, "slow-disk", ("a", "b"), 2))),
+    (checks.answers_are_the_controllers_own, refuse),
+    (checks.only_resends_are_marked, lambda r: setattr(r.log[1], "retry_of", 0)),
+    (checks.only_resends_are_marked, names_a_second_attempt),
+    (checks.only_resends_are_marked, marked_repeat),
+    (service.a_healthy_cell_serves, lambda r: setattr(r.requests[0], "answer", None)),
+    (service.a_healthy_cell_serves, lambda r: setattr(r.requests[2], "answer", None)),
+    (service.a_healthy_cell_serves, refuse),
+    (service.the_others_write_on, stall_in_a_followers_pause),
+    (service.doubts_come_from_faults, lambda r: setattr(r.log[0], "outcome", "in_doubt")),
+    (service.refusals_are_true, refuse),
+    (service.refusals_are_true, refused_in_doubt),
+    (service.drops_are_told_where_asked, silent_without_quorum),
+    (service.drops_are_told_where_asked, silent_when_cut_off),
+    (service.drops_are_told_where_asked, silent_on_a_malformed_frame),
+    (service.refused_writes_are_on_record, lambda r: r.log.pop(0)),
+    (service.refused_writes_are_on_record, lambda r: append(r, "refused", (1).to_bytes(8))),
+    (service.the_lead_comes_back, lead_stays_away),
+    (service.logs_are_current, lambda r: note(r, "log", 3, out=r.raw["a"][4])),
+    (service.logs_are_current, lambda r: note(r, "log", 0.5, code=2)),
+    (service.status_tells_the_truth, lambda r: note_status(r, 3, 1)),
+    (service.status_tells_the_truth, lambda r: note_status(r, 3, 1, writable=False)),
+    (service.status_tells_the_truth, lambda r: note_status(r, 3, state="recovering")),
+    (service.status_tells_the_truth, writable_without_quorum),
+    (service.status_tells_the_truth, up_while_dead),
+    (service.the_witness_stays_quiet, lambda r: note(r, "witness", 3, code=1)),
 ]
 
 

@@ -11,6 +11,8 @@ from .record import Logged, Receipt, Record, Request
 SCHEDULE_SLACK = 1.0
 # Allows for the clocks of different machines, and for a write that was already on its way.
 MARGIN = 0.1
+# After a fault and this time, the plant should be as good as new.
+RECOVERY = 2.0
 
 # A write's unit and PDU. The unit is its station's number.
 Key = tuple[int, bytes]
@@ -55,13 +57,30 @@ class Trace:
                 differences[journey.request.node].append(journey.logged.time - journey.request.time)
         return {node: sorted(each)[len(each) // 2] for node, each in differences.items()}
 
+    def calm(self, begin: float, end: float | None = None) -> bool:
+        """Whether this time is clear of the start, of every fault, and of TCP's back-off."""
+        begin, end = begin - self.record.start, (end or begin) - self.record.start
+        for fault in self.record.schedule:
+            backoff = fault.seconds if fault.kind in ("cut-all", "cut-floor") else 0
+            slack = SCHEDULE_SLACK if fault.kind.startswith(("cut", "power", "slow")) else 0
+            over = fault.at + fault.seconds + backoff + slack + RECOVERY
+            if fault.at - 3 * MARGIN < end and begin < over:
+                return False
+        return begin > 0
+
+    def stops(self, node: str) -> list[tuple[float, float]]:
+        """When the node certainly had no process."""
+        running = ("pause", "cut", "slow")
+        return [(a, b) for a, b, kind in self.outages(node) if not kind.startswith(running)]
+
     def outages(self, node: str) -> list[tuple[float, float, str]]:
-        """When the node was certainly not running, and why."""
+        """When the node certainly counted for nothing in a quorum, and why."""
         events = [e for e in self.record.events if e["node"] == node]
         changes = [e for e in events if e["event"] in ("up", "down")]
         spans = [(a["time"], b["time"], a["kind"]) for a, b in pairwise(changes) if "kind" in a]
+        kinds = ("power", "cut-peers", "cut-all", "slow-disk")
         for fault in self.record.schedule:
-            if node in fault.nodes and fault.kind.startswith(("power", "cut-peers", "cut-all")):
+            if node in fault.nodes and fault.kind.startswith(kinds):
                 at = self.record.start + fault.at
                 spans.append((at + SCHEDULE_SLACK, at + fault.seconds, fault.kind))
         return spans
@@ -81,6 +100,20 @@ class Trace:
                 begin, end = max(first[0], second[0]) + MARGIN, min(first[1], second[1]) - MARGIN
                 if begin < end:
                     yield {one, other}, begin, end
+
+    def left_alone(self) -> Iterator[tuple[str, float, float]]:
+        """Each running node that its stations can reach, while it has no quorum."""
+        spans = list(self.without_quorum())
+        for absent, begin, end in spans:
+            for node in set(self.record.raw) - absent:
+                stopped = [o for o in self.outages(node) if o[2] != "cut-peers"]
+                if not any(down - SCHEDULE_SLACK < end and begin < up for down, up, _ in stopped):
+                    yield node, begin, end
+        for node in self.record.raw:
+            for begin, end, kind in self.outages(node):
+                told = any(a < end and begin < b for _, a, b in spans)
+                if kind == "cut-peers" and not told:
+                    yield node, begin + MARGIN, end - MARGIN
 
 
 def pair(journeys: list[Journey], receipts: list[Receipt]) -> None:

@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass
 
 READ, WRITE_ONE, WRITE_MANY, VENDOR = 3, 6, 16, 65
+NO_PATH = 10
 # Linux's socket option, which Python doesn't name.
 SO_TIMESTAMPNS = 35
 
@@ -93,8 +94,12 @@ def write_answer(pdu: bytes) -> bytes:
     """What a controller answers to a write: now and then an exception."""
     serial = serial_of(pdu)
     if serial is not None and serial % 37 == 0:
-        return bytes([pdu[0] | 0x80, 2 + serial % 3])
+        return exception(pdu, 2 + serial % 3)
     return pdu[:1] + pdu[:0:-1] if pdu[0] == VENDOR else pdu[:5]
+
+
+def exception(pdu: bytes, code: int) -> bytes:
+    return bytes([pdu[0] | 0x80, code])
 
 
 def poll_answer(pdu: bytes, controller: int, newest_serial: int) -> bytes:
