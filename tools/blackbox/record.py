@@ -123,7 +123,6 @@ def read_logged(line: Json) -> Logged:
 
 
 def read_stations(lines: Iterable[str], record: Record) -> None:
-    """Gives each answer to an open request with its id: the newest that it fits, or the newest."""
     roles: dict[int, list[str]] = {}
     links: dict[int, tuple[str, int, int]] = {}
     unanswered: dict[tuple[int, int], list[Request]] = {}
@@ -136,13 +135,8 @@ def read_stations(lines: Iterable[str], record: Record) -> None:
         elif kind == "hangup":
             record.hangups.append((when, links[station][0]))
         elif kind == "answer":
-            answer = bytes.fromhex(rest[1])
-            waiting = unanswered.get((links[station][2], int(rest[0])), [])
-            waiting = [r for r in waiting if r.answer is None and r.time <= when]
-            waiting.sort(key=lambda request: wire.write_answer(request.pdu) == answer)
-            if waiting and int(rest[2]) == station:
-                waiting[-1].answer, waiting[-1].answered = answer, when
-            else:
+            same_id = unanswered.get((links[station][2], int(rest[0])), [])
+            if int(rest[2]) != station or not attribute(bytes.fromhex(rest[1]), when, same_id):
                 record.strays.append(f"station {station} at {when}: {rest}")
         else:
             (style, controller), (node, port, link) = roles[station], links[station]
@@ -151,3 +145,21 @@ def read_stations(lines: Iterable[str], record: Record) -> None:
             record.requests.append(request)
             same_id = unanswered.setdefault((link, request.transaction), [])
             same_id[:] = [*same_id[-63:], request]
+
+
+def attribute(answer: bytes, when: float, same_id: list[Request]) -> bool:
+    """Gives an answer to an open request with its id: the newest that it fits, or the newest."""
+    waiting = [r for r in same_id if r.answer is None and r.time <= when]
+    if not waiting:
+        return False
+    chosen = max(reversed(waiting), key=lambda request: wire.write_answer(request.pdu) == answer)
+    if wire.write_answer(chosen.pdu) != answer:
+        # An exception doesn't say which write it's for, so it may have gone to too new a one.
+        for newer in same_id:
+            fits = newer.refused and wire.write_answer(newer.pdu) == answer
+            if fits and chosen.time < newer.time and chosen.pdu[0] == newer.pdu[0]:
+                chosen.answer, chosen.answered = newer.answer, newer.answered
+                chosen = newer
+                break
+    chosen.answer, chosen.answered = answer, when
+    return True

@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from . import checks, service, wire
 from .layout import NODE_NAMES, Controller, Fault
-from .record import Logged, Receipt, Record, Request
+from .record import Logged, Receipt, Record, Request, attribute
 from .trace import Trace
 
 PORT = 6001
@@ -248,3 +248,12 @@ class EachCheck(unittest.TestCase):
                 record = sound_record()
                 spoil(record)
                 self.assertTrue(list(check(Trace(record))))
+
+    def test_an_exception_moves_only_to_an_older_open_write(self) -> None:
+        base = Request(0, "write", 1, "repeat-id", "oven", "a", 9, 1, 0, b"", True)
+        old, new = (replace(base, time=n, pdu=wire.plain_write(1, n)) for n in (1, 2))
+        refusal = wire.exception(new.pdu, wire.NO_PATH)
+        self.assertTrue(attribute(refusal, 3, [old, new]))
+        self.assertFalse(attribute(new.pdu, 4, [new]))
+        self.assertTrue(attribute(new.pdu, 4, [old, new]))
+        self.assertEqual((old.answer, new.answer), (refusal, new.pdu))
