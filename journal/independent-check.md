@@ -2,7 +2,8 @@
 
 qgate's own checker could share a mistake with qgate. So [tools/blackbox](../tools/blackbox/README.md) was written
 from the customer's brief, the interface and the manual, without reading the source or using `qgate plant`.
-The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes and has the latest results.
+The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
+[The third](#the-third-check) has the latest results, and the present state of every finding.
 
 ## The promises that a black box can test
 
@@ -185,3 +186,133 @@ steps, devices' quirks, and a flood.
 
 Of the first check's findings, the early dates and the silence about damaged heads are gone. The schedule that once left
 the lead on the wrong node lost no write in either of two runs.
+
+## The third check
+
+On 208b97b, through 115 faults and 2,095,923 writes, nothing reached a controller unlogged, late, out of chain order or without
+a quorum, no record was forwarded twice, and each cell kept one chain. Six of the 28 checks failed. The worst: a resend can be
+carried out again without `retry_of`, and polls mostly stop while both followers' disks are stalled.
+
+**This too was on one machine.** Six separate machines were asked for, and then four, and neither could be had. The last commit
+that this tool checked on separate machines is still eae674c. The kernel here can't delay packets, so the late receipts seen there remain untested.
+
+### Was the checker strict?
+
+For safety, nearly. For service, no: a gate that dropped every write until the last two seconds would have passed.
+There are 11 new checks, and each has a spoiled record in the self-test.
+
+| gap | now |
+| --- | --- |
+| Two frames swapped within one segment had the same time, and passed as in order | Order goes by their places |
+| `retry_of` could name any earlier attempt, and could mark a repeat of an answered write | It must name a first attempt with the same id, and never marks such a repeat between faults |
+| P1 was tested only by power cuts | With two disks stalled, no write may pass |
+| Nothing bounded losses or doubts | Between faults, at most 1% lost and no doubt. In a fault of one node, the others' gap is at most 150 ms |
+| `on_drop = "exception"` wasn't used | Two controllers have it. An exception must be true, and a node that is left alone must give it |
+| Refused writes, `status` and the one-second rule were tested by one-off probes, and the witness likewise | They are checked all through each run |
+| Nothing checked that the lead returns | Within 1 s of the end of a pause, kill or restart |
+
+The limits of 1%, 150 ms and 1 s are mine, set before the first run. I also doubled the controllers to eight, so that busy resenders
+wouldn't saturate them on a real network.
+
+I corrected one false alarm. A station with a fixed id had seven writes open, and got four exceptions and then an answer. The recorder gave
+an exception to the newest write, and so the answer to the wrong one, which failed three checks. An exception now moves to an older open write if the newer one's own
+answer follows. Each still needs a write of its own that didn't arrive.
+
+### Runs
+
+Three cells on three nodes. With busy resenders each cell got about 1,170 writes and 1,090 polls a second, without skew, over eight
+controllers that answer at once. Everything shared four cores, which other work also used. The disks were loop-mounted ext4 in
+memory, stalled with `fsfreeze`, so a flush cost next to nothing. The namespaces had the fence.
+
+| where | schedule | faults | writes | checks that failed |
+| --- | --- | --- | --- | --- |
+| loopback, no busy resenders | `one-machine` | 11 | 77,762 | none |
+| namespaces | `many-machines` | 40 | 840,879 | resends marked, only resends marked, lead returns |
+| namespaces | the same, with b, c and a for a, b and c | 40 | 858,036 | resends marked, only resends marked, polls go on, `status` |
+| namespaces | `floor-cuts` | 24 | 319,246 | resends marked, the others' gap |
+
+By kind: 14 pauses, 18 kills, 7 planned restarts, 5 reboots, 5 wipes, 5 rollbacks, 3 declarations, 42 cuts, 12 power cuts and 4 disk stalls.
+In the namespaces the median from send to receipt was 2.1 to 2.7 ms. Between faults, 43 of 173,513 pipelined writes were lost, and
+the 99.9th percentile was 20 to 35 ms.
+
+This is the worst that a fault of one node cost one cell there. A cut link cost a cell at most 3 writes.
+
+| fault | node | cases | other stations: lost | in doubt | gap, ms | its own stations: lost | in doubt |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| pause, up to 2 s | follower | 18 | 1 | 0 | 28 | 275 | 0 |
+| | leader | 12 | 6 | 0 | 51 | 279 | 0 |
+| kill, wipe or rollback | follower | 24 | 4 | 0 | 39 | 162 | 0 |
+| | leader | 12 | 8 | 2 | 71 | 163 | 2 |
+| planned restart | either | 18 | 0 | 0 | 35 | 70 | 0 |
+| cut from all, from peers, or one way | follower | 25 | 1 | 0 | 35 | 298 | 0 |
+| | leader | 11 | 11 | 2 | 91 | 293 | 3 |
+| cut from stations and controllers | follower | 34 | 0 | 0 | 29 | 53 | 0 |
+| | leader | 44 | 23 | 6 | 184 | 19 | 3 |
+| power | follower | 7 | 0 | 0 | 26 | 368 | 0 |
+| | leader | 5 | 1 | 1 | 52 | 342 | 2 |
+| stalled disk | either | 6 | 0 | 0 | 19 | 1 | 0 |
+
+After all three lost power for 3 s, the longest gap was 3.5 s, with or without a wiped disk.
+
+### Each promise
+
+| to | promise | result on 208b97b |
+| --- | --- | --- |
+| controllers | P1, also with two disks stalled; P2; P4; no write without a quorum | held |
+| | Only what a station wrote, unchanged, and no malformed frame | held |
+| stations | The controller's own answer; an answered write has arrived; order on a connection; connections stay open | held |
+| | Silence for a drop, or a true exception if asked for; a lone node gives it, leader or not | held |
+| | Polls go on without a quorum | **broken** with both followers' disks stalled; otherwise held |
+| | A healthy cell serves, and doubts come only from faults | held |
+| | A fault of one node costs the others at most 100 ms of writes | **missed twice** |
+| auditors | P3; committed records stay; true outcomes and times; `raw` and `jsonl` agree | held |
+| | Refused writes enter the chain; every node knows a record within a second | held |
+| | `verify` passes, also against three witnesses, which raised no false alarm | held |
+| | A resend has `retry_of` | **broken**: 58 carried out, 7 dropped |
+| | A repeat of an answered write has none | **broken twice** |
+| operators | Nodes come back by themselves, also wiped while a peer is down; `declare-lost` works | held |
+| | `status` has the right exit code and node states | held |
+| | `status` calls a cell writable only if a write can commit | **broken** with both followers' disks stalled |
+| | The lead returns soon after its node | 0.25 to 0.60 s in 24 cases; **2.7 and 3.5 s** in two |
+
+Not tested: that catch-up refuses a history which no second node vouches for (only that honest catch-up still ends), whether a
+resend is answered from the log whenever it could be, the archive, metrics, the console, reloads, key changes, floating addresses,
+full disks, clock steps, devices' quirks, and overload. Exports and damaged files weren't probed again.
+
+### Findings of the third check
+
+All are open. The causes are guesses from outside.
+
+| finding | evidence |
+| --- | --- |
+| If a node is cut from its stations just before it answers, the resend is carried out again without `retry_of` | 52 times in the 24 floor cuts, and 6 in the other runs. The first attempt mostly came through a follower, and the resend through another node 0.1 to 0.3 s later. At least 8 had instead waited out the cut on the same connection, which the manual may excuse. The news that an answer wasn't acknowledged seems to come too late |
+| With both followers' disks stalled, the leader stays, and polls mostly stop | In two cells for 5 s, the leader's stations lost 455 of 514 and 414 of 508 pipelined polls. In the cell that I read, the other nodes did no better. `status` said writable, with a mere warning. If the leader's own disk was one of the two, polls went on and `status` was right |
+| In that stall, the followers' stations mostly got no exception | 49 of 306 in one cell, up to 1 s late. The leader's got all 151. No check judges this |
+| A dropped resend can still lack `retry_of` | 7 times in one run, and none in the others. Six came when the quorum was lost just after the first attempt. Later attempts then name the unlinked one |
+| A repeat of an answered write can get `retry_of` | Twice, with a fixed id, 53 and 61 ms after the answer. It was carried out, so only the label is false. A delayed acknowledgement may be taken for a lost answer |
+| A leader that is cut from its controllers can cost more than 100 ms | Gaps of 156 and 184 ms, in 2 of 44 cases. Both times two more terms began, 3 ms apart |
+| The lead can stay away for seconds | Twice in one cell, whose usual leader had handed over at start-up, before the controllers listened. The manual names no such delay |
+
+### The older findings
+
+| finding | state on 208b97b |
+| --- | --- |
+| A resend is carried out again, unlinked, after a cut between nodes | not seen; but see the cut from stations, above |
+| A dropped resend has no `retry_of` | mostly fixed: 7 in two runs of the schedule that gave 8 in one, with many more resenders now |
+| Early dates after a pause | still fixed |
+| A write was received late, having left on time | unknown: it needs a slow network |
+| The lead doesn't move to the node that bridges a cut link | not seen, in 3 cases with the leader at one end |
+| A poll just before a write can get silence | by design; under 1% between faults |
+| A leader that only stops hearing its peers costs more than a killed one | unchanged, at 91 ms and 11 writes; now in the manual |
+| A backlog is forwarded when a cut heals | unchanged, at 3.2 s; now in the manual |
+
+### Two tests that their authors changed
+
+I read these after the runs, and didn't run them.
+
+- `an_empty_node_catches_up_across_segments_or_from_where_the_archive_ends` (d24f052) is as strict. It now demands a head from every
+  block of both segments, where it had one, and adds a stranger's head. It no longer has a true signature on other records, because that now
+  makes the node refuse the copy, which `a_rewritten_copy_is_refused_before_any_of_it_is_installed` asserts. That test doesn't assert that the head itself isn't kept.
+- `a_long_pipeline_takes_effect_in_order_even_after_a_half_close` (208b97b) is as strict. Its 600 requests, its limits and its exact comparison of
+  the device's order are unchanged. It has 150 reads in place of 200, and runs of three writes in place of two. Since the pattern decided whether
+  it caught a planted bug, a mix of run lengths would be safer than either.
