@@ -14,7 +14,7 @@ use crate::journal::{Journal, Restored};
 use crate::link::Link;
 use crate::replica::Replica;
 use crate::report::{CellStatus, DeclareError};
-use crate::request::{Event, Request, RequestId};
+use crate::request::{Delivery, Event, Request, RequestId};
 use crate::time::{Instant, Now};
 use crate::wire::{self, Message, PACKET_BYTES_MAX, PacketError};
 
@@ -126,10 +126,10 @@ impl<J: Journal> Engine<J> {
         });
     }
 
-    /// Reports that a write's answer could not be given to its station.
-    pub fn handle_undelivered(&mut self, now: Now, write: RequestId) {
+    /// Reports that a write's answer may not have reached its station.
+    pub fn handle_undelivered(&mut self, now: Now, write: RequestId, delivery: Delivery) {
         self.with(now, write.cell, |replica, host| {
-            replica.handle_undelivered(host, write.sequence)
+            replica.handle_undelivered(host, write.sequence, delivery)
         });
     }
 

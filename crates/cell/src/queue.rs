@@ -53,9 +53,17 @@ pub(crate) struct QueuedPoll {
     pub(crate) poll: Poll,
     pub(crate) expires: Instant,
     pub(crate) gate: PollGate,
-    /// How much of the chain must be committed first. Until an earlier write of its connection is,
-    /// another leader may forward that write, whatever this one has made of it.
+    pub(crate) earlier: Earlier,
+}
+
+/// The earlier writes of a poll's connection. Until one is committed or over, another leader may
+/// forward it, whatever this one has made of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Earlier {
+    /// How much of the chain holds them all.
     pub(crate) committed: u64,
+    /// By then each has reached its controller, or never will.
+    pub(crate) over_at: Instant,
 }
 
 /// What a poll waits for, if an earlier write of its connection may be in another node's hands.
@@ -132,7 +140,7 @@ impl Queue {
         let earlier = self.writes.iter().rfind(|(_, write)| write.sender.shares_connection(sender));
         let after = earlier.map_or(0, |&(turn, _)| turn);
         if let Some((_, earlier)) = earlier.filter(|_| queued.poll.term != 0) {
-            queued.committed = queued.committed.max(earlier.write.index + 1);
+            queued.earlier.committed = queued.earlier.committed.max(earlier.write.index + 1);
         }
         self.last_turn += 1;
         self.polls.push_back((self.last_turn, WaitingPoll { queued, after }));
@@ -267,8 +275,9 @@ impl Queue {
     fn first_ready_poll(&self, now: Instant, committed: u64) -> Option<usize> {
         let first_write = self.writes.front().map_or(Turn::MAX, |&(turn, _)| turn);
         self.polls.iter().position(|(_, waiting)| {
+            let earlier = waiting.queued.earlier;
             waiting.after < first_write
-                && waiting.queued.committed <= committed
+                && (earlier.committed <= committed || earlier.over_at <= now)
                 && match waiting.queued.gate {
                     PollGate::Open => true,
                     PollGate::Holds => !self.is_held(),

@@ -56,6 +56,15 @@ pub struct RequestId {
     pub(crate) sequence: u64,
 }
 
+/// What is known of an answer that may not have reached its station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// The station's machine is slow to acknowledge it. A repeat may be a resend, or may not.
+    Unacknowledged,
+    /// The station didn't get it.
+    Missed,
+}
+
 /// Something that the node must act on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {

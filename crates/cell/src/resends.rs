@@ -14,6 +14,7 @@ use qgate_chain::{Answer, Origin, Outcome, Record, WallTime, Write};
 use qgate_modbus::Span;
 use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
 
+use crate::request::Delivery;
 use crate::time::Instant;
 
 /// How long after a write its repeat can be a resend.
@@ -21,8 +22,6 @@ pub(crate) const WINDOW: Duration = Duration::from_secs(10);
 /// How many of a cell's newest writes are remembered in full. A resend of an older one is still
 /// linked to it, but is carried out again, since a write in between may have overlapped it.
 const RECENT_MAX: usize = 2048;
-/// How far back to look for a write that isn't known to be unanswered.
-const SEARCH_MAX: usize = 512;
 /// How many unanswered writes are remembered.
 const UNANSWERED_MAX: usize = 4096;
 
@@ -72,6 +71,8 @@ struct Attempt {
     missed: bool,
     /// It went without an outcome for long enough that its station may have given up.
     was_overdue: bool,
+    /// Its station's machine was slow to acknowledge the answer, and may never have got it.
+    was_unacknowledged: bool,
     /// A later attempt has taken its place.
     superseded: bool,
 }
@@ -109,12 +110,20 @@ impl Resends {
         }
     }
 
-    /// The first attempt at a write that has lain in a paused or cut-off node, if the station has
-    /// meanwhile got a later attempt through. The write is dropped in any case, so this is only a
-    /// label, and may rest on the nodes' wall clocks.
-    pub(crate) fn first_of_overtaken(&self, write: &Write<'_>) -> Option<NonZeroU64> {
-        let (earlier, resent_at) = self.resent.get(&key(write))?;
-        (earlier.time..=*resent_at).contains(&write.time).then_some(earlier.first)
+    /// The first attempt at a write that came too late to be forwarded, perhaps long after the
+    /// station sent it. This is only a label, so it rests on less than [`Self::kinship`] does.
+    pub(crate) fn first_of_expired(&self, write: &Write<'_>) -> Option<NonZeroU64> {
+        let key = key(write);
+        // The station has meanwhile got a later attempt through.
+        let overtaken = self.resent.get(&key).and_then(|(earlier, resent_at)| {
+            (earlier.time..=*resent_at).contains(&write.time).then_some(earlier.first)
+        });
+        if overtaken.is_some() || write.ids_advance {
+            return overtaken;
+        }
+        let earlier = self.recent.iter().rfind(|attempt| attempt.key == key)?;
+        let gave_up = earlier.was_overdue || earlier.port != write.station.port();
+        (gave_up && earlier.has_own_id()).then_some(earlier.first)
     }
 
     fn kinship_to_unanswered(&self, of: u64, first: NonZeroU64) -> Kinship {
@@ -124,19 +133,23 @@ impl Resends {
     /// Looks for an attempt that `write` repeats, though nobody has said that its station missed
     /// the answer. A station that uses one id for everything is never taken to have one.
     fn kinship_to_unlisted(&self, key: u64, write: &Write<'_>) -> Kinship {
-        let mut newest = self.recent.iter().rev().take(SEARCH_MAX);
-        let earlier = newest.find(|attempt| attempt.key == key);
-        let Some(earlier) = earlier.filter(|it| it.ids_advance || it.first.get() != it.index)
-        else {
+        let Some(earlier) = self.recent.iter().rfind(|attempt| attempt.key == key) else {
             return Kinship::Fresh;
         };
+        let has_moved = earlier.port != write.station.port();
+        if earlier.was_unacknowledged && (has_moved || earlier.has_own_id()) {
+            return Kinship::Retry(earlier.first);
+        }
+        if !earlier.has_own_id() {
+            return Kinship::Fresh;
+        }
         // When a cut heals, TCP delivers a write and its resends together.
         let came_before_answer = earlier.result == Fate::Open
             || earlier.origin.incarnation == write.origin.incarnation
                 && write.time.since(earlier.time) < Duration::from_micros(earlier.waited_us.into());
         if came_before_answer {
             self.kinship_to_unanswered(earlier.index, earlier.first)
-        } else if earlier.was_overdue && earlier.port != write.station.port() {
+        } else if earlier.was_overdue && has_moved {
             // The station has given up on a slow answer, and word of that may be on its way. It
             // may also have got the answer, so the write is linked but carried out.
             Kinship::Retry(earlier.first)
@@ -185,6 +198,7 @@ impl Resends {
             result: Fate::Open,
             missed: false,
             was_overdue: false,
+            was_unacknowledged: false,
             superseded: false,
         });
     }
@@ -220,11 +234,15 @@ impl Resends {
         Some(self.recent[self.place(index)?].origin)
     }
 
-    /// The node where this write arrived couldn't give its station the answer.
-    pub(crate) fn missed(&mut self, origin: Origin) {
-        if let Some(attempt) = self.recent.iter_mut().rfind(|attempt| attempt.origin == origin) {
-            attempt.missed = true;
-            attempt.list_in(&mut self.unanswered);
+    /// The node where this write arrived doubts that its station got the answer.
+    pub(crate) fn undelivered(&mut self, origin: Origin, delivery: Delivery) {
+        let Some(attempt) = self.recent.iter_mut().rfind(|it| it.origin == origin) else { return };
+        match delivery {
+            Delivery::Unacknowledged => attempt.was_unacknowledged = true,
+            Delivery::Missed => {
+                attempt.missed = true;
+                attempt.list_in(&mut self.unanswered);
+            }
         }
     }
 
@@ -332,6 +350,11 @@ impl Resends {
 }
 
 impl Attempt {
+    /// Whether its transaction id sets it apart from the station's other commands.
+    fn has_own_id(&self) -> bool {
+        self.ids_advance || self.first.get() != self.index
+    }
+
     fn list_in(&self, unanswered: &mut BTreeMap<u64, Unanswered>) {
         if !self.superseded && unanswered.len() < UNANSWERED_MAX {
             let Self { index, first, at, time, .. } = *self;

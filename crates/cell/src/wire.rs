@@ -5,6 +5,7 @@ use qgate_chain::{DecodeError, DropReason, Hash, Origin, Outcome, WriteRef};
 use serde::{Deserialize, Serialize};
 
 use crate::config::CellId;
+use crate::request::Delivery;
 use crate::status::Status;
 use crate::time::Instant;
 
@@ -94,8 +95,30 @@ pub(crate) enum Message<'a> {
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
     },
-    /// A write's station never got the answer, so it may resend.
-    Missed(Origin),
+    /// A write's station may not have got the answer, so it may resend.
+    Missed(Missed),
+}
+
+/// A write's id. No sequence reaches the top bit, so that says that the answer is only
+/// unacknowledged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Missed(Origin);
+
+impl Missed {
+    const UNACKNOWLEDGED: u64 = 1 << 63;
+
+    pub(crate) fn new(origin: Origin, delivery: Delivery) -> Self {
+        let flag = if delivery == Delivery::Unacknowledged { Self::UNACKNOWLEDGED } else { 0 };
+        Self(Origin { sequence: origin.sequence | flag, ..origin })
+    }
+
+    pub(crate) fn origin(self) -> Origin {
+        Origin { sequence: self.0.sequence & !Self::UNACKNOWLEDGED, ..self.0 }
+    }
+
+    pub(crate) fn delivery(self) -> Delivery {
+        if self.0 == self.origin() { Delivery::Missed } else { Delivery::Unacknowledged }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ use qgate_cell::Instant;
 use qgate_config::{FencePolicy, Plant};
 use qgate_fence::{Fence, Policy};
 pub use queue::{Queue, Request, Work};
+pub use sys::unacknowledged_bytes;
 
 /// Raises the fence on the way to each controller that `node` guards. This blocks.
 ///

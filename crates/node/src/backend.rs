@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -23,13 +24,20 @@ pub(crate) struct AdminBackend {
     loops: Vec<Mailbox>,
     data: PathBuf,
     started_ms: u64,
+    /// Until the loops have their cells, the node would look as if none of them were recovering.
+    is_open: AtomicBool,
     reload_error: Mutex<Option<String>>,
 }
 
 impl AdminBackend {
     pub(crate) fn new(surroundings: Surroundings, loops: Vec<Mailbox>, data: PathBuf) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
-        Self { surroundings, loops, data, started_ms, reload_error: Mutex::default() }
+        let (is_open, reload_error) = Default::default();
+        Self { surroundings, loops, data, started_ms, is_open, reload_error }
+    }
+
+    pub(crate) fn open(&self) {
+        self.is_open.store(true, Ordering::Release);
     }
 
     pub(crate) fn set_reload_error(&self, error: Option<String>) {
@@ -39,6 +47,9 @@ impl AdminBackend {
 
 impl Backend for AdminBackend {
     fn snapshot(&self) -> Result<Snapshot, BackendError> {
+        if !self.is_open.load(Ordering::Acquire) {
+            return Err(BackendError::Unavailable);
+        }
         let Surroundings { setup, store, fence, .. } = &self.surroundings;
         let parts: Vec<_> = self.loops.iter().map(|each| each.ask(Command::Snapshot)).collect();
         let (setup, stats) = (setup.current(), store.stats());

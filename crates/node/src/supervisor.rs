@@ -98,6 +98,7 @@ impl Supervisor {
         let mut supervisor =
             Self { options, surroundings, loops, listeners, cells, backend, admin };
         supervisor.apply(&setup)?;
+        supervisor.backend.open();
         let Surroundings { setup: shared, history, fence, .. } = supervisor.surroundings.clone();
         door::open(peer_port, shared, mailboxes, history)?;
 

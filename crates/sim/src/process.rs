@@ -5,8 +5,8 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use qgate_cell::{
-    CellId, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, RequestId, Restored,
-    Ticket,
+    CellId, Delivery, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, RequestId,
+    Restored, Ticket,
 };
 use qgate_chain::{Summary, Topic, WriteRef};
 
@@ -310,7 +310,9 @@ impl Process {
         if matches!(reply, Reply::Answer(_)) {
             request.heard = env.stations[station_of(request)].is_on(ticket.connection);
             if let Some(write) = write.filter(|_| !request.heard) {
-                self.engine.handle_undelivered(self.now, write);
+                for delivery in [Delivery::Unacknowledged, Delivery::Missed] {
+                    self.engine.handle_undelivered(self.now, write, delivery);
+                }
             }
         }
         request.replies.push((env.now, reply));

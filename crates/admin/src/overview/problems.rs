@@ -103,7 +103,7 @@ impl Found {
                 "Wait for them to catch up. If that stalls, check the links between their peer ports.",
             ),
             (_, false) => (
-                "Writes are refused: the nodes have no leader",
+                "Writes are refused: the nodes have no leader, or no two can flush",
                 "Check the network between their peer ports, and their disks.",
             ),
         };

@@ -263,7 +263,7 @@ impl Replica {
         let in_time = deadline > host.instant();
         write.retry_of = match self.resends.kinship(host.instant(), &write) {
             Kinship::Fresh if in_time => None,
-            Kinship::Fresh => self.resends.first_of_overtaken(&write),
+            Kinship::Fresh => self.resends.first_of_expired(&write),
             Kinship::Repeat { of, .. } if in_time => {
                 return self.answer_resend(host, write, sender, of);
             }

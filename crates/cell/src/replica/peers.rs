@@ -48,7 +48,7 @@ impl Replica {
                 self.handle_polled(host, term, sequence, answer)
             }
             Message::Claim { write, outcome } => self.learn(write, outcome, true),
-            Message::Missed(origin) => self.resends.missed(origin),
+            Message::Missed(missed) => self.resends.undelivered(missed.origin(), missed.delivery()),
         }
         Ok(())
     }

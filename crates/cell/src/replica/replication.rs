@@ -30,6 +30,8 @@ pub(super) struct Upstream {
     ask_at: Instant,
     /// How much of this log is known to equal the upstream's.
     matched: Option<u64>,
+    /// It has said that the next records are only in its history.
+    was_sealed: bool,
     acked: u64,
 }
 
@@ -72,9 +74,20 @@ impl Replica {
         };
         if self.upstream.as_ref().map(|upstream| (upstream.seat, upstream.term)) != choice {
             let ask_at = host.instant();
-            self.upstream =
-                choice.map(|(seat, term)| Upstream { seat, term, ask_at, matched: None, acked: 0 });
+            self.upstream = choice.map(|(seat, term)| Upstream {
+                seat,
+                term,
+                ask_at,
+                matched: None,
+                was_sealed: false,
+                acked: 0,
+            });
         }
+    }
+
+    /// Whether this node must fetch history before it can acknowledge anything new.
+    pub(super) fn lacks_history(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|upstream| upstream.was_sealed)
     }
 
     pub(super) fn forget_upstream(&mut self, seat: usize) {
@@ -121,6 +134,7 @@ impl Replica {
 
         let end = append.from + records.len() as u64;
         upstream.matched = (end >= self.log.base()).then_some(end);
+        upstream.was_sealed = false;
         for (index, (record, hash, carried)) in (append.from..).zip(records) {
             if index < self.log.len() {
                 if self.log.hash_at(index + 1).is_none_or(|known| known == hash) {
@@ -150,6 +164,7 @@ impl Replica {
     pub(super) fn handle_wanted_is_sealed(&mut self, host: &mut Host, seat: usize) {
         if let Some(upstream) = self.upstream.as_mut().filter(|upstream| upstream.seat == seat) {
             upstream.ask_at = host.instant() + ASK_AGAIN_AFTER;
+            upstream.was_sealed = true;
             let from = self.seats[seat].peer;
             host.events.push_back(Event::FetchHistory { cell: self.id, from });
         }

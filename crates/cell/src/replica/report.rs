@@ -6,6 +6,10 @@ use crate::journal::Life;
 use crate::relay::Route;
 use crate::report::{CellStatus, Phase};
 use crate::status::{Fitness, Status};
+use crate::time::Instant;
+
+/// A cell takes no writes if one is still uncommitted this many deadlines after its own.
+const STUCK_DEADLINES: u32 = 3;
 
 impl Replica {
     pub(crate) fn status(&self, host: &Host) -> CellStatus {
@@ -28,9 +32,9 @@ impl Replica {
         let followers = SEATS.into_iter().filter(|_| matches!(self.role, Role::Leader(_)));
         let unreached = self.controllers.iter().filter(|c| c.is_unreached(host.instant()));
         CellStatus {
-            phase: self.phase(),
+            phase: if self.lacks_history() { Phase::Recovering } else { self.phase() },
             leader,
-            writable,
+            writable: writable && !self.is_stuck(host),
             term: self.ballot.term,
             committed: self.committed().len(),
             len: self.log.len(),
@@ -49,6 +53,14 @@ impl Replica {
             unreached: unreached.map(|controller| controller.config.name.clone()).collect(),
             counters: self.counters,
         }
+    }
+
+    /// Whether a record has waited far too long to commit, as when two disks have stalled.
+    fn is_stuck(&self, host: &Host) -> bool {
+        let uncommitted = self.committed().len()..self.log.urgent_len();
+        let mut expiries = uncommitted.filter_map(|index| Some(self.log.get(index)?.expires));
+        let first = expiries.find(|&expires| expires != Instant::default());
+        first.is_some_and(|at| host.instant().since(at) > host.timing.deadline * STUCK_DEADLINES)
     }
 
     /// Whether stopping now would cost no write, outcome or answer.

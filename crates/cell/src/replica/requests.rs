@@ -6,10 +6,11 @@ use super::{Replica, Role, SEATS};
 use crate::config::ControllerId;
 use crate::dispatch::{Poll, Sender};
 use crate::host::Host;
-use crate::queue::{PollGate, QueuedPoll};
+use crate::queue::{Earlier, PollGate, QueuedPoll};
 use crate::relay::{Outgoing, Payload, Route};
-use crate::request::Request;
-use crate::wire::{self, Message, Neighbour, Offer, RelayedPoll};
+use crate::request::{Delivery, Request};
+use crate::time::drift;
+use crate::wire::{self, Message, Missed, Neighbour, Offer, RelayedPoll};
 
 /// A note's text is cut to this length.
 const NOTE_BYTES_MAX: usize = 1024;
@@ -42,11 +43,17 @@ impl Replica {
     }
 
     /// Tells all three nodes that the station of this node's write may resend it.
-    pub(crate) fn handle_undelivered(&mut self, host: &mut Host, sequence: u64) {
+    pub(crate) fn handle_undelivered(
+        &mut self,
+        host: &mut Host,
+        sequence: u64,
+        delivery: Delivery,
+    ) {
         let origin = host.origin(sequence);
-        self.resends.missed(origin);
+        self.resends.undelivered(origin, delivery);
+        let message = Message::Missed(Missed::new(origin, delivery));
         for seat in SEATS {
-            host.link_mut(self.seats[seat].peer).post(self.id, &Message::Missed(origin));
+            host.link_mut(self.seats[seat].peer).post(self.id, &message);
         }
     }
 
@@ -110,7 +117,7 @@ impl Replica {
 
     pub(super) fn sweep_requests(&mut self, host: &mut Host) {
         for sequence in self.relay.sweep(host, self.log.committed(), &mut self.counters) {
-            self.handle_undelivered(host, sequence);
+            self.handle_undelivered(host, sequence, Delivery::Missed);
         }
     }
 
@@ -265,8 +272,10 @@ impl Replica {
         }
         let controller = &mut self.controllers[poll.controller.slot];
         let expires = host.instant() + controller.config.timeout;
+        let deadline = host.timing.deadline;
+        let earlier = Earlier { committed, over_at: host.instant() + deadline + drift(deadline) };
         let refused = match gate {
-            Some(gate) => controller.queue.push_poll(QueuedPoll { poll, expires, gate, committed }),
+            Some(gate) => controller.queue.push_poll(QueuedPoll { poll, expires, gate, earlier }),
             None => Some(poll),
         };
         if let Some(poll) = refused {

@@ -153,10 +153,10 @@ impl EventLoop {
         self.glance()?;
         self.lines.drive(&mut self.engine, LAST_SPELL);
         self.handle_events();
-        self.stations.write();
-        self.stations.acknowledge(now.instant);
-        while let Some(write) = self.stations.poll_undelivered() {
-            self.engine.handle_undelivered(now, write);
+        self.stations.write(now.instant);
+        self.stations.handle_time(now.instant);
+        while let Some((write, delivery)) = self.stations.poll_undelivered() {
+            self.engine.handle_undelivered(now, write, delivery);
         }
         if now.instant >= self.sweep_at {
             self.sweep(now.instant);

@@ -1,16 +1,16 @@
 //! One station's connection: requests in, replies out.
 
-use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::net::TcpStream;
-use qgate_cell::{Instant, Now, RequestId};
+use qgate_cell::{Delivery, Instant, Now, RequestId};
 use qgate_modbus::{Frame, FramingError};
 
 use super::acknowledgements::{Acknowledgements, KERNEL_DELAY_MAX};
 use super::arrival::{self, Receipt};
+use super::delivery::Answers;
 use crate::clock;
 
 /// A connection isn't read while this many of its requests are open.
@@ -44,8 +44,7 @@ pub(super) struct Connection {
     /// Kept once the station has sent a request without waiting for the one before.
     acknowledgements: Option<Acknowledgements>,
     unsent: Vec<u8>,
-    /// The writes whose answers are in `unsent`, each with the offset of its end.
-    unsent_answers: VecDeque<(usize, RequestId)>,
+    answers: Answers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +100,7 @@ impl Connection {
             last_transaction: None,
             acknowledgements: None,
             unsent: Vec::new(),
-            unsent_answers: VecDeque::new(),
+            answers: Answers::new(),
         }
     }
 
@@ -152,11 +151,11 @@ impl Connection {
     /// Adds a reply to what the next [`Self::write`] sends.
     pub(super) fn push_reply(&mut self, frame: Frame<'_>, answers: Option<RequestId>) {
         frame.encode(&mut self.unsent);
-        self.unsent_answers.extend(answers.map(|write| (self.unsent.len(), write)));
+        answers.into_iter().for_each(|write| self.answers.push(write, self.unsent.len()));
     }
 
     /// Sends as much as the socket takes, in one call.
-    pub(super) fn write(&mut self) -> io::Result<()> {
+    pub(super) fn write(&mut self, now: Instant) -> io::Result<()> {
         if self.unsent.is_empty() {
             return Ok(());
         }
@@ -167,10 +166,7 @@ impl Connection {
         self.acknowledgements.iter_mut().for_each(|owed| owed.handle_sent(clock::instant));
         self.unsent.drain(..sent);
         self.unsent.shrink_to(4096);
-        self.unsent_answers.retain_mut(|(end, _)| {
-            *end = end.saturating_sub(sent);
-            *end > 0
-        });
+        self.answers.handle_sent(now, sent);
         Ok(())
     }
 
@@ -186,6 +182,16 @@ impl Connection {
         self.acknowledgements.iter_mut().for_each(|owed| owed.handle_sent(clock::instant));
     }
 
+    /// When to call [`Self::check_delivery`].
+    pub(super) fn check_delivery_at(&self) -> Option<Instant> {
+        self.answers.due_at()
+    }
+
+    /// Reports the answers to writes that the station's machine is slow to acknowledge.
+    pub(super) fn check_delivery(&mut self, now: Instant, report: impl FnMut(RequestId, Delivery)) {
+        self.answers.check(now, qgate_device::unacknowledged_bytes(&self.socket), report);
+    }
+
     pub(super) fn unsent_bytes(&self) -> usize {
         self.unsent.len()
     }
@@ -197,7 +203,7 @@ impl Connection {
 
     /// Closes the connection, and names the writes whose answers never left.
     pub(super) fn close(self) -> impl Iterator<Item = RequestId> {
-        self.unsent_answers.into_iter().map(|(_, write)| write)
+        self.answers.into_unsent()
     }
 
     fn read_frames(

@@ -7,15 +7,16 @@ mod acknowledgements;
 mod admission;
 mod arrival;
 mod connection;
+mod delivery;
 mod port;
+mod timers;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
-use qgate_cell::{ControllerId, Instant, Now, Reply, Request, RequestId, Ticket};
+use qgate_cell::{ControllerId, Delivery, Instant, Now, Reply, Request, RequestId, Ticket};
 use qgate_config::OnDrop;
 use qgate_modbus::{Access, Exception, FRAME_LEN_MAX, Frame, Malformed};
 use slab::Slab;
@@ -23,6 +24,7 @@ use slab::Slab;
 use self::connection::{Arrived, Connection, ReadError};
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
+use self::timers::{Timer, Timers};
 use crate::clock;
 use crate::throttle::Throttle;
 
@@ -47,10 +49,9 @@ pub(crate) struct Stations {
     /// When the last spell of reading ended.
     read_at: Instant,
     to_write: Vec<u64>,
-    /// Connections that are owed an acknowledgement, soonest first.
-    to_acknowledge: BinaryHeap<Reverse<(Instant, u64)>>,
+    timers: Timers,
     unsent_bytes: usize,
-    undelivered: Vec<RequestId>,
+    undelivered: Vec<(RequestId, Delivery)>,
     scratch: Box<[u8; FRAME_LEN_MAX + READ_BYTES_MAX]>,
     crowding_log: Throttle,
 }
@@ -80,7 +81,7 @@ impl Stations {
             to_read: VecDeque::new(),
             read_at: Instant::default(),
             to_write: Vec::new(),
-            to_acknowledge: BinaryHeap::new(),
+            timers: Timers::new(),
             unsent_bytes: 0,
             undelivered: Vec::new(),
             scratch: Box::new([0; _]),
@@ -127,7 +128,7 @@ impl Stations {
     pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply, write: Option<RequestId>) {
         let answers = write.filter(|_| matches!(reply, Reply::Answer(_)));
         let Some(slot) = self.slot_of(ticket.connection) else {
-            self.undelivered.extend(answers);
+            self.undelivered.extend(answers.map(missed));
             return;
         };
         let connection = &mut self.connections[slot];
@@ -141,7 +142,7 @@ impl Stations {
         if let Some(pdu) = pdu {
             // A station that has sent its FIN still gets the answer, in case it only half closed.
             let hung_up = connection.has_hung_up();
-            self.undelivered.extend(answers.filter(|_| hung_up));
+            self.undelivered.extend(answers.filter(|_| hung_up).map(missed));
             let frame = Frame { transaction: ticket.transaction, unit: ticket.unit, pdu };
             self.unsent_bytes += frame.wire_len();
             connection.push_reply(frame, answers.filter(|_| !hung_up));
@@ -150,14 +151,16 @@ impl Stations {
     }
 
     /// Sends each connection's replies in one call, and closes the connections that are over.
-    pub(crate) fn write(&mut self) {
+    pub(crate) fn write(&mut self, now: Instant) {
         let mut to_write = std::mem::take(&mut self.to_write);
         for id in to_write.drain(..) {
             let Some(slot) = self.slot_of(id) else { continue };
             let connection = &mut self.connections[slot];
             connection.queued_to_write = false;
             self.unsent_bytes -= connection.unsent_bytes();
-            let result = connection.write();
+            let was_due_at = Timer::CheckDelivery.due_at(connection);
+            let result = connection.write(now);
+            Timer::CheckDelivery.reset(&mut self.timers, connection, was_due_at);
             self.unsent_bytes += connection.unsent_bytes();
             let hoards = connection.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
             if result.is_err() || hoards || connection.is_finished() {
@@ -169,28 +172,8 @@ impl Stations {
         self.to_write = to_write;
     }
 
-    /// Sends the acknowledgements that no reply has carried in time. Call it after [`Self::write`].
-    pub(crate) fn acknowledge(&mut self, now: Instant) {
-        while let Some(&Reverse((due_at, id))) = self.to_acknowledge.peek() {
-            let owed = self
-                .slot_of(id)
-                .filter(|&slot| self.connections[slot].acknowledge_at() == Some(due_at));
-            match owed {
-                Some(_) if due_at > now => return,
-                Some(slot) => self.connections[slot].acknowledge(),
-                None => {}
-            }
-            self.to_acknowledge.pop();
-        }
-    }
-
-    /// When to call [`Self::acknowledge`] next.
-    pub(crate) fn wake_at(&self) -> Instant {
-        self.to_acknowledge.peek().map_or(Instant::NEVER, |&Reverse((due_at, _))| due_at)
-    }
-
-    /// The next write whose answer could not be given to its station.
-    pub(crate) fn poll_undelivered(&mut self) -> Option<RequestId> {
+    /// The next write whose answer may not have reached its station.
+    pub(crate) fn poll_undelivered(&mut self) -> Option<(RequestId, Delivery)> {
         self.undelivered.pop()
     }
 
@@ -246,15 +229,13 @@ impl Stations {
             }
             access.is_ok()
         };
-        let was_due_at = connection.acknowledge_at();
+        let was_due_at = Timer::Acknowledge.due_at(connection);
         match connection.read(now, &mut self.scratch[..], take) {
             Ok(()) => {}
             Err(ReadError::Io(_)) => return self.close(slot),
             Err(error) => port.count_malformed(now.instant, station, error),
         }
-        if let Some(due_at) = connection.acknowledge_at().filter(|&at| Some(at) != was_due_at) {
-            self.to_acknowledge.push(Reverse((due_at, id)));
-        }
+        Timer::Acknowledge.reset(&mut self.timers, connection, was_due_at);
         if port.plan.settings.on_drop == OnDrop::Exception {
             for (Ticket { transaction, unit, .. }, pdu) in refusals {
                 let frame = Frame { transaction, unit, pdu: &pdu };
@@ -286,7 +267,7 @@ impl Stations {
         let connection = self.connections.remove(slot);
         self.ports[connection.port].connections -= 1;
         self.unsent_bytes -= connection.unsent_bytes();
-        self.undelivered.extend(connection.close());
+        self.undelivered.extend(connection.close().map(missed));
     }
 
     /// Where a connection is, unless it has been closed.
@@ -294,6 +275,10 @@ impl Stations {
         let slot = (id % (1 << SLOT_BITS)) as usize;
         self.connections.get(slot).filter(|connection| connection.id == id).map(|_| slot)
     }
+}
+
+fn missed(write: RequestId) -> (RequestId, Delivery) {
+    (write, Delivery::Missed)
 }
 
 /// What a device would answer to a request that is malformed in this way.

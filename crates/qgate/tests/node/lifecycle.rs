@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
-use qgate_admin::Snapshot;
+use qgate_admin::{Client, Snapshot};
 use qgate_config::{Address, Cell, Controller, Plant};
 use qgate_plant::{Cluster, Signal};
 
@@ -27,6 +27,19 @@ fn reload(cluster: &Cluster, plant: &Plant) {
             && node.cells.iter().all(|cell| cell.status.writable)
     };
     (0..3).for_each(|node| await_snapshot(plant, node, is_ready));
+}
+
+#[test]
+fn a_starting_node_reports_all_its_cells_or_nothing() {
+    let mut cluster = Cluster::launch(QGATE, "--cells 30 --deadline-ms 1000").unwrap();
+    let plant = Plant::load(cluster.scenario.plant_file()).unwrap();
+    let client = Client::new(&plant).unwrap();
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start().unwrap();
+    let first = (0..1_000_000)
+        .find_map(|_| client.report(&plant.nodes[0].name).ok())
+        .expect("the node starts");
+    assert_eq!(first.snapshot.cells.len(), 30);
 }
 
 #[test]

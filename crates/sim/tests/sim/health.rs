@@ -1,5 +1,6 @@
 //! A plant that is left alone.
 
+use qgate_cell::Phase;
 use qgate_sim::{Fault, Moment, SEATS, Settings, Weather, World, ms};
 
 use crate::{A, B, C, FOR_GOOD, forwards, on_one_cell, passes, plant};
@@ -60,6 +61,34 @@ fn memory_does_not_grow_with_history() {
     // Both are longer than the ten seconds for which writes are remembered.
     let (short, long) = (heap_after(15), heap_after(60));
     assert!(long < short * 3 / 2, "{short} bytes grew to {long}");
+}
+
+#[test]
+fn leader_whose_followers_cannot_flush_says_so_and_goes_on_polling() {
+    on_one_cell(|mut world| {
+        [B, C].into_iter().for_each(|seat| world.inject(Fault::StallDisk(seat), ms(1_000)));
+        world.write(A, 0);
+        let poll = world.poll(A, 0).unwrap();
+        world.run_for(ms(100));
+        assert!(world.history().requests[poll].answer().is_some());
+        world.run_for(ms(200));
+        assert!(SEATS.into_iter().all(|seat| !world.status(seat, 0).unwrap().writable));
+        passes(world);
+    });
+}
+
+#[test]
+fn node_that_must_fetch_history_says_that_it_is_recovering() {
+    on_one_cell(|mut world| {
+        world.set_loaded(true);
+        world.inject(Fault::Kill(B, Moment::Now), ms(2_000));
+        world.run_for(ms(1_999));
+        let is_in =
+            |phase| move |world: &World| world.status(B, 0).is_some_and(|it| it.phase == phase);
+        assert!(world.run_until(ms(100), is_in(Phase::Recovering)));
+        assert!(world.run_until(ms(3_000), is_in(Phase::Active)));
+        passes(world);
+    });
 }
 
 #[test]

@@ -173,6 +173,21 @@ fn resend_that_lay_in_a_cut_off_node_is_linked_though_a_later_one_overtook_it() 
 }
 
 #[test]
+fn dropped_resend_is_linked_though_no_node_knew_that_the_answer_was_lost() {
+    on_one_cell(|mut world| {
+        assert!(forwards(&mut world, B));
+        let first = write(&mut world, B);
+        world.inject(Fault::Isolate(C), ms(300));
+        world.run_for(ms(30));
+        let again = world.resend_through(C, first).unwrap();
+        world.run_for(ms(600));
+        let history = passes(world);
+        let first_index = NonZeroU64::new(logged(&history, first).unwrap().0);
+        assert_eq!(logged(&history, again).unwrap().1.retry_of, first_index);
+    });
+}
+
+#[test]
 fn resend_that_catches_up_with_its_write_is_linked_to_it() {
     on_one_cell(|mut world| {
         assert!(forwards(&mut world, B));
