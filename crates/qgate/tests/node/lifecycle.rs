@@ -31,15 +31,17 @@ fn reload(cluster: &Cluster, plant: &Plant) {
 
 #[test]
 fn a_starting_node_reports_all_its_cells_or_nothing() {
-    let mut cluster = Cluster::launch(QGATE, "--cells 30 --deadline-ms 1000").unwrap();
+    let mut cluster = Cluster::launch(QGATE, "--cells 200 --controllers 1 --deadline-ms 1000").unwrap();
     let plant = Plant::load(cluster.scenario.plant_file()).unwrap();
     let client = Client::new(&plant).unwrap();
     cluster.nodes[0].kill();
+    // Making each cell's folder takes a while.
+    fs::remove_dir_all(&cluster.nodes[0].data).unwrap();
     cluster.nodes[0].start().unwrap();
     let first = (0..1_000_000)
         .find_map(|_| client.report(&plant.nodes[0].name).ok())
         .expect("the node starts");
-    assert_eq!(first.snapshot.cells.len(), 30);
+    assert_eq!(first.snapshot.cells.len(), 200);
 }
 
 #[test]
