@@ -24,13 +24,24 @@ const COULD_NOT_RUN: u8 = 2;
 fn main() -> ExitCode {
     let cli = Cli::parse();
     let diagnostics = logging::start(&cli.logging);
+    let is_node = matches!(cli.command, commands::Command::Run(_));
     let result = cli.command.run();
     drop(diagnostics);
-    result.unwrap_or_else(|error| {
+    let code = result.unwrap_or_else(|error| {
         let reader_left = |cause: &io::Error| cause.kind() == io::ErrorKind::BrokenPipe;
         if !error.downcast_ref().is_some_and(reader_left) {
             eprintln!("error: {error:#}");
         }
         ExitCode::from(COULD_NOT_RUN)
-    })
+    });
+    if is_node {
+        // Threads may still be in TLS handshakes, and the crypto library aborts if one asks for
+        // random bytes after its exit handler has run. This skips such handlers.
+        signal_hook::low_level::exit(if code == ExitCode::SUCCESS {
+            0
+        } else {
+            COULD_NOT_RUN.into()
+        });
+    }
+    code
 }

@@ -31,7 +31,8 @@ fn reload(cluster: &Cluster, plant: &Plant) {
 
 #[test]
 fn a_starting_node_reports_all_its_cells_or_nothing() {
-    let mut cluster = Cluster::launch(QGATE, "--cells 200 --controllers 1 --deadline-ms 1000").unwrap();
+    let mut cluster =
+        Cluster::launch(QGATE, "--cells 200 --controllers 1 --deadline-ms 1000").unwrap();
     let plant = Plant::load(cluster.scenario.plant_file()).unwrap();
     let client = Client::new(&plant).unwrap();
     cluster.nodes[0].kill();
