@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -155,9 +156,12 @@ def attribute(answer: bytes, when: float, same_id: list[Request]) -> bool:
     chosen = max(reversed(waiting), key=lambda request: wire.write_answer(request.pdu) == answer)
     if wire.write_answer(chosen.pdu) != answer:
         # An exception doesn't say which write it's for, so it may have gone to too new a one.
-        for newer in same_id:
+        # It can't be for a write that the gate had already passed over to answer a later one.
+        later = [r for r in same_id if r.time > chosen.time]
+        passed_over = min((r.answered for r in later if r.answer and not r.refused), default=inf)
+        for newer in later:
             fits = newer.refused and wire.write_answer(newer.pdu) == answer
-            if fits and chosen.time < newer.time and chosen.pdu[0] == newer.pdu[0]:
+            if fits and newer.answered <= passed_over and chosen.pdu[0] == newer.pdu[0]:
                 chosen.answer, chosen.answered = newer.answer, newer.answered
                 chosen = newer
                 break

@@ -49,5 +49,9 @@ def examine(
             findings.append(f"FAILED in {cell}: {check.__name__}, {len(evidence)} times")
             findings += [f"    {each}" for each in evidence[:SHOWN_FINDINGS]]
     returns = [round(seconds, 2) for _, seconds in service.lead_returns(trace)]
-    totals = f"{score.totals(trace)}; the lead came back after {returns} s"
+    outage = max((seconds for _, seconds in service.outages(trace)), default=0)
+    totals = (
+        f"{score.totals(trace)}; the lead came back after {returns} s; "
+        f"the other stations' longest outage was {outage * 1e3:.0f} ms"
+    )
     return [*score.rows(trace), totals], findings

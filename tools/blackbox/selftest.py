@@ -127,6 +127,18 @@ def marked_repeat(record: Record) -> None:
 def stall_in_a_followers_pause(record: Record) -> None:
     record.schedule.append(Fault(0.5, "pause", ("c",), 0.3))
     del record.receipts[:2]
+    record.requests[1].time += 0.005
+
+
+def stall_across_controllers(record: Record) -> None:
+    stall_in_a_followers_pause(record)
+    record.requests[1].controller = "pump"
+
+
+def one_write_held_back(record: Record) -> None:
+    record.schedule.append(Fault(0.5, "pause", ("c",), 0.3))
+    record.requests[0].answered = record.receipts[0].time = 0.751
+    del record.requests[1], record.receipts[1]
 
 
 def refused_in_doubt(record: Record) -> None:
@@ -215,6 +227,8 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], Callable[[Record], obje
     (service.a_healthy_cell_serves, lambda r: setattr(r.requests[2], "answer", None)),
     (service.a_healthy_cell_serves, refuse),
     (service.the_others_write_on, stall_in_a_followers_pause),
+    (service.the_others_write_on, stall_across_controllers),
+    (service.the_others_write_on, one_write_held_back),
     (service.doubts_come_from_faults, lambda r: setattr(r.log[0], "outcome", "in_doubt")),
     (service.refusals_are_true, refuse),
     (service.refusals_are_true, refused_in_doubt),
@@ -257,3 +271,22 @@ class EachCheck(unittest.TestCase):
         self.assertFalse(attribute(new.pdu, 4, [new]))
         self.assertTrue(attribute(new.pdu, 4, [old, new]))
         self.assertEqual((old.answer, new.answer), (refusal, new.pdu))
+
+    def test_an_exception_cannot_hide_behind_a_write_that_was_passed_over(self) -> None:
+        base = Request(0, "write", 1, "repeat-id", "oven", "a", 9, 1, 0, b"", True)
+        same_id = [replace(base, time=n, pdu=wire.plain_write(1, n)) for n in (1, 2, 3)]
+        stale, answered, new = same_id
+        attribute(answered.pdu, 2.5, same_id)
+        attribute(wire.exception(new.pdu, wire.NO_PATH), 3.5, same_id)
+        attribute(new.pdu, 4, same_id)
+        self.assertTrue(new.refused)
+        record = sound_record()
+        record.requests.append(stale)
+        tell_of_drops(record)
+        self.assertTrue(list(checks.answers_are_the_controllers_own(Trace(record))))
+
+    def test_idle_stations_are_no_outage(self) -> None:
+        record = sound_record()
+        stall_in_a_followers_pause(record)
+        del record.requests[1]
+        self.assertEqual(list(service.the_others_write_on(Trace(record))), [])

@@ -7,17 +7,18 @@ import json
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
+from math import inf
 
 from . import score
 from .checks import Findings, check
-from .layout import Fault
+from .layout import SLUGGISH, Fault
 from .record import Json, Request
 from .trace import MARGIN, Trace
 
 # The manual gives no figure for losses between faults. This is 20 times the README's for a flood.
 CALM_LOSS = 0.01
-# The manual's dearest fault of one node costs 100 ms of writes; the next may then take 50 ms.
-LONGEST_GAP = 0.15
+# The manual's dearest fault of one node costs 100 ms of writes.
+LONGEST_OUTAGE = 0.1
 # The lead goes back 250 ms after a node has started, linked up and caught up.
 LEAD_RETURNS = 1.0
 
@@ -54,14 +55,44 @@ def a_healthy_cell_serves(trace: Trace) -> Findings:
 
 @check
 def the_others_write_on(trace: Trace) -> Findings:
-    writes = pipelined_writes(trace)
+    for fault, seconds in outages(trace):
+        if seconds > LONGEST_OUTAGE:
+            yield f"writes went unserved for {seconds * 1e3:.0f} ms in {fault}"
+
+
+def outages(trace: Trace) -> Iterator[tuple[Fault, float]]:
+    """For each fault, the longest time from a first unserved write of other stations to a last.
+
+    An outage lasts until each controller that missed a write has taken one of theirs in time. The
+    wait for that write isn't counted, since its stations may have had nothing to send.
+    """
+    record = trace.record
+    writes = [r for r in record.requests if r.kind == "write" and r.sent]
     times = [request.time for request in writes]
     for fault in single_faults(trace):
-        at = trace.record.start + fault.at
-        during = writes[bisect_left(times, at) : bisect_left(times, at + fault.seconds + 1)]
-        gap = score.longest_gap(trace, [r for r in during if r.node not in fault.nodes])
-        if gap > LONGEST_GAP:
-            yield f"a controller got nothing for {gap * 1e3:.0f} ms in {fault}"
+        at = record.start + fault.at
+        began = longest = 0.0
+        missed: set[str] = set()
+        for write in writes[bisect_left(times, at) : bisect_left(times, at + fault.seconds + 1)]:
+            if write.node in fault.nodes or write.controller == SLUGGISH:
+                continue
+            if on_time(trace, write):
+                missed.discard(write.controller)
+                continue
+            began = began if missed else write.time
+            missed.add(write.controller)
+            delay = score.delay(trace, write) if write.style == "pipeline" else inf
+            overdue = delay - record.deadline if delay < inf else 0
+            longest = max(longest, write.time + overdue - began)
+        yield fault, longest
+
+
+def on_time(trace: Trace, write: Request) -> bool:
+    """Whether it arrived within the deadline. A resend may be answered from the log instead."""
+    due = write.time + trace.record.deadline
+    receipts = trace.received.get((write.station, write.pdu), [])
+    answered = bool(receipts and write.answer) and not write.refused and write.answered <= due
+    return answered or any(write.time <= receipt.time <= due for receipt in receipts)
 
 
 @check
