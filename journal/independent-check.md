@@ -3,7 +3,7 @@
 qgate's own checker could share a mistake with qgate. So [tools/blackbox](../tools/blackbox/README.md) was written
 from the customer's brief, the interface and the manual, without reading the source or using `qgate plant`.
 The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
-[The third](#the-third-check) has the latest results, and the present state of every finding.
+[A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) has the latest results, and the present state of every finding.
 
 ## The promises that a black box can test
 
@@ -281,7 +281,7 @@ full disks, clock steps, devices' quirks, and overload. Exports and damaged file
 
 ### Findings of the third check
 
-All are open. The causes are guesses from outside.
+All were open on 208b97b. The causes are guesses from outside.
 
 | finding | evidence |
 | --- | --- |
@@ -316,3 +316,101 @@ I read these after the runs, and didn't run them.
 - `a_long_pipeline_takes_effect_in_order_even_after_a_half_close` (208b97b) is as strict. Its 600 requests, its limits and its exact comparison of
   the device's order are unchanged. It has 150 reads in place of 200, and runs of three writes in place of two. Since the pattern decided whether
   it caught a planted bug, a mix of run lengths would be safer than either.
+
+## The fourth check
+
+On 551772f, through 144 faults and 2,778,752 writes, nothing reached a controller unlogged, out of chain order or without a quorum, no
+record was forwarded twice, and each cell kept one chain. No write left its node late, but **on six separate machines six were received late**.
+Three of the 28 checks failed in namespaces, and seven on the machines. `retry_of` is still wrong at times, in both directions.
+
+The machines were had at the third request. My first run on them was void, because a wrong path started no node.
+
+### Was the checker right?
+
+**`attribute` was no longer as strict.** An exception could move to any older open write with the same id, however stale. So one
+silent drop would have hidden a later write that was refused and then carried out. Now it can't move to a write that the gate had
+already passed over to answer a later one. The self-test has that case, and the third check's three namespace records raise no alarm.
+
+**`the_others_write_on` was wrong.** It timed a lost write until its controller next got any, which includes the time in which
+stations sent nothing. In a run that failed it with 151 ms, that controller's last lost write was sent 46 ms after the cut,
+and the next, at 165 ms, arrived in 0.9 ms. The third check's gaps of 156 and 184 ms were such false alarms too.
+
+It now times an *outage*: from the first to the last write of the other stations that missed its deadline, until every controller that
+missed one has taken another in time. Those three come to 54, 52 and 56 ms. The limit is the manual's 100 ms, set before I ran it; the old 150 ms
+was that plus a deadline for the next write. It passes a silence in which nothing was offered, which the old one failed. In return it counts
+resenders' writes, joins losses across controllers, and doesn't let the failed node's own stations end an outage. The self-test has
+three cases that fail and an idle one that passes. The scores still show the plain gap.
+
+### Runs
+
+The load is that of the third check, with busy resenders: in namespaces about 1,200 writes and 1,100 polls a second for each of three cells, without skew, over
+controllers that answer at once. The namespaces shared four cores with other work, and their disks were in memory. All runs had the fence.
+
+| where | schedule | faults | writes | checks that failed |
+| --- | --- | --- | --- | --- |
+| namespaces | `many-machines` | 40 | 879,791 | lead returns |
+| namespaces | the same, with b, c and a for a, b and c | 40 | 890,414 | resends marked, only resends marked |
+| namespaces | `floor-cuts` | 24 | 330,725 | resends marked |
+| six machines | `many-machines` | 40 | 677,822 | on time, times of arrival, resends marked, only resends marked, a healthy cell serves, the others write on, lead returns |
+
+In the namespaces there were 12 pauses, 14 kills, 6 planned restarts, 4 reboots, 4 wipes, 4 rollbacks, 2 declarations, 42 cuts, 12 power cuts and 4 disk stalls.
+The median from send to receipt was 1.6 to 2.2 ms. Between faults, none of 173,293 pipelined writes was lost, and the 99.9th percentile was 10 to 24 ms.
+A follower's fault cost a cell's other stations at most 1 write. A leader's cost them at most 6, or 28 if it was cut from the controllers alone.
+The longest outage was 63 ms.
+
+The six machines had two cores each and a round trip of 2 ms or more. They had 6 pauses, 7 kills, 3 planned restarts, 2 reboots, 2 wipes, 2 rollbacks,
+1 declaration, 9 cuts, 6 power cuts and 2 slow disks. Each cell got about 930 writes and 860 polls a second, and **the nodes' machines were
+saturated**: 81 to 100% of their quota near the end, measured from outside. Flush times weren't measured. The median was 8 to 9 ms. Between faults, 367 of 80,929 pipelined
+writes were lost, so the 99.9th percentile is infinite; most drops were `controller_busy`. The lead also changed 61 times between faults.
+A fault of one node cost a cell's other stations at most 55 writes, in a cut from the controllers, and that includes such losses.
+
+### Each promise
+
+| promise | namespaces | six machines |
+| --- | --- | --- |
+| P1, P3, P4 and P5, with polls going on, also with two disks stalled | held | held |
+| P2: no write leaves late; outcomes are true; a drop is a timeout | held | held |
+| P2, as a controller sees it | held | **broken** 6 times |
+| Only what stations wrote; true answers and exceptions; order on a connection; connections stay open | held | held |
+| Committed records stay; refusals are on record; logs are current; `verify`, the witness and `status` | held | held |
+| Nodes come back by themselves; `declare-lost` works | held | held |
+| A write's time is that of its arrival | held | 8 alarms, probably false |
+| A resend has `retry_of` | **broken** twice, both carried out | **broken** once, dropped |
+| A repeat of an answered write has none | **broken** once | **broken** 32 times |
+| A healthy cell serves 99% | held | writes held, at 99.55%; **polls missed**, at 96.4% |
+| A fault of one node costs the others at most 100 ms | held | **missed** once |
+| The lead returns within 1 s | **missed** in 2 of 23 | **missed** in 8 of 11 |
+
+What the third check left untested is still untested, except that the machines were overloaded.
+
+### Findings of the fourth check
+
+All are open on 551772f. The causes are guesses from outside.
+
+| finding | evidence |
+| --- | --- |
+| A write can be received late, having left on time | They left after 25 to 42 ms, and were received after 50.9 to 73.9 ms. The network broke P2's assumption of 5 ms. The manual states this limit |
+| A resend that waited out a cut can be carried out without `retry_of` | Each time it was a fourth attempt on one connection, and arrived about 3 ms after two that were linked. An earlier run on nearly the same code had one too. The manual lists the case, but the customer's interface has no exception |
+| A repeat of an answered write can get `retry_of` | Only with a fixed id; on the machines, 32 of about 5,900 such writes between faults. In the one case in namespaces and one in an earlier run, the node's answers paused for 24 to 30 ms in between. The interface doesn't allow it, and the manual's list has it only for advancing ids |
+| A dropped resend can lack `retry_of` | Once. Its first attempt was in doubt, through a node that lost power as the quorum went |
+| Saturated nodes leave polls unanswered | 2,947 of 81,135 between faults. For 2,729 a write followed on the connection within 50 ms, and polls give way to those by design |
+| The lead can stay away | 2.1 s in namespaces, and up to 5.8 s on the machines. Stalls probably set off the manual's longer waits. In one case in namespaces I found no stall, and the node got another cell back in 0.4 s |
+| A cut link can cost more than 100 ms | In one cell, scattered drops spanned 111 ms, though its leader was at neither end. In another the lead took 1.1 s to reach the bridging node, and the two ends' stations lost 175 writes. No check judges that, and the manual allows a second only on a slow disk |
+
+The eight late dates were all of writes sent to a node in the 45 ms before the noted time of its cut, which is known only to 0.1 s. They most likely lay in
+the cut. I left that check as it is.
+
+### The older findings
+
+| finding | state on 551772f |
+| --- | --- |
+| A resend is carried out again, unlinked, after a cut from the stations | fixed through another node; 2 remain on the same connection, from 58 in all |
+| With both followers' disks stalled, polls stop and `status` says writable | fixed |
+| In that stall, followers' stations mostly get no exception | not judged; the manual now allows silence for a write that was relayed as the quorum went |
+| A dropped resend has no `retry_of` | none in namespaces, from 7; one on the machines |
+| A repeat of an answered write gets `retry_of` | open |
+| A leader that is cut from its controllers costs more than 100 ms | a false alarm |
+| The lead stays away for seconds | open; the manual now names longer waits |
+| A write is received late, having left on time | open |
+| The lead doesn't move to the node that bridges a cut link | seen once, for 1.1 s |
+| Early dates after a pause | still fixed |

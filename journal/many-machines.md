@@ -64,3 +64,10 @@ file from the longest silence. That puts a fault on the stations' clock to withi
 ### The layout that we would try
 70 groups of three two-core machines, with 5 or 6 cells each, and 95 more with the stations and controllers of 4 cells each: 305 in all.
 Its flood would have a poll for every four writes, and both longer gaps. An average group's load is then just under that of the gap trial.
+
+## The last attempt
+For 551772f, six machines were refused twice and then had. They went to [the independent check](independent-check.md#the-fourth-check), which left no
+time to start 305, so we didn't ask for those, or for 15. The simulated plant's last run on separate machines is still that of 80ea584.
+
+That check put about 2,800 writes and 2,600 polls a second through one group of three two-core machines, with default gaps and loops.
+It saturated them: 0.45% of writes were dropped between faults, and the network delivered six late. So the whole plant does need the lighter layout above, or larger machines.
