@@ -9,7 +9,7 @@ use crate::host::Host;
 use crate::queue::{Earlier, PollGate, QueuedPoll};
 use crate::relay::{Outgoing, Payload, Route};
 use crate::request::{Delivery, Request};
-use crate::time::drift;
+use crate::time::{Instant, drift};
 use crate::wire::{self, Message, Missed, Neighbour, Offer, RelayedPoll};
 
 /// A note's text is cut to this length.
@@ -175,7 +175,12 @@ impl Replica {
         };
         let controller = ControllerId { cell: self.id, slot };
         let gate = self.leaders_gate(sender, neighbour);
-        self.queue_poll(host, Poll { controller, unit, pdu: pdu.into(), sender, term }, gate);
+        self.queue_poll(
+            host,
+            Poll { controller, unit, pdu: pdu.into(), sender, term },
+            neighbour,
+            gate,
+        );
     }
 
     pub(super) fn handle_polled(
@@ -238,7 +243,12 @@ impl Replica {
             {
                 let controller = ControllerId { cell: self.id, slot };
                 let gate = self.leaders_gate(sender, neighbour);
-                self.queue_poll(host, Poll { controller, unit, pdu, sender, term }, gate);
+                self.queue_poll(
+                    host,
+                    Poll { controller, unit, pdu, sender, term },
+                    neighbour,
+                    gate,
+                );
             }
             (Payload::Poll { slot, unit, pdu }, Route::Direct)
                 if self.controllers[slot].config.polls_without_leader =>
@@ -246,7 +256,12 @@ impl Replica {
                 let controller = ControllerId { cell: self.id, slot };
                 let gate = matches!(neighbour, Neighbour::None | Neighbour::WriteBefore)
                     .then_some(PollGate::Until(neighbour_over_at));
-                self.queue_poll(host, Poll { controller, unit, pdu, sender, term: 0 }, gate);
+                self.queue_poll(
+                    host,
+                    Poll { controller, unit, pdu, sender, term: 0 },
+                    neighbour,
+                    gate,
+                );
             }
             _ => {}
         }
@@ -263,7 +278,13 @@ impl Replica {
         }
     }
 
-    fn queue_poll(&mut self, host: &mut Host, poll: Poll, gate: Option<PollGate>) {
+    fn queue_poll(
+        &mut self,
+        host: &mut Host,
+        poll: Poll,
+        neighbour: Neighbour,
+        gate: Option<PollGate>,
+    ) {
         // Without a leader nothing commits, and the gate alone keeps the order.
         let mut committed = if poll.term == 0 { 0 } else { self.awaited_by(poll.sender) };
         if let (Some(PollGate::Holds), Role::Leader(lead)) = (gate, &self.role) {
@@ -272,8 +293,12 @@ impl Replica {
         }
         let controller = &mut self.controllers[poll.controller.slot];
         let expires = host.instant() + controller.config.timeout;
-        let deadline = host.timing.deadline;
-        let earlier = Earlier { committed, over_at: host.instant() + deadline + drift(deadline) };
+        let over_at = match neighbour {
+            // Waiting out a later write is no help, since it may have been forwarded meanwhile.
+            Neighbour::WriteAfter => Instant::NEVER,
+            _ => host.instant() + host.timing.deadline + drift(host.timing.deadline),
+        };
+        let earlier = Earlier { committed, over_at };
         let refused = match gate {
             Some(gate) => controller.queue.push_poll(QueuedPoll { poll, expires, gate, earlier }),
             None => Some(poll),
