@@ -85,3 +85,14 @@ One loop a node on 8 cores shared with the simulators, on a busy machine, 5 s:
 | 160,000 pipelined writes a second to 14 cells: forwarded a second | 22,000 | 45,000; 77,000 in that later run |
 
 Those nodes carry about 75,000 a second when they aren't overloaded.
+
+## Slow disks
+With 5 ms flushes the median was 19 ms, over three flushes. A loop orders its next flush only when it hears of the last, and by
+then the flush thread had begun the other loop's. So they took turns, and each waited out both. The thread now rests an eighth of a slow
+flush's time first, which puts the loops in step: 11 ms, in two alternating pairs. Letting a loop have several flushes on order
+would do the same without the rest, but changes the code that tracks what is durable, so we didn't build it.
+
+## Idle nodes
+An idle loop woke about 600 times a second, and waking is most of its cost. On a machine where a node idled at 10% of a core, beating
+in step with its peers saved about 0.5 points, and sweeping cells without requests every 50 ms in place of 10 about 2 more. Resetting the
+alarm to avoid a needless wake-up saved nothing, and was taken out.

@@ -27,5 +27,16 @@ Two broader fixes were tried and withdrawn, because the simulator's checks refus
 advancing" from its first attempt, and so absorbed more. The other linked every repeat on a new connection, which breaks the rule
 that a repeat of an answered write is a new command.
 
+## Answers lost on the cable
+The third black-box check cut a node from its stations, and 58 writes were carried out twice with no link. `send` had succeeded, so the node
+believed the answers delivered. It now asks the kernel whether they were acknowledged.
+
+One threshold wasn't enough. Resends came after 130 ms, yet TCP may delay an acknowledgement for 500. A client that starts its ids afresh on each
+connection would then have had a real command absorbed. So after 80 ms a repeat is only linked, and after 600 ms it may be absorbed. For the same
+reason a reset proves nothing: many clients close that way before their acknowledgement has left.
+
+A dropped write is never carried out, so it's linked on less evidence. That closed the 34 cases in 20 cuts that had been left open.
+
 ## Left
-Attempts that a cut-off node logs later, as dropped, aren't always linked to the one that passed elsewhere: 34 in those 20 cuts.
+Three wrong labels in 2.1 million writes, of two kinds that [promises.md](../docs/promises.md#a-stations-resend) lists. Telling them apart needs the
+station's node to say whether the first was still open when the repeat came, and the record has no place for that.

@@ -77,3 +77,31 @@ On a077371, ten healthy minutes had no leader change, against 13 before. But 3,5
 more in five seconds from the 478th on. Both long runs were clean for about 400 s and then began to drop, so keeping off the
 interrupt core wasn't the whole answer. Something that grows with the run is the next suspect, in the nodes or in the simulator's
 own record files, which share the disk. Failover got no better: a pause cost a median of 67 writes.
+
+## The tail, attributed
+We listed every write over 5 ms with what the loops and the disk were doing then. Commit 306aad8 (tag `trial-spells`) has switches for the
+variants below, and 2e51166 (`trial-discard`) for the last.
+
+- **The first 80 ms** of a run have 120 to 860 such writes, which alone can set the p99.9 of a short run. Every thread, the generator's too,
+  waits 3 to 8 ms for a core: this kernel packs an idle machine's threads onto few cores. The 3,528 drops of the first second are gone.
+- **The rest** come with flushes of 2 to 6 ms on the disk that all three nodes share, about once a second, as the sealers' rounds do.
+
+Six runs of 5 s each, in turn, on 32 idle cores:
+
+| variant | p50, ms | p99.9, ms | cores |
+| --- | --- | --- | --- |
+| **As it is** | 2.0-2.1 | 7.3-10.5 | 4.6-5.0 |
+| The sealer rests 3 ms between cells | 2.0-2.1 | 7.9-10.0 | 4.6-4.9 |
+| Data in memory | 1.7-1.8 | 5.9-12.9 | 4.1-4.6 |
+| A tick of 120 µs, with exact timers | 1.7-1.9 | 5.2-10.4 | 5.1-5.4 |
+| Gaps of 500 and 0 µs | 1.6-1.7 | 8.7-18.4 | 5.2-5.4 |
+| No tick and no gaps | 1.3-1.4 | 10.1-15.6 | 6.0-6.2 |
+| Three loops, and a tick of 300 µs | 2.2-2.3 | 6.1-11.3 | 5.3-5.5 |
+
+None has a better tail, and even the fastest median is above the target of 1 ms. Giving the nodes and the simulators cores of their own didn't help either.
+
+We saw the sealer's renames take 3-4 ms on a file system mounted with `discard`, and took that for the cause. It wasn't: with no block
+ever freed, six runs of 14 s gave 6.2-10.2 ms, against 6.1-9.3.
+
+Ten-minute floods still drop writes in a few seconds of their second half, 197 in one run and 2,595 in another. In the first, the
+loops' CPU use didn't grow and no turn was long, but the shared disk held flushes for 52 ms. What stalls it is unknown. Spells five seconds apart suggest the kernel's writeback.

@@ -1,0 +1,49 @@
+# What a failover costs on real processes
+
+## Problem
+In a hall's flood, a paused leader cost the other nodes' stations a median of 67 writes and at worst 333. The target is 36,
+and the simulator lost 4 or 5. Even a follower's fault or a stalled disk lost writes. We guessed at a lack of CPU.
+
+## How we found out
+`qgate plant faults --keep` gave each lost write's reason and time. Beside them we laid, for every 10 ms, each loop's turns, its
+longest turn, its CPU time and its wait for a core. That showed three causes, of which only one was our guess.
+
+| sign | cause | fix |
+| --- | --- | --- |
+| Both loops of a node stood still for 25-35 ms just after it took over, using no CPU and waiting for no core | Dialling the controllers took the process past a power of two of descriptors. Linux then doubles the table, and in a threaded process waits for an RCU grace period. | Grow the table at start-up, in the simulators too (`open_files.rs`). |
+| Most losses were `late`, at a node whose turns took 2-5 ms | Stations got 100 µs a turn and controllers as long as they liked. A busy loop served polls while writes aged in their sockets. | Controllers get short spells, nearest deadline first. Stations may take a third of the time. |
+| One node led 28 or all 42 cells | The lead went back only after 2 s, and the next fault came sooner. | 250 ms, or 2 s for a link that keeps breaking. |
+
+The worst of three faults of each kind, in the cells that the node led, on 24 cores of a machine that was also compiling:
+
+| version | pause | kill | cut | stalled disk |
+| --- | --- | --- | --- | --- |
+| As it was | 961 | 93 | 767 | 2,440 |
+| The table, and spells for controllers | 170 | 34 | 89 | 0 |
+| and the quicker return | 17 | 62 | 21 | 0 |
+| the same with three loops | 12 | 15 | 13 | 0 |
+| the same with four | 17 | 14 | 9 | 0 |
+
+A cut link, which puts nearly every cell on one node, still cost up to 218. The saturated node's own writes entered the chain 10-20 ms
+old, and expired behind younger ones. Giving stations their third, and ranking a controller by its oldest write in place of its
+first, brought five such cuts to 0, 0, 0, 0 and 4. [performance.md](../docs/performance.md#faults) has the final figures.
+
+## Choice
+All three fixes, and still two loops. A third costs 0.9 cores in a healthy flood, and a changed default would stop old and new nodes from linking.
+
+## What failed, and wrong guesses
+- **Evening out the survivors.** We thought that one survivor would win all the elections, since it tends to have the longest logs, and
+  added a handover between the two. In 36 faults it moved a handful of cells: the elections were already even. We took it out.
+- **One length for every spell.** With 100 µs at the end of a turn too, new requests were left over, the loop seldom slept, and a flood
+  took 5.1 cores in place of 4.6. The last spell is now 300 µs.
+- **A node that wasn't back yet.** In the mixed campaign a few single faults cost over 1,000 writes. Each followed a wipe or a rollback. `status`
+  had called that node up before it had loaded any cell, so the next fault made two. An operator would have been misled in the same way.
+- **An abort on exit.** A trial of old and new nodes together ended with one SIGABRT after a clean shutdown. The crypto library frees its
+  random generator in an exit handler, and aborts if a new thread then shakes hands. With the exit slowed by 200 ms it aborted 9 times in 9,
+  and after skipping the handlers, never.
+
+## Left
+- A leader that loses only its controllers costs about 50 ms of writes, the time that it takes to be sure.
+- A leader that can send but not hear costs up to 17 ms, because its last writes hold their controllers until they expire.
+- If a controller's answer is lost, its line waits for the device to repeat it. We can't tell that from a slow answer.
+- The mixed campaign, on 20 busy cores with 250 ms between faults, still has rare single faults that cost 100 to 800 writes. We didn't trace those.

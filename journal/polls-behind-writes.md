@@ -1,0 +1,15 @@
+# How long a poll waits for a write
+
+## Problem
+A connection's requests take effect in order, so a poll waits until the write before it is committed: another leader might yet
+forward it. With both followers' disks stalled nothing commits, though the leader keeps its peers. The third black-box check found that
+81-89% of its stations' polls then went unanswered, which P5 doesn't allow.
+
+## Options
+- The leader steps down when nothing commits, and polls as a node without a leader. That opens a second connection, which some devices refuse.
+- The poll waits at most one deadline. After that no node can forward the write, committed or not.
+
+## Choice, and what we got wrong
+The second. Our first version lifted the wait for every poll, and passed the 2,000 seeds of the test suite. Seed 114025, one in a million, showed
+that the same wait also guards against a *later* write. A poll was offered again to a leader that was then cut off, the write after it went
+out from another leader, and the poll was served a deadline later and showed its effect. Such a poll now waits for the commit, as before.
