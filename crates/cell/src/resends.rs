@@ -22,6 +22,8 @@ pub(crate) const WINDOW: Duration = Duration::from_secs(10);
 /// How many of a cell's newest writes are remembered in full. A resend of an older one is still
 /// linked to it, but is carried out again, since a write in between may have overlapped it.
 const RECENT_MAX: usize = 2048;
+/// Resends that TCP held back arrive within this of each other.
+const BURST: Duration = Duration::from_millis(20);
 /// How many unanswered writes are remembered.
 const UNANSWERED_MAX: usize = 4096;
 
@@ -67,14 +69,23 @@ struct Attempt {
     /// From its arrival until it was sent, once that is known.
     waited_us: u32,
     result: Fate,
-    /// Its station is known or feared to have missed the answer.
-    missed: bool,
+    missed: Missed,
     /// It went without an outcome for long enough that its station may have given up.
     was_overdue: bool,
     /// Its station's machine was slow to acknowledge the answer, and may never have got it.
     was_unacknowledged: bool,
     /// A later attempt has taken its place.
     superseded: bool,
+}
+
+/// Whether a write's station went without the answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Missed {
+    No,
+    /// Its node was lost around that moment.
+    Feared,
+    /// Its node has said so.
+    Known,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,6 +115,7 @@ impl Resends {
         let listed = self.unanswered.get(&key).filter(|earlier| now.since(earlier.at) <= WINDOW);
         let earlier = listed.map(|earlier| (earlier.index, earlier.first));
         match earlier {
+            Some((of, _)) if self.was_false_alarm(of, write) => Kinship::Fresh,
             Some((of, first)) => self.kinship_to_unanswered(of, first),
             None if write.ids_advance => Kinship::Fresh,
             None => self.kinship_to_unlisted(key, write),
@@ -124,6 +136,17 @@ impl Resends {
         let earlier = self.recent.iter().rfind(|attempt| attempt.key == key)?;
         let gave_up = earlier.was_overdue || earlier.port != write.station.port();
         (gave_up && earlier.has_own_id()).then_some(earlier.first)
+    }
+
+    /// Whether the write at `of` was listed only because its node fell silent, though that node and
+    /// its connection are still there. A station that uses one id is then just repeating itself.
+    fn was_false_alarm(&self, of: u64, write: &Write<'_>) -> bool {
+        self.place(of).map(|place| &self.recent[place]).is_some_and(|earlier| {
+            earlier.missed == Missed::Feared
+                && matches!(earlier.result, Fate::Confirmed | Fate::Answered)
+                && !earlier.ids_advance
+                && earlier.shares_connection(write)
+        })
     }
 
     fn kinship_to_unanswered(&self, of: u64, first: NonZeroU64) -> Kinship {
@@ -147,8 +170,16 @@ impl Resends {
         let came_before_answer = earlier.result == Fate::Open
             || earlier.origin.incarnation == write.origin.incarnation
                 && write.time.since(earlier.time) < Duration::from_micros(earlier.waited_us.into());
+        // The last of those may follow a round trip later, just after the answer has left.
+        let first = self.place(earlier.first.get()).map(|place| &self.recent[place]);
+        let ends_burst = first
+            .is_some_and(|first| first.index < earlier.index && first.ids_advance)
+            && earlier.shares_connection(write)
+            && write.time.since(earlier.time) < BURST;
         if came_before_answer {
             self.kinship_to_unanswered(earlier.index, earlier.first)
+        } else if ends_burst {
+            Kinship::Retry(earlier.first)
         } else if earlier.was_overdue && has_moved {
             // The station has given up on a slow answer, and word of that may be on its way. It
             // may also have got the answer, so the write is linked but carried out.
@@ -196,7 +227,7 @@ impl Resends {
             ids_advance: write.ids_advance,
             waited_us: 0,
             result: Fate::Open,
-            missed: false,
+            missed: Missed::No,
             was_overdue: false,
             was_unacknowledged: false,
             superseded: false,
@@ -222,7 +253,7 @@ impl Resends {
             Outcome::Dropped(_) => Fate::Dropped,
             Outcome::Forwarded { .. } | Outcome::InDoubt => Fate::Unknown,
         };
-        if attempt.missed || matches!(attempt.result, Fate::Dropped | Fate::Unknown) {
+        if attempt.missed != Missed::No || matches!(attempt.result, Fate::Dropped | Fate::Unknown) {
             attempt.list_in(&mut self.unanswered);
         } else if self.unanswered.get(&attempt.key).is_some_and(|listed| listed.index == index) {
             self.unanswered.remove(&attempt.key);
@@ -239,10 +270,7 @@ impl Resends {
         let Some(attempt) = self.recent.iter_mut().rfind(|it| it.origin == origin) else { return };
         match delivery {
             Delivery::Unacknowledged => attempt.was_unacknowledged = true,
-            Delivery::Missed => {
-                attempt.missed = true;
-                attempt.list_in(&mut self.unanswered);
-            }
+            Delivery::Missed => attempt.miss(Missed::Known, &mut self.unanswered),
         }
     }
 
@@ -251,8 +279,7 @@ impl Resends {
         for attempt in &mut self.recent {
             let at_risk = attempt.at >= since || attempt.result == Fate::Open;
             if at_risk && attempt.origin.incarnation == incarnation {
-                attempt.missed = true;
-                attempt.list_in(&mut self.unanswered);
+                attempt.miss(Missed::Feared, &mut self.unanswered);
             }
         }
     }
@@ -264,9 +291,8 @@ impl Resends {
         for attempt in self.recent.iter_mut().rev() {
             if !live.contains(&attempt.origin.incarnation) {
                 let end = *ends.entry(attempt.origin.incarnation).or_insert(attempt.time);
-                if end.since(attempt.time) <= last && !attempt.missed {
-                    attempt.missed = true;
-                    attempt.list_in(&mut self.unanswered);
+                if end.since(attempt.time) <= last && attempt.missed == Missed::No {
+                    attempt.miss(Missed::Feared, &mut self.unanswered);
                 }
             }
         }
@@ -350,6 +376,15 @@ impl Resends {
 }
 
 impl Attempt {
+    fn shares_connection(&self, write: &Write<'_>) -> bool {
+        (self.origin.incarnation, self.port) == (write.origin.incarnation, write.station.port())
+    }
+
+    fn miss(&mut self, how: Missed, unanswered: &mut BTreeMap<u64, Unanswered>) {
+        self.missed = self.missed.max(how);
+        self.list_in(unanswered);
+    }
+
     /// Whether its transaction id sets it apart from the station's other commands.
     fn has_own_id(&self) -> bool {
         self.ids_advance || self.first.get() != self.index
@@ -369,4 +404,54 @@ fn key(write: &Write<'_>) -> u64 {
 
 fn digest(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Instant = Instant(0);
+    const FIRST: NonZeroU64 = NonZeroU64::MIN;
+
+    fn write(ms: i64, port: u16) -> Write<'static> {
+        Write {
+            origin: Origin { incarnation: 7, sequence: ms as u64 },
+            time: WallTime(ms * 1000),
+            retry_of: None,
+            ids_advance: false,
+            station: ([10, 0, 0, 1], port).into(),
+            controller: "oven",
+            unit: 1,
+            transaction: 9,
+            pdu: &[6, 0, 0, 0, 1],
+        }
+    }
+
+    fn confirmed(writes: &[Write<'_>]) -> Resends {
+        let mut resends = Resends::default();
+        for (index, &write) in (1..).zip(writes) {
+            resends.appended(NOW, index, &Record::Write(write));
+            resends.settled(index, Outcome::Forwarded { waited_us: 1000, answer: Answer::Echo });
+        }
+        resends
+    }
+
+    #[test]
+    fn a_fixed_id_on_a_connection_that_outlived_a_false_alarm_is_a_new_command() {
+        let mut resends = confirmed(&[write(0, 1)]);
+        resends.lost(7, NOW);
+        assert_eq!(resends.kinship(NOW, &write(50, 1)), Kinship::Fresh);
+        assert_eq!(resends.kinship(NOW, &write(50, 2)), Kinship::Retry(FIRST));
+        resends.undelivered(write(0, 1).origin, Delivery::Missed);
+        assert_eq!(resends.kinship(NOW, &write(50, 1)), Kinship::Retry(FIRST));
+    }
+
+    #[test]
+    fn the_last_of_a_burst_of_resends_is_linked_though_the_answer_has_left() {
+        let first = Write { ids_advance: true, ..write(0, 1) };
+        let resends = confirmed(&[first, Write { retry_of: Some(FIRST), ..write(0, 1) }]);
+        assert_eq!(resends.kinship(NOW, &write(3, 1)), Kinship::Retry(FIRST));
+        assert_eq!(resends.kinship(NOW, &write(50, 1)), Kinship::Fresh);
+        assert_eq!(confirmed(&[first]).kinship(NOW, &write(3, 1)), Kinship::Fresh);
+    }
 }
