@@ -37,6 +37,12 @@ reason a reset proves nothing: many clients close that way before their acknowle
 
 A dropped write is never carried out, so it's linked on less evidence. That closed the 34 cases in 20 cuts that had been left open.
 
+## Two more labels
+The fourth check ran on saturated machines, where nodes often fall silent for 20 ms. Each such false alarm marked their recent answers as missed,
+and 32 repeats from stations with a fixed id got `retry_of`. If the repeat comes over the same connection to the same process, that node
+wasn't lost, and would have said so itself had the answer been. The check also found the last of several held-back resends unlinked, when it
+arrived 3 ms after the rest and so after the answer. A repeat within 20 ms of a resend, from a station whose ids advance, is now linked.
+
 ## Left
-Three wrong labels in 2.1 million writes, of two kinds that [promises.md](../docs/promises.md#a-stations-resend) lists. Telling them apart needs the
+[promises.md](../docs/promises.md#a-stations-resend) lists the cases that still can't be told apart. Most need the
 station's node to say whether the first was still open when the repeat came, and the record has no place for that.
