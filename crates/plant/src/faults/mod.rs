@@ -57,13 +57,16 @@ pub struct Campaign {
     /// records of one cell
     #[arg(long)]
     pub archive: bool,
+    /// Keep the files of clean rounds too
+    #[arg(long, requires = "dir")]
+    pub keep: bool,
 }
 
 /// How a campaign is going.
 pub enum Event<'a> {
     /// A fault is over.
     Struck(&'a Fault),
-    /// A round has been checked. Its files stay in the folder only if it wasn't clean.
+    /// A round has been checked. Its files stay in the folder if it wasn't clean, or with `keep`.
     Checked(&'a Report, &'a Path),
 }
 
@@ -96,7 +99,7 @@ impl Campaign {
                 round.join().expect("a round does not panic")
             })?;
             tell(Event::Checked(&report, &work));
-            if report.is_clean() {
+            if report.is_clean() && !self.keep {
                 fs::remove_dir_all(&work).or_cannot_at("remove", &work)?;
             }
             all.append(report);
@@ -158,7 +161,7 @@ impl Campaign {
             let example = || format!("after {:?}: {error}", faults.last());
             report.findings.entry(Rule::NodeFailed).or_default().add(example);
         }
-        if !report.is_clean() {
+        if !report.is_clean() || self.keep {
             keep_evidence(&mut lab, &faults)?;
         }
         Ok(report)
