@@ -246,6 +246,13 @@ impl<J: Journal> Engine<J> {
         self.cells.get(&controller.cell).is_some_and(|replica| replica.wants_line(controller.slot))
     }
 
+    /// How urgent a controller is: the deadline of its next write, or else of one that came now.
+    pub fn serve_by(&self, now: Now, controller: ControllerId) -> Instant {
+        let replica = self.cells.get(&controller.cell);
+        let next = replica.and_then(|replica| replica.next_deadline(controller.slot));
+        next.unwrap_or(now.instant + self.host.timing.cutoff())
+    }
+
     /// The next thing to send to a controller. Ask only when it can be sent at once.
     pub fn next_request(
         &mut self,

@@ -10,6 +10,12 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 /// Each false alarm adds a beat of patience, up to this many. More would leave too little of the
 /// deadline for the failover itself.
 const EXTRA_BEATS_MAX: u32 = 2;
+/// A link is steady once it has been up for this long,
+const STEADY_AFTER: Duration = Duration::from_millis(250);
+/// unless it last broke this soon after coming up.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
+/// It must then last this long.
+const STEADY_AFTER_RELAPSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Liveness {
@@ -17,6 +23,7 @@ pub(crate) struct Liveness {
     hears: bool,
     hears_us: bool,
     alive_since: Option<Instant>,
+    has_relapsed: bool,
     extra_beats: u32,
     false_alarm_at: Instant,
 }
@@ -34,6 +41,11 @@ impl Liveness {
 
     pub(crate) fn alive_for(&self, now: Instant) -> Duration {
         self.alive_since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
+    /// Whether the link is likely to stay up, so that the lead may be trusted to it.
+    pub(crate) fn is_steady(&self, now: Instant) -> bool {
+        self.alive_for(now) >= if self.has_relapsed { STEADY_AFTER_RELAPSE } else { STEADY_AFTER }
     }
 
     pub(crate) fn heard_at(&self) -> Instant {
@@ -79,6 +91,9 @@ impl Liveness {
         let alive = self.hears && self.hears_us;
         let changed = alive != self.is_alive();
         if changed {
+            if !alive {
+                self.has_relapsed = self.alive_for(now) < RELAPSE_WITHIN;
+            }
             self.alive_since = alive.then_some(now);
         }
         changed

@@ -95,6 +95,10 @@ impl Queue {
         !self.holds.is_empty()
     }
 
+    pub(crate) fn next_deadline(&self) -> Option<Instant> {
+        self.writes.front().map(|(_, queued)| queued.deadline)
+    }
+
     /// When the next hold runs out.
     pub(crate) fn hold_ends(&self) -> Option<Instant> {
         self.holds.iter().map(|hold| hold.until).min()

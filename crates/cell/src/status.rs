@@ -91,7 +91,7 @@ pub(crate) enum Fitness {
 pub(crate) enum Company {
     Partial,
     Both,
-    /// Both links have been up for some seconds.
+    /// Both links are likely to stay up.
     Steady,
 }
 

@@ -25,6 +25,7 @@ mod event_loop;
 mod history;
 mod journal;
 mod lines;
+mod open_files;
 mod pace;
 mod peers;
 mod placement;
@@ -39,6 +40,7 @@ use std::path::PathBuf;
 
 pub use cores::avoid_disk_interrupts;
 pub use error::Error;
+pub use open_files::make_room_for_files;
 pub use signals::run;
 
 /// Which node to be.

@@ -1,4 +1,12 @@
 //! The controllers' side of an event loop: which line to drive, and when.
+//!
+//! Talking to controllers is most of a loop's work, and the only part that can wait without harm:
+//! a controller's queue gives up polls before it loses a write. So lines get short spells of each
+//! turn, and those whose writes are closest to their deadline go first.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use mio::Registry;
@@ -13,18 +21,25 @@ use crate::pace::{Pace, Streak};
 use crate::source::Source;
 use crate::{Engine, clock};
 
+/// How long lines are driven at a stretch.
+const SPELL: Duration = Duration::from_micros(100);
+
 /// One event loop's connections to controllers.
 pub(crate) struct Lines {
     registry: Registry,
     fence: Fence,
     lines: Slab<Entry>,
     slots: HashMap<ControllerId, usize>,
-    to_drive: Vec<usize>,
+    /// The lines that have had news since the last spell.
+    stirred: Vec<usize>,
+    /// The lines that are waiting for a spell, most urgent first.
+    to_drive: BinaryHeap<Reverse<(Instant, usize)>>,
     /// No line's timer is due before this.
     timers_from: Instant,
 }
 
 struct Entry {
+    controller: ControllerId,
     line: Line<Engine>,
     queued: bool,
     /// Kept if the device takes one request at a time.
@@ -33,8 +48,8 @@ struct Entry {
 
 impl Lines {
     pub(crate) fn new(registry: Registry, fence: Fence) -> Self {
-        let (lines, slots, to_drive) = Default::default();
-        Self { registry, fence, lines, slots, to_drive, timers_from: Instant::NEVER }
+        let (lines, slots, stirred, to_drive) = Default::default();
+        Self { registry, fence, lines, slots, stirred, to_drive, timers_from: Instant::NEVER }
     }
 
     /// Keeps lines for exactly these controllers from now on.
@@ -45,7 +60,8 @@ impl Lines {
     ) {
         for (_, slot) in self.slots.extract_if(|id, _| !controllers.contains_key(id)) {
             self.lines.remove(slot).line.close(clock::now(), engine);
-            self.to_drive.retain(|queued| *queued != slot);
+            self.stirred.retain(|&queued| queued != slot);
+            self.to_drive.retain(|&Reverse((_, queued))| queued != slot);
         }
         for (&id, &settings) in controllers {
             if let Some(&slot) = self.slots.get(&id) {
@@ -53,8 +69,8 @@ impl Lines {
             } else {
                 let token = Source::Line(self.lines.vacant_key()).into();
                 let line = Line::new(id, settings.clone(), self.fence.clone(), token);
-                self.slots
-                    .insert(id, self.lines.insert(Entry { line, queued: false, streak: None }));
+                let entry = Entry { controller: id, line, queued: false, streak: None };
+                self.slots.insert(id, self.lines.insert(entry));
             }
             self.lines[self.slots[&id]].streak =
                 (settings.max_in_flight == 1).then(Streak::default);
@@ -66,14 +82,14 @@ impl Lines {
         if let Some(entry) = self.lines.get_mut(slot) {
             entry.line.note_event(event);
             entry.streak.iter_mut().for_each(|streak| pace.handle_answer(streak));
-            entry.queue(slot, &mut self.to_drive);
+            entry.queue(slot, &mut self.stirred);
         }
     }
 
     /// Notes that the engine has something new for a controller.
     pub(crate) fn attend(&mut self, controller: ControllerId) {
         if let Some(&slot) = self.slots.get(&controller) {
-            self.lines[slot].queue(slot, &mut self.to_drive);
+            self.lines[slot].queue(slot, &mut self.stirred);
         }
     }
 
@@ -85,26 +101,41 @@ impl Lines {
         self.timers_from = Instant::NEVER;
         for (slot, entry) in &mut self.lines {
             match entry.line.wake_at() {
-                due if due <= now => entry.queue(slot, &mut self.to_drive),
+                due if due <= now => entry.queue(slot, &mut self.stirred),
                 later => self.timers_from = self.timers_from.min(later),
             }
         }
     }
 
-    /// Drives each line that has something to do, and says whether there was one.
-    pub(crate) fn drive(&mut self, engine: &mut Engine) -> bool {
-        let any = !self.to_drive.is_empty();
-        for slot in self.to_drive.drain(..) {
+    /// Drives the lines that have something to do, for one spell.
+    pub(crate) fn drive(&mut self, engine: &mut Engine) {
+        if !self.has_work() {
+            return;
+        }
+        let mut now = clock::now();
+        for slot in self.stirred.drain(..) {
+            let due_at = engine.serve_by(now, self.lines[slot].controller);
+            self.to_drive.push(Reverse((due_at, slot)));
+        }
+        let stop_at = now.instant + SPELL;
+        while now.instant < stop_at
+            && let Some(Reverse((_, slot))) = self.to_drive.pop()
+        {
             let entry = &mut self.lines[slot];
             entry.queued = false;
-            entry.line.drive(clock::now(), &self.registry, engine);
+            entry.line.drive(now, &self.registry, engine);
             self.timers_from = self.timers_from.min(entry.line.wake_at());
+            now = clock::now();
         }
-        any
+    }
+
+    /// Whether a line is waiting to be driven, so that the loop must not sleep.
+    pub(crate) fn has_work(&self) -> bool {
+        !(self.stirred.is_empty() && self.to_drive.is_empty())
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        if self.to_drive.is_empty() { self.timers_from } else { Instant::default() }
+        self.timers_from
     }
 
     pub(crate) fn report(&self, controller: ControllerId) -> Report {
@@ -113,9 +144,9 @@ impl Lines {
 }
 
 impl Entry {
-    fn queue(&mut self, slot: usize, to_drive: &mut Vec<usize>) {
+    fn queue(&mut self, slot: usize, stirred: &mut Vec<usize>) {
         if !std::mem::replace(&mut self.queued, true) {
-            to_drive.push(slot);
+            stirred.push(slot);
         }
     }
 }

@@ -14,7 +14,6 @@ use qgate_cell::CellId;
 use qgate_chain::Topic;
 use qgate_config::{Cell, Controller, FLOATING_PORT};
 use qgate_store::Store;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::backend::AdminBackend;
 use crate::clock::{self, StepWatch};
@@ -62,7 +61,7 @@ impl Supervisor {
         fail: impl Fn(Error) + Clone + Send + 'static,
     ) -> Result<Self, Error> {
         let setup = Arc::new(Setup::load(&options)?);
-        let connections_max = raise_open_files(&setup)?;
+        let connections_max = room_for_stations(&setup, crate::make_room_for_files()?)?;
         let store = Store::open(qgate_store::Options {
             dir: options.data.clone(),
             plant: setup.keys.plant_id().to_string(),
@@ -238,18 +237,14 @@ impl Supervisor {
     }
 }
 
-/// Raises the limit on open files as far as is allowed, and says how many stations it leaves room
-/// for. Stations never get them all, or they could keep the log from opening its next file.
-fn raise_open_files(setup: &Setup) -> Result<usize, Error> {
+/// How many station connections a `limit` on open files leaves room for. Stations never get them
+/// all, or they could keep the log from opening its next file.
+fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Error> {
     const RESERVED: usize = 512;
     const RESERVED_PER_CELL: usize = 4;
     const RESERVED_PER_CONTROLLER: usize = 3;
     const STATION_CONNECTIONS_MIN: usize = 128;
 
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .map_err(std::io::Error::from)?;
-    let limit = maximum.map_or(usize::MAX, |limit| limit as usize);
     let per_cell =
         |cell: &Cell| RESERVED_PER_CELL + RESERVED_PER_CONTROLLER * cell.controllers.len();
     let reserved = RESERVED + setup.plant.cells_of(&setup.name).map(per_cell).sum::<usize>();

@@ -8,7 +8,6 @@ use std::{io, thread};
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::clock::now_ns;
 use crate::error::{Context, Result};
@@ -44,13 +43,6 @@ impl Poller {
             Err(error) => Err(error).or_cannot("wait for sockets"),
         }
     }
-}
-
-/// Lets this process, and those that it starts, open as many sockets as the system allows.
-pub(crate) fn raise_file_limit() -> Result<()> {
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })
-        .or_cannot("raise the limit on open files")
 }
 
 /// Runs each worker on its own thread. Meanwhile this thread calls `tick` every 20 ms.

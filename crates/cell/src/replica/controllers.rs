@@ -98,6 +98,10 @@ impl Replica {
         self.controllers[slot].wanted
     }
 
+    pub(crate) fn next_deadline(&self, slot: usize) -> Option<Instant> {
+        self.controllers[slot].queue.next_deadline()
+    }
+
     pub(crate) fn handle_reach(&mut self, slot: usize, reached: bool) {
         self.is_calm = false;
         let controller = &mut self.controllers[slot];

@@ -62,7 +62,10 @@ impl Replica {
         let reaches_more =
             peer.reached.intersects(unreached) && peer.unreached.len() < unreached.len();
         let has_better_disk = host.fitness() == Fitness::SlowDisk && peer.company >= Company::Both;
-        let is_first = peer.rank == 0 && self.rank != 0 && peer.company == Company::Steady;
+        // A peer that has just started can't know that it keeps failing.
+        let is_steady = peer.company == Company::Steady
+            && host.link(self.seats[seat].peer).liveness.is_steady(host.instant());
+        let is_first = peer.rank == 0 && self.rank != 0 && is_steady;
         reaches_more || has_better_disk || is_first
     }
 }

@@ -15,8 +15,6 @@ use crate::wire::{self, Message, PacketError};
 
 /// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
 const SHARE_BYTES: usize = 16 << 10;
-/// The lead goes back to the first in succession once its links have been up for this long.
-const STEADY_AFTER: Duration = Duration::from_secs(2);
 /// A node that has just come back may lack its leader only because that link is slower to open.
 const STRANDED_AFTER: Duration = Duration::from_millis(500);
 
@@ -152,16 +150,18 @@ impl Replica {
 
     fn status_for(&self, host: &Host, seat: usize) -> Status {
         let now = host.instant();
-        let alive_for = |seat: usize| host.link(self.seats[seat].peer).liveness.alive_for(now);
+        let liveness = |seat: usize| &host.link(self.seats[seat].peer).liveness;
         let fitness = host.fitness();
         let company = if !SEATS.into_iter().all(|seat| self.is_alive(host, seat)) {
             Company::Partial
-        } else if fitness == Fitness::Fit && alive_for(0).min(alive_for(1)) >= STEADY_AFTER {
+        } else if fitness == Fitness::Fit
+            && SEATS.into_iter().all(|seat| liveness(seat).is_steady(now))
+        {
             Company::Steady
         } else {
             Company::Both
         };
-        let third_is_stranded = alive_for(other(seat)) >= STRANDED_AFTER
+        let third_is_stranded = liveness(other(seat)).alive_for(now) >= STRANDED_AFTER
             && self.known(other(seat)).is_some_and(|third| !third.has_leader);
         Status {
             life: self.ballot.life,

@@ -147,9 +147,8 @@ impl EventLoop {
         }
         self.peers.write(&mut self.engine, now);
         self.glance()?;
-        while self.lines.drive(&mut self.engine) {
-            self.handle_events();
-        }
+        self.lines.drive(&mut self.engine);
+        self.handle_events();
         self.stations.write();
         self.stations.acknowledge(now.instant);
         while let Some(write) = self.stations.poll_undelivered() {
@@ -178,7 +177,7 @@ impl EventLoop {
     /// Sleeps until there is something to do, and notes which sockets are ready.
     fn wait(&mut self) -> io::Result<()> {
         let has_glanced = std::mem::take(&mut self.has_glanced);
-        if self.stations.has_input() && self.leave_by.is_none() {
+        if self.lines.has_work() || self.stations.has_input() && self.leave_by.is_none() {
             return self.poll_sockets(Instant::default());
         }
         let Some(tick) = self.pace.next_tick() else {

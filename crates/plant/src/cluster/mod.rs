@@ -120,7 +120,6 @@ impl Cluster {
 
     /// Prepares to run a generated plant, and starts nothing.
     pub fn new(scenario: Scenario, setup: Setup) -> Result<Self> {
-        crate::poller::raise_file_limit()?;
         for dir in [&setup.work, &setup.data] {
             fs::create_dir_all(dir).or_cannot_at("create", dir)?;
         }

@@ -45,7 +45,6 @@ struct Scratch {
 impl<'a> Controllers<'a> {
     /// Opens the ports of the controllers on `host`, or of all, and their files in `records`.
     pub fn listen(scenario: &'a Scenario, host: Option<&str>, records: &Path) -> Result<Self> {
-        poller::raise_file_limit()?;
         let hands = scenario.cells_by_thread(host);
         let workers = hands.iter().map(|cells| Worker::new(scenario, cells, records));
         workers.collect::<Result<_>>().map(Self)

@@ -90,7 +90,6 @@ impl Progress {
 impl Stations<'_> {
     /// Sends the load until its end or an interrupt, and reports progress once a second.
     pub fn run(&self, mut report: impl FnMut(Progress)) -> Result<()> {
-        poller::raise_file_limit()?;
         let (shares, progress) = (Shares::new(self.scenario), Default::default());
         let hands = self.scenario.cells_by_thread(self.host);
         let workers = hands.iter().map(|cells| self.worker(cells, &shares, &progress));

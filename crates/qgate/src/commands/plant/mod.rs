@@ -87,6 +87,7 @@ struct Output {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    qgate_node::make_room_for_files()?;
     qgate_plant::catch_interrupts()?;
     match args.command {
         Command::Run(args) => args.run(),
