@@ -95,8 +95,9 @@ impl Queue {
         !self.holds.is_empty()
     }
 
+    /// The earliest deadline among the first writes. Those that came by a slower way are older.
     pub(crate) fn next_deadline(&self) -> Option<Instant> {
-        self.writes.front().map(|(_, queued)| queued.deadline)
+        self.writes.iter().take(LOOKAHEAD).map(|(_, queued)| queued.deadline).min()
     }
 
     /// When the next hold runs out.

@@ -21,9 +21,6 @@ use crate::pace::{Pace, Streak};
 use crate::source::Source;
 use crate::{Engine, clock};
 
-/// How long lines are driven at a stretch.
-const SPELL: Duration = Duration::from_micros(100);
-
 /// One event loop's connections to controllers.
 pub(crate) struct Lines {
     registry: Registry,
@@ -107,8 +104,8 @@ impl Lines {
         }
     }
 
-    /// Drives the lines that have something to do, for one spell.
-    pub(crate) fn drive(&mut self, engine: &mut Engine) {
+    /// Drives the lines that have something to do, for no longer than `spell`.
+    pub(crate) fn drive(&mut self, engine: &mut Engine, spell: Duration) {
         if !self.has_work() {
             return;
         }
@@ -117,7 +114,7 @@ impl Lines {
             let due_at = engine.serve_by(now, self.lines[slot].controller);
             self.to_drive.push(Reverse((due_at, slot)));
         }
-        let stop_at = now.instant + SPELL;
+        let stop_at = now.instant + spell;
         while now.instant < stop_at
             && let Some(Reverse((_, slot))) = self.to_drive.pop()
         {

@@ -33,6 +33,10 @@ const EVENTS_MAX: usize = 1024;
 const NAP_MIN: Duration = Duration::from_micros(50);
 /// A busy loop looks for controllers' answers between the steps of a turn, at most this often.
 const GLANCE_GAP: Duration = Duration::from_micros(60);
+/// How long controllers are served between the steps of a turn,
+const SPELL: Duration = Duration::from_micros(100);
+/// and at its end, when the turn's new requests have reached their queues.
+const LAST_SPELL: Duration = Duration::from_micros(300);
 /// How often the loop looks for what has no timer of its own.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
 
@@ -147,7 +151,7 @@ impl EventLoop {
         }
         self.peers.write(&mut self.engine, now);
         self.glance()?;
-        self.lines.drive(&mut self.engine);
+        self.lines.drive(&mut self.engine, LAST_SPELL);
         self.handle_events();
         self.stations.write();
         self.stations.acknowledge(now.instant);
@@ -239,7 +243,7 @@ impl EventLoop {
 
     /// Controllers are served before and after each other source, so that none of them idles.
     fn take_input(&mut self) -> Result<(), Error> {
-        self.lines.drive(&mut self.engine);
+        self.lines.drive(&mut self.engine, SPELL);
         while let Some(notice) = self.engine.journal().poll_notice() {
             self.handle_notice(notice)?;
         }
@@ -248,7 +252,7 @@ impl EventLoop {
         }
         self.peers.read(&mut self.engine);
         self.glance()?;
-        self.lines.drive(&mut self.engine);
+        self.lines.drive(&mut self.engine, SPELL);
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
             self.stations.read(|now, access, request| match access {
@@ -257,7 +261,7 @@ impl EventLoop {
             });
         }
         self.glance()?;
-        self.lines.drive(&mut self.engine);
+        self.lines.drive(&mut self.engine, SPELL);
         Ok(())
     }
 

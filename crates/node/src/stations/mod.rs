@@ -30,9 +30,9 @@ use crate::throttle::Throttle;
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// What one connection may hand in before the next has its turn.
 const READ_BYTES_MAX: usize = 2048;
-/// How long one turn reads stations, before peers and controllers are served again. Most
-/// controllers take one request at a time, so a long spell of reading would starve them.
-const TURN_TIME_MAX: Duration = Duration::from_micros(100);
+/// How long one turn may read stations, however short the turns are. Most controllers take one
+/// request at a time, so a long spell of reading would starve them.
+const SPELL_MIN: Duration = Duration::from_micros(100);
 /// A connection's id is a serial number above this many bits of slot.
 const SLOT_BITS: u32 = 24;
 
@@ -44,6 +44,8 @@ pub(crate) struct Stations {
     connections_max: usize,
     accepted: u64,
     to_read: VecDeque<Readable>,
+    /// When the last spell of reading ended.
+    read_at: Instant,
     to_write: Vec<u64>,
     /// Connections that are owed an acknowledgement, soonest first.
     to_acknowledge: BinaryHeap<Reverse<(Instant, u64)>>,
@@ -76,6 +78,7 @@ impl Stations {
             connections_max,
             accepted: 0,
             to_read: VecDeque::new(),
+            read_at: Instant::default(),
             to_write: Vec::new(),
             to_acknowledge: BinaryHeap::new(),
             unsent_bytes: 0,
@@ -102,18 +105,22 @@ impl Stations {
 
     /// Gives one round of sockets their turn, and hands each well-formed request to `submit`.
     pub(crate) fn read(&mut self, mut submit: impl FnMut(Now, Access, Request<'_>)) {
-        let mut stop_at = None;
+        let mut now = clock::now();
+        // Stations may take a third of a busy loop's time. With less, writes would age in their
+        // sockets while the loop served polls.
+        let stop_at = now.instant + (now.instant.since(self.read_at) / 2).max(SPELL_MIN);
         for _ in 0..self.to_read.len() {
-            let now = clock::now();
-            if now.instant > *stop_at.get_or_insert(now.instant + TURN_TIME_MAX) {
-                break;
-            }
             match self.to_read.pop_front() {
                 Some(Readable::Port(slot)) => self.accept(slot, now),
                 Some(Readable::Connection(id)) => self.read_connection(id, now, &mut submit),
                 None => break,
             }
+            now = clock::now();
+            if now.instant > stop_at {
+                break;
+            }
         }
+        self.read_at = now.instant;
     }
 
     /// Takes the end of a request. What the station gets leaves with the next [`Self::write`].
