@@ -31,6 +31,8 @@ pub(crate) struct Resends {
     recent: VecDeque<Attempt>,
     /// By [`Attempt::key`].
     unanswered: BTreeMap<u64, Unanswered>,
+    /// Those that have since been resent, with the arrival of the latest resend. By the same key.
+    resent: BTreeMap<u64, (Unanswered, WallTime)>,
     /// How many of the newest attempts haven't been checked for an overdue outcome.
     unchecked: usize,
 }
@@ -84,10 +86,12 @@ enum Fate {
     Unknown,
 }
 
+#[derive(Clone, Copy)]
 struct Unanswered {
     index: u64,
     first: NonZeroU64,
     at: Instant,
+    time: WallTime,
 }
 
 impl Resends {
@@ -103,6 +107,14 @@ impl Resends {
             None if write.ids_advance => Kinship::Fresh,
             None => self.kinship_to_unlisted(key, write),
         }
+    }
+
+    /// The first attempt at a write that has lain in a paused or cut-off node, if the station has
+    /// meanwhile got a later attempt through. The write is dropped in any case, so this is only a
+    /// label, and may rest on the nodes' wall clocks.
+    pub(crate) fn first_of_overtaken(&self, write: &Write<'_>) -> Option<NonZeroU64> {
+        let (earlier, resent_at) = self.resent.get(&key(write))?;
+        (earlier.time..=*resent_at).contains(&write.time).then_some(earlier.first)
     }
 
     fn kinship_to_unanswered(&self, of: u64, first: NonZeroU64) -> Kinship {
@@ -137,7 +149,7 @@ impl Resends {
     pub(crate) fn appended(&mut self, now: Instant, index: u64, record: &Record<'_>) {
         match *record {
             Record::Write(write) => self.logged(now, index, &write),
-            Record::Resend { of, .. } => self.repeated(of),
+            Record::Resend { of, time, .. } => self.repeated(of, time),
             Record::Outcomes(list) => {
                 list.for_each(|(index, outcome)| self.settled(index, outcome))
             }
@@ -149,7 +161,7 @@ impl Resends {
         let Some(first) = write.retry_of.or(NonZeroU64::new(index)) else { return };
         let key = key(write);
         if write.retry_of.is_some() {
-            self.supersede(key);
+            self.supersede(key, write.time);
         }
         if self.recent.len() == RECENT_MAX {
             self.recent.pop_front();
@@ -178,9 +190,9 @@ impl Resends {
     }
 
     /// The write at `of` was resent, and answered from the log.
-    fn repeated(&mut self, of: u64) {
+    fn repeated(&mut self, of: u64, time: WallTime) {
         if let Some(place) = self.place(of) {
-            self.supersede(self.recent[place].key);
+            self.supersede(self.recent[place].key, time);
         }
     }
 
@@ -245,6 +257,7 @@ impl Resends {
     pub(crate) fn truncate(&mut self, len: u64) {
         self.recent.truncate(self.recent.partition_point(|attempt| attempt.index < len));
         self.unanswered.retain(|_, listed| listed.index < len);
+        self.resent.retain(|_, (listed, _)| listed.index < len);
         self.unchecked = self.recent.len();
     }
 
@@ -267,6 +280,7 @@ impl Resends {
     pub(crate) fn prune(&mut self, now: Instant) {
         while self.recent.pop_front_if(|attempt| now.since(attempt.at) > WINDOW).is_some() {}
         self.unanswered.retain(|_, listed| now.since(listed.at) <= WINDOW);
+        self.resent.retain(|_, (listed, _)| now.since(listed.at) <= WINDOW);
     }
 
     /// Whether answering a resend of this write from the log is as true as carrying it out again.
@@ -285,8 +299,16 @@ impl Resends {
             && !self.recent.range(place + 1..).any(undoes)
     }
 
-    fn supersede(&mut self, key: u64) {
-        self.unanswered.remove(&key);
+    fn supersede(&mut self, key: u64, resent_at: WallTime) {
+        if let Some(earlier) = self.unanswered.remove(&key)
+            && self.resent.len() < UNANSWERED_MAX
+        {
+            let (known, latest) = self.resent.entry(key).or_insert((earlier, resent_at));
+            if known.first != earlier.first {
+                *known = earlier;
+            }
+            *latest = resent_at.max(*latest);
+        }
         if let Some(earlier) = self.recent.iter_mut().rfind(|attempt| attempt.key == key) {
             earlier.superseded = true;
         }
@@ -312,8 +334,8 @@ impl Resends {
 impl Attempt {
     fn list_in(&self, unanswered: &mut BTreeMap<u64, Unanswered>) {
         if !self.superseded && unanswered.len() < UNANSWERED_MAX {
-            let Self { index, first, at, .. } = *self;
-            unanswered.insert(self.key, Unanswered { index, first, at });
+            let Self { index, first, at, time, .. } = *self;
+            unanswered.insert(self.key, Unanswered { index, first, at, time });
         }
     }
 }

@@ -262,7 +262,8 @@ impl Replica {
         let (deadline, lapse) = (deadline.unwrap_or_default(), deadline.err());
         let in_time = deadline > host.instant();
         write.retry_of = match self.resends.kinship(host.instant(), &write) {
-            Kinship::Fresh => None,
+            Kinship::Fresh if in_time => None,
+            Kinship::Fresh => self.resends.first_of_overtaken(&write),
             Kinship::Repeat { of, .. } if in_time => {
                 return self.answer_resend(host, write, sender, of);
             }
