@@ -15,6 +15,17 @@
 
 #![forbid(unsafe_code)]
 
+/// A number of microseconds from the environment, for this trial only.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| {
+            let set = std::env::var($name).ok().and_then(|text| text.parse().ok());
+            std::time::Duration::from_micros(set.unwrap_or($default))
+        });
+        *VALUE
+    }};
+}
+
 mod backend;
 mod clock;
 mod command;

@@ -37,7 +37,7 @@ impl Pace {
     /// When the next turn is, if the loop is to sleep through whatever happens before.
     pub(crate) fn next_tick(&self) -> Option<Instant> {
         let is_paced = self.is_busy() && self.turned_at >= self.suspended_until;
-        is_paced.then(|| self.turned_at + TICK)
+        is_paced.then(|| self.turned_at + knob!("TICK", 200))
     }
 
     /// Whether work has overlapped in the last few turns.
@@ -63,7 +63,7 @@ impl Pace {
             len: if is_close { streak.len.saturating_add(1) } else { 0 },
         };
         if streak.len >= STREAK_MAX {
-            self.suspended_until = now + SUSPENSION;
+            self.suspended_until = now + knob!("SUSPENSION", 10_000);
         }
     }
 }

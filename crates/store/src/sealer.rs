@@ -75,7 +75,7 @@ impl Sealer {
                 self.round(0)?;
                 self.check_checkpoint()?;
             } else if self.shared.backlog_bytes.load(Ordering::Relaxed) >= ROUND_LOG_BYTES
-                || bytes >= self.bytes_left + ROUND_BYTES
+                || bytes >= self.bytes_left + std::env::var("ROUND").map_or(ROUND_BYTES, |mib| mib.parse::<usize>().unwrap() << 20)
             {
                 self.round(CELL_BYTES_MIN)?;
             }
@@ -133,6 +133,7 @@ impl Sealer {
         let due = Mutex::new(due.filter_map(|(cell, log)| Some((ledgers.get(cell)?, log))));
         let work = || {
             std::iter::from_fn(|| due.lock().next())
+                .inspect(|_| thread::sleep(Duration::from_micros(std::env::var("REST").map_or(0, |us| us.parse().unwrap()))))
                 .try_for_each(|(ledger, log)| ledger.seal(&self.shared, log))
         };
         thread::scope(|scope| {

@@ -117,6 +117,8 @@ impl EventLoop {
 
     /// Runs until the loop has left its cells, or the disk has failed.
     pub(crate) fn run(mut self) -> Result<(), Error> {
+        let slack = std::num::NonZero::new(knob!("SLACK", 50).as_nanos() as u64);
+        rustix::thread::set_current_timer_slack(slack).map_err(io::Error::from)?;
         loop {
             self.turn()?;
             if let Some(leave_by) = self.leave_by {
@@ -151,7 +153,7 @@ impl EventLoop {
         }
         self.peers.write(&mut self.engine, now);
         self.glance()?;
-        self.lines.drive(&mut self.engine, LAST_SPELL);
+        self.lines.drive(&mut self.engine, knob!("LAST", 300));
         self.handle_events();
         self.stations.write();
         self.stations.acknowledge(now.instant);
@@ -198,7 +200,7 @@ impl EventLoop {
     /// Notes which sockets have become ready during a busy turn. Most controllers take one request
     /// at a time, and would otherwise stand idle from their answer until the next turn.
     fn glance(&mut self) -> io::Result<()> {
-        if self.pace.is_busy() && clock::instant().since(self.quiet_at.instant) >= GLANCE_GAP {
+        if self.pace.is_busy() && clock::instant().since(self.quiet_at.instant) >= knob!("GLANCE", 60) {
             self.poll_sockets(Instant::default())?;
             self.has_glanced = true;
         }
@@ -243,7 +245,7 @@ impl EventLoop {
 
     /// Controllers are served before and after each other source, so that none of them idles.
     fn take_input(&mut self) -> Result<(), Error> {
-        self.lines.drive(&mut self.engine, SPELL);
+        self.lines.drive(&mut self.engine, knob!("SPELL", 100));
         while let Some(notice) = self.engine.journal().poll_notice() {
             self.handle_notice(notice)?;
         }
@@ -252,7 +254,7 @@ impl EventLoop {
         }
         self.peers.read(&mut self.engine);
         self.glance()?;
-        self.lines.drive(&mut self.engine, SPELL);
+        self.lines.drive(&mut self.engine, knob!("SPELL", 100));
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
             self.stations.read(|now, access, request| match access {
@@ -261,7 +263,7 @@ impl EventLoop {
             });
         }
         self.glance()?;
-        self.lines.drive(&mut self.engine, SPELL);
+        self.lines.drive(&mut self.engine, knob!("SPELL", 100));
         Ok(())
     }
 

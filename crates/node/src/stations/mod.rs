@@ -108,7 +108,7 @@ impl Stations {
         let mut now = clock::now();
         // Stations may take a third of a busy loop's time. With less, writes would age in their
         // sockets while the loop served polls.
-        let stop_at = now.instant + (now.instant.since(self.read_at) / 2).max(SPELL_MIN);
+        let stop_at = now.instant + (now.instant.since(self.read_at) / 2).max(knob!("READ", 100));
         for _ in 0..self.to_read.len() {
             match self.to_read.pop_front() {
                 Some(Readable::Port(slot)) => self.accept(slot, now),
