@@ -24,6 +24,10 @@ pub fn replace(
     mode: u32,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<File> {
+    // Trial: the old file stays open, so its blocks are never freed or discarded.
+    if std::env::var("LEAK").is_ok() {
+        std::mem::forget(std::fs::File::open(path));
+    }
     let path = path::absolute(path)?;
     let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut draft = tempfile::Builder::new().prefix(DRAFT_PREFIX).make_in(folder, |draft| {
