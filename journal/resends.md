@@ -44,5 +44,9 @@ wasn't lost, and would have said so itself had the answer been. The check also f
 arrived 3 ms after the rest and so after the answer. A repeat within 20 ms of a resend, from a station whose ids advance, is now linked.
 
 ## Left
-[promises.md](../docs/promises.md#a-stations-resend) lists the cases that still can't be told apart. Most need the
+[promises.md](../docs/promises.md#a-stations-resend) lists the cases whose label can still be wrong. Most need the
 station's node to say whether the first was still open when the repeat came, and the record has no place for that.
+
+On 0d66f15 we ran the black box's three schedules again ourselves, in namespaces: 104 faults and 2.2 million writes. Two passed all 28 checks.
+In the third, five resends that were dropped during a pause of two nodes lacked `retry_of`. Each followed a dropped attempt that had opened its
+connection. We think that the new leader didn't yet know that attempt's outcome, but haven't confirmed it.
