@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qgate_cell::{Delivery, Instant, RequestId};
 
-/// Twice what Linux and Windows delay an acknowledgement by, and less than stations' timeouts.
+/// Twice what Linux usually delays an acknowledgement by, and less than stations' timeouts.
 const DOUBT_AFTER: Duration = Duration::from_millis(80);
 /// More than any TCP may delay one by (RFC 9293, section 3.8.6.3).
 const MISS_AFTER: Duration = Duration::from_millis(600);
