@@ -39,7 +39,8 @@ pub use faults::{Aim, Campaign, Event, Kind, serve_drive};
 pub use host::HostRun;
 pub use layout::{Cell, Controller, Hosts, Layout, Node};
 pub use report::{
-    CellFigures, Counts, Distribution, Fault, FaultScore, Harm, Loss, Report, Second, Times, Usage,
+    CellFigures, Counts, Distribution, Fault, FaultScore, Harm, LateWrites, Loss, Report, Second,
+    Times, Usage,
 };
 pub use rustix::process::Signal;
 pub use scenario::Scenario;

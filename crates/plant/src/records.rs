@@ -72,6 +72,9 @@ pub(crate) struct Arrival {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ControllerTotals {
     pub(crate) busiest_ns: u64,
+    /// The most writes and polls that one of them served. Records of 0.1.0 lack it.
+    #[serde(default)]
+    pub(crate) busiest_requests: u64,
     pub(crate) malformed: u64,
     pub(crate) connections_peak: usize,
 }

@@ -77,7 +77,8 @@ pub struct Devices {
     /// Time to serve one request, drawn evenly from this range
     #[arg(long, default_value = "50-150", value_name = "MIN-MAX")]
     pub service_us: Between,
-    /// Requests that a controller serves at once; also its `max_in_flight`
+    /// Requests that a controller serves at once; also its `max_in_flight`. It gets at most this
+    /// many in each round trip from its leader, however quickly it serves them
     #[arg(long, default_value_t = 1)]
     pub pipeline: u16,
     /// Connections that a controller accepts; also its `max_connections` [default: any number]

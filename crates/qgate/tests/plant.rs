@@ -35,7 +35,7 @@ fn report(command: &mut Command) -> Value {
 fn the_demo_is_clean_and_leaves_nothing_behind() {
     let dir = temporary_dir().unwrap();
     let printed = succeed(&mut qgate(dir.path(), "demo --seconds 2"));
-    for expected in ["writes answered", "Pausing", "P1 to P5 held", "From the audit log"] {
+    for expected in ["writes answered", "Pausing", "P1 to P4 held", "From the audit log"] {
         assert!(printed.contains(expected), "no {expected:?} in\n{printed}");
     }
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
@@ -45,10 +45,16 @@ fn the_demo_is_clean_and_leaves_nothing_behind() {
 fn with_no_gate_every_write_arrives_and_every_answer_is_right() {
     let dir = temporary_dir().unwrap();
     let options = "plant run --no-gate --seconds 1 --pipeline 4 --recipe-every-ms 300";
-    let counts = &report(&mut qgate(dir.path(), options))["counts"];
+    let report = report(&mut qgate(dir.path(), options));
+    let counts = &report["counts"];
     assert!(counts["scheduled"].as_u64() > Some(400));
     assert_eq!(counts["received"], counts["scheduled"]);
     assert_eq!(counts["answered"], counts["scheduled"]);
+    // Twelve controllers share the writes and the polls, nearly evenly.
+    let polls = &report["times"]["poll_round_trip"]["count"];
+    let mean = (counts["scheduled"].as_f64().unwrap() + polls.as_f64().unwrap()) / 12.0;
+    let busiest = report["summary"]["busiest_requests_per_second"].as_f64().unwrap();
+    assert!((mean..3.0 * mean).contains(&busiest), "{busiest} against a mean of {mean}");
 }
 
 #[test]
@@ -127,6 +133,7 @@ fn no_kind_of_fault_breaks_a_promise() {
             report(&mut qgate(dir.path(), &format!("plant faults --aims {aims} --calm-ms 100")));
         assert_eq!(report["faults"].as_array().unwrap().len(), faults);
         assert!(report["counts"]["forwarded"].as_u64() > Some(100));
+        assert_eq!(report["counts"]["sent_without_quorum"] == 0, aims == "leader");
     }
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }

@@ -56,6 +56,7 @@ impl Inquiry<'_> {
             lost: counts.lost,
             p999_ms: times.from_schedule.quantile_ms(0.999),
             busiest_controller: to_seconds(controllers.busiest_ns) / seconds.max(1e-9),
+            busiest_requests_per_second: controllers.busiest_requests as f64 / seconds.max(1e-9),
             connections_peak: controllers.connections_peak,
         });
     }

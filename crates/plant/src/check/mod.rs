@@ -4,6 +4,7 @@
 //! records.
 
 mod figures;
+mod late;
 mod promises;
 mod rule;
 mod score;

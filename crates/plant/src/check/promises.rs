@@ -134,10 +134,8 @@ impl Inquiry<'_> {
         {
             self.report.counts.held_before_gate += 1;
         } else {
-            let waited_us = trace.logged.and_then(|logged| logged.waited_us);
-            let left_in_time = waited_us.is_some_and(|waited_us| waited_us <= deadline_us);
-            self.report.counts.late_but_left_in_time += u64::from(left_in_time);
             self.blame(Rule::Late, trace);
+            self.explain_late(trace, deadline_us);
         }
     }
 
@@ -153,6 +151,9 @@ impl Inquiry<'_> {
             }
             for sequence in self.scheduled_between(from_ns, until_ns) {
                 let trace = self.traces[sequence];
+                let was_sent =
+                    trace.sent.fate != Sent::UNSENT && trace.at(trace.sent.send_us) < until_ns;
+                self.report.counts.sent_without_quorum += u64::from(was_sent);
                 if trace.arrived_ns.is_some_and(|at_ns| at_ns < until_ns) {
                     self.blame(Rule::NoQuorum, &trace);
                 }

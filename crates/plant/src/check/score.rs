@@ -28,9 +28,11 @@ impl Inquiry<'_> {
             };
             self.report.faults.push(FaultScore { fault: fault.clone(), led, followed });
         }
-        let traces = self.traces.iter().zip(explained);
-        let outside = traces.filter(|(trace, explained)| trace.arrived_ns.is_none() && !explained);
-        self.report.counts.lost_outside_faults = outside.count() as u64;
+        let outside = &mut self.report.times.outside_faults;
+        for (trace, _) in self.traces.iter().zip(explained).filter(|(_, explained)| !explained) {
+            outside.record(trace.arrived_us());
+        }
+        self.report.counts.lost_outside_faults = outside.never();
     }
 
     /// The fault's nodes that are this cell's.

@@ -27,6 +27,7 @@ pub(super) struct Device<'a> {
     /// The position of its cell among the thread's cells.
     pub(super) cell: usize,
     pub(super) busy_ns: u64,
+    pub(super) requests: u64,
     /// Its position in its cell.
     position: u64,
     model: &'a Devices,
@@ -81,6 +82,7 @@ impl<'a> Device<'a> {
         Self {
             cell,
             busy_ns: 0,
+            requests: 0,
             position: position as u64,
             model,
             listener,
@@ -194,6 +196,7 @@ impl<'a> Device<'a> {
             return;
         }
         let service_ns = u64::from(self.model.service_us.draw(&mut self.random)) * MICROSECOND;
+        self.requests += 1;
         self.busy_ns += service_ns / u64::from(self.model.pipeline);
         let start_ns = self.free_ns.pop_front().unwrap_or(0).max(arrival_ns);
         let due_ns = (start_ns + service_ns).max(self.free_ns.back().copied().unwrap_or(0));

@@ -35,9 +35,9 @@ pub(crate) struct Logged {
     /// The controller's position in the cell.
     pub(crate) controller: Option<u8>,
     pub(crate) outcome: Outcome,
-    /// When it reached its first node, by that node's clock.
+    /// About when it reached its first node, by that node's clock.
     pub(crate) time_us: i64,
-    /// From then until it left for the controller, if it was forwarded.
+    /// From no later than its arrival until it left for the controller, if it was forwarded.
     pub(crate) waited_us: Option<u32>,
 }
 

@@ -1,5 +1,6 @@
 //! Faults, and what each one cost.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use derive_more::AddAssign;
@@ -67,6 +68,14 @@ impl Fault {
         let faults = serde_json::Deserializer::from_slice(&text).into_iter();
         faults.collect::<Result<_, _>>().or_cannot_at("parse", path)
     }
+
+    /// Whether the two can be one fault, as two hosts timed it.
+    fn coincides_with(&self, other: &Self) -> bool {
+        self.kind == other.kind
+            && self.start <= other.end
+            && other.start <= self.end
+            && BTreeSet::from_iter(&self.nodes) == BTreeSet::from_iter(&other.nodes)
+    }
 }
 
 impl FaultScore {
@@ -76,7 +85,24 @@ impl FaultScore {
         share * (self.fault.end - self.fault.start) * 1000.0
     }
 
-    pub(super) fn merge(&mut self, other: &Self) {
+    /// Adds other cells' scores. Two faults that one report tells apart stay apart.
+    pub(super) fn merge_all(all: &mut Vec<Self>, others: Vec<Self>) {
+        let mut unmatched: BTreeSet<_> = (0..all.len()).collect();
+        for other in others {
+            let distance = |&known: &usize| (all[known].fault.start - other.fault.start).abs();
+            let nearest = (unmatched.iter().copied())
+                .filter(|&known| all[known].fault.coincides_with(&other.fault))
+                .min_by(|a, b| distance(a).total_cmp(&distance(b)));
+            match nearest.and_then(|known| unmatched.take(&known)) {
+                Some(known) => all[known].merge(&other),
+                None => all.push(other),
+            }
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.fault.start = self.fault.start.min(other.fault.start);
+        self.fault.end = self.fault.end.max(other.fault.end);
         self.led.merge(&other.led);
         self.followed.merge(&other.followed);
     }

@@ -2,7 +2,9 @@
 
 mod distribution;
 mod faults;
+mod late;
 mod text;
+mod verdict;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -13,12 +15,13 @@ use serde_json::json;
 
 pub use self::distribution::Distribution;
 pub use self::faults::{Fault, FaultScore, Harm, Loss};
+pub use self::late::LateWrites;
 use crate::check::{Finding, Rule};
 use crate::error::{Error, Result};
 use crate::scenario::{read_json, write_json};
 use crate::spec::Spec;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// The verdict and the figures for some or all of a plant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +33,8 @@ pub struct Report {
     pub seconds: f64,
     /// The rules that were broken.
     pub findings: BTreeMap<Rule, Finding>,
+    /// Where the time went for the writes that broke P2.
+    pub late: LateWrites,
     /// What happened, counted.
     pub counts: Counts,
     /// How long it took.
@@ -63,8 +68,8 @@ pub struct Counts {
     pub answered: u64,
     /// Received past the deadline only because a cut kept them from the node.
     pub held_before_gate: u64,
-    /// Received late, which breaks P2, although the log says that they left their node in time.
-    pub late_but_left_in_time: u64,
+    /// Sent while a fault was known to leave their cell no quorum. Only these put P5 to the test.
+    pub sent_without_quorum: u64,
     /// Logged as `forwarded`.
     pub forwarded: u64,
     /// Logged as `dropped`.
@@ -94,6 +99,8 @@ pub struct Counts {
 pub struct Times {
     /// From the scheduled send to the controller's receipt: the figure that matters most.
     pub from_schedule: Distribution,
+    /// The same, for the writes that no fault on their cell's nodes overlapped.
+    pub outside_faults: Distribution,
     /// From the actual send to the controller's receipt.
     pub from_send: Distribution,
     /// From the arrival at a node to leaving for the controller, as the log has it.
@@ -132,6 +139,8 @@ pub struct CellFigures {
     pub p999_ms: Option<f64>,
     /// The share of the time that its busiest controller was serving.
     pub busiest_controller: f64,
+    /// The most writes and polls that one of its controllers served, averaged over the run.
+    pub busiest_requests_per_second: f64,
     /// The most connections that one of its controllers had at once.
     pub connections_peak: usize,
 }
@@ -154,6 +163,7 @@ impl Report {
             spec: spec.clone(),
             seconds: 0.0,
             findings: BTreeMap::new(),
+            late: LateWrites::default(),
             counts: Counts::default(),
             times: Times::default(),
             nodes: Usage::default(),
@@ -168,11 +178,11 @@ impl Report {
     pub fn merge_files(paths: &[impl AsRef<Path>]) -> Result<Self> {
         let mut all: Option<Self> = None;
         for path in paths.iter().map(AsRef::as_ref) {
-            let part: Self = read_json(path)?;
+            let part = Self::open(path)?;
             let all = all.get_or_insert_with(|| Self::new(&part.spec));
             let problem = |what| Err(Error::Invalid(format!("{} {what}", path.display())));
-            if part.version != VERSION || part.spec != all.spec {
-                return problem("is from another version or scenario");
+            if part.spec != all.spec {
+                return problem("is from another scenario");
             }
             if part.cells.iter().any(|new| all.cells.iter().any(|old| old.name == new.name)) {
                 return problem("repeats a cell of an earlier file");
@@ -202,6 +212,11 @@ impl Report {
         self.cells.iter().map(|cell| cell.busiest_controller).fold(0.0, f64::max)
     }
 
+    /// The most writes and polls that one controller served, averaged over the run.
+    pub fn busiest_requests_per_second(&self) -> f64 {
+        self.cells.iter().map(|cell| cell.busiest_requests_per_second).fold(0.0, f64::max)
+    }
+
     /// The report as JSON, with the main figures repeated under `summary`.
     pub fn to_json(&self) -> serde_json::Value {
         let mut all = json!(self);
@@ -218,6 +233,7 @@ impl Report {
             "node_cores": self.nodes.cpu_seconds() / self.seconds,
             "node_memory_mib": self.nodes.peak_memory_mib,
             "busiest_controller": self.busiest_controller(),
+            "busiest_requests_per_second": self.busiest_requests_per_second(),
             "flush_p50_ms": self.times.flush.quantile_ms(0.5),
             "generator_lateness_p999_ms": self.times.generator_lateness.quantile_ms(0.999),
         });
@@ -227,6 +243,20 @@ impl Report {
     /// Writes [`Report::to_json`] to a file.
     pub fn save(&self, path: &Path) -> Result<()> {
         write_json(path, &self.to_json())
+    }
+
+    fn open(path: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        match read_json(path)? {
+            Versioned { version: VERSION } => read_json(path),
+            Versioned { version } => Err(Error::Invalid(format!(
+                "{} is a report of version {version}, and this program merges version {VERSION}",
+                path.display()
+            ))),
+        }
     }
 
     /// Adds a later run of the same plant.
@@ -240,6 +270,8 @@ impl Report {
             cell.lost += more.lost;
             cell.p999_ms = cell.p999_ms.zip(more.p999_ms).map(|(a, b)| a.max(b));
             cell.busiest_controller = cell.busiest_controller.max(more.busiest_controller);
+            cell.busiest_requests_per_second =
+                cell.busiest_requests_per_second.max(more.busiest_requests_per_second);
             cell.connections_peak = cell.connections_peak.max(more.connections_peak);
         }
         later.cells.drain(..self.cells.len());
@@ -253,6 +285,7 @@ impl Report {
         for (rule, finding) in other.findings {
             self.findings.entry(rule).or_default().merge(finding);
         }
+        self.late.merge(&other.late);
         self.counts += other.counts;
         self.times.merge(&other.times);
         self.nodes += other.nodes;
@@ -264,18 +297,14 @@ impl Report {
             second.lost += more.lost;
             second.slowest_us = second.slowest_us.max(more.slowest_us);
         }
-        for score in other.faults {
-            match self.faults.iter_mut().find(|known| known.fault == score.fault) {
-                Some(known) => known.merge(&score),
-                None => self.faults.push(score),
-            }
-        }
+        FaultScore::merge_all(&mut self.faults, other.faults);
     }
 }
 
 impl Times {
     fn merge(&mut self, other: &Self) {
         self.from_schedule.merge(&other.from_schedule);
+        self.outside_faults.merge(&other.outside_faults);
         self.from_send.merge(&other.from_send);
         self.in_gate.merge(&other.in_gate);
         self.round_trip.merge(&other.round_trip);

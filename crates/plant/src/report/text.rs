@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 
-use super::{Counts, FaultScore, Harm, Report};
+use super::{Counts, Distribution, FaultScore, Harm, Report};
 
 /// With cores to spare, the generator's p99 stays well under a millisecond.
 const LATENESS_MS_MAX: f64 = 2.0;
@@ -39,13 +39,19 @@ impl Report {
             load.zipf,
             load.seed
         )?;
-        writeln!(
-            f,
-            "Controllers  {} µs a request, {} at a time; the busiest was {:.0}% busy",
-            devices.service_us,
-            devices.pipeline,
-            100.0 * self.busiest_controller()
-        )
+        let (service_us, pipeline) = (devices.service_us, devices.pipeline);
+        writeln!(f, "Controllers  {service_us} µs a request, {pipeline} at a time")?;
+        // On a network it's the round trip that fills up, long before the controller does.
+        match self.busiest_requests_per_second() {
+            0.0 => Ok(()),
+            rate => writeln!(
+                f,
+                "Busiest      served {rate:.0} requests a second in {:.0}% of its time; \
+                 a round trip of {:.2} ms would fill its connection",
+                100.0 * self.busiest_controller(),
+                1000.0 * f64::from(pipeline) / rate
+            ),
+        }
     }
 
     fn write_counts(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -91,8 +97,11 @@ impl Report {
             write!(f, "{heading:>9}")?;
         }
         writeln!(f)?;
+        let nothing = Distribution::default();
+        let outside = if self.faults.is_empty() { &nothing } else { &self.times.outside_faults };
         for (name, times) in [
             ("scheduled send to controller", &self.times.from_schedule),
+            ("  the same, outside any fault", outside),
             ("actual send to controller", &self.times.from_send),
             ("gate's own wait, if forwarded", &self.times.in_gate),
             ("write's round trip", &self.times.round_trip),
@@ -189,37 +198,5 @@ impl Report {
             )?;
         }
         writeln!(f)
-    }
-
-    fn write_verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        for (rule, finding) in &self.findings {
-            writeln!(f, "BROKEN       {rule} ({} times)", finding.count)?;
-            finding
-                .examples
-                .iter()
-                .try_for_each(|example| writeln!(f, "               {example}"))?;
-        }
-        if let late @ 1.. = self.counts.late_but_left_in_time {
-            writeln!(
-                f,
-                "Late         the log says that {late} of the late writes left their node in time"
-            )?;
-        }
-        if let copies @ 1.. = self.counts.logs_out_of_reach {
-            writeln!(
-                f,
-                "Not checked  {copies} copies of logs, on hosts that a fault left out of reach"
-            )?;
-        }
-        write!(f, "Verdict      ")?;
-        if !self.is_complete() {
-            write!(f, "only {} of {} cells checked; ", self.cells.len(), self.spec.shape.cells)?;
-        }
-        match (self.is_clean(), self.counts.cells_with_logs >= self.cells.len() as u64) {
-            (false, _) => write!(f, "NOT CLEAN"),
-            (true, _) if self.cells.is_empty() => write!(f, "nothing found"),
-            (true, true) => write!(f, "clean: P1 to P5 held, and every outcome and answer is true"),
-            (true, false) => write!(f, "clean as far as it shows without the logs"),
-        }
     }
 }

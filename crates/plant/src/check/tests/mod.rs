@@ -1,8 +1,12 @@
 //! Each test spoils one thing in the evidence of a flawless run, and names what must be found.
 
+mod late;
+mod reports;
+
 use super::*;
 use crate::clock::{MILLISECOND, SECOND};
 use crate::logs::Outcome;
+use crate::report::FaultScore;
 use crate::traffic::WriteId;
 use crate::{Hosts, Spec};
 
@@ -55,6 +59,17 @@ fn check(faults: &[Fault], stations_cut: bool, spoil: impl FnOnce(&mut Evidence)
 #[track_caller]
 fn assert_finds(rules: &[Rule], spoil: impl FnOnce(&mut Evidence)) {
     assert_eq!(check(&[], false, spoil).findings.into_keys().collect::<Vec<_>>(), rules);
+}
+
+/// Merges the reports through their files, as if each were of another host's cell.
+fn merged(reports: impl IntoIterator<Item = Report>) -> Result<Report> {
+    let (dir, mut paths) = (tempfile::tempdir().unwrap(), Vec::new());
+    for (host, mut report) in reports.into_iter().enumerate() {
+        report.cells[0].name = format!("c{host}");
+        paths.push(dir.path().join(host.to_string()));
+        report.save(&paths[host])?;
+    }
+    Report::merge_files(&paths)
 }
 
 fn fault(nodes: &[&str], disabled: Option<[f64; 2]>) -> Fault {
@@ -141,12 +156,6 @@ fn a_log_may_be_out_of_reach_only_after_a_fault_on_its_node() {
     assert!(without_first("g1-a", Unread::OutOfReach).is_clean());
     assert!(!without_first("g1-b", Unread::OutOfReach).is_clean());
     assert!(!without_first("g1-a", Unread::Failed("it is damaged".to_owned())).is_clean());
-}
-
-#[test]
-fn p2_is_broken_even_if_the_log_says_that_the_write_left_in_time() {
-    let report = check(&[], false, |e| e.arrivals[8].at_ns += 60 * MILLISECOND);
-    assert_eq!((report.findings[&Rule::Late].count, report.counts.late_but_left_in_time), (1, 1));
 }
 
 #[test]
