@@ -141,6 +141,22 @@ def one_write_held_back(record: Record) -> None:
     del record.requests[1], record.receipts[1]
 
 
+def stall_behind_an_answer_from_the_log(record: Record) -> None:
+    """The controller gets nothing for 160 ms, but halfway through a resend is answered."""
+    stall_in_a_followers_pause(record)
+    first, resend = record.requests[0], record.requests[3]
+    lost = [replace(first, time=when, answer=None) for when in (0.6, 0.67, 0.69, 0.76)]
+    resend.style, resend.time, resend.answered = "same-id", 0.68, 0.681
+    record.receipts[0].time = 0.45
+    record.requests[:5] = [*lost[:2], resend, *lost[2:]]
+
+
+def stall_from_the_last_moment(record: Record) -> None:
+    """It begins within a second of the fault's end, and lasts beyond that."""
+    stall_in_a_followers_pause(record)
+    record.schedule[0] = Fault(-0.65, "pause", ("c",), 0.3)
+
+
 def refused_in_doubt(record: Record) -> None:
     refuse(record)
     record.receipts.pop(0)
@@ -229,6 +245,8 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], Callable[[Record], obje
     (service.the_others_write_on, stall_in_a_followers_pause),
     (service.the_others_write_on, stall_across_controllers),
     (service.the_others_write_on, one_write_held_back),
+    (service.the_others_write_on, stall_behind_an_answer_from_the_log),
+    (service.the_others_write_on, stall_from_the_last_moment),
     (service.doubts_come_from_faults, lambda r: setattr(r.log[0], "outcome", "in_doubt")),
     (service.refusals_are_true, refuse),
     (service.refusals_are_true, refused_in_doubt),
@@ -284,6 +302,17 @@ class EachCheck(unittest.TestCase):
         record.requests.append(stale)
         tell_of_drops(record)
         self.assertTrue(list(checks.answers_are_the_controllers_own(Trace(record))))
+
+    def test_a_moved_exception_must_be_true_of_the_older_write(self) -> None:
+        for has_arrived in (False, True):
+            record = sound_record()
+            old, new = record.requests[:2]
+            old.answer = new.answer = None
+            attribute(wire.exception(new.pdu, wire.NO_PATH), 0.701, [old, new])
+            attribute(wire.write_answer(new.pdu), 0.704, [old, new])
+            if not has_arrived:
+                del record.receipts[0]
+            self.assertEqual(any(service.refusals_are_true(Trace(record))), has_arrived)
 
     def test_idle_stations_are_no_outage(self) -> None:
         record = sound_record()

@@ -73,11 +73,16 @@ def outages(trace: Trace) -> Iterator[tuple[Fault, float]]:
         at = record.start + fault.at
         began = longest = 0.0
         missed: set[str] = set()
-        for write in writes[bisect_left(times, at) : bisect_left(times, at + fault.seconds + 1)]:
+        until = record.start + min((f.at for f in record.schedule if f.at > fault.at), default=inf)
+        for write in writes[bisect_left(times, at) : bisect_left(times, until)]:
+            if write.time >= at + fault.seconds + 1 and not missed:
+                break
             if write.node in fault.nodes or write.controller == SLUGGISH:
                 continue
-            if on_time(trace, write):
+            if arrived_in_time(trace, write):
                 missed.discard(write.controller)
+                continue
+            if answered_from_the_log(trace, write):
                 continue
             began = began if missed else write.time
             missed.add(write.controller)
@@ -87,12 +92,15 @@ def outages(trace: Trace) -> Iterator[tuple[Fault, float]]:
         yield fault, longest
 
 
-def on_time(trace: Trace, write: Request) -> bool:
-    """Whether it arrived within the deadline. A resend may be answered from the log instead."""
-    due = write.time + trace.record.deadline
+def arrived_in_time(trace: Trace, write: Request) -> bool:
     receipts = trace.received.get((write.station, write.pdu), [])
-    answered = bool(receipts and write.answer) and not write.refused and write.answered <= due
-    return answered or any(write.time <= receipt.time <= due for receipt in receipts)
+    return any(0 <= receipt.time - write.time <= trace.record.deadline for receipt in receipts)
+
+
+def answered_from_the_log(trace: Trace, write: Request) -> bool:
+    """Such a resend is no miss, but doesn't show that its controller gets anything either."""
+    is_prompt = write.answer is not None and write.answered - write.time <= trace.record.deadline
+    return is_prompt and not write.refused and (write.station, write.pdu) in trace.received
 
 
 @check
