@@ -55,11 +55,21 @@ pub(crate) fn marks_keep_the_route(
     Ok(())
 }
 
+/// What became of a test packet that didn't get out.
+pub(crate) enum Stopped {
+    AtTheFence,
+    /// This shows nothing, but a strict firewall is no reason to refuse writes.
+    Earlier(io::Error),
+}
+
 /// Sends an expired packet through the firewall to the fence, and demands that it is dropped.
 ///
 /// The packet is an empty broadcast to the discard port, so it never waits for a neighbour's
 /// address, and is harmless if it does get out.
-pub(crate) fn expired_packet_is_dropped(netlink: &Netlink, interface: u32) -> Result<(), Error> {
+pub(crate) fn expired_packet_is_dropped(
+    netlink: &Netlink,
+    interface: u32,
+) -> Result<Stopped, Error> {
     const DISCARD_PORT: u16 = 9;
     let prepare = || -> io::Result<Socket> {
         let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
@@ -70,17 +80,9 @@ pub(crate) fn expired_packet_is_dropped(netlink: &Netlink, interface: u32) -> Re
         Ok(socket)
     };
     let socket = prepare().map_err(Error::of("mark packets for the fence"))?;
-    let sent = socket.send_to(&[], &SocketAddr::from((Ipv4Addr::BROADCAST, DISCARD_PORT)).into());
-    let interface = netlink.name_of(interface);
-    match sent {
-        Ok(_) => return Err(Error::Bypassed { interface }),
-        Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => {}
-        // A strict firewall is no reason to refuse writes, but the packet has shown nothing.
-        Err(error) => tracing::warn!(
-            interface,
-            %error,
-            "the fence is up but untested; let UDP broadcasts to port 9 through the firewall"
-        ),
+    match socket.send_to(&[], &SocketAddr::from((Ipv4Addr::BROADCAST, DISCARD_PORT)).into()) {
+        Ok(_) => Err(Error::Bypassed { interface: netlink.name_of(interface) }),
+        Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => Ok(Stopped::AtTheFence),
+        Err(error) => Ok(Stopped::Earlier(error)),
     }
-    Ok(())
 }

@@ -20,7 +20,8 @@ use crate::{Error, program, sys};
 pub struct Installed {
     /// The interface's name.
     pub interface: String,
-    /// Packets that the fence, and any other filter on the interface, has dropped.
+    /// Packets that the fence, and any other filter on the interface, has dropped. Most are the
+    /// nodes' own test packets.
     pub dropped_packets: u32,
 }
 

@@ -3,14 +3,15 @@
 //! Netlink calls can wait for a kernel lock, so they run on a thread of their own, and the event
 //! loop reads the result from a [`Cover`].
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
+use crate::check::Stopped;
 use crate::netlink::Netlink;
 use crate::{Error, Mark, check, filter};
 
@@ -81,10 +82,10 @@ impl Fence {
             return Ok(fence);
         }
         let (routes, netlink) = (fence.routes.clone(), Netlink::open()?);
-        let mut keeper = Keeper { policy, routes, netlink, tested: HashSet::new() };
-        let mut raised = Vec::new();
+        let mut keeper = Keeper { policy, routes, netlink, tests: HashMap::new() };
+        let mut seen = Seen::new();
         for address in controllers.into_iter().map(|address| address.to_canonical()) {
-            let route = keeper.survey(address, &Route::Unknown, &mut raised)?;
+            let route = keeper.survey(address, &Route::Unknown, &mut seen)?;
             if route == Route::Unknown && !address.is_loopback() {
                 filter::load()?; // A missing privilege should stop the start, not a later write.
             }
@@ -147,17 +148,21 @@ impl fmt::Display for Mode {
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// A cable may be plugged back in at any moment, and its controllers should not wait a second.
 const SURVEY_INTERVAL_WHILE_UNKNOWN: Duration = Duration::from_millis(100);
+/// A firewall can start to rewrite marks at any time, and not every kind announces its changes.
+const TEST_INTERVAL: Duration = Duration::from_secs(5);
 /// Linux gives loopback this index in every network namespace.
 const LOOPBACK_INDEX: u32 = 1;
 
 type Routes = Mutex<HashMap<IpAddr, Cover>>;
+/// The interfaces that one survey has seen to, each with the reason if its fence is down.
+type Seen = HashMap<u32, Option<String>>;
 
 struct Keeper {
     policy: Policy,
     routes: Arc<Routes>,
     netlink: Netlink,
-    /// The interfaces whose present filter has passed its test. No controller uses any other.
-    tested: HashSet<u32>,
+    /// The last test of each interface's present filter, unless it failed.
+    tests: HashMap<u32, (Instant, Stopped)>,
 }
 
 impl Keeper {
@@ -167,10 +172,10 @@ impl Keeper {
             woken.try_iter().for_each(drop);
             interval = SURVEY_INTERVAL;
             let routes = lock(&self.routes).clone();
-            let mut raised = Vec::new();
+            let mut seen = Seen::new();
             for (address, cover) in routes {
                 let old = cover.route();
-                let new = self.survey(address, &old, &mut raised);
+                let new = self.survey(address, &old, &mut seen);
                 let new = new.unwrap_or_else(|error| Route::Broken(error.to_string()));
                 match &new {
                     Route::Unknown => interval = SURVEY_INTERVAL_WHILE_UNKNOWN,
@@ -184,13 +189,8 @@ impl Keeper {
         }
     }
 
-    /// Finds the route to `address` and fences it. `raised` lists interfaces already seen to.
-    fn survey(
-        &mut self,
-        address: IpAddr,
-        old: &Route,
-        raised: &mut Vec<u32>,
-    ) -> Result<Route, Error> {
+    /// Finds the route to `address` and fences it.
+    fn survey(&mut self, address: IpAddr, old: &Route, seen: &mut Seen) -> Result<Route, Error> {
         let interface = match address.is_loopback() {
             true => Some(LOOPBACK_INDEX),
             false => self.netlink.interface_to(address, Mark::NONE),
@@ -209,18 +209,36 @@ impl Keeper {
             check::clock_is_the_kernels()?;
             check::marks_keep_the_route(netlink, address, interface)?;
         }
-        if !raised.contains(&interface) {
-            if filter::ensure(netlink, interface)? {
-                tracing::info!(interface = netlink.name_of(interface), "raised the fence");
-                self.tested.remove(&interface);
-            }
-            raised.push(interface);
+        if let Some(trouble) = seen.get(&interface) {
+            return Ok(trouble.clone().map_or(route, Route::Broken));
         }
-        if !self.tested.contains(&interface) {
-            check::expired_packet_is_dropped(netlink, interface)?;
-            self.tested.insert(interface);
+        let secured = self.secure(interface);
+        seen.insert(interface, secured.as_ref().err().map(Error::to_string));
+        secured.map(|()| route)
+    }
+
+    /// Puts the filter on `interface` if it's missing, and tests it if that is due.
+    fn secure(&mut self, interface: u32) -> Result<(), Error> {
+        let netlink = &self.netlink;
+        let mut last = self.tests.remove(&interface);
+        if filter::ensure(netlink, interface)? {
+            tracing::info!(interface = netlink.name_of(interface), "raised the fence");
+            last = None;
         }
-        Ok(route)
+        if let Some(recent) = last.take_if(|(at, _)| at.elapsed() < TEST_INTERVAL) {
+            self.tests.insert(interface, recent);
+            return Ok(());
+        }
+        let stopped = check::expired_packet_is_dropped(netlink, interface)?;
+        if let (Stopped::Earlier(error), None | Some((_, Stopped::AtTheFence))) = (&stopped, last) {
+            tracing::warn!(
+                interface = netlink.name_of(interface),
+                %error,
+                "the fence is up but untested; let UDP broadcasts to port 9 through the firewall"
+            );
+        }
+        self.tests.insert(interface, (Instant::now(), stopped));
+        Ok(())
     }
 }
 

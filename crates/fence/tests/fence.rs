@@ -1,7 +1,8 @@
 //! The filter in a real kernel, between two network namespaces.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream};
+use std::iter;
+use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream, UdpSocket};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ const CONTROLLER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 2));
 const LOCALHOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const REWRITE_MARKS: &str =
     "nft 'table ip t { chain c { type route hook output priority 0; meta mark set 7; }; }'";
+const PATIENCE: Duration = Duration::from_secs(10);
 const MS: u64 = 1_000_000;
 
 #[test]
@@ -177,18 +179,45 @@ fn a_bypassed_fence_is_down_for_all_its_controllers_until_it_works() {
     let (node, _controller) = Host::pair();
     let addresses = [2, 3, 4, 5].map(|host| IpAddr::from([10, 0, 0, host]));
     let fence = node.run(|| Fence::raise(Policy::Auto, addresses)).unwrap();
-    let all_become = |wanted: fn(&Route) -> bool| {
-        let (start, routes) = (Instant::now(), || addresses.map(|ip| fence.cover(ip).route()));
-        while !routes().iter().all(wanted) {
-            assert!(start.elapsed() < Duration::from_secs(10), "{:?}", routes());
-            sleep(Duration::from_millis(20));
-        }
-    };
     node.sh(REWRITE_MARKS);
     node.run(remove).unwrap();
-    all_become(|route| matches!(route, Route::Broken(_)));
+    all_become(&fence, &addresses, |route| matches!(route, Route::Broken(_)));
     node.sh("nft delete table ip t");
-    all_become(|route| matches!(route, Route::Fenced(_)));
+    all_become(&fence, &addresses, |route| matches!(route, Route::Fenced(_)));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_firewall_that_starts_to_rewrite_marks_is_noticed_without_a_storm_of_broadcasts() {
+    let (node, controller) = Host::pair();
+    let listener = controller.run(|| UdpSocket::bind("0.0.0.0:9")).unwrap();
+    let addresses = Vec::from_iter((2..200).map(|host| IpAddr::from([10, 0, 0, host])));
+    let fence = node.run(|| Fence::raise(Policy::Auto, addresses.clone())).unwrap();
+    let start = Instant::now();
+    node.sh(REWRITE_MARKS);
+    all_become(&fence, &addresses, |route| matches!(route, Route::Broken(_)));
+    node.sh("nft delete table ip t");
+    all_become(&fence, &addresses, |route| matches!(route, Route::Fenced(_)));
+
+    listener.set_nonblocking(true).unwrap();
+    let escaped = iter::from_fn(|| listener.recv(&mut []).ok()).count() as u64;
+    assert!((1..=start.elapsed().as_secs()).contains(&escaped), "{escaped} test packets got out");
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_firewall_that_blocks_the_test_packet_stops_no_controller() {
+    let (node, _controller) = Host::pair();
+    let block = "type filter hook output priority 0; udp dport 9 counter drop;";
+    node.sh(&format!("nft 'table ip t {{ chain c {{ {block} }}; }}'"));
+    let (fence, start) = (raise(&node, CONTROLLER).unwrap(), Instant::now());
+    while node.sh("nft list ruleset").contains("packets 1 ") {
+        assert!(start.elapsed() < PATIENCE, "the test wasn't repeated");
+        sleep(Duration::from_millis(100));
+    }
+    sleep(Duration::from_millis(100));
+    assert!(!node.sh("nft list ruleset").contains("packets 0 "));
+    assert_eq!(fence.mode(), Mode::On);
 }
 
 #[test]
@@ -247,6 +276,15 @@ fn two_capabilities_are_needed_and_enough() {
 
 fn raise(node: &Host, address: IpAddr) -> Result<Fence, Error> {
     node.run(|| Fence::raise(Policy::Auto, [address]))
+}
+
+fn all_become(fence: &Fence, addresses: &[IpAddr], wanted: fn(&Route) -> bool) {
+    let start = Instant::now();
+    while let Some(route) = addresses.iter().map(|&ip| fence.cover(ip).route()).find(|r| !wanted(r))
+    {
+        assert!(start.elapsed() < PATIENCE, "{route:?}");
+        sleep(Duration::from_millis(20));
+    }
 }
 
 fn connect(node: &Host, controller: &Host, address: IpAddr) -> (TcpStream, TcpStream) {

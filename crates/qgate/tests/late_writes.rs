@@ -70,6 +70,30 @@ fn the_fence_outlives_its_node_until_one_command_removes_it() {
     });
 }
 
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_leader_whose_firewall_starts_to_rewrite_marks_leaves_the_controller_to_another() {
+    with_plant("auto", |plant| {
+        let sender = |plant: &mut Plant| {
+            let (_station, serial) = plant.first_to_arrive(1, 0);
+            plant.sender_of(serial).unwrap()
+        };
+        let rule = "type route hook output priority 0; meta mark set 7;";
+        let mut unfenced = Vec::new();
+        // Twice, since the lead may move once by itself, to the first in succession.
+        for _ in 0..2 {
+            let (leader, start) = (sender(plant), Instant::now());
+            assert!(!unfenced.contains(&leader));
+            plant.hosts[leader].sh(&format!("nft 'table ip t {{ chain c {{ {rule} }}; }}'"));
+            unfenced.push(leader);
+            while unfenced.contains(&sender(plant)) {
+                assert!(start.elapsed() < PATIENCE, "{unfenced:?} go on sending");
+            }
+        }
+        assert!((0..10).all(|_| !unfenced.contains(&sender(plant))));
+    });
+}
+
 const QGATE: &str = env!("CARGO_BIN_EXE_qgate");
 const MS: Duration = Duration::from_millis(1);
 const PATIENCE: Duration = Duration::from_secs(20);

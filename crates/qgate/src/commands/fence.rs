@@ -25,7 +25,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let mut out = stdout().lock();
     for fence in &fences {
-        writeln!(out, "{}: {state}, {} packets dropped", fence.interface, fence.dropped_packets)?;
+        let (interface, dropped) = (&fence.interface, fence.dropped_packets);
+        writeln!(out, "{interface}: {state}, {dropped} packets dropped, counting test packets")?;
     }
     if fences.is_empty() {
         writeln!(out, "no interface has the fence")?;
