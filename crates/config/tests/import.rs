@@ -64,6 +64,16 @@ fn each_mistake_names_its_line_and_its_cure() {
 }
 
 #[test]
+fn an_unclosed_quotation_mark_hides_no_row_wherever_it_stands() {
+    // The quoted field in the first controller's row ends whatever was opened before it.
+    for (from, to) in [("Notes", "\"Notes"), ("Zone A, north\"", "Zone A")] {
+        let list = LIST.replace(from, to).replace("Rührwerk", "\"Stirs\"");
+        let error = read(list).expect_err(to);
+        assert!(error.message.contains("a quotation mark"), "{to}: {error}");
+    }
+}
+
+#[test]
 fn importing_onto_a_plant_never_moves_a_port() {
     let base = Plant::parse(include_str!("plant.toml"), "plant.toml").unwrap();
     let list = "cell,name,ip,port\ncure,lamp,10.0.2.9,502\npaint,mixer,10.0.2.7,502\n";

@@ -37,11 +37,6 @@ pub(super) struct Entry<'a>(BTreeMap<&'a str, &'a str>);
 impl<'a> Entry<'a> {
     /// `columns` has `None` for each column that is left out.
     pub(super) fn new(columns: &'a [Option<String>], row: &'a Row) -> Result<Self, String> {
-        if row.swallows_lines {
-            return Err(
-                "a quotation mark in this row is never closed; close it, or remove it".into()
-            );
-        }
         if row.fields.iter().skip(columns.len()).any(|field| !field.is_empty()) {
             return Err("this row has more fields than the header; quote any with a comma".into());
         }

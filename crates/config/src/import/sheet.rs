@@ -12,7 +12,7 @@ pub(super) struct Row {
     pub(super) line: u64,
     pub(super) fields: Vec<String>,
     /// A quotation mark that is never properly closed has drawn later lines into a field.
-    pub(super) swallows_lines: bool,
+    swallows_lines: bool,
 }
 
 impl Sheet {
@@ -24,7 +24,14 @@ impl Sheet {
             let names_all = |row: &Row| {
                 required.iter().all(|name| row.fields.iter().any(|title| column(title) == *name))
             };
+            let unclosed =
+                rows.as_slice().iter().find(|row| row.swallows_lines).map(|row| row.line);
             if let Some(header) = rows.find(names_all) {
+                if let Some(line) = unclosed {
+                    let message =
+                        "a quotation mark in this row is never closed; close it, or remove it";
+                    return Err(ImportError { line, message: message.into() });
+                }
                 let rows = rows.filter(|row| row.fields != header.fields).collect();
                 return Ok(Self { header, rows });
             }
