@@ -4,10 +4,14 @@ mod query;
 mod render;
 mod search;
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::{ControlFlow, Range};
 use std::thread;
 use std::time::Duration;
+
+use qgate_chain::WallTime;
+use qgate_history::BLOCK_RECORDS;
 
 pub use query::{Addresses, Fate, Filter, Format, Query, Station, Time, Window};
 pub(crate) use render::RawLine;
@@ -50,10 +54,11 @@ pub fn print(
         let end = if waits_for_outcomes { chain.settled_len()? } else { chain.range().end };
         let mut records = next..end.min(wanted.end);
         let search = Search::new(&chain, query, options, records.clone())?;
+        let mut has_enough = false;
         if let (Some(lines), None) = (query.last, &reopened) {
-            records.start = search.start_of_last(lines, out)?.unwrap_or(next);
+            (records.start, has_enough) = search.start_of_last(lines, out)?;
         }
-        if reaches_archive(&chain, &query.window, records.start)? {
+        if !has_enough && reaches_archive(&chain, &query.window, next)? {
             own_up(chain.range().start, query, options, out)?;
         }
         if reopened.is_none() {
@@ -82,8 +87,21 @@ pub fn print(
 fn reaches_archive(chain: &Chain, window: &Window, start: u64) -> Result<bool, Error> {
     let first = chain.range().start;
     let (true, Some(from)) = (start < first, window.from) else { return Ok(start < first) };
-    let oldest = chain.scopes(first)?.into_iter().next();
-    Ok(oldest.is_none_or(|(_, scope)| from.0.as_microsecond() < scope.earliest.0))
+    let from = WallTime(from.0.as_microsecond());
+    let Some(&(_, oldest)) = chain.scopes(first)?.first() else { return Ok(true) };
+    if oldest.earliest < from && from <= oldest.latest {
+        // The nodes' clocks differ, so each one's archived records end at a time of its own.
+        let mut held_since = BTreeMap::new();
+        for run in chain.walk(first..first + BLOCK_RECORDS) {
+            for record in run?.iter().map(|linked| linked.record()) {
+                if let (Some(origin), Some(time)) = (record.origin(), record.time()) {
+                    held_since.entry(origin.incarnation).or_insert(time);
+                }
+            }
+        }
+        return Ok(held_since.into_values().any(|since| from <= since));
+    }
+    Ok(from <= oldest.earliest)
 }
 
 /// Sees to it that an answer without the records before `first` can't pass for a whole one.

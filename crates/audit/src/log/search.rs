@@ -58,13 +58,13 @@ impl<'a> Search<'a> {
         Ok(search)
     }
 
-    /// The index of the first of the last `lines` matches, if there are so many. It writes nothing
-    /// to `out`, but flushes it after each page as a sign of life.
+    /// The index of the first of the last `lines` matches, and whether there are so many. It writes
+    /// nothing to `out`, but flushes it after each page as a sign of life.
     pub(crate) fn start_of_last(
         &self,
         mut lines: u64,
         out: &mut dyn Write,
-    ) -> Result<Option<u64>, Error> {
+    ) -> Result<(u64, bool), Error> {
         let mut start = self.records.end;
         self.pages(self.records.clone(), true, |page| {
             for &index in page.indexes.iter().rev().take(lines as usize) {
@@ -74,7 +74,7 @@ impl<'a> Search<'a> {
             out.flush()?;
             Ok(if lines == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        Ok((lines == 0).then_some(start))
+        Ok((start, lines == 0))
     }
 
     /// From the first match to the last, if there is one.
@@ -84,8 +84,7 @@ impl<'a> Search<'a> {
             first = page.indexes.first().copied();
             Ok(if first.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        let Some(first) = first else { return Ok(None) };
-        Ok(self.start_of_last(1, &mut io::sink())?.map(|last| first..last + 1))
+        first.map(|first| Ok(first..self.start_of_last(1, &mut io::sink())?.0 + 1)).transpose()
     }
 
     /// Hands `take` the pages of `records` in order, or newest first.

@@ -5,6 +5,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use qgate_chain::{Origin, Record, Topic, WallTime};
 use qgate_config::Plant;
 use qgate_history::{Folder, SEGMENT_RECORDS};
 
@@ -61,6 +62,29 @@ fn the_admin_port_never_passes_off_part_of_an_answer_as_all_of_it() {
     ] {
         assert!(serve(query).unwrap_err().to_string().contains("are archived"), "{query}");
     }
+}
+
+#[test]
+fn a_node_with_a_slow_clock_hides_no_archived_record_from_a_search_by_time() {
+    const SECOND: i64 = 1_000_000;
+    let (mut bodies, cut) = (traffic(600_000), SEGMENT_RECORDS as usize);
+    let time_of = |body: &Vec<u8>| Record::decode(body).unwrap().time();
+    let at_the_cut = bodies[cut..].iter().find_map(time_of).unwrap().0;
+    let (origin, time) =
+        (Origin { incarnation: 7, sequence: 1 }, WallTime(at_the_cut - 60 * SECOND));
+    bodies[cut + 9] =
+        Record::Note { origin, time, topic: Topic::Damage, node: "c", text: "" }.to_body();
+    let site = Site::honest(&["a"], &bodies);
+    Folder(site.path("a/history/paint")).release(SEGMENT_RECORDS).unwrap();
+
+    let plant = Plant::load(site.path("plant")).unwrap();
+    let serve_from = |time| {
+        let from = jiff::Timestamp::from_microsecond(time).unwrap();
+        let query = format!("cell=paint&from={from}&before={}", cut + 4000);
+        qgate_audit::serve(&site.path("a"), &plant, "log", &query, &mut Vec::new())
+    };
+    assert!(serve_from(at_the_cut - SECOND).unwrap_err().to_string().contains("are archived"));
+    serve_from(at_the_cut + SECOND).unwrap();
 }
 
 #[test]

@@ -188,6 +188,8 @@ fn a_search_without_matches_flushes_after_every_block() {
         let mut out = Flushes(0);
         let query = Query::from_url_query(query).unwrap();
         log::print(&source, &query, Default::default(), &mut out).unwrap();
-        assert!(out.0 >= bodies.len() as u64 / qgate_history::BLOCK_RECORDS);
+        let blocks = bodies.len() as u64 / qgate_history::BLOCK_RECORDS;
+        assert!(out.0 >= blocks);
+        assert!(out.0 < 2 * blocks, "the chain was read twice");
     }
 }
