@@ -18,20 +18,25 @@ engine's messages are states, so "read a peer, act later" stands in for delay.
 The last step mattered most: without it, the search has to go on until a second record replaces the first.
 
 ## Results
-No breach at any of these bounds. The first four run with the tests.
+No breach at any of these bounds. The first four run with the tests, and include every smaller bound.
 
 | elections | records | crashes | also | states |
 | --- | --- | --- | --- | --- |
-| 2 | 1 | 1 | | 195,900 |
-| 1 | 1 | 1 | a disk lost | 445,243 |
-| 1 | 1 | 0 | a disk lost, a declaration | 680,928 |
+| 2 | 2 | 1 | | 1,176,513 |
+| 1 | 2 | 1 | a disk lost | 3,325,184 |
+| 1 | 2 | 0 | a disk lost, a declaration | 4,131,640 |
 | 2 | 3 | 0 | sending | 233,329 |
 | 3 | 2 | 0 | | 158,062 |
 | 2 | 2 | 1 | sending | 2,103,955 |
-| 1 | 2 | 1 | a disk lost | 3,325,184 |
 | 1 | 1 | 2 | a disk lost | 4,601,160 |
 | 2 | 1 | 1 | a disk lost | 4,646,732 |
 | 1 | 1 | 1 | a disk lost, a declaration | 17,650,200 |
+
+At first the tests ran the first three with one record: 195,900, 445,243 and 680,928 states. With one record
+no two logs can diverge, so truncation was searched only at the fourth bound, which has no crash. We expected a second
+record to need symmetry reduction, and measured before building it. With two threads a search, the model's nine tests take 13 s on 8
+cores and 27 s on 2 (single runs on a shared machine, 52 to 59 CPU seconds). So the model stayed as it was. Recovery breaks
+ties by seat, so swapping seats would also have needed an argument of its own.
 
 It finds the four holes that the design named, each within the bounds that the tests use. One-round
 recovery took 18 steps, and needs a leader that commits on both followers' copies and then loses its own.

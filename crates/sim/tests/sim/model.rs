@@ -4,7 +4,7 @@ use qgate_sim::model::{CHAIN_ORDER, Flaw, ONE_CHAIN, Protocol};
 
 const LEAST: Protocol = Protocol {
     elections: 1,
-    records: 1,
+    records: 2,
     crashes: 0,
     disk_loss: false,
     declaration: false,
@@ -17,7 +17,7 @@ const DECLARATION: Protocol = Protocol { disk_loss: true, declaration: true, ..L
 const HOLD: Protocol = Protocol { elections: 2, records: 3, sending: true, ..LEAST };
 
 fn is_safe(protocol: Protocol) {
-    let verdict = protocol.search(1);
+    let verdict = protocol.search(2);
     assert!(verdict.breach.is_none() && verdict.failed_over, "{verdict:#?}");
 }
 
