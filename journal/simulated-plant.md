@@ -57,3 +57,44 @@ The first hall's flood through real nodes lost 20% of its writes with no leader 
 losses fell on the cells with the busiest controllers. With `--pipeline 8` the same load lost none.
 A controller that takes one request at a time got one request for each turn of the node's event
 loop, and a saturated turn took longer than the 0.6 ms between that controller's requests.
+
+## What 305 machines showed about the report
+
+**Where a late write's time went.** There the network stalled for tens of milliseconds on both sides
+of the gate. The report counted the late writes and said that all had left their node in time, which
+didn't say whether P2, counted from the arrival, had been broken.
+
+The plan was to take a record's time as the arrival, and to subtract the least (record's time - send)
+nearby to remove the clocks' offset. Reading the node's code showed that this is unsound both ways:
+
+- The deadline counts from an early bound, but the record has the likeliest time: the timestamp of the
+  newest segment in the read. A write that lay in a paused node's socket has the time of a later request,
+  and would be blamed on the way in. That is the very case that P2 is about.
+- A busy loop uses the time at which its turn began. If it loses its core then, the record is dated
+  before the send, and that one record would lengthen every way in around it.
+
+The logged wait starts before the arrival and ends after the read, so it covers both errors. The proof
+takes it off the late write's time and adds it to its neighbours'. The price is that a write's wait counts
+twice, so one held for over half the deadline seldom gets into the better class. The count under the first
+plan is printed beside it, as an estimate. The neighbours before and after are asked apart, since one minimum
+over both would take a forward step of the node's clock for a slow way in.
+
+Besides planted records, two runs of 10 s with real nodes had a known cause (one clock, `--pipeline 8`, 1,500 writes a second):
+
+| done four times | late | way in | way out | left late |
+| --- | --- | --- | --- | --- |
+| Packets to the nodes' station ports dropped for about 50 ms | 110 | 110 | 0 | 0 |
+| The controllers' process stopped for 100 ms | 7 | 0 | 7 | 0 |
+
+The second also shows a limit of the simulator: pipelined requests that wait in a controller's socket share
+the newest one's timestamp, so a stalled controller looks like a slow way out. That errs against the gate.
+
+**"5% busy" was saturated.** Service time was the right measure on loopback. With one request in flight and
+a round trip of 2 ms, a controller gets under 500 a second, however quick it is. The checker doesn't know the round
+trip from the leader, so the report gives the one at which the rate served would fill the connection.
+
+**"P5 held" was printed for runs that never lacked a quorum.** It now takes a write that was sent while two of
+its cell's nodes were known to be out.
+
+**One fault counted as two** when two load hosts timed it 0.1 s apart. Overlapping faults of one kind and the
+same nodes now merge, but only one to one, so two that a single report tells apart stay two.
