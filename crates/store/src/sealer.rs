@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use qgate_history::UNSIGNED_SECONDS_MAX;
 
 use crate::error::Error;
 use crate::folder;
@@ -26,8 +27,11 @@ pub(crate) const ABANDON: u8 = 2;
 const ROUND_LOG_BYTES: u64 = 16 << 20;
 /// or once this many bytes of records are unsealed, which bounds the node's memory,
 const ROUND_BYTES: usize = 2 << 20;
-/// or after this long. Such a round leaves no committed record behind.
-const ROUND_INTERVAL: Duration = Duration::from_secs(30);
+/// or after this long. Such a round leaves no committed record behind, and no signature unflushed.
+const ROUND_INTERVAL: Duration = Duration::from_secs(20);
+// A power cut takes the signatures since the last round, but not their records. Those must still
+// pass as not signed yet, even if signatures were lagging and the round was slow.
+const _: () = assert!(ROUND_INTERVAL.as_secs() + 10 <= UNSIGNED_SECONDS_MAX as u64);
 /// In the other rounds, fewer bytes than this are cheaper to copy than to give a flush.
 const CELL_BYTES_MIN: usize = 4 << 10;
 /// One thread disturbs the log's flushes least, so another joins only for each this many bytes
