@@ -60,6 +60,10 @@ workspace's own crates first.
 
 Both are now in [the fence's page](../docs/fence.md).
 
+### A socket on `::` need not take IPv4
+It follows `net.ipv6.bindv6only` unless `IPV6_V6ONLY` is set. Trial: a node with an IPv6 `host` took an
+IPv4 station with the default of 0, and refused it with 1.
+
 ## What held
 | assumption | checked against |
 | --- | --- |
@@ -69,6 +73,9 @@ Both are now in [the fence's page](../docs/fence.md).
 | A client must present a key, and its signature is checked with that key | rustls 0.23.49: `client_auth_mandatory` is true by default, and `verify_tls13_signature_with_raw_key` |
 | No TLS session is resumed past a retired key | rustls 0.23.49: `send_tls13_tickets` |
 | `bind_device_by_index_v4` serves IPv6 too | socket2 0.6: it sets `SO_BINDTOIFINDEX` |
+| `classify` has the usual limits on quantities: 2,000 and 1,968 bits; 125, 123 and 121 registers | `modbus.h` of libmodbus |
+| A node's exit runs no exit handlers | signal-hook: `low_level::exit` calls `_exit` |
+| A firewall's drop of the test packet isn't mistaken for a bypass | Trial, now `a_firewall_that_blocks_the_test_packet_stops_no_controller` |
 | The unit's filter allows the program's system calls | `strace` of the demo against `systemd-analyze syscall-filter @system-service`. The demo loads no fence, and the unit allows `bpf` by name |
 
 ## Read, with no source or trial of its own
@@ -78,7 +85,7 @@ Nothing was found in these, but the only evidence is the existing tests.
 - Receive timestamps of merged segments, which [arrival-time.md](arrival-time.md) measured.
 - The order of write, flush, rename and folder flush in checkpoints, segments and keys, and the order
   of the boot memo's stores.
-- The limits on quantities and byte counts in `classify`.
+- The byte counts in `classify`.
 - The web authority's name constraints. A constraint on a host name also admits the names below it.
 
 Not tried at all: kernels before 7.3, file systems other than ext4, and the unit under a running systemd.

@@ -81,3 +81,23 @@ over 100 ms. A cut counts only if a packet counter shows that it caught the writ
 | `fence = "off"` | 0 | 200 |
 
 Without the fence a running leader resets before TCP retransmits, so it is the pause that needs it.
+
+## A firewall that changes under a running node
+
+The test packet was sent only at start-up, so a rule added later defeated the fence unnoticed. These
+were weighed, and only the last was built:
+
+| way to notice | why not |
+| --- | --- |
+| Test only when nftables announces a change | It misses legacy iptables, and an eBPF program that accepts packets first |
+| Loop a multicast packet back and read its mark | It never meets the egress hook, and passes input rules that real writes don't |
+| Have the filter steal the test packet, so that it isn't counted as dropped | `send` would then succeed, as it does when the packet gets out |
+| Repeat the test every 5 s, on the fence's thread | Chosen. The test packets now outnumber the writes in `qgate fence status` |
+
+A node that fails the test closes its lines and the lead moves, by the code that handles any
+controller that it can't reach. In the test with real nodes, two leaders in turn get the rule and the
+third ends up sending. With the old code the first is still sending after 20 s. That test first
+assumed that the first node listed leads, and so failed with the old code and the new alike.
+
+A failed test used to be repeated for each controller on the interface, every second. Each of those
+broadcasts gets out, onto the network of the devices least able to take them. There is now one a survey.

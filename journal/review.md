@@ -90,5 +90,42 @@ Reading found no rule that is checked wrongly. These limit what a clean verdict 
 - Three of the four bounds that run with the tests have one record, so two logs never differ in them except by length. Truncation after a crash is searched only in the longer runs.
 
 ## Left
-- A firewall rule that starts to rewrite marks under a running node defeats the fence unnoticed. Testing every second would swamp the filter's count of dropped packets.
+- A firewall rule that starts to rewrite marks under a running node defeats the fence unnoticed. Testing every second would swamp the filter's count of dropped packets. The third review took that cost.
 - With `on_drop = "exception"`, a leader that has lost both peers gives silence, where a follower gives the exception.
+
+# A third review
+
+It read what the second review and the work beside it had changed, in every crate but those of the protocol and the event loop.
+
+## Bugs found and fixed
+| where | what was wrong |
+| --- | --- |
+| `store` | After a power cut, `verify` could call a sound folder not intact |
+| `audit` | A search by time trusted the earliest time in the oldest held block. One node with a slow clock put that before archived records, which were then left out in silence |
+| `audit` | `last=N` with fewer than N matches read the whole chain twice |
+| `config` | An unclosed quote in the header of a list still swallowed rows, up to the next quoted field |
+| `fence` | A firewall's change went unnoticed, and a failed test caused a storm of broadcasts. See [fence.md](fence.md) |
+
+Each but the first has a test that was seen to fail. Catch-up's own code was read closely, and nothing was found in it.
+
+### Two limits of 30 seconds
+A quiet cell's signatures are flushed when the sealer runs, which was every 30 s. Its records are flushed at once. `verify` and catch-up accept 30 busy
+seconds without signatures, and signatures lag by up to one more. So a power cut at the end of a round left a folder that looked tampered with.
+No test could see it: the scrub flushes them too, every 10 s while a history is short, but hours apart once it's long.
+
+Trial: three nodes whose scrub rests for an hour, and 10 writes a second. One folder was copied every half second, and each copy's tail cut back to its last flush.
+`verify` failed 0 of 60 copies in one run and 2 of 66 in the next. With rounds of 20 s it failed 0 of 60 and 0 of 66. An assertion at compile time now keeps
+the two limits 10 s apart. Raising the other limit was rejected, since it's how much a forger may leave unsigned.
+
+## The black-box test's two changed checks
+**`the_others_write_on` was right to stop counting idle time, but was not as strict as before.** Two planted stalls failed the old form and passed the new.
+A resend that was answered from the log ended an outage, although the controller had got nothing. And an outage that began just within a second of the fault's end was cut off there.
+Both now fail, and are in the self-test. A run of the schedule for one machine, with busy resenders, raised no alarm.
+
+Neither form notices if one surviving node's stations go unserved while the other's are served. The scores show that as lost writes.
+
+**`attribute` stands.** It accepts one more pattern than its first form: an exception and then a normal answer, while an older write with the same id is open. A sound gate
+sends just that, and the bytes can't show which write the exception was for. The older write must then not have arrived, which the self-test now plants.
+
+## Following one write
+Every function that the architecture page names is where it says, and the steps read in order from `EventLoop::turn`. The clone detector finds one pair in the changes, of shape alone.
