@@ -244,9 +244,16 @@ impl<J: Journal> Engine<J> {
         self.with(now, cell, |replica, host| replica.handle_sealed(host, len));
     }
 
-    /// Reports that history fetched from a peer is durable here, up to `summary`.
-    pub fn handle_installed(&mut self, now: Now, cell: CellId, summary: Summary) {
-        self.with(now, cell, |replica, host| replica.handle_installed(host, summary));
+    /// Reports that history fetched from a peer is durable here, up to `summary`. For
+    /// `last_sealed`, see [`Restored::last_sealed`].
+    pub fn handle_installed(
+        &mut self,
+        now: Now,
+        cell: CellId,
+        summary: Summary,
+        last_sealed: &[Box<[u8]>],
+    ) {
+        self.with(now, cell, |replica, host| replica.handle_installed(host, summary, last_sealed));
     }
 
     /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what

@@ -84,6 +84,8 @@ pub(crate) enum Life {
 pub struct Restored {
     /// The fold of the cell's sealed history.
     pub base: Summary,
+    /// The bodies of its last records, without a gap. A resend of a write among them is recognised.
+    pub last_sealed: Vec<Box<[u8]>>,
     /// The bodies of the records that follow it, flushed.
     pub records: Vec<Box<[u8]>>,
     /// How many records of the chain, sealed ones included, were marked as committed.

@@ -47,5 +47,6 @@ pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};
 pub use report::{CellStatus, Counters, DeclareError, Phase};
 pub use request::{Delivery, Event, Reply, Request, RequestId, Ticket};
+pub use resends::RESEND_WINDOW;
 pub use time::{Instant, Now};
 pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PacketError};

@@ -4,9 +4,10 @@
 //! and under the same id, to each new leader. That holds after its deadline too, which is how
 //! writes refused for lack of a quorum come to be logged as dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use qgate_chain::{DropReason, Outcome, Record, Summary, Write};
 
 use crate::config::CellId;
@@ -14,6 +15,7 @@ use crate::host::Host;
 use crate::intake::Intake;
 use crate::report::Counters;
 use crate::request::{Event, Reply, Request, RequestId, Ticket};
+use crate::resends::{FOLLOWS_UNANSWERED, Key};
 use crate::time::Instant;
 use crate::wire::Neighbour;
 
@@ -42,6 +44,8 @@ pub(crate) struct Relay {
     cursor: u64,
     /// For each connection with a recent write, the last one offered.
     last_writes: BTreeMap<u64, LastWrite>,
+    /// The sequence of the newest write with each key, while it's pending and until the next sweep.
+    newest: HashMap<Key, u64, FixedState>,
     /// How many pending writes were past their deadline and uncommitted at the last sweep.
     lapsed: usize,
     /// By controller slot.
@@ -107,6 +111,7 @@ impl Relay {
             next_sequence: first_sequence,
             cursor: 0,
             last_writes: BTreeMap::new(),
+            newest: HashMap::default(),
             lapsed: 0,
             intakes: Vec::new(),
             uncounted: None,
@@ -162,7 +167,7 @@ impl Relay {
             self.next_sequence += 1;
             return false;
         }
-        let record = Record::Write(Write {
+        let mut write = Write {
             origin: host.origin(self.next_sequence),
             time: request.arrival.wall,
             retry_of: None,
@@ -172,10 +177,15 @@ impl Relay {
             unit: request.ticket.unit,
             transaction: request.ticket.transaction,
             pdu: request.pdu,
-        });
+        };
+        let earlier = self.newest.insert(Key::of(&write), self.next_sequence);
+        if earlier.is_some_and(|earlier| self.owes_reply(host, earlier)) {
+            write.retry_of = Some(FOLLOWS_UNANSWERED);
+        }
         let lapse =
             if deadline <= host.instant() { DropReason::Late } else { DropReason::NoQuorum };
-        let payload = Payload::Record { deadline, lapse, body: record.to_body().into() };
+        let payload =
+            Payload::Record { deadline, lapse, body: Record::Write(write).to_body().into() };
         self.push(Some(request.ticket), slot, reply_by, payload);
         true
     }
@@ -342,6 +352,8 @@ impl Relay {
 
         let oldest = self.pending.first_key_value().map_or(u64::MAX, |(&sequence, _)| sequence);
         self.last_writes.retain(|_, last| last.over_at > now || last.sequence > oldest);
+        self.newest.retain(|_, sequence| self.pending.contains_key(sequence));
+        self.newest.shrink_to(2 * self.newest.len() + 64);
 
         if self.lapsed < LAPSED_MAX
             && let Some(Record::Refused { time, until, count, .. }) = self.uncounted.take()
@@ -350,6 +362,15 @@ impl Relay {
             self.push_record(&Record::Refused { origin, time, until, count });
         }
         missed
+    }
+
+    /// Whether the reply to this write has yet to leave the engine.
+    fn owes_reply(&self, host: &Host, sequence: u64) -> bool {
+        let id = Some(self.id(sequence));
+        let is_its_reply =
+            |event: &Event| matches!(event, Event::Reply { write, .. } if *write == id);
+        self.pending.get(&sequence).is_some_and(|pending| pending.ticket.is_some())
+            || host.events.iter().any(is_its_reply)
     }
 
     fn push(&mut self, ticket: Option<Ticket>, slot: usize, reply_by: Instant, payload: Payload) {

@@ -63,7 +63,7 @@ pub(crate) enum Input {
     Line { controller: usize, socket: usize, news: LineNews },
     Flushed,
     Sealed { cell: CellId, len: u64 },
-    Installed { cell: CellId, summary: Summary },
+    Installed { cell: CellId, summary: Summary, last_sealed: Vec<Box<[u8]>> },
     Declare { lost: Seat },
     Leave,
     Reload { without: Option<usize> },
@@ -229,9 +229,9 @@ impl Process {
             }
             Input::Flushed => self.engine.handle_flushed(now),
             Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
-            Input::Installed { cell, summary } => {
+            Input::Installed { cell, summary, last_sealed } => {
                 trace!(env, "{name} installs history of {} records", summary.len());
-                self.engine.handle_installed(now, cell, summary);
+                self.engine.handle_installed(now, cell, summary, &last_sealed);
             }
             Input::Declare { lost } => {
                 for &cell in &env.cell_ids {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use qgate_cell::{CellId, Restored};
-use qgate_chain::{Hash, Topic};
+use qgate_cell::{CellId, RESEND_WINDOW, Restored};
+use qgate_chain::{Hash, Topic, WallTime};
 use qgate_history::{Folder, History, Snapshot};
 
 use crate::error::Error;
@@ -14,6 +15,9 @@ use crate::folder;
 use crate::format::CellLog;
 use crate::log::{Mailbox, Notice};
 use crate::shared::Shared;
+
+/// With their outcomes, these records hold about as many writes as an engine remembers.
+const LAST_SEALED_MAX: u64 = 4096;
 
 pub(crate) struct Ledger {
     pub(crate) cell: CellId,
@@ -66,7 +70,7 @@ impl Ledger {
         let mut history = self.history.lock();
         history.sync()?;
         *self.mailbox.lock() = Some(mailbox);
-        let (committed, restored) = {
+        let (committed, mut restored) = {
             let mut flushed = shared.flushed()?;
             let log = flushed.state.cells.entry(self.cell).or_default();
             (log.committed, log.restore(history.summary().clone()))
@@ -80,7 +84,26 @@ impl Ledger {
                 "only {kept} of {committed} committed records are left; see {place}"
             ));
         }
+        restored.last_sealed = self.last_sealed(restored.base.len());
         Ok(restored)
+    }
+
+    /// The records before `end` whose writes may yet be resent. Damage just leaves the list empty,
+    /// since only labels depend on it, and the scrubber will report it.
+    pub(crate) fn last_sealed(&self, end: u64) -> Vec<Box<[u8]>> {
+        let Ok(snapshot) = Snapshot::open(&self.path) else { return Vec::new() };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let oldest = WallTime(now.saturating_sub(RESEND_WINDOW).as_micros() as i64);
+        let from = end.saturating_sub(LAST_SEALED_MAX).max(snapshot.range().start);
+        let blocks = snapshot.blocks(from).map_while(Result::ok);
+        let recent = blocks.skip_while(|block| block.scope().latest < oldest);
+        let (mut bodies, mut reached) = (Vec::new(), from);
+        for records in recent.map_while(|block| block.decode().ok()) {
+            let wanted = records.iter().filter(|linked| (from..end).contains(&linked.index));
+            bodies.extend(wanted.map(|linked| linked.body.into()));
+            reached = records.range().end;
+        }
+        if reached >= end { bodies } else { Vec::new() }
     }
 
     pub(crate) fn release(&self) {

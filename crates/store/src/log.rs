@@ -47,6 +47,8 @@ pub enum Notice {
         cell: CellId,
         /// The fold of all its history.
         summary: Summary,
+        /// See [`Restored::last_sealed`](qgate_cell::Restored::last_sealed).
+        last_sealed: Vec<Box<[u8]>>,
     },
     /// Something belongs in a cell's chain.
     Note {

@@ -11,7 +11,7 @@ use super::{Lead, Replica, Role, SEATS};
 use crate::host::Host;
 use crate::journal::Vote;
 use crate::report::Phase;
-use crate::status::{Fitness, Position, Stance, Status};
+use crate::status::{Company, Fitness, Position, Stance, Status};
 use crate::time::Instant;
 
 /// Each election that runs out of time doubles the time for the next, this many times at most.
@@ -191,6 +191,10 @@ impl Replica {
             self.step_down();
         } else if host.has_come(until) {
             if !self.has_cast(Vote::Spent) {
+                // If the other two can't reach each other, any leader would wait for this disk.
+                if self.present(host).any(|(_, status)| status.company == Company::Partial) {
+                    return;
+                }
                 host.disk.blame(host.now.instant);
             }
             self.timeouts = (self.timeouts + 1).min(DOUBLINGS_MAX);
@@ -206,6 +210,7 @@ impl Replica {
         }
         let tip = self.log.tip();
         self.hold_inherited(host, &tip);
+        self.mourn_unseen(host);
         let first = tip.len();
         self.role = Role::Leader(Lead { tip, first, accompanied_at: now.instant, successor: None });
         let (term, leader) = (self.ballot.term, &host.identity.name.clone());

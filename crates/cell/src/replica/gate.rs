@@ -139,6 +139,14 @@ impl Replica {
         }
     }
 
+    /// Lets a resend be judged by an outcome that another leader knew, before the log has it.
+    pub(super) fn anticipate_outcome(&mut self, now: Instant, write: WriteRef) {
+        let is_in_log = self.log.get(write.index).is_some_and(|it| it.hash.tag() == write.tag);
+        if let Some(outcome) = self.claims.get(write).filter(|it| is_in_log && it.is_final()) {
+            self.resends.settled(now, write.index, outcome.borrowed());
+        }
+    }
+
     /// Learns what an earlier process of this node knew when it died.
     pub(super) fn recall(&mut self, notes: Vec<(WriteRef, Progress)>) {
         for (write, progress) in notes {
@@ -156,6 +164,7 @@ impl Replica {
     pub(super) fn hold_inherited(&mut self, host: &Host, tip: &Summary) {
         let margin = host.timing.wire_margin();
         for inherited in tip.open() {
+            self.anticipate_outcome(host.instant(), inherited);
             if self.claims.get(inherited).is_some_and(ends_hold) {
                 continue;
             }
@@ -261,13 +270,10 @@ impl Replica {
     ) {
         let (deadline, lapse) = (deadline.unwrap_or_default(), deadline.err());
         let in_time = deadline > host.instant();
-        write.retry_of = match self.resends.kinship(host.instant(), &write) {
-            Kinship::Fresh if in_time => None,
-            Kinship::Fresh => self.resends.first_of_expired(&write),
-            Kinship::Repeat { of, .. } if in_time => {
-                return self.answer_resend(host, write, sender, of);
-            }
-            Kinship::Repeat { first, .. } | Kinship::Retry(first) => Some(first),
+        write.retry_of = match self.resends.kinship(host.instant(), &write, in_time) {
+            Kinship::Fresh => None,
+            Kinship::Retry(first) => Some(first),
+            Kinship::Repeat { of } => return self.answer_resend(host, write, sender, of),
         };
         let logged = self.lead_with(host, &Record::Write(write), deadline);
         host.journal.note(self.id, logged, Progress::Queued);
@@ -325,7 +331,7 @@ impl Replica {
             _ => self.counters.forwarded += 1,
         }
         self.learn(write, outcome, true);
-        self.resends.settled(write.index, outcome);
+        self.resends.settled(host.instant(), write.index, outcome);
         if write.index < self.log.committed().len() {
             self.reply_to_write(host, sender, Some(write), outcome);
         } else {

@@ -46,7 +46,7 @@ use crate::log::Log;
 use crate::relay::{Relay, Route};
 use crate::report::{Counters, Phase};
 use crate::request::Event;
-use crate::resends::{self, Resends};
+use crate::resends::Resends;
 use crate::status::{Report, Stance, Status};
 use crate::time::Instant;
 
@@ -151,7 +151,7 @@ impl Replica {
             controllers: Vec::new(),
             relay: Relay::new(id, host.instant(), first_sequence),
             claims: Claims::default(),
-            resends: Resends::default(),
+            resends: Resends::new(&host.timing),
             deferred: VecDeque::new(),
             counters: Counters::default(),
             timeouts: 0,
@@ -164,7 +164,7 @@ impl Replica {
         };
         replica.set_controllers(config.controllers);
         replica.recall(restored.notes);
-        replica.recall_recent_writes(host);
+        replica.recall_recent_writes(host, &restored.last_sealed);
         replica.ballot.whole &= is_intact;
         if !is_intact || replica.ballot.recovered_in != Some(host.identity.boot) {
             replica.begin_recovery(host);
@@ -237,7 +237,6 @@ impl Replica {
         let now = host.instant();
         self.sweep_queues(host);
         self.sweep_requests(host);
-        self.resends.sweep(now - 2 * host.timing.deadline);
         self.log.free_sealed(now);
         let prune = now.since(self.pruned_at) >= PRUNE_EVERY;
         if prune || self.claims.has_doubts() {
@@ -245,11 +244,6 @@ impl Replica {
         }
         if prune {
             self.resends.prune(now);
-            if now.since(self.started_at) < resends::WINDOW {
-                let peers = self.seats.iter().filter_map(|seat| host.link(seat.peer).incarnation());
-                let live: Vec<_> = peers.chain([host.identity.incarnation]).collect();
-                self.resends.lost_unseen(&live, host.timing.deadline);
-            }
             self.controllers.iter_mut().for_each(|controller| controller.queue.shrink());
             self.claims.shrink();
             crate::queue::shrink(&mut self.deferred);

@@ -9,6 +9,7 @@ use crate::disk::Haste;
 use crate::host::Host;
 use crate::journal::{Life, Vote};
 use crate::relay::Route;
+use crate::resends::RESEND_WINDOW;
 use crate::status::{Company, Fitness, Stance, Status};
 use crate::time::Instant;
 use crate::wire::{self, Message, PacketError};
@@ -47,7 +48,10 @@ impl Replica {
             Message::Polled { term, sequence, answer } => {
                 self.handle_polled(host, term, sequence, answer)
             }
-            Message::Claim { write, outcome } => self.learn(write, outcome, true),
+            Message::Claim { write, outcome } => {
+                self.learn(write, outcome, true);
+                self.anticipate_outcome(host.instant(), write);
+            }
             Message::Missed(missed) => self.resends.undelivered(missed.origin(), missed.delivery()),
         }
         Ok(())
@@ -68,6 +72,16 @@ impl Replica {
     /// A peer's process may have died with answers that its stations never got.
     pub(crate) fn handle_peer_lost(&mut self, incarnation: u64, since: Instant) {
         self.resends.lost(incarnation, since);
+    }
+
+    /// The same for the processes that ended while this node wasn't there to see it.
+    pub(super) fn mourn_unseen(&mut self, host: &Host) {
+        if host.instant().since(self.started_at) < RESEND_WINDOW {
+            let alive = SEATS.into_iter().filter(|&seat| self.is_alive(host, seat));
+            let peers = alive.filter_map(|seat| host.link(self.seats[seat].peer).incarnation());
+            let live: Vec<_> = peers.chain([host.identity.incarnation]).collect();
+            self.resends.lost_unseen(&live, host.timing.deadline);
+        }
     }
 
     /// Tells the peers that this node no longer guards the cell.

@@ -11,7 +11,7 @@ use crate::entries::Entry;
 use crate::host::Host;
 use crate::journal::{Ballot, Restored};
 use crate::log::Log;
-use crate::resends;
+use crate::resends::{RESEND_WINDOW, Resends};
 use crate::time::Instant;
 
 /// Sealed records stay in memory this long, so that a peer that has just fetched the history
@@ -71,17 +71,20 @@ pub(super) fn restore_log(host: &mut Host, restored: &Restored) -> (Log, bool) {
 }
 
 impl Replica {
-    /// Takes in the restored writes that a station may still resend. Only the wall clock can say
-    /// how old they are. If it's wrong, a resend is logged as a new command.
-    pub(super) fn recall_recent_writes(&mut self, host: &Host) {
+    /// Takes in the writes from the disk that a station may still resend. Only the wall clock can
+    /// say how old they are. If it's wrong, a resend is logged as a new command.
+    pub(super) fn recall_recent_writes(&mut self, host: &Host, last_sealed: &[Box<[u8]>]) {
+        self.resends = Resends::new(&host.timing);
+        let sealed = last_sealed.iter().map(|body| Record::decode(body).expect("history is sound"));
+        let unsealed = self.log.since(self.log.base()).map(|entry| entry.record());
+        let first = self.log.base() - last_sealed.len() as u64;
         // Age never rises along the log. A write that was left out could hide an overlap.
         let mut age = Duration::MAX;
-        for (index, entry) in (self.log.base()..).zip(self.log.since(self.log.base())) {
-            let record = entry.record();
+        for (index, record) in (first..).zip(sealed.chain(unsealed)) {
             if let Record::Write(write) = record {
                 age = age.min(host.now.wall.since(write.time));
             }
-            if age <= resends::WINDOW {
+            if age <= RESEND_WINDOW {
                 self.resends.appended(host.instant() - age, index, &record);
             }
         }
@@ -108,7 +111,12 @@ impl Replica {
     }
 
     /// Moves the log onto history fetched from a peer, all of which is committed.
-    pub(crate) fn handle_installed(&mut self, host: &mut Host, history: Summary) {
+    pub(crate) fn handle_installed(
+        &mut self,
+        host: &mut Host,
+        history: Summary,
+        last_sealed: &[Box<[u8]>],
+    ) {
         self.is_calm = false;
         let (len, committed) = (history.len(), self.log.committed().len());
         if len <= committed {
@@ -123,7 +131,7 @@ impl Replica {
             self.observe_term(host, history.term());
             self.truncate(host, committed);
             self.log = Log::new(history, host.instant() + host.timing.deadline);
-            self.resends = Default::default();
+            self.recall_recent_writes(host, last_sealed);
             self.storage.marked = len;
             host.journal.restart_at(self.id, len);
             self.wrote(host, 0, Haste::Urgent);

@@ -270,7 +270,9 @@ impl EventLoop {
         match notice {
             Notice::Flushed => self.engine.handle_flushed(now),
             Notice::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
-            Notice::Installed { cell, summary } => self.engine.handle_installed(now, cell, summary),
+            Notice::Installed { cell, summary, last_sealed } => {
+                self.engine.handle_installed(now, cell, summary, &last_sealed);
+            }
             Notice::Note { cell, topic, text } => self.engine.handle_note(now, cell, topic, &text),
             Notice::Failed(error) => return Err(Error::DiskFailed(error)),
         }

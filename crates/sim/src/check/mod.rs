@@ -33,6 +33,8 @@ pub enum Promise {
     ConnectionOrder,
     /// A write is taken for a resend only when the rules allow it.
     Resends,
+    /// A resend of a write that is still under way is linked to it.
+    LinkedResends,
     /// Once the faults stop, the plant serves writes and its nodes agree.
     Progress,
     /// Each request gets exactly one reply, unless its node crashes.
@@ -69,7 +71,7 @@ type Finding = Result<(), String>;
 
 impl Promise {
     /// Every promise, with those whose breach would explain the others first.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::FlushedFirst,
         Self::OneChain,
         Self::NeverLate,
@@ -80,6 +82,7 @@ impl Promise {
         Self::RightReplies,
         Self::ConnectionOrder,
         Self::Resends,
+        Self::LinkedResends,
         Self::Progress,
         Self::OneReply,
         Self::KnownOutcomes,
@@ -109,6 +112,7 @@ impl Promise {
             Self::RightReplies => stations::right_replies,
             Self::ConnectionOrder => stations::connection_order,
             Self::Resends => stations::resends,
+            Self::LinkedResends => stations::linked_resends,
         }
     }
 }

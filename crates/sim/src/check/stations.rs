@@ -93,6 +93,30 @@ pub(super) fn resends(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
+/// Only the plainest case must hold under any fault: the station's ids advance, its node has yet
+/// to reply to the first attempt, and no node has had to go by its wall clock after a restart.
+pub(super) fn linked_resends(evidence: &Evidence<'_>) -> Finding {
+    let history = evidence.history;
+    if history.processes.iter().any(|process| process.stop.is_some()) {
+        return Ok(());
+    }
+    let mut newest = HashMap::new();
+    for later in evidence.writes.values() {
+        let Some((number, request)) = later.request else { continue };
+        let key = (request.source.ip(), request.ticket.transaction, &request.pdu);
+        let Some((before, first)) = newest.insert(key, (number, request)) else { continue };
+        let is_resend = before < number
+            && first.ids_advance
+            && first.process == request.process
+            && first.replies.iter().all(|(at, _)| *at > request.arrived);
+        ensure!(
+            !is_resend || later.write.retry_of.is_some(),
+            "request {number} isn't linked to request {before}, which it resent"
+        );
+    }
+    Ok(())
+}
+
 /// The delivery behind each answer to a poll. No two such answers are alike.
 fn answered_polls<'a>(evidence: &Evidence<'a>) -> HashMap<&'a [u8], (usize, &'a Delivery)> {
     let deliveries = evidence.history.deliveries.iter().enumerate();

@@ -182,6 +182,19 @@ fn new_command_taken_for_a_resend() {
 }
 
 #[test]
+fn resend_taken_for_a_new_command() {
+    breaks(Promise::LinkedResends, |history| {
+        history.requests[0].ids_advance = true;
+        let mut again = history.requests[0].clone();
+        again.source.set_port(u16::MAX);
+        let (_, first) = logged(history, 0).unwrap();
+        let write = Record::Write(qgate_chain::Write { station: again.source, ..first });
+        append(history, write.to_body());
+        history.requests.push(again);
+    });
+}
+
+#[test]
 fn write_unaccounted_for() {
     breaks(Promise::Accounted, |history| history.requests[0].source.set_port(u16::MAX));
 }

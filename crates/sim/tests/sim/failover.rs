@@ -130,6 +130,22 @@ fn one_cut_link_strands_nobody() {
 }
 
 #[test]
+fn one_slow_flush_does_not_put_off_the_bridging_of_a_cut_link() {
+    on_one_cell(|mut world| {
+        let handovers = |world: &World| world.status(A, 0).unwrap().counters.handovers;
+        let before = handovers(&world);
+        world.inject(Fault::CutLink(A, B), FOR_GOOD);
+        while handovers(&world) == before {
+            world.run_for(us(50));
+        }
+        world.inject(Fault::StallDisk(C), ms(40));
+        world.run_for(ms(50));
+        assert!(forwards(&mut world, B));
+        passes(world);
+    });
+}
+
+#[test]
 fn node_that_once_lost_a_controller_still_bridges_a_cut_link() {
     on_one_cell(|mut world| {
         world.inject(Fault::CutController(A, 0), ms(1_500));

@@ -6,6 +6,7 @@ mod health;
 mod model;
 mod outcomes;
 mod recovery;
+mod resends;
 mod seeds;
 
 use std::time::Duration;

@@ -79,7 +79,7 @@ impl CellLog {
         self.cut(end);
         self.committed = self.committed.max(base.len());
         let Self { committed, ballot, damaged, .. } = *self;
-        Restored { base, records, committed, ballot, damaged, notes: Vec::new() }
+        Restored { base, records, committed, ballot, damaged, ..Restored::default() }
     }
 
     /// The hash and body of each committed record from index `from` on, if that one is held.

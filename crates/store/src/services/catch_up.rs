@@ -73,7 +73,8 @@ fn work(context: &Arc<Context>, peer: &str, mut job: Job) -> Result<(), Error> {
         // Only now, or a request made in answer to this would pass for a repeat.
         match step {
             Step::Done(ledger, summary) => {
-                ledger.post(Notice::Installed { cell: job.cell, summary })
+                let last_sealed = ledger.last_sealed(summary.len());
+                ledger.post(Notice::Installed { cell: job.cell, summary, last_sealed })
             }
             Step::Useless(others) if !job.is_second_try => {
                 let again = Job { is_second_try: true, ..job };

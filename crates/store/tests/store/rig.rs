@@ -147,11 +147,15 @@ impl Node {
 
 /// The first `len` records of a busy cell.
 pub(crate) fn chain(cell: &str, len: usize, seed: u64) -> Vec<(Hash, Box<[u8]>)> {
-    let linked = Traffic::new(cell, u64::MAX, seed).scan(Hash::ZERO, |head, body| {
+    link(Traffic::new(cell, u64::MAX, seed).take(len))
+}
+
+pub(crate) fn link(bodies: impl Iterator<Item = Vec<u8>>) -> Vec<(Hash, Box<[u8]>)> {
+    let linked = bodies.scan(Hash::ZERO, |head, body| {
         *head = head.link(&body);
         Some((*head, body.into()))
     });
-    linked.take(len).collect()
+    linked.collect()
 }
 
 /// Asserts that `restored` is exactly `chain`, in the history or after it.

@@ -1,0 +1,199 @@
+//! Decides whether a write is a new command or a resend.
+//!
+//! Linking a new command to an earlier one costs a label, but answering it from the log costs the
+//! command. So the less sure it is that the station went without an answer, the less is concluded.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use qgate_chain::Write;
+
+use super::attempt::{Attempt, Fate, Key, Missed};
+use super::{FOLLOWS_UNANSWERED, RESEND_WINDOW, Resends};
+use crate::time::Instant;
+
+/// Resends that TCP held back arrive within this of each other.
+const BURST: Duration = Duration::from_millis(20);
+
+/// What a new write is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kinship {
+    Fresh,
+    /// A new attempt at the command first logged at this index.
+    Retry(NonZeroU64),
+    /// A resend of the confirmed write at `of`, whose effect still stands.
+    Repeat {
+        of: u64,
+    },
+}
+
+impl Resends {
+    /// Judges an offered write. One that isn't `in_time` will be dropped, whatever it is.
+    pub(crate) fn kinship(&self, now: Instant, write: &Write<'_>, in_time: bool) -> Kinship {
+        let earlier = self.attempts.newest_with(Key::of(write));
+        let Some(earlier) = earlier.filter(|earlier| now.since(earlier.at) <= RESEND_WINDOW) else {
+            return Kinship::Fresh;
+        };
+        let went_unanswered = self.went_unanswered(now, earlier, write);
+        if went_unanswered && in_time && self.still_stands(earlier.answered_from) {
+            Kinship::Repeat { of: earlier.answered_from }
+        } else if went_unanswered
+            || self.may_have_gone_unanswered(earlier, write)
+            || !in_time && may_be_stranded_resend(earlier, write)
+        {
+            Kinship::Retry(earlier.first)
+        } else {
+            Kinship::Fresh
+        }
+    }
+
+    /// Whether the station sent `write` for want of an answer to `earlier`.
+    fn went_unanswered(&self, now: Instant, earlier: &Attempt, write: &Write<'_>) -> bool {
+        // Two programs that use one id for everything may send the same write at the same time.
+        let means_resend =
+            |waited| earlier.has_own_id() || write.ids_advance || waited > self.patience;
+        if write.retry_of == Some(FOLLOWS_UNANSWERED)
+            && means_resend(write.time.since(earlier.time))
+        {
+            return true;
+        }
+        match (earlier.fate, earlier.missed) {
+            (Fate::Dropped | Fate::Unknown, _) | (_, Missed::Known) => true,
+            (Fate::Open, Missed::Feared) => true,
+            (Fate::Open, Missed::No) => means_resend(now.since(earlier.at)),
+            // If the node and the connection are still there, it was a false alarm.
+            (_, Missed::Feared) => earlier.ids_advance || !earlier.shares_connection(write),
+            (_, Missed::No) => false,
+        }
+    }
+
+    /// Whether `write` looks like a resend, though the station may have got its answer.
+    fn may_have_gone_unanswered(&self, earlier: &Attempt, write: &Write<'_>) -> bool {
+        // Some clients start their ids afresh on each connection, and so repeat them all day.
+        if write.ids_advance {
+            return false;
+        }
+        let has_moved = earlier.port != write.station.port();
+        let lost_on_the_cable = earlier.was_unacknowledged && (has_moved || earlier.has_own_id());
+        let gave_up_waiting = earlier.was_slow && has_moved && earlier.has_own_id();
+        // When a cut heals, TCP delivers the resends that it held. The last of them may follow a
+        // round trip later, just after the answer has left.
+        let ends_burst = earlier.is_resend()
+            && earlier.shares_connection(write)
+            && write.time.since(earlier.time) < BURST
+            && self.attempts.get(earlier.first.get()).is_some_and(|first| first.ids_advance);
+        lost_on_the_cable || gave_up_waiting || ends_burst
+    }
+
+    /// Whether answering a resend of this write from the log is as true as carrying it out again.
+    fn still_stands(&self, index: u64) -> bool {
+        let mut attempts = self.attempts.since(index);
+        let Some(write @ Attempt { sets: Some(sets), .. }) = attempts.next() else { return false };
+        write.fate == Fate::Confirmed
+            && write.ids_advance
+            && !attempts.any(|later| later.may_have_changed(write.controller, sets))
+    }
+}
+
+/// Whether a write that is too late to forward may be a resend that lay in a node for a while.
+fn may_be_stranded_resend(earlier: &Attempt, write: &Write<'_>) -> bool {
+    let was_overtaken = earlier.is_resend() && write.time <= earlier.time;
+    let gave_up = earlier.was_slow || earlier.port != write.station.port();
+    was_overtaken
+        || earlier.fate == Fate::Open
+        || gave_up && earlier.has_own_id() && !write.ids_advance
+}
+
+#[cfg(test)]
+mod tests {
+    use qgate_chain::{Answer, DropReason, Origin, Outcome, Record, WallTime};
+
+    use super::*;
+    use crate::config::Timing;
+    use crate::request::Delivery;
+
+    const NOW: Instant = Instant(0);
+    const FIRST: NonZeroU64 = NonZeroU64::MIN;
+    const CONFIRMED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 1000, answer: Answer::Echo };
+
+    fn write(ms: i64, port: u16) -> Write<'static> {
+        Write {
+            origin: Origin { incarnation: 7, sequence: ms as u64 },
+            time: WallTime(ms * 1000),
+            retry_of: None,
+            ids_advance: false,
+            station: ([10, 0, 0, 1], port).into(),
+            controller: "oven",
+            unit: 1,
+            transaction: 9,
+            pdu: &[6, 0, 0, 0, 1],
+        }
+    }
+
+    fn advancing(ms: i64) -> Write<'static> {
+        Write { ids_advance: true, ..write(ms, 1) }
+    }
+
+    fn confirmed(writes: &[Write<'_>]) -> Resends {
+        let mut resends = Resends::new(&Timing::new(Duration::from_millis(50)));
+        for (index, &write) in (1..).zip(writes) {
+            resends.appended(NOW, index, &Record::Write(write));
+            resends.settled(NOW, index, CONFIRMED);
+        }
+        resends
+    }
+
+    #[test]
+    fn a_fixed_id_on_a_connection_that_outlived_a_false_alarm_is_a_new_command() {
+        let mut resends = confirmed(&[write(0, 1)]);
+        resends.lost(7, NOW);
+        assert_eq!(resends.kinship(NOW, &write(50, 1), true), Kinship::Fresh);
+        assert_eq!(resends.kinship(NOW, &write(50, 2), true), Kinship::Retry(FIRST));
+        resends.undelivered(write(0, 1).origin, Delivery::Missed);
+        assert_eq!(resends.kinship(NOW, &write(50, 1), true), Kinship::Retry(FIRST));
+    }
+
+    #[test]
+    fn the_last_of_a_burst_of_resends_is_linked_though_the_answer_has_left() {
+        let resends = confirmed(&[advancing(0), Write { retry_of: Some(FIRST), ..write(0, 1) }]);
+        assert_eq!(resends.kinship(NOW, &write(3, 1), true), Kinship::Retry(FIRST));
+        assert_eq!(resends.kinship(NOW, &write(50, 1), true), Kinship::Fresh);
+        assert_eq!(confirmed(&[advancing(0)]).kinship(NOW, &write(3, 1), true), Kinship::Fresh);
+    }
+
+    #[test]
+    fn a_fixed_id_that_crosses_with_its_answer_is_a_resend_only_after_a_long_wait() {
+        let resends = confirmed(&[write(0, 1)]);
+        let crossing = |ms| Write { retry_of: Some(FOLLOWS_UNANSWERED), ..write(ms, 1) };
+        assert_eq!(resends.kinship(NOW, &crossing(5), true), Kinship::Fresh);
+        assert_eq!(resends.kinship(NOW, &crossing(130), true), Kinship::Retry(FIRST));
+    }
+
+    #[test]
+    fn an_answer_from_the_log_ends_a_command_unless_it_is_missed_or_its_record_replaced() {
+        let mut resends = confirmed(&[advancing(0)]);
+        resends.undelivered(advancing(0).origin, Delivery::Missed);
+        let Write { origin, time, station, .. } = write(700, 2);
+        let judge = |resends: &Resends| resends.kinship(NOW, &write(900, 2), true);
+
+        resends.appended(NOW, 2, &Record::Resend { origin, time, station, of: 1 });
+        assert_eq!(judge(&resends), Kinship::Fresh);
+        resends.undelivered(origin, Delivery::Missed);
+        assert_eq!(judge(&resends), Kinship::Repeat { of: 1 });
+        resends.truncate(2);
+        assert_eq!(judge(&resends), Kinship::Repeat { of: 1 });
+    }
+
+    #[test]
+    fn a_resend_is_linked_but_carried_out_after_a_flood_of_other_writes() {
+        let mut resends = confirmed(&[advancing(0)]);
+        resends.undelivered(advancing(0).origin, Delivery::Missed);
+        for index in 2..3000 {
+            let other = Write { transaction: 10 + index, ..advancing(1) };
+            resends.appended(NOW, index.into(), &Record::Write(other));
+            resends.settled(NOW, index.into(), Outcome::Dropped(DropReason::Late));
+        }
+        assert_eq!(resends.kinship(NOW, &write(900, 2), true), Kinship::Retry(FIRST));
+        assert_eq!(resends.kinship(NOW + 2 * RESEND_WINDOW, &write(900, 2), true), Kinship::Fresh);
+    }
+}
