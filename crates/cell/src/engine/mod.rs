@@ -1,5 +1,8 @@
 //! The engine: routes each input to its cell, and keeps the time for all of them.
 
+mod controllers;
+mod peers;
+
 use std::collections::VecDeque;
 
 use foldhash::fast::FixedState;
@@ -8,7 +11,6 @@ use qgate_chain::{Summary, Topic};
 
 use crate::config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId, Timing};
 use crate::disk::Disk;
-use crate::dispatch::{Accepts, Dispatch, Permit, Poll, WriteResult};
 use crate::host::{Host, Identity};
 use crate::journal::{Journal, Restored};
 use crate::link::Link;
@@ -16,7 +18,6 @@ use crate::replica::Replica;
 use crate::report::{CellStatus, DeclareError};
 use crate::request::{Delivery, Event, Request, RequestId};
 use crate::time::{Instant, Now};
-use crate::wire::{self, Message, PACKET_BYTES_MAX, PacketError};
 
 /// Overdue requests are looked for every this many beats. Nothing that must be on time waits for it.
 const SWEEP_BEATS: u32 = 2;
@@ -139,82 +140,6 @@ impl<J: Journal> Engine<J> {
         self.with(now, cell, |replica, host| replica.note(host, topic, text));
     }
 
-    /// Takes one whole packet from an authenticated peer. Packets may be lost, repeated or
-    /// reordered, so a new connection needs no announcement.
-    ///
-    /// `now` must be read after the packet was: it bounds when the peer's clock stamped it.
-    pub fn handle_packet(
-        &mut self,
-        now: Now,
-        peer: PeerId,
-        packet: &[u8],
-    ) -> Result<(), PacketError> {
-        self.set_time(now);
-        let (header, messages) = wire::take_header(packet)?;
-        let link = &mut self.host.links[peer.0];
-        let heard_at = link.liveness.heard_at();
-        let verdict = link.receive(now.instant, &self.host.timing, &header);
-        if let Some(incarnation) = verdict.ended {
-            self.mourn(incarnation, heard_at);
-        }
-        if verdict.resynchronise {
-            self.resynchronise(peer);
-        }
-        if !verdict.accept {
-            return Ok(());
-        }
-        if messages.is_empty() {
-            let timing = &self.host.timing;
-            self.host.links.iter_mut().for_each(|link| link.join_beat(now.instant, timing));
-        }
-        self.handle_messages(peer, messages).inspect_err(|_| {
-            // The rest of the packet is lost, which is a gap like any other.
-            self.host.links[peer.0].end_session();
-            self.resynchronise(peer);
-        })
-    }
-
-    /// Reports that the connection to a peer broke, which saves waiting for its silence.
-    pub fn handle_link_down(&mut self, now: Now, peer: PeerId) {
-        self.set_time(now);
-        self.host.links[peer.0].liveness.lose();
-        self.host.alarm = now.instant;
-    }
-
-    /// Appends a packet for `peer` to `out` if one is due, and says whether it did. Call it
-    /// whenever the connection is up and has room; what isn't asked for stays in the engine.
-    pub fn poll_packet(&mut self, now: Now, peer: PeerId, out: &mut Vec<u8>) -> bool {
-        self.set_time(now);
-        self.advance();
-        if self.packet_due_at(peer) > now.instant {
-            return false;
-        }
-        // A cell may overshoot its share, but by far less than the other half.
-        let limit = out.len() + PACKET_BYTES_MAX / 2;
-        if self.host.links[peer.0].start_packet(now.instant, out) {
-            while out.len() < limit
-                && let Some(cell) = self.host.links[peer.0].waiting.pop_front()
-            {
-                if let Some((replica, host)) = self.touch(cell)
-                    && let Some(seat) = replica.seat_of(peer)
-                {
-                    replica.write_to(host, seat, out);
-                }
-            }
-            let link = &mut self.host.links[peer.0];
-            if !link.waiting.is_empty() {
-                link.hurry();
-            }
-            self.advance();
-        }
-        true
-    }
-
-    /// When a packet for `peer` is next due.
-    pub fn packet_due_at(&self, peer: PeerId) -> Instant {
-        self.host.links[peer.0].due_at(&self.host.timing)
-    }
-
     /// Says whether to start flushing all that the journal has been given so far. If so, it says
     /// no until [`Self::handle_flushed`].
     pub fn poll_flush(&mut self, now: Now) -> bool {
@@ -254,53 +179,6 @@ impl<J: Journal> Engine<J> {
         last_sealed: &[Box<[u8]>],
     ) {
         self.with(now, cell, |replica, host| replica.handle_installed(host, summary, last_sealed));
-    }
-
-    /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what
-    /// is in flight and close: the device may take only one.
-    pub fn wants_line(&self, controller: ControllerId) -> bool {
-        self.cells.get(&controller.cell).is_some_and(|replica| replica.wants_line(controller.slot))
-    }
-
-    /// How urgent a controller is: the deadline of its next write, or else of one that came now.
-    pub fn serve_by(&self, now: Now, controller: ControllerId) -> Instant {
-        let replica = self.cells.get(&controller.cell);
-        let next = replica.and_then(|replica| replica.next_deadline(controller.slot));
-        next.unwrap_or(now.instant + self.host.timing.cutoff())
-    }
-
-    /// The next thing to send to a controller. Ask only when it can be sent at once.
-    pub fn next_request(
-        &mut self,
-        now: Now,
-        controller: ControllerId,
-        accepts: Accepts,
-    ) -> Option<Dispatch> {
-        self.with(now, controller.cell, |replica, host| {
-            replica.next_request(host, controller.slot, accepts)
-        })?
-    }
-
-    /// Takes back a permit, with what became of its write.
-    pub fn handle_write_result(&mut self, now: Now, permit: Permit, result: WriteResult<'_>) {
-        self.with(now, permit.controller.cell, |replica, host| {
-            replica.handle_write_result(host, permit, result)
-        });
-    }
-
-    /// Takes back a poll, with the answer's PDU if one came.
-    pub fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
-        self.with(now, poll.controller.cell, |replica, host| {
-            replica.handle_poll_result(host, poll, answer)
-        });
-    }
-
-    /// Reports each new connection to a controller, and each time that it stays unreachable for
-    /// longer than a reconnection takes. The lead moves to a node that reaches more controllers.
-    pub fn handle_reach(&mut self, now: Now, controller: ControllerId, reached: bool) {
-        self.with(now, controller.cell, |replica, _| {
-            replica.handle_reach(controller.slot, reached)
-        });
     }
 
     /// Lets time pass, and works out what follows from this turn's inputs.
@@ -404,34 +282,6 @@ impl<J: Journal> Engine<J> {
     /// The fold of the records of a cell that this node knows to be committed.
     pub fn committed(&self, cell: CellId) -> Option<&Summary> {
         Some(self.cells.get(&cell)?.committed())
-    }
-
-    fn handle_messages(&mut self, peer: PeerId, mut bytes: &[u8]) -> Result<(), PacketError> {
-        while !bytes.is_empty() {
-            let (cell, message): (CellId, Message<'_>);
-            ((cell, message), bytes) = postcard::take_from_bytes(bytes)?;
-            // While a plant file is being changed, a peer may speak of a cell that isn't here.
-            if let Some((replica, host)) = self.touch(cell)
-                && let Some(seat) = replica.seat_of(peer)
-            {
-                replica.handle_message(host, seat, message)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn resynchronise(&mut self, peer: PeerId) {
-        self.for_each(|replica, host| {
-            if let Some(seat) = replica.seat_of(peer) {
-                replica.resynchronise(host, seat);
-            }
-        });
-    }
-
-    /// Notes that a peer's process has lost touch or been replaced.
-    fn mourn(&mut self, incarnation: u64, heard_at: Instant) {
-        let since = heard_at - self.host.timing.deadline;
-        self.for_each(|replica, _| replica.handle_peer_lost(incarnation, since));
     }
 
     fn advance(&mut self) {
