@@ -10,6 +10,9 @@ use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
 use crate::history::{Delivery, Request};
 
+/// A node remembers at least this many of a cell's newest records.
+const REMEMBERED_RECORDS: u64 = 2048;
+
 pub(super) fn one_reply(evidence: &Evidence<'_>) -> Finding {
     for (number, request) in evidence.history.requests.iter().enumerate() {
         let allowed = usize::from(evidence.is_owed(request))..=1;
@@ -94,7 +97,8 @@ pub(super) fn resends(evidence: &Evidence<'_>) -> Finding {
 }
 
 /// Only the plainest case must hold under any fault: the station's ids advance, its node has yet
-/// to reply to the first attempt, and no node has had to go by its wall clock after a restart.
+/// to reply to the first attempt, that attempt is recent enough to be remembered, and no node has
+/// had to go by its wall clock after a restart.
 pub(super) fn linked_resends(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     if history.processes.iter().any(|process| process.stop.is_some()) {
@@ -104,8 +108,12 @@ pub(super) fn linked_resends(evidence: &Evidence<'_>) -> Finding {
     for later in evidence.writes.values() {
         let Some((number, request)) = later.request else { continue };
         let key = (request.source.ip(), request.ticket.transaction, &request.pdu);
-        let Some((before, first)) = newest.insert(key, (number, request)) else { continue };
+        let place = later.id.index;
+        let Some((before, first, at)) = newest.insert(key, (number, request, place)) else {
+            continue;
+        };
         let is_resend = before < number
+            && place - at <= REMEMBERED_RECORDS
             && first.ids_advance
             && first.process == request.process
             && first.replies.iter().all(|(at, _)| *at > request.arrived);

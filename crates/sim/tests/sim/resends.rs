@@ -182,9 +182,8 @@ fn resend_is_linked_to_a_write_whose_answer_lay_in_a_paused_leader() {
         world.inject(Fault::Pause(A, Moment::AfterWrite), ms(300));
         let first = world.write(B, 0).unwrap();
         world.run_for(ms(5));
-        world.inject(Fault::Pause(C, Moment::Now), ms(300));
+        world.inject(Fault::Pause(C, Moment::Now), ms(400));
         world.run_for(ms(120));
-        world.poll(B, 0);
         let again = world.resend(first).unwrap();
         world.run_for(ms(600));
         assert_is_linked(&passes(world), again, first);
