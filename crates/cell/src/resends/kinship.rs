@@ -39,7 +39,7 @@ impl Resends {
             Kinship::Repeat { of: earlier.answered_from }
         } else if went_unanswered
             || self.may_have_gone_unanswered(earlier, write)
-            || !in_time && may_be_stranded_resend(earlier, write)
+            || !in_time && self.may_be_stranded_resend(earlier, write)
         {
             Kinship::Retry(earlier.first)
         } else {
@@ -81,8 +81,20 @@ impl Resends {
         let ends_burst = earlier.is_resend()
             && earlier.shares_connection(write)
             && write.time.since(earlier.time) < BURST
-            && self.attempts.get(earlier.first.get()).is_some_and(|first| first.ids_advance);
+            && self.began_with_new_id(earlier);
         lost_on_the_cable || gave_up_waiting || ends_burst
+    }
+
+    /// Whether a write that is too late to forward may be a resend that lay in a node for a while.
+    fn may_be_stranded_resend(&self, earlier: &Attempt, write: &Write<'_>) -> bool {
+        let was_overtaken = earlier.is_resend() && write.time <= earlier.time;
+        let has_moved = earlier.port != write.station.port();
+        let reuses_id = self.began_with_new_id(earlier) || has_moved && earlier.has_own_id();
+        was_overtaken || earlier.fate == Fate::Open || reuses_id && !write.ids_advance
+    }
+
+    fn began_with_new_id(&self, attempt: &Attempt) -> bool {
+        self.attempts.get(attempt.first.get()).is_some_and(|first| first.ids_advance)
     }
 
     /// Whether answering a resend of this write from the log is as true as carrying it out again.
@@ -93,15 +105,6 @@ impl Resends {
             && write.ids_advance
             && !attempts.any(|later| later.may_have_changed(write.controller, sets))
     }
-}
-
-/// Whether a write that is too late to forward may be a resend that lay in a node for a while.
-fn may_be_stranded_resend(earlier: &Attempt, write: &Write<'_>) -> bool {
-    let was_overtaken = earlier.is_resend() && write.time <= earlier.time;
-    let gave_up = earlier.was_slow || earlier.port != write.station.port();
-    was_overtaken
-        || earlier.fate == Fate::Open
-        || gave_up && earlier.has_own_id() && !write.ids_advance
 }
 
 #[cfg(test)]
@@ -167,6 +170,13 @@ mod tests {
         let crossing = |ms| Write { retry_of: Some(FOLLOWS_UNANSWERED), ..write(ms, 1) };
         assert_eq!(resends.kinship(NOW, &crossing(5), true), Kinship::Fresh);
         assert_eq!(resends.kinship(NOW, &crossing(130), true), Kinship::Retry(FIRST));
+    }
+
+    #[test]
+    fn a_late_repeat_on_one_connection_is_linked_unless_the_id_is_fixed() {
+        let judge = |first| confirmed(&[first]).kinship(NOW, &write(130, 1), false);
+        assert_eq!(judge(advancing(0)), Kinship::Retry(FIRST));
+        assert_eq!(judge(write(0, 1)), Kinship::Fresh);
     }
 
     #[test]

@@ -24,6 +24,10 @@ pub(crate) fn listen(address: SocketAddr, floating: bool) -> io::Result<TcpListe
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
     socket.set_freebind_v4(floating)?; // This also covers IPv6 sockets.
+    if address.is_ipv6() {
+        // IPv4 stations get in too, whatever `net.ipv6.bindv6only` says.
+        socket.set_only_v6(false)?;
+    }
     socket.set_tcp_nodelay(true)?;
     let probes = TcpKeepalive::new()
         .with_time(UNRESPONSIVE_TIME_MAX / 2)

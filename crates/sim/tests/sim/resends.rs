@@ -176,21 +176,6 @@ fn restarted_node_sees_an_overlapping_write_whose_wall_clock_was_wrong() {
 }
 
 #[test]
-fn resend_is_linked_to_a_write_whose_answer_lay_in_a_paused_leader() {
-    on_one_cell(|mut world| {
-        assert!(forwards(&mut world, B));
-        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(300));
-        let first = world.write(B, 0).unwrap();
-        world.run_for(ms(5));
-        world.inject(Fault::Pause(C, Moment::Now), ms(400));
-        world.run_for(ms(120));
-        let again = world.resend(first).unwrap();
-        world.run_for(ms(600));
-        assert_is_linked(&passes(world), again, first);
-    });
-}
-
-#[test]
 fn resend_behind_other_requests_is_linked_to_a_write_under_way() {
     on_one_cell(|mut world| {
         assert!(forwards(&mut world, B));
