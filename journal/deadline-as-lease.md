@@ -37,3 +37,17 @@ except that device's own next write. A false election costs nothing either.
 An early sketch kept "recovered" as a flag in each cell's ballot. A cell that left the plant file for one
 boot and came back in the next would have been vouched for without recovering. The ballot now holds the
 boot's random number instead, and the store hands out the same number only while the memo vouches.
+
+## A distant controller
+The last 5 ms of the deadline were left for the wire, and the manual told users of slower networks to lower the deadline themselves. On the first
+run of the whole plant, overloaded controllers' writes left at 44 ms, which showed how often a default can lean on that margin. A controller
+behind a radio link would get late writes on a healthy day.
+
+| measure of the way | verdict, by reasoning |
+| --- | --- |
+| The quickest answer, or TCP's smoothed round trip | Includes the device's service time, so slow devices on a fast network would lose writes for nothing |
+| The handshake alone | One sample, which includes ARP and any stall |
+| TCP's least round trip, over the connection's life | Chosen. It starts with the handshake, and only falls. |
+
+The wire gets a whole round trip, but at most half the deadline: after one slow handshake, writes must still flow to correct it. Under 5 ms nothing
+changes, and the kernel is asked once a connection. It does nothing against a network that stalls now and then, which is what made most of that plant's late writes.

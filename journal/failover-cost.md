@@ -41,6 +41,9 @@ All three fixes, and still two loops. A third costs 0.9 cores in a healthy flood
 - **An abort on exit.** A trial of old and new nodes together ended with one SIGABRT after a clean shutdown. The crypto library frees its
   random generator in an exit handler, and aborts if a new thread then shakes hands. With the exit slowed by 200 ms it aborted 9 times in 9,
   and after skipping the handlers, never.
+- **A second without a bridge.** On separate machines a cut link once stranded a node's stations for 1.1 s. A script gave the same with one slow
+  flush: the third node's candidacy ran out, it blamed its disk, and so was unfit to lead for a second. But with the other two cut apart, every
+  commit needs that disk anyway. Such a candidate now waits for its flush.
 
 ## Left
 - A leader that loses only its controllers costs about 50 ms of writes, the time that it takes to be sure.

@@ -43,10 +43,29 @@ and 32 repeats from stations with a fixed id got `retry_of`. If the repeat comes
 wasn't lost, and would have said so itself had the answer been. The check also found the last of several held-back resends unlinked, when it
 arrived 3 ms after the rest and so after the answer. A repeat within 20 ms of a resend, from a station whose ids advance, is now linked.
 
-## Left
-[promises.md](../docs/promises.md#a-stations-resend) lists the cases whose label can still be wrong. Most need the
-station's node to say whether the first was still open when the repeat came, and the record has no place for that.
+## Counting the misses
+Each black-box run found one more unlinked resend, and each fix added a special case. The last was five dropped resends in a pause of two nodes.
+We guessed that the new leader didn't yet know the first attempt's outcome, but twelve scripted variants of that story all passed, and 54 such pauses
+of real nodes showed two other cases instead. So we stopped guessing. The simulator knows when each reply left, and we had it count, over 10,000 seeds, the repeats of an
+unanswered write that were logged as new commands. Its checkers had only ever looked for false links.
 
-On 0d66f15 we ran the black box's three schedules again ourselves, in namespaces: 104 faults and 2.2 million writes. Two passed all 28 checks.
-In the third, five resends that were dropped during a pause of two nodes lacked `retry_of`. Each followed a dropped attempt that had opened its
-connection. We think that the new leader didn't yet know that attempt's outcome, but haven't confirmed it.
+| unlinked repeats from stations whose ids advance, in runs | with no restart | with restarts |
+| --- | --- | --- |
+| As it was | about 3,500 | about 27,000 |
+| Every write is looked up, and its node says if it still owes a reply | 4 | about 7,400 |
+| A node that starts or installs history recalls its last sealed records | 4 | about 800 |
+| It takes absent nodes for lost when it takes the lead, not up to a second later | 4 | about 310 |
+
+The two large causes had never shown in the black box. A resend behind other requests had an "advancing" id, and so wasn't looked up at all. And "the first
+write was already sealed" stood in the manual as a rare limit, though a flood seals every second or two and a restarted node leads again after 250 ms.
+
+We had also thought that a word from the station's node needed a new record format. It needs none: `retry_of` is unused in an offer, and an
+older leader overwrites it. With that, the lists of unanswered and resent writes, the sweep for overdue ones and a guess from the logged wait all went.
+One ring of attempts is left, in which an answer from the log is an attempt too, so a truncation undoes it for free.
+
+The lookup scans 2,048 four-byte prints, which is 0.5% of a flood's profile. A hash map would charge all three nodes for every write, and not only the leader; we didn't build it.
+
+## Left
+The plainest class of miss is now a checker of the simulator. Its first form failed seed 373996, in which a backlog of 2,200 records pushed the first
+attempt out of the ring. Any bounded memory has such a case, so the checker now holds only within the ring.
+[promises.md](../docs/promises.md#a-stations-resend) lists the cases whose label can still be wrong. We didn't trace the last 310.

@@ -80,6 +80,14 @@ impl Timing {
         self.deadline - self.wire_margin()
     }
 
+    /// How much sooner than the cutoff a write must leave for a controller that is this far away.
+    ///
+    /// The wire gets a whole round trip, half for the way and half for delays. It never gets over
+    /// half the deadline, so that one slow handshake can't stop the requests that would correct it.
+    pub fn head_start(&self, round_trip: Duration) -> Duration {
+        round_trip.min(self.deadline / 2).saturating_sub(self.wire_margin())
+    }
+
     /// The longest that a link stays silent. Outcomes wait for it too, hence the cap.
     pub fn beat(&self) -> Duration {
         (self.deadline / 10).min(Duration::from_millis(50))

@@ -208,10 +208,11 @@ impl<Q: Queue> Line<Q> {
     fn fill_batch(
         &mut self,
         now: Now,
-        connection: &Connection<Q>,
+        connection: &mut Connection<Q>,
         is_accepted: bool,
         queue: &mut Q,
     ) {
+        let head_start = connection.wire.head_start(&queue.timing());
         let room = connection.room(now.instant, &self.device.settings);
         while self.batch.len() < room {
             if let Some(probe) = self.due_probe(now.instant, connection) {
@@ -221,7 +222,7 @@ impl<Q: Queue> Line<Q> {
             let takes_writes = is_accepted && self.device.probe.is_none();
             let accepts = if takes_writes { Accepts::Anything } else { Accepts::Polls };
             let job = match queue.next_request(now, self.key, accepts) {
-                Some(Work::Write(permit, deadline)) => Job::Write(permit, deadline),
+                Some(Work::Write(permit, deadline)) => Job::Write(permit, deadline - head_start),
                 Some(Work::Poll(poll)) => Job::Poll(poll),
                 Some(Work::Probe { unit }) => {
                     let probe = Probe::new(&self.device.settings, Some(unit), now.instant);

@@ -1,7 +1,8 @@
 //! What a line needs from whoever decides the order of requests.
 
 use qgate_cell::{
-    Accepts, ControllerId, Dispatch, Engine, Instant, Journal, Now, Permit, Poll, WriteResult,
+    Accepts, ControllerId, Dispatch, Engine, Instant, Journal, Now, Permit, Poll, Timing,
+    WriteResult,
 };
 
 /// The source of a line's requests: the [`Engine`] in a node, and a script in tests.
@@ -16,6 +17,7 @@ pub trait Queue {
     /// A read.
     type Poll: Request;
 
+    fn timing(&self) -> Timing;
     fn wants_line(&self, key: Self::Key) -> bool;
     fn next_request(&mut self, now: Now, key: Self::Key, accepts: Accepts) -> Option<Work<Self>>;
     fn handle_write_result(&mut self, now: Now, permit: Self::Permit, result: WriteResult<'_>);
@@ -48,6 +50,10 @@ impl<J: Journal> Queue for Engine<J> {
     type Key = ControllerId;
     type Permit = Permit;
     type Poll = Poll;
+
+    fn timing(&self) -> Timing {
+        self.timing()
+    }
 
     fn wants_line(&self, key: ControllerId) -> bool {
         self.wants_line(key)

@@ -33,6 +33,26 @@ pub(crate) fn retransmit_after(socket: impl AsFd, least: Duration) -> bool {
     result == 0
 }
 
+/// The shortest round trip that TCP has seen of late, starting with its handshake.
+pub(crate) fn least_round_trip(socket: impl AsFd) -> Duration {
+    // SAFETY: the struct holds only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes of `info`.
+    let result = unsafe {
+        libc::getsockopt(
+            socket.as_fd().as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut len,
+        )
+    };
+    assert_eq!(result, 0, "every TCP socket has this option");
+    // Without a measurement, the kernel gives the largest number.
+    Duration::from_micros(info.tcpi_min_rtt.into())
+}
+
 fn count(socket: impl AsFd, request: libc::Ioctl) -> u64 {
     let mut bytes: libc::c_int = 0;
     // SAFETY: the descriptor is open, and both requests write one `int`.

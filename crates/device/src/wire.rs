@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::net::TcpStream;
-use qgate_cell::Instant;
+use qgate_cell::{Instant, Timing};
 use qgate_fence::{Mark, Route};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
@@ -26,6 +26,8 @@ pub(crate) struct Wire {
     pub(crate) written: u64,
     /// The end of what the device is known to have received.
     pub(crate) acknowledged: u64,
+    /// The shortest round trip so far. A later one may include the device's time to answer.
+    round_trip: Duration,
     /// The deadline in the socket's mark, or [`Instant::NEVER`].
     mark: Instant,
 }
@@ -54,12 +56,22 @@ impl Wire {
             retransmits_early,
             written: 0,
             acknowledged: 0,
+            round_trip: Duration::MAX,
             mark: Instant::NEVER,
         })
     }
 
     pub(crate) fn is_fenced(&self) -> bool {
         matches!(self.route, Route::Fenced(_) | Route::FencedLoopback)
+    }
+
+    /// How much sooner than its deadline a write must leave to arrive in time. Once the device is
+    /// known to be near, the kernel isn't asked again.
+    pub(crate) fn head_start(&mut self, timing: &Timing) -> Duration {
+        if !timing.head_start(self.round_trip).is_zero() {
+            self.round_trip = self.round_trip.min(sys::least_round_trip(&self.stream));
+        }
+        timing.head_start(self.round_trip)
     }
 
     /// Sends all of `bytes` in one call. After an error the socket must be dropped.

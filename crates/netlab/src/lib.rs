@@ -3,9 +3,12 @@
 //! A [`Host`] is a network namespace with no name, so it vanishes with the test, however that ends,
 //! and nothing is ever changed on the machine's own interfaces.
 
+mod long_way;
+
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::process::{self, Command};
+use std::time::Duration;
 use std::{panic, thread};
 
 use rustix::thread::{LinkNameSpaceType, UnshareFlags};
@@ -49,6 +52,13 @@ impl Host {
             "ip link add {interface} up type veth peer name {other_interface} netns {path}"
         ));
         other.sh(&format!("ip link set {other_interface} up"));
+    }
+
+    /// Gives this host the address 10.9.0.1, and lets it reach itself as 10.9.0.2 by a way that
+    /// holds each packet for `delay`.
+    pub fn add_long_way(&self, delay: Duration) {
+        self.run(|| long_way::open(delay));
+        self.sh("ip addr add 10.9.0.1/24 dev tun0; ip link set tun0 up");
     }
 
     /// The file that names this host to `ip` and `nsenter`.

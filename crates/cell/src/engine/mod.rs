@@ -64,6 +64,11 @@ impl<J: Journal> Engine<J> {
         }
     }
 
+    /// The deadline, and the times that follow from it.
+    pub fn timing(&self) -> Timing {
+        self.host.timing
+    }
+
     /// The journal, for the caller to flush.
     pub fn journal(&mut self) -> &mut J {
         &mut self.host.journal

@@ -8,7 +8,7 @@ use qgate_config::Controller;
 use qgate_fence::Policy;
 use qgate_netlab::Host;
 
-use crate::device::{Device, PROBE};
+use crate::device::{Device, PROBE, Peer};
 use crate::rig::{AMPLE, Fate, MS, Order, Rig, now};
 
 const DEADLINE: Duration = Duration::from_millis(45);
@@ -24,6 +24,23 @@ fn a_write_that_expires_on_its_way_from_the_queue_is_not_sent() {
     let write = rig.queue_write(1, DEADLINE);
     assert_eq!(rig.fate(&write), Fate::NotSent(DropReason::Late));
     assert_eq!((rig.read(1), device.log().len()), (Fate::Answered, 2));
+}
+
+#[test]
+#[ignore = "needs root and ip"]
+fn a_write_that_could_not_reach_a_distant_device_in_time_is_not_sent() {
+    let host = Host::new();
+    host.add_long_way(15 * MS);
+    host.run(|| {
+        let device = Device::on_connection("10.9.0.1:0", Peer::behave);
+        let far_away = ([10, 9, 0, 2], device.address.port()).into();
+        let mut rig = Rig::new(far_away, |it| it.timeout = AMPLE);
+        assert_eq!(rig.read(1), Fate::Answered);
+        // It would arrive 12 ms after its cutoff, and the wire's margin is 5.
+        let write = rig.queue_write(1, 3 * MS);
+        assert_eq!(rig.fate(&write), Fate::NotSent(DropReason::Late));
+        assert_eq!((rig.write(1), device.log().len()), (Fate::Answered, 2));
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use qgate_cell::{Accepts, Instant, Now, WriteResult};
+use qgate_cell::{Accepts, Instant, Now, Timing, WriteResult};
 use qgate_chain::DropReason;
 use qgate_config::Controller;
 use qgate_device::{Line, Queue, Request, Work};
@@ -163,6 +163,10 @@ impl Queue for Script {
     type Key = ();
     type Permit = Order;
     type Poll = Order;
+
+    fn timing(&self) -> Timing {
+        Timing::new(50 * MS)
+    }
 
     fn wants_line(&self, (): ()) -> bool {
         self.wanted
