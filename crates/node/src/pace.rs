@@ -18,6 +18,8 @@ const PACED_TURNS: u32 = 8;
 const STREAK_MAX: u32 = 16;
 const SUSPENSION: Duration = Duration::from_millis(10);
 
+static QT: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| std::env::var("QTICK").map_or(TICK, |v| Duration::from_micros(v.parse().unwrap())));
+static QC: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("QC").map_or(CROWDED_SOCKETS, |v| v.parse().unwrap()));
 /// Decides when a loop's next turn may start.
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
@@ -37,7 +39,7 @@ impl Pace {
     /// When the next turn is, if the loop is to sleep through whatever happens before.
     pub(crate) fn next_tick(&self) -> Option<Instant> {
         let is_paced = self.is_busy() && self.turned_at >= self.suspended_until;
-        is_paced.then(|| self.turned_at + TICK)
+        is_paced.then(|| self.turned_at + *QT)
     }
 
     /// Whether work has overlapped in the last few turns.
@@ -49,7 +51,7 @@ impl Pace {
     pub(crate) fn handle_turn(&mut self, now: Instant, sockets: usize) {
         self.turned_at = now;
         self.paced_turns = match sockets {
-            CROWDED_SOCKETS.. => PACED_TURNS,
+            n if n >= *QC => PACED_TURNS,
             _ => self.paced_turns.saturating_sub(1),
         };
     }
@@ -57,7 +59,7 @@ impl Pace {
     /// Notes an answer from a device that takes one request at a time.
     pub(crate) fn handle_answer(&mut self, streak: &mut Streak) {
         let now = self.turned_at;
-        let is_close = now.since(streak.answered_at) <= 3 * TICK;
+        let is_close = now.since(streak.answered_at) <= 3 * *QT;
         *streak = Streak {
             answered_at: now,
             len: if is_close { streak.len.saturating_add(1) } else { 0 },

@@ -62,10 +62,14 @@ impl Sealer {
     }
 
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        crate::yield_to_loops(NICENESS);
+        let knob = |name: &str, d: u64| std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(d);
+        crate::yield_to_loops(knob("QNICE", 5) as i32);
+        let jitter = knob("QJIT", 0) == 1;
+        let mut round_bytes = ROUND_BYTES;
+        if jitter { round_bytes = (getrandom::u32().unwrap() as usize) % ROUND_BYTES; }
         let mut thorough_at = Instant::now() + ROUND_INTERVAL;
         loop {
-            thread::park_timeout(LOOK_INTERVAL);
+            thread::park_timeout(if jitter { LOOK_INTERVAL.mul_f64(0.5 + f64::from(getrandom::u32().unwrap()) / f64::from(u32::MAX)) } else { LOOK_INTERVAL });
             match self.order.load(Ordering::Acquire) {
                 _ if self.shared.failure().is_some() => return Ok(()),
                 ABANDON => return Ok(()),
@@ -74,13 +78,14 @@ impl Sealer {
             }
             Usage::sample(&self.shared)?;
             let (_, bytes) = self.look()?;
-            if Instant::now() >= thorough_at {
+            if knob("QNOSEAL", 0) == 1 {} else if Instant::now() >= thorough_at {
                 thorough_at = Instant::now() + ROUND_INTERVAL;
                 self.round(0)?;
                 self.check_checkpoint()?;
             } else if self.shared.backlog_bytes.load(Ordering::Relaxed) >= ROUND_LOG_BYTES
-                || bytes >= self.bytes_left + ROUND_BYTES
+                || bytes >= self.bytes_left + round_bytes
             {
+ round_bytes = ROUND_BYTES;
                 self.round(CELL_BYTES_MIN)?;
             }
             self.spares.top_up(self.look()?.0.file)?;
