@@ -3,7 +3,8 @@
 qgate's own checker could share a mistake with qgate. So [tools/blackbox](../tools/blackbox/README.md) was written
 from the customer's brief, the interface and the manual, without reading the source or using `qgate plant`.
 The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
-[A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) has the latest results, and the present state of every finding.
+[A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
+[The fifth](#the-fifth-check) has the latest results, and the present state of every finding.
 
 ## The promises that a black box can test
 
@@ -414,3 +415,95 @@ the cut. I left that check as it is.
 | A write is received late, having left on time | open |
 | The lead doesn't move to the node that bridges a cut link | seen once, for 1.1 s |
 | Early dates after a pause | still fixed |
+
+## The fifth check
+
+On 819fe9e and six separate machines, through 66 faults and 1,069,965 writes, P1 to P5 held and no write was received late, also at a
+round trip of 20 ms. **Fourteen resends lacked `retry_of`, and the manual excepts at most eight of them.** Thirteen of the fourteen writes were carried out twice.
+
+### The promises, and the gaps in their checks
+
+I listed the promises of the brief, the interface and the manual, and compared them with the 28 checks. There are now 33. Each row has a
+spoiled record in the self-test.
+
+| promise | gap | now |
+| --- | --- | --- |
+| A fault of one node costs the others at most 100 ms | One survivor's writes ended the other's outage | Also timed for each node's stations, to all controllers and to each |
+| | The ends of a cut link weren't judged | They are |
+| | A machine can start its fault 0.3 s early, and the outage then fell before the window | The window opens 0.5 s earlier |
+| A follower's fault, one stalled disk or a planned restart costs nothing | Up to 100 ms passed | One lost write fails |
+| Received within the deadline | One clock offset served a whole run, but one machine drifted by about 8 ms in it | The earlier of that estimate and one for each 10 s |
+| Sending stops at 90% of the deadline, or a round trip before it | Only the whole deadline was checked | Checked on `waited_us` |
+| A distant controller's writes aren't late | The station's way to its node counted against the gate | `--round-trip` allows half for it, and fails if any write was faster. Without the option nothing is allowed |
+| A resend is linked after the leader has restarted | Stations gave up within 0.5 s | Three in each cell hang up before a held-back answer, and resend after 0.4 to 1.2 s, for up to 8 s |
+| A confirmed write's resend isn't carried out again | Tested once, by a probe | Checked between faults |
+
+The other promises are those in the tables above, and had checks. Still untested from outside: the archive, the admin port's search, key changes,
+floating addresses, full disks, clock steps, packet loss, devices' quirks, and a distance that changes under a connection.
+
+### Runs
+
+The machines had four cores each, the fence, flushes of 0.3 ms and a round trip of about 1 ms. There were three cells, without skew, and controllers that answer
+at once. In the floods each cell got about 1,100 writes and 1,000 polls a second. The distant run had no busy resenders, and 40, 100 and 400 pipelined writes a second.
+
+| run | faults | writes | median, ms | pipelined writes lost between faults | their p99.9, ms | nodes' machines busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| `many-machines`, flood | 40 | 802,519 | 4.3 to 5.9 | 0 of 80,866 | 14 to 26 | 35 to 48% |
+| `restarts`, flood | 13 | 215,533 | 5.4 to 6.9 | 1 of 36,308 | 23 to 38 | 39 to 52% |
+| `restarts`, 20 ms to the floor | 13 | 51,913 | 24 to 33 | 6,341 of 16,247 | infinite | 20 to 29% |
+
+Ranges are over cells or machines. "Busy" is each machine's own reading; from outside, the nodes' were at 56 to 80% in the first run.
+In the floods, 14 of 81,009 and 64 of 36,383 polls were lost between faults. A fault of one node cost a cell's other stations at most
+7 writes, or 10 in a cut from the controllers, and the longest outage was 51 ms.
+
+### Each promise
+
+| promise | result |
+| --- | --- |
+| P1: logged first | held, through 6 power cuts, 3 wipes, 2 rollbacks and 2 disk stalls |
+| P2: on time or never | held. Six writes in the floods took 50.5 to 53.4 ms from their send. All left in time, and were received at most 45 ms after their arrival |
+| P2 at a distance | held. Of 32,856 forwarded writes, 4,998 left after 25 ms or more. The last left after 30.3 ms, and the slowest was received 54 ms after its send, 10 of them on the way in |
+| P3, P4; true outcomes and answers; order on a connection; refusals on record; `verify`, the witness and `status` | held |
+| P5: no quorum, no writes | held. Polls went on, but for 6 |
+| A resend has `retry_of` | **broken** 14 times. Of 403 resends that met a restarted leader, 10 were unlinked |
+| Only a resend has it; a confirmed write's resend gets the first answer (83 cases) | held |
+| A healthy cell serves 99%; a fault costs the others at most 100 ms | held in the floods. Not at a distance, where the load was too much |
+| Some faults cost nothing | **missed** by 3 writes, in 2 planned restarts |
+| An exception is never given for a write in doubt | **broken** once |
+| The lead returns within 1 s | missed in 3 of 20 in the floods, by up to 2.6 s. The manual names longer waits, which probably applied |
+
+### Findings of the fifth check
+
+All are open on 819fe9e. The causes are guesses from outside.
+
+| finding | evidence |
+| --- | --- |
+| A resend is unlinked if the lead returns to a node that was away when the answer was missed | 5 times, with 604 to 1,406 writes in between, after kills, restarts and a cut. Perhaps only the leader of the moment is told. The `lead-returns` schedule gave 7 on loopback |
+| A resend is unlinked if its first attempt is forwarded during a handover, and its node has stopped hearing its peers | Once, 163 ms later and through the new leader |
+| After a restart or a power cut, a resend is unlinked once 2,048 writes have been logged | 8 times, after 2,122 to 3,352. The manual excepts this if "the leader" means the present one. At this load that is 2 s, not 10 |
+| A write got exception 10, and is `in_doubt` for good | Its leader had no quorum, and was killed 26 ms after answering. The exception was true, since the write never arrived |
+| A planned restart can cost a write | 2 as the leader handed over (`controller_busy`), and 1 as a follower restarted (`controller_down`) |
+| A few polls are lost when the lead moves during a stall of two disks | 6 of 491, within 30 ms |
+| A distant controller that takes one request at a time loses writes even at a light load | 17% at 10 requests a second, sent in bursts of up to four, since a burst's later writes wait a round trip each. With `max_in_flight = 4`, none were lost at up to 25 a second, and 1.4% at 100 |
+
+With `--round-trip 0.02`, the delay that was asked for, 129 writes left up to 0.3 ms after the cut-off of 30 ms. The quickest write took 20.9 ms from its send, and 2 ms
+without the delay, so about 19 ms had been added and the least round trip was probably 19.7. With 0.019, which is stricter for the receipt, both checks pass.
+Bare handshakes took 20.4 ms or more, timed from Python, so that explanation isn't proven.
+
+Of the older findings, late receipts, false links on a fixed id, polls lost to saturation and long outages in a cut link weren't seen.
+
+### Two checks that their authors changed
+
+**`the_others_write_on` (3859088) is as strict as its second form, but not as its first.** Of 20,000 random stalls, it failed all 1,083 that the second
+form failed, and 2,057 more. It passed 1,011 of the 2,218 that the first form failed. The first form counted the wait for the next write, and this one
+allows 100 ms, that wait and a deadline, so the difference is time in which the other stations sent nothing new to that controller. That is the right thing to excuse.
+The present form failed every stall that 3859088 did, and 993 more.
+
+**The simulator's `linked_resends` (1581168) was rightly bounded, but more widely than it needs.** I read the source for this, after the runs had begun.
+
+- In seed 373996 the controller had answered the first attempt, and 2,107 writes were logged before its resend. No bounded memory can promise that link.
+  The manual did promise it then, and has excepted it since 610cd89.
+- The manual counts the 2,048 writes from the controller's answer. The node counts them from the first attempt's record, which is a little earlier.
+- The checker can still fail: with the node's word of an unanswered write ignored, 24 of 3,000 seeds fail.
+- It counts records, where the node and the manual count writes, and it also excuses first attempts that were dropped or never answered, which the manual doesn't.
+  Counting writes, it passed 40,000 seeds. With the node's memory cut to 1,300 writes it passed 10,000, so it hardly guards the bound itself.

@@ -8,7 +8,7 @@ from pathlib import Path
 from .controllers import Controllers
 from .keeper import Keeper
 from .layout import plant_text, read_plant, read_schedule
-from .report import report
+from .report import Run, report
 from .stations import Floor
 
 # Seconds of load before a schedule's time 0, and of quiet after the load.
@@ -37,6 +37,7 @@ def parse() -> argparse.Namespace:
     for command in (node, check):
         command.add_argument("--qgate", type=Path, required=True)
         command.add_argument("--schedule", type=Path, required=True)
+    check.add_argument("--round-trip", type=float, default=0, help="seconds, to a distant floor")
     node.add_argument("--node", required=True)
     node.add_argument("--data", type=Path, required=True)
     node.add_argument("--memo", type=Path, required=True, help="a folder for the boot memo")
@@ -51,7 +52,8 @@ def main() -> int:
         print(plant_text(args.nodes, args.cells, args.first_port))
         return 0
     if args.command == "check":
-        return 0 if report(args.plant, read_schedule(args.schedule), args.out, args.qgate) else 1
+        run = Run(args.plant, read_schedule(args.schedule), args.out, args.qgate, args.round_trip)
+        return 0 if report(run) else 1
     end = args.start + args.seconds
     if args.command == "node":
         keeper = Keeper(args.qgate, args.plant, args.node, args.data, args.memo, args.out)

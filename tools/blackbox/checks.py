@@ -48,11 +48,12 @@ def on_time_or_never(trace: Trace) -> Findings:
         logged, request, receipt = journey.logged, journey.request, journey.receipt
         if not (request and receipt):
             continue
-        arrival = max(logged.time - trace.lead[request.node], request.time)
+        arrival = trace.arrival(logged, request)
         # A paused node's kernel still receives, whatever its log says later.
         paused = any(down < request.time < up for down, up, _ in pauses[request.node])
         if paused and not trace.cut_from_stations(request):
             arrival = request.time
+        arrival += trace.record.round_trip / 2
         if receipt.time - arrival > deadline or (logged.waited or 0) > deadline:
             left = "unknown" if logged.waited is None else f"{logged.waited * 1e3:.1f} ms"
             yield (
@@ -60,6 +61,29 @@ def on_time_or_never(trace: Trace) -> Findings:
                 f"{request.node}: arrived there after {(arrival - request.time) * 1e3:.1f} ms; "
                 f"from then, left: {left}, received: {(receipt.time - arrival) * 1e3:.1f} ms"
             )
+
+
+@check
+def time_is_left_for_the_way(trace: Trace) -> Findings:
+    """A tenth of the deadline, or a longer round trip, up to half of the deadline."""
+    deadline = trace.record.deadline
+    cutoff = deadline - min(max(deadline / 10, trace.record.round_trip), deadline / 2)
+    for logged in trace.record.log:
+        if logged.waited is not None and logged.waited > cutoff:
+            yield (
+                f"record {logged.index}, at {logged.time - trace.record.start:.3f} s, left after "
+                f"{logged.waited * 1e3:.1f} ms, and sending stops at {cutoff * 1e3:.1f}"
+            )
+
+
+@check
+def the_round_trip_is_real(trace: Trace) -> Findings:
+    """`on_time_or_never` allows for the stated round trip, so no write may have been faster."""
+    stated = trace.record.round_trip
+    for journey in trace.journeys if stated else []:
+        request, receipt = journey.request, journey.receipt
+        if request and receipt and (took := receipt.time - request.time) < stated:
+            yield f"record {journey.logged.index} was received {took * 1e3:.1f} ms after its send"
 
 
 @check
@@ -199,7 +223,7 @@ def resends_are_marked(trace: Trace) -> Findings:
             logged, request, earlier = journey.logged, journey.request, journeys[:place]
             if logged.retry_of not in (None, *(first.logged.index for first in earlier)):
                 yield f"names a different write: {logged}"
-            if not request or request.style not in ("same-id", "other-node"):
+            if not request or request.style not in ("same-id", "other-node", "patient"):
                 continue
             # A refused first attempt can enter the chain after its own resend.
             resent = any(e.request and e.request.time <= request.time for e in earlier)

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import TextIO
 
 from . import wire
-from .layout import SLUGGISH, Controller
+from .layout import HELD_BACK_EVERY, SLUGGISH, Controller
 
 HELD_BACK_SECONDS = 0.15
 
@@ -61,6 +61,6 @@ class Controllers:
             answer = wire.write_answer(pdu)
             if serial := wire.serial_of(pdu):
                 self.newest[station] = serial
-                if to.name == SLUGGISH and serial % 13 == 0:
+                if to.name == SLUGGISH and serial % HELD_BACK_EVERY == 0:
                     due = time.time() + HELD_BACK_SECONDS
         self.answers.append((due, sock, wire.Frame(frame.transaction, frame.unit, answer).encode()))

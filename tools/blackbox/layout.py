@@ -13,6 +13,7 @@ SETTINGS = {
 }
 # This controller holds some answers back, so that stations resend even without a fault.
 SLUGGISH = "sluggish"
+HELD_BACK_EVERY = 13
 
 Address = tuple[str, int]
 

@@ -68,6 +68,8 @@ class Record:
     controllers: list[Controller]
     deadline: float
     schedule: list[Fault]
+    # The least round trip between the nodes and the floor, if the run was given one.
+    round_trip: float = 0
     start: float = 0
     requests: list[Request] = field(default_factory=list)
     strays: list[str] = field(default_factory=list)

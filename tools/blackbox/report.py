@@ -3,24 +3,34 @@
 import shutil
 import subprocess
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from . import score, service
+from . import resends, score, service
 from .checks import CHECKS
-from .layout import Fault, Plant, read_plant
+from .layout import Fault, read_plant
 from .record import load
 from .trace import Trace
 
 SHOWN_FINDINGS = 5
 
 
-def report(plant_file: Path, schedule: list[Fault], out: Path, qgate: Path) -> bool:
+@dataclass(frozen=True)
+class Run:
+    plant_file: Path
+    schedule: list[Fault]
+    out: Path
+    qgate: Path
+    round_trip: float
+
+
+def report(run: Run) -> bool:
     """Prints the report, and returns whether every promise held."""
-    plant = read_plant(plant_file)
+    plant, out = read_plant(run.plant_file), run.out
     for node in plant.hosts:
         shutil.unpack_archive(out / f"{node}.data.tar.gz", out / node)
-    line = [str(qgate), "verify", str(plant_file), *(str(out / node) for node in plant.hosts)]
+    line = [str(run.qgate), "verify", str(run.plant_file), *(str(out / n) for n in plant.hosts)]
     witnesses = [["--witness", str(out / f"{node}.witness")] for node in plant.hosts]
     runs = [
         subprocess.run(line + each, capture_output=True, text=True, check=False)
@@ -28,7 +38,7 @@ def report(plant_file: Path, schedule: list[Fault], out: Path, qgate: Path) -> b
     ]
     verify = max((done.returncode, done.stdout + done.stderr) for done in runs)
     with ProcessPoolExecutor(len(plant.cells)) as pool:
-        cells = list(pool.map(partial(examine, plant, schedule, out, qgate, verify), plant.cells))
+        cells = list(pool.map(partial(examine, run, verify), plant.cells))
     print(score.HEADING)
     for rows in zip(*(scores for scores, _ in cells), strict=True):
         print(*rows, sep="\n")
@@ -37,11 +47,9 @@ def report(plant_file: Path, schedule: list[Fault], out: Path, qgate: Path) -> b
     return not findings
 
 
-def examine(
-    plant: Plant, schedule: list[Fault], out: Path, qgate: Path, verify: tuple[int, str], cell: str
-) -> tuple[list[str], list[str]]:
-    record = load(plant, cell, schedule, out, qgate)
-    record.verify = verify
+def examine(run: Run, verify: tuple[int, str], cell: str) -> tuple[list[str], list[str]]:
+    record = load(read_plant(run.plant_file), cell, run.schedule, run.out, run.qgate)
+    record.verify, record.round_trip = verify, run.round_trip
     trace = Trace(record)
     findings = []
     for check in CHECKS:
@@ -52,6 +60,8 @@ def examine(
     outage = max((seconds for _, seconds in service.outages(trace)), default=0)
     totals = (
         f"{score.totals(trace)}; the lead came back after {returns} s; "
-        f"the other stations' longest outage was {outage * 1e3:.0f} ms"
+        f"the other stations' longest outage was {outage * 1e3:.0f} ms; "
+        f"{sum(1 for _ in resends.to_a_restarted_leader(trace))} resends met a restarted leader, "
+        f"and {sum(1 for _ in resends.owed_the_first_answer(trace))} were owed the first answer"
     )
     return [*score.rows(trace), totals], findings

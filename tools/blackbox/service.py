@@ -5,8 +5,8 @@ A gate that dropped every write would pass nearly all of checks.py.
 
 import json
 from bisect import bisect_left
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from math import inf
 
 from . import score
@@ -19,6 +19,8 @@ from .trace import MARGIN, Trace
 CALM_LOSS = 0.01
 # The manual's dearest fault of one node costs 100 ms of writes.
 LONGEST_OUTAGE = 0.1
+# Machines start a schedule at slightly different times, so a fault can come this early.
+EARLY = 0.5
 # The lead goes back 250 ms after a node has started, linked up and caught up.
 LEAD_RETURNS = 1.0
 
@@ -61,35 +63,51 @@ def the_others_write_on(trace: Trace) -> Findings:
 
 
 def outages(trace: Trace) -> Iterator[tuple[Fault, float]]:
-    """For each fault, the longest time from a first unserved write of other stations to a last.
+    """For each fault, the longest outage of the other stations: together, or those of one node.
 
-    An outage lasts until each controller that missed a write has taken one of theirs in time. The
-    wait for that write isn't counted, since its stations may have had nothing to send.
+    Both ends of a cut link are still sound nodes, so their stations count too.
     """
     record = trace.record
     writes = [r for r in record.requests if r.kind == "write" and r.sent]
+    writes = [write for write in writes if write.controller != SLUGGISH]
     times = [request.time for request in writes]
     for fault in single_faults(trace):
         at = record.start + fault.at
-        began = longest = 0.0
-        missed: set[str] = set()
         until = record.start + min((f.at for f in record.schedule if f.at > fault.at), default=inf)
-        for write in writes[bisect_left(times, at) : bisect_left(times, until)]:
-            if write.time >= at + fault.seconds + 1 and not missed:
-                break
-            if write.node in fault.nodes or write.controller == SLUGGISH:
-                continue
-            if arrived_in_time(trace, write):
-                missed.discard(write.controller)
-                continue
-            if answered_from_the_log(trace, write):
-                continue
+        during = writes[bisect_left(times, at - EARLY) : bisect_left(times, until)]
+        others = [write for write in during if write.node not in fault.nodes]
+        groups: dict[tuple[str, str], list[Request]] = defaultdict(list)
+        for write in during if fault.kind == "cut-link" else others:
+            groups[write.node, write.controller].append(write)
+            groups[write.node, "any"].append(write)
+        over = at + fault.seconds + 1
+        together = outage(trace, others, over, lambda write: write.controller)
+        apart = [outage(trace, group, over, lambda write: write.node) for group in groups.values()]
+        yield fault, max([together, *apart])
+
+
+def outage(
+    trace: Trace, writes: list[Request], over: float, party: Callable[[Request], str]
+) -> float:
+    """The longest time from a first unserved write, sent before `over`, to a last.
+
+    An outage lasts until each party that missed a write has had one arrive in time. The wait for
+    that write isn't counted, since its stations may have had nothing to send.
+    """
+    began = longest = 0.0
+    missed: set[str] = set()
+    for write in writes:
+        if write.time >= over and not missed:
+            break
+        if arrived_in_time(trace, write):
+            missed.discard(party(write))
+        elif not answered_from_the_log(trace, write):
             began = began if missed else write.time
-            missed.add(write.controller)
+            missed.add(party(write))
             delay = score.delay(trace, write) if write.style == "pipeline" else inf
-            overdue = delay - record.deadline if delay < inf else 0
+            overdue = delay - trace.record.deadline if delay < inf else 0
             longest = max(longest, write.time + overdue - began)
-        yield fault, longest
+    return longest
 
 
 def arrived_in_time(trace: Trace, write: Request) -> bool:
@@ -101,6 +119,27 @@ def answered_from_the_log(trace: Trace, write: Request) -> bool:
     """Such a resend is no miss, but doesn't show that its controller gets anything either."""
     is_prompt = write.answer is not None and write.answered - write.time <= trace.record.deadline
     return is_prompt and not write.refused and (write.station, write.pdu) in trace.received
+
+
+@check
+def harmless_faults_cost_nothing(trace: Trace) -> Findings:
+    """A follower's fault, one stalled disk and a planned restart cost other stations no write."""
+    terms, writes = list(score.terms(trace)), pipelined_writes(trace)
+    times = [write.time for write in writes]
+    for fault in single_faults(trace):
+        at = trace.record.start + fault.at
+        begin, end = at - EARLY, at + fault.seconds
+        leaders = {score.leader_at(terms, begin)}
+        leaders |= {node for when, node in terms if begin <= when < end}
+        follows = fault.kind != "cut-link" and fault.nodes[0] not in leaders
+        if follows or fault.kind in ("restart", "slow-disk"):
+            # The backlog of a node's stations may crowd others out once their cut has healed.
+            end += -MARGIN if fault.kind in ("cut-all", "cut-floor") else 1
+            during = writes[bisect_left(times, begin) : bisect_left(times, end)]
+            others = [write for write in during if write.node not in fault.nodes]
+            if lost := [write for write in others if score.delay(trace, write) == inf]:
+                first = lost[0].time - trace.record.start
+                yield f"{len(lost)} of {len(others)} writes lost, from {first:.3f} s, in {fault}"
 
 
 @check

@@ -11,7 +11,7 @@ from contextlib import suppress
 from typing import TextIO
 
 from . import wire
-from .layout import SLUGGISH, Controller, Plant
+from .layout import HELD_BACK_EVERY, SLUGGISH, Controller, Plant
 
 RESEND_AFTER = 0.12
 RESENDS = 3
@@ -77,8 +77,8 @@ class Station:
             self.note("answer", frame.transaction, frame.pdu.hex(), frame.unit, when=when)
             self.answered = frame.transaction
 
-    def await_answer(self) -> Behaviour:
-        give_up = time.time() + RESEND_AFTER
+    def await_answer(self, seconds: float = RESEND_AFTER) -> Behaviour:
+        give_up = time.time() + seconds
         while self.answered != self.transaction and time.time() < give_up:
             yield 0.005
 
@@ -119,6 +119,25 @@ class Station:
                 self.connect()
                 yield 0.02
             yield random.uniform(0.005, 0.03) if busy else random.uniform(0.05, 0.3)
+
+    def return_later(self) -> Behaviour:
+        """Hangs up while its answer is held back, and resends late enough to span a restart."""
+        for serial in range(HELD_BACK_EVERY, 2**32, HELD_BACK_EVERY):
+            pdu = wire.tagged_write(self.number, serial)
+            # The polls show the gate that this connection's ids advance.
+            for _ in range(2):
+                self.send("poll", wire.poll(self.number, self.transaction))
+                yield from self.await_answer(0.3)
+            self.send("write", pdu)
+            yield 0.07
+            give_up = time.time() + 8
+            while self.answered != self.transaction and time.time() < give_up:
+                self.close()
+                yield random.uniform(0.4, 1.2)
+                self.connect()
+                yield 0.05
+                self.send("write", pdu, same_id=True)
+                yield from self.await_answer(0.5)
 
     def repeat(self) -> Behaviour:
         """Means each write three times over, but moves on once one goes unanswered."""
@@ -161,6 +180,8 @@ class Floor:
             self.behaviours.append(Station(self, "babble", node, prompt[place]).babble())
             sluggish = Station(self, RESENDERS[place], node, plant.cells[cell][-1])
             self.behaviours.append(sluggish.resend())
+            patient = Station(self, "patient", node, plant.cells[cell][-1])
+            self.behaviours.append(patient.return_later())
 
     def run(self, start: float, until: float) -> None:
         due = [(start + random.random() / 10, n) for n in range(len(self.behaviours))]

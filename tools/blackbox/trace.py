@@ -13,6 +13,8 @@ SCHEDULE_SLACK = 1.0
 MARGIN = 0.1
 # After a fault and this time, the plant should be as good as new.
 RECOVERY = 2.0
+# Two machines' clocks drift apart by well under a millisecond in this time.
+STEADY_CLOCKS = 10
 
 # A write's unit and PDU. The unit is its station's number.
 Key = tuple[int, bytes]
@@ -42,6 +44,7 @@ class Trace:
         for key, journeys in self.logged.items():
             pair(journeys, self.received.get(key, []))
         self.lead = self.clock_leads()
+        self.recent_lead = self.recent_clock_leads()
 
     def request_of(self, logged: Logged) -> Request | None:
         wanted = (logged.port, logged.transaction, logged.controller)
@@ -56,6 +59,20 @@ class Trace:
             if journey.request:
                 differences[journey.request.node].append(journey.logged.time - journey.request.time)
         return {node: sorted(each)[len(each) // 2] for node, each in differences.items()}
+
+    def recent_clock_leads(self) -> dict[tuple[str, float], float]:
+        """The same for each stretch of the run."""
+        differences = defaultdict(list)
+        for journey in self.journeys:
+            if (request := journey.request) and not self.cut_from_stations(request):
+                differences[stretch(request)].append(journey.logged.time - request.time)
+        return {key: sorted(each)[len(each) // 2] for key, each in differences.items()}
+
+    def arrival(self, logged: Logged, request: Request) -> float:
+        """The logged time on our clock, less the usual way in. Of two estimates, the earlier."""
+        lead = self.lead[request.node]
+        lead = max(lead, self.recent_lead.get(stretch(request), lead))
+        return max(logged.time - lead, request.time)
 
     def calm(self, begin: float, end: float | None = None) -> bool:
         """Whether this time is clear of the start, of every fault, and of TCP's back-off."""
@@ -114,6 +131,10 @@ class Trace:
                 told = any(a < end and begin < b for _, a, b in spans)
                 if kind == "cut-peers" and not told:
                     yield node, begin + MARGIN, end - MARGIN
+
+
+def stretch(request: Request) -> tuple[str, float]:
+    return request.node, request.time // STEADY_CLOCKS
 
 
 def pair(journeys: list[Journey], receipts: list[Receipt]) -> None:
