@@ -432,7 +432,7 @@ spoiled record in the self-test.
 | | The ends of a cut link weren't judged | They are |
 | | A machine can start its fault 0.3 s early, and the outage then fell before the window | The window opens 0.5 s earlier |
 | A follower's fault, one stalled disk or a planned restart costs nothing | Up to 100 ms passed | One lost write fails |
-| Received within the deadline | One clock offset served a whole run, but one machine drifted by about 8 ms in it | The earlier of that estimate and one for each 10 s |
+| Received within the deadline | One clock offset served a whole run, but one machine drifted by about 7 ms in it | The earlier of that estimate and one for each 10 s |
 | Sending stops at 90% of the deadline, or a round trip before it | Only the whole deadline was checked | Checked on `waited_us` |
 | A distant controller's writes aren't late | The station's way to its node counted against the gate | `--round-trip` allows half for it, and fails if any write was faster. Without the option nothing is allowed |
 | A resend is linked after the leader has restarted | Stations gave up within 0.5 s | Three in each cell hang up before a held-back answer, and resend after 0.4 to 1.2 s, for up to 8 s |
@@ -474,7 +474,7 @@ In the floods, 14 of 81,009 and 64 of 36,383 polls were lost between faults. A f
 
 ### Findings of the fifth check
 
-All are open on 819fe9e. The causes are guesses from outside.
+All are open on 819fe9e. The causes are guesses. The stations were written from the manual alone, but I had read the code for resends, for the review below, before I studied the records.
 
 | finding | evidence |
 | --- | --- |
@@ -484,7 +484,7 @@ All are open on 819fe9e. The causes are guesses from outside.
 | A write got exception 10, and is `in_doubt` for good | Its leader had no quorum, and was killed 26 ms after answering. The exception was true, since the write never arrived |
 | A planned restart can cost a write | 2 as the leader handed over (`controller_busy`), and 1 as a follower restarted (`controller_down`) |
 | A few polls are lost when the lead moves during a stall of two disks | 6 of 491, within 30 ms |
-| A distant controller that takes one request at a time loses writes even at a light load | 17% at 10 requests a second, sent in bursts of up to four, since a burst's later writes wait a round trip each. With `max_in_flight = 4`, none were lost at up to 25 a second, and 1.4% at 100 |
+| A distant controller that takes one request at a time loses writes even at a light load | 18% at 10 requests a second, sent in bursts of up to four, since a burst's later writes wait a round trip each. With `max_in_flight = 4`, none were lost at up to 25 a second, and 1.4% at 100 |
 
 With `--round-trip 0.02`, the delay that was asked for, 129 writes left up to 0.3 ms after the cut-off of 30 ms. The quickest write took 20.9 ms from its send, and 2 ms
 without the delay, so about 19 ms had been added and the least round trip was probably 19.7. With 0.019, which is stricter for the receipt, both checks pass.
