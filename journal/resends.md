@@ -65,7 +65,15 @@ One ring of attempts is left, in which an answer from the log is an attempt too,
 
 The lookup scans 2,048 four-byte prints, which is 0.5% of a flood's profile. A hash map would charge all three nodes for every write, and not only the leader; we didn't build it.
 
+## The lead comes back
+The fifth black-box check had stations that hang up before a slow answer and resend a second later. Fourteen resends were unlinked. In five, the lead had
+returned to a node that was away when the others heard of the miss. A leader now tells its successor its newest 128 doubts, in the message that already existed.
+Telling every new leader would also cover a failover, but would put searches on the path that must fit in 50 ms. One more was a follower that got a write
+just after it had mourned that write's node. The other eight had over 2,048 writes in between. A ring twice as long would cost a node 8 MiB, and a hot cell would still outrun it.
+
 ## Left
-The plainest class of miss is now a checker of the simulator. Its first form failed seed 373996, in which a backlog of 2,200 records pushed the first
-attempt out of the ring. Any bounded memory has such a case, so the checker now holds only within the ring.
+The plainest class of miss is now a checker of the simulator. Its first form failed seed 373996, in which a backlog of 2,107 writes pushed the first
+attempt out of the ring. Any bounded memory has such a case, so we bounded the checker. A reviewer found that bound too wide, and the tighter one failed
+seed 460415, where over 4,096 drops filled the list of older attempts. That showed a real fault: a full list refused new entries and kept stale ones. It now
+forgets its oldest, which gives a limit that can be stated and checked.
 [promises.md](../docs/promises.md#a-stations-resend) lists the cases whose label can still be wrong. We didn't trace the last 310.

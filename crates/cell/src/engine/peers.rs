@@ -108,6 +108,6 @@ impl<J: Journal> Engine<J> {
     /// Notes that a peer's process has lost touch or been replaced.
     pub(super) fn mourn(&mut self, incarnation: u64, heard_at: Instant) {
         let since = heard_at - self.host.timing.deadline;
-        self.for_each(|replica, _| replica.handle_peer_lost(incarnation, since));
+        self.for_each(|replica, host| replica.handle_peer_lost(host, incarnation, since));
     }
 }

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use super::{Replica, Role, other};
 use crate::host::Host;
 use crate::status::{Company, Fitness, Stance, Status};
+use crate::wire::{Message, Missed};
 
 /// A peer that has flushed all but this many records can take over at once.
 const LAG_MAX: u64 = 2048;
@@ -41,6 +42,11 @@ impl Replica {
             host.advance_at(until);
             lead.successor = Some((seat, until));
             self.counters.handovers += 1;
+            // The successor may have been away when the others heard of these.
+            let link = host.link_mut(self.seats[seat].peer);
+            for (origin, delivery) in self.resends.doubts() {
+                link.post(self.id, &Message::Missed(Missed::new(origin, delivery)));
+            }
         }
     }
 

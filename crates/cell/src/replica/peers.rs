@@ -70,8 +70,8 @@ impl Replica {
     }
 
     /// A peer's process may have died with answers that its stations never got.
-    pub(crate) fn handle_peer_lost(&mut self, incarnation: u64, since: Instant) {
-        self.resends.lost(incarnation, since);
+    pub(crate) fn handle_peer_lost(&mut self, host: &Host, incarnation: u64, since: Instant) {
+        self.resends.lost(host.instant(), incarnation, since);
     }
 
     /// The same for the processes that ended while this node wasn't there to see it.

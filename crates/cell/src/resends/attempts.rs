@@ -26,7 +26,8 @@ impl Attempts {
         {
             self.older.remove(&oldest.key);
             let is_done = oldest.is_answered() && oldest.missed == Missed::No;
-            if (!is_done || oldest.is_resend()) && self.older.len() < OLDER_MAX {
+            if !is_done || oldest.is_resend() {
+                self.make_room();
                 self.older.insert(oldest.key, oldest);
             }
         }
@@ -58,7 +59,11 @@ impl Attempts {
         self.recent.range(self.place(index).unwrap_or(self.recent.len())..)
     }
 
-    pub(super) fn newest_first(&mut self) -> impl Iterator<Item = &mut Attempt> {
+    pub(super) fn newest_first(&self) -> impl Iterator<Item = &Attempt> {
+        self.recent.iter().rev()
+    }
+
+    pub(super) fn newest_first_mut(&mut self) -> impl Iterator<Item = &mut Attempt> {
         self.recent.iter_mut().rev()
     }
 
@@ -73,6 +78,15 @@ impl Attempts {
             self.pop_oldest();
         }
         self.older.retain(|_, attempt| !is_stale(attempt));
+    }
+
+    /// Forgets the oldest eighth at once, since finding the oldest takes a look at all of them.
+    fn make_room(&mut self) {
+        if self.older.len() == OLDER_MAX {
+            let mut indexes: Vec<_> = self.older.values().map(|attempt| attempt.index).collect();
+            let first_kept = *indexes.select_nth_unstable(OLDER_MAX / 8).1;
+            self.older.retain(|_, attempt| attempt.index >= first_kept);
+        }
     }
 
     fn pop_oldest(&mut self) -> Option<Attempt> {

@@ -149,11 +149,22 @@ mod tests {
     #[test]
     fn a_fixed_id_on_a_connection_that_outlived_a_false_alarm_is_a_new_command() {
         let mut resends = confirmed(&[write(0, 1)]);
-        resends.lost(7, NOW);
+        resends.lost(NOW, 7, NOW);
         assert_eq!(resends.kinship(NOW, &write(50, 1), true), Kinship::Fresh);
         assert_eq!(resends.kinship(NOW, &write(50, 2), true), Kinship::Retry(FIRST));
         resends.undelivered(write(0, 1).origin, Delivery::Missed);
         assert_eq!(resends.kinship(NOW, &write(50, 1), true), Kinship::Retry(FIRST));
+    }
+
+    #[test]
+    fn a_write_that_is_copied_just_after_its_node_was_lost_may_be_resent() {
+        for (copied_after, expected) in [(5, Kinship::Repeat { of: 1 }), (500, Kinship::Fresh)] {
+            let (mut resends, now) = (confirmed(&[]), NOW + Duration::from_millis(copied_after));
+            resends.lost(NOW, 7, NOW);
+            resends.appended(now, 1, &Record::Write(advancing(0)));
+            resends.settled(now, 1, CONFIRMED);
+            assert_eq!(resends.kinship(now, &write(600, 2), true), expected);
+        }
     }
 
     #[test]
@@ -195,15 +206,20 @@ mod tests {
     }
 
     #[test]
-    fn a_resend_is_linked_but_carried_out_after_a_flood_of_other_writes() {
-        let mut resends = confirmed(&[advancing(0)]);
-        resends.undelivered(advancing(0).origin, Delivery::Missed);
-        for index in 2..3000 {
+    fn a_resend_is_linked_but_carried_out_amid_a_flood_of_drops() {
+        let mut resends = confirmed(&[]);
+        let missed = NonZeroU64::new(10_000).unwrap();
+        for index in 1..15_600 {
             let other = Write { transaction: 10 + index, ..advancing(1) };
-            resends.appended(NOW, index.into(), &Record::Write(other));
-            resends.settled(NOW, index.into(), Outcome::Dropped(DropReason::Late));
+            let (write, outcome) = match u64::from(index) == missed.get() {
+                true => (advancing(0), CONFIRMED),
+                false => (other, Outcome::Dropped(DropReason::Late)),
+            };
+            resends.appended(NOW, index.into(), &Record::Write(write));
+            resends.settled(NOW, index.into(), outcome);
+            resends.undelivered(write.origin, Delivery::Missed);
         }
-        assert_eq!(resends.kinship(NOW, &write(900, 2), true), Kinship::Retry(FIRST));
+        assert_eq!(resends.kinship(NOW, &write(900, 2), true), Kinship::Retry(missed));
         assert_eq!(resends.kinship(NOW + 2 * RESEND_WINDOW, &write(900, 2), true), Kinship::Fresh);
     }
 }

@@ -27,16 +27,23 @@ pub const RESEND_WINDOW: Duration = Duration::from_secs(10);
 /// The `retry_of` with which a node offers a write that it read before it had replied to an equal
 /// one. Only that node can know this, and only the leader the index, so the leader replaces it.
 pub(crate) const FOLLOWS_UNANSWERED: NonZeroU64 = NonZeroU64::MAX;
+/// Each doubt costs its receiver a search, while it's taking over.
+const DOUBTS_MAX: usize = 128;
+/// A lost node's last writes reach a follower within this.
+const STRAGGLE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Resends {
     attempts: Attempts,
     /// A station may give up on an answer that takes longer than this.
     patience: Duration,
+    /// The incarnations that were lost just now, each with when. A follower may get their last
+    /// writes only afterwards.
+    losses: Vec<(u64, Instant)>,
 }
 
 impl Resends {
     pub(crate) fn new(timing: &Timing) -> Self {
-        Self { attempts: Attempts::default(), patience: 2 * timing.deadline }
+        Self { attempts: Attempts::default(), patience: 2 * timing.deadline, losses: Vec::new() }
     }
 
     /// Takes in the log's next record.
@@ -44,7 +51,8 @@ impl Resends {
         match *record {
             Record::Write(write) => {
                 if let Some(index) = NonZeroU64::new(index) {
-                    self.attempts.push(Attempt::new(at, index, &write));
+                    let missed = self.fear_for(write.origin, at);
+                    self.attempts.push(Attempt { missed, ..Attempt::new(at, index, &write) });
                 }
             }
             Record::Resend { origin, time, station, of } => {
@@ -58,7 +66,7 @@ impl Resends {
                         fate: Fate::Confirmed,
                         was_slow: false,
                         was_unacknowledged: false,
-                        missed: Missed::No,
+                        missed: self.fear_for(origin, at),
                         ..write
                     });
                 }
@@ -85,7 +93,7 @@ impl Resends {
 
     /// The node where this write arrived doubts that its station got the answer.
     pub(crate) fn undelivered(&mut self, origin: Origin, delivery: Delivery) {
-        if let Some(attempt) = self.attempts.newest_first().find(|it| it.origin == origin) {
+        if let Some(attempt) = self.attempts.newest_first_mut().find(|it| it.origin == origin) {
             match delivery {
                 Delivery::Unacknowledged => attempt.was_unacknowledged = true,
                 Delivery::Missed => attempt.missed = Missed::Known,
@@ -93,9 +101,21 @@ impl Resends {
         }
     }
 
+    /// The newest doubts about answers, in the form that [`Self::undelivered`] takes.
+    pub(crate) fn doubts(&self) -> impl Iterator<Item = (Origin, Delivery)> {
+        let sent = self.attempts.newest_first().filter(|it| it.fate != Fate::Dropped);
+        let doubts = sent.filter_map(|attempt| match attempt.missed {
+            Missed::Known => Some((attempt.origin, Delivery::Missed)),
+            Missed::No if !attempt.was_unacknowledged => None,
+            Missed::No | Missed::Feared => Some((attempt.origin, Delivery::Unacknowledged)),
+        });
+        doubts.take(DOUBTS_MAX)
+    }
+
     /// A node was lost, perhaps with answers to the writes logged from `since` on in hand.
-    pub(crate) fn lost(&mut self, incarnation: u64, since: Instant) {
-        for attempt in self.attempts.newest_first() {
+    pub(crate) fn lost(&mut self, now: Instant, incarnation: u64, since: Instant) {
+        self.losses.push((incarnation, now));
+        for attempt in self.attempts.newest_first_mut() {
             let at_risk = attempt.at >= since || attempt.fate == Fate::Open;
             if at_risk && attempt.origin.incarnation == incarnation {
                 attempt.missed = attempt.missed.max(Missed::Feared);
@@ -107,7 +127,7 @@ impl Resends {
     /// there to see them go. Their writes of the `last` moments are the ones at risk.
     pub(crate) fn lost_unseen(&mut self, live: &[u64], last: Duration) {
         let mut ends = BTreeMap::new();
-        for attempt in self.attempts.newest_first() {
+        for attempt in self.attempts.newest_first_mut() {
             if !live.contains(&attempt.origin.incarnation) {
                 let end = *ends.entry(attempt.origin.incarnation).or_insert(attempt.time);
                 if end.since(attempt.time) <= last {
@@ -124,5 +144,13 @@ impl Resends {
     /// Forgets the writes that can no longer be resent.
     pub(crate) fn prune(&mut self, now: Instant) {
         self.attempts.forget(|attempt| now.since(attempt.at) > RESEND_WINDOW);
+        self.losses.retain(|&(_, lost_at)| now.since(lost_at) <= STRAGGLE);
+    }
+
+    fn fear_for(&self, origin: Origin, at: Instant) -> Missed {
+        let is_fresh_loss = |&(incarnation, lost_at): &(u64, Instant)| {
+            incarnation == origin.incarnation && at.since(lost_at) <= STRAGGLE
+        };
+        if self.losses.iter().any(is_fresh_loss) { Missed::Feared } else { Missed::No }
     }
 }

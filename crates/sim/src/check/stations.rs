@@ -10,8 +10,10 @@ use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
 use crate::history::{Delivery, Request};
 
-/// A node remembers at least this many of a cell's newest records.
-const REMEMBERED_RECORDS: u64 = 2048;
+/// A node remembers at least this many of a cell's newest writes,
+const REMEMBERED_WRITES: usize = 2048;
+/// and one that was never sent until this many have followed it.
+const REMEMBERED_DROPS: usize = 5600;
 
 pub(super) fn one_reply(evidence: &Evidence<'_>) -> Finding {
     for (number, request) in evidence.history.requests.iter().enumerate() {
@@ -105,15 +107,15 @@ pub(super) fn linked_resends(evidence: &Evidence<'_>) -> Finding {
         return Ok(());
     }
     let mut newest = HashMap::new();
-    for later in evidence.writes.values() {
+    for (place, later) in evidence.writes.values().enumerate() {
         let Some((number, request)) = later.request else { continue };
         let key = (request.source.ip(), request.ticket.transaction, &request.pdu);
-        let place = later.id.index;
         let Some((before, first, at)) = newest.insert(key, (number, request, place)) else {
             continue;
         };
+        let was_sent = evidence.write_of(before).is_some_and(|first| first.delivery.is_some());
         let is_resend = before < number
-            && place - at <= REMEMBERED_RECORDS
+            && place - at <= if was_sent { REMEMBERED_WRITES } else { REMEMBERED_DROPS }
             && first.ids_advance
             && first.process == request.process
             && first.replies.iter().all(|(at, _)| *at > request.arrived);

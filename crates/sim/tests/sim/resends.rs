@@ -208,3 +208,14 @@ fn resend_of_a_sealed_write_is_linked_by_a_leader_that_has_restarted_or_been_rep
         }
     }
 }
+
+#[test]
+fn node_that_gets_the_lead_back_learns_which_answers_were_missed_while_it_was_away() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Kill(A, Moment::Now), ms(300));
+        world.run_for(ms(100));
+        let first = unheard_write(&mut world);
+        assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
+        resend_is_recognised(world, first);
+    });
+}
