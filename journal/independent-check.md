@@ -4,7 +4,7 @@ qgate's own checker could share a mistake with qgate. So [tools/blackbox](../too
 from the customer's brief, the interface and the manual, without reading the source or using `qgate plant`.
 The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
-[The fifth](#the-fifth-check) has the latest results, and the present state of every finding.
+[The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) has the latest results.
 
 ## The promises that a black box can test
 
@@ -507,3 +507,64 @@ The present form failed every stall that 3859088 did, and 993 more.
 - The checker can still fail: with the node's word of an unanswered write ignored, 24 of 3,000 seeds fail.
 - It counts records, where the node and the manual count writes, and it also excuses first attempts that were dropped or never answered, which the manual doesn't.
   Counting writes, it passed 40,000 seeds. With the node's memory cut to 1,300 writes it passed 10,000, so it hardly guards the bound itself.
+
+## The sixth check
+
+On d13e8dd and six separate machines, through 76 faults and 1,131,481 writes, P1 to P5 held. **Six resends lacked `retry_of`, and the manual
+names none of their cases exactly.** Every run counts, and the 33 checks are unchanged. They still cover the promises, which have gained only limits since 819fe9e.
+What the fifth check left untested is still untested.
+
+### Runs
+
+The machines and loads were those of the fifth check, but flushes weren't timed again. In the long run b stood for the schedule's a, c for b, and a for c.
+
+| run | faults | writes | median, ms | pipelined writes lost between faults | their p99.9, ms | nodes' machines busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| `many-machines`, flood | 40 | 743,309 | 5.2 to 9.9 | 9 of 81,210 | 16 to 44 | 32 to 45% |
+| `restarts`, flood | 13 | 217,424 | 5.2 to 6.7 | 0 of 36,198 | 15 to 27 | 37 to 51% |
+| `lead-returns`, flood | 10 | 118,541 | 5.7 to 6.4 | 0 of 4,702 | 18 to 20 | 42 to 51% |
+| `restarts`, 20 ms to the floor | 13 | 52,207 | 24 to 33 | 6,461 of 16,596 | infinite | 22 to 31% |
+
+From outside, the nodes' machines were at 60 to 82% in the first run. There the hypervisor took 12% of the time of one cell's stations and controllers.
+That cell had the worst figures, 7 of the 9 lost writes, and 235 of the 239 polls lost, of 81,187. The other floods lost 7 of 40,816 polls.
+On loopback, `lead-returns` passed every check, where 819fe9e left 7 resends unlinked.
+
+### Each promise
+
+| promise | result |
+| --- | --- |
+| P1: logged first | held, through 6 power cuts, 3 wipes, 2 rollbacks and 2 disk stalls |
+| P2: on time or never | held. In the floods every write left within 45 ms of its arrival, and none was received over 50 ms after it. Apart from cuts, 14 took 50 to 66 ms from their send. Twelve of those reached one node 29 to 51 ms late, in all three cells at once |
+| P2 at a distance | held. The slowest of 33,473 was received 54 ms after its send, about 10 of them on the way in |
+| P3, P4; true outcomes and answers; order on a connection; refusals on record; `verify`, the witness and `status` | held |
+| P5: no quorum, no writes, and polls go on | held |
+| A resend has `retry_of` | **broken** 6 times. Of 439 resends that met a restarted leader, 4 were unlinked |
+| Only a resend has it; a confirmed write's resend gets the first answer (103 cases) | held |
+| A healthy cell serves 99%; a fault costs the others at most 100 ms | held in the floods, with at most 10 writes and 41 ms. Not at a distance, where the load was too much |
+| Some faults cost nothing | **missed** by 1 write in the floods |
+| The lead returns within 1 s | held in the floods. Once at a distance it took 2.4 s |
+
+### Findings of the sixth check
+
+| finding | evidence | does promises.md name it? |
+| --- | --- | --- |
+| A resend is unlinked after its node, the leader, has restarted and taken the lead back | 4 times, with 2,711 to 5,161 writes in between, which took 2.5 to 6.2 s. Three of the writes were carried out twice | Only if a leader that has restarted "hadn't heard" |
+| A second and a third resend are unlinked when a cut of 0.3 s heals | One was carried out, as the write's third time, and one dropped. The first resend was linked | No. It names a first resend |
+| A write gets exception 10, and is `in_doubt` for good | 23 times, when all three nodes lost their memos and theirs was the last to stop. None of the writes arrived | No, but plant-file.md does |
+| A write was dropped as `controller_busy` while a follower's disk stalled | 2.4 s into the stall, in the cell whose controllers were short of CPU | No. It speaks of nodes that are short of CPU |
+| At a distance, 2 writes left after the check's cut-off of 31 ms | By 0.05 ms at most, and both arrived in time. The true round trip isn't known that closely | No |
+
+Nine more alarms come from the test's clocks, since machines start the schedule up to 0.3 s apart. Three writes were in doubt "between faults",
+but their leader was killed 0.10 to 0.13 s later, while the controller held the answer back. Six were dated up to 0.7 s after their send, which came just after
+a cut had been ordered, and up to 20 ms before its time in the schedule.
+
+### The simulator's `linked_resends`, again
+
+**Its form in d13e8dd is at least as strict as that in 819fe9e.** I read the source after studying the records. It counts writes instead of records, and
+allows a write that was never sent 5,600 instead of 2,048, so it excuses nothing new. The node keeps such a write for 5,632 attempts or more.
+
+- It can fail. Seed 460415 passes, and fails if a full list refuses new entries again, or if the ring holds 1,300 writes. Ten thousand other seeds passed.
+- It demands less than the manual. It skips any run in which a node stops, and excuses every delivered write after 2,048 others.
+- Random seeds still hardly guard the bounds: with the ring cut to 1,300, seeds 1 to 10,000 passed.
+
+A leader tells its successor only the newest 128 doubts among its last 2,048 attempts, and the manual doesn't give that limit.
