@@ -88,6 +88,11 @@ impl Timing {
         round_trip.min(self.deadline / 2).saturating_sub(self.wire_margin())
     }
 
+    /// The longest silence that is put down to a stall of the network, and not to a fault.
+    pub fn stall_max(&self) -> Duration {
+        self.deadline * 4
+    }
+
     /// The longest that a link stays silent. Outcomes wait for it too, hence the cap.
     pub fn beat(&self) -> Duration {
         (self.deadline / 10).min(Duration::from_millis(50))

@@ -26,6 +26,10 @@ pub(crate) struct Liveness {
     has_relapsed: bool,
     extra_beats: u32,
     false_alarm_at: Instant,
+    /// When the peer was last heard again after a stall.
+    stalled_at: Option<Instant>,
+    /// Its connection broke, and it hasn't been heard since.
+    was_reset: bool,
 }
 
 impl Liveness {
@@ -48,6 +52,11 @@ impl Liveness {
         self.alive_for(now) >= if self.has_relapsed { STEADY_AFTER_RELAPSE } else { STEADY_AFTER }
     }
 
+    /// Whether the way from the peer has stalled of late, so that its silence may be another stall.
+    pub(crate) fn may_stall(&self, now: Instant) -> bool {
+        !self.was_reset && self.stalled_at.is_some_and(|at| now.since(at) <= FORGIVE_AFTER)
+    }
+
     pub(crate) fn heard_at(&self) -> Instant {
         self.heard_at
     }
@@ -60,13 +69,18 @@ impl Liveness {
         } else if now.since(self.false_alarm_at) > FORGIVE_AFTER {
             self.extra_beats = 0;
         }
+        if !self.was_reset && (timing.suspicion()..timing.stall_max()).contains(&silence) {
+            self.stalled_at = Some(now);
+        }
         self.heard_at = now;
+        self.was_reset = false;
         self.hears = true;
         self.hears_us = hears_us;
     }
 
     pub(crate) fn lose(&mut self) {
         self.hears = false;
+        self.was_reset = true;
     }
 
     /// Leaves out of the peer's silence a time during which this node itself didn't run. Whatever

@@ -10,7 +10,7 @@ use qgate_chain::{
 };
 
 use super::replication::ends_hold;
-use super::{Replica, Role};
+use super::{Replica, Role, Seat};
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Dispatch, Permit, Sender, WriteResult};
 use crate::host::Host;
@@ -162,7 +162,11 @@ impl Replica {
 
     /// Holds back each controller that an earlier leader may still send to.
     pub(super) fn hold_inherited(&mut self, host: &Host, tip: &Summary) {
-        let margin = host.timing.wire_margin();
+        // What a stalled machine had already sent arrives when the stall ends, past the fence. It
+        // can't be kept from coming late, but it can from undoing a later write.
+        let may_stall = |seat: &Seat| host.link(seat.peer).liveness.may_stall(host.instant());
+        let stall = self.seats.iter().any(may_stall).then(|| host.timing.stall_max());
+        let margin = host.timing.wire_margin() + stall.unwrap_or_default();
         for inherited in tip.open() {
             self.anticipate_outcome(host.instant(), inherited);
             if self.claims.get(inherited).is_some_and(ends_hold) {

@@ -281,3 +281,23 @@ fn leader_that_never_commits_does_not_serve_a_poll_after_the_write_that_followed
         passes(world);
     });
 }
+
+#[test]
+fn write_that_may_be_stuck_on_a_network_that_stalls_is_not_overtaken() {
+    for has_stalled in [false, true] {
+        on_one_cell(|mut world| {
+            if has_stalled {
+                [B, C].into_iter().for_each(|to| world.inject(Fault::HoldLink(A, to), ms(35)));
+                world.run_for(ms(3_000));
+            }
+            assert_eq!(world.leader(0), Some(A));
+            world.inject(Fault::Pause(A, Moment::AfterWrite), FOR_GOOD);
+            write(&mut world, A);
+            world.run_for(ms(100));
+            assert_eq!(forwards(&mut world, B), !has_stalled);
+            world.run_for(ms(50));
+            assert!(forwards(&mut world, B));
+            passes(world);
+        });
+    }
+}
