@@ -4,7 +4,8 @@ qgate's own checker could share a mistake with qgate. So [tools/blackbox](../too
 from the customer's brief, the interface and the manual, without reading the source or using `qgate plant`.
 The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
-[The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) has the latest results.
+[The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
+[The seventh](#the-seventh-check) has the latest results, from one machine.
 
 ## The promises that a black box can test
 
@@ -568,3 +569,46 @@ allows a write that was never sent 5,600 instead of 2,048, so it excuses nothing
 - Random seeds still hardly guard the bounds: with the ring cut to 1,300, seeds 1 to 10,000 passed.
 
 A leader tells its successor only the newest 128 doubts among its last 2,048 attempts, and the manual doesn't give that limit.
+
+## The seventh check
+
+On 27f0bb6, through 40 faults and 718,969 writes, P1 to P5 held. **Six of the 33 checks failed. The longer hold cost the other stations
+114 to 234 ms in 15 failovers, where the check allows 100.** The checks are unchanged, and there was one run.
+
+It was `many-machines` with busy resenders, in network namespaces with the fence and disks in memory. There were three cells, without skew, and controllers
+that answer at once. Everything shared eight cores, which were 54% busy, and the hypervisor took another 24% of their time. The median from send to receipt was 8.6 to 9.4 ms.
+Nothing here stalls a write past the fence, so the run shows what the longer hold costs, and not that it works.
+
+| promise | result |
+| --- | --- |
+| P1: logged first | held, through 6 power cuts, wipes, rollbacks and 2 disk stalls |
+| P2: on time or never | held. Each of 670,507 forwarded writes left within 45 ms of its arrival, and none was received later than that |
+| P3, P4; true outcomes and answers; order on a connection; refusals on record; `verify`, the witness and `status` | held |
+| P5: no quorum, no writes, and polls go on | held |
+| A resend has `retry_of` | **broken** 4 times. Of 216 resends that met a restarted leader, 3 were unlinked |
+| Only a resend has it; a confirmed write's resend gets the first answer (47 cases) | held |
+| A fault costs the others at most 100 ms | **missed** 15 times |
+| A healthy cell serves 99% | held for writes, with 220 of 82,833 lost; **missed** for polls, with 1,381 of 82,852 |
+| Some faults cost nothing | **missed** 15 times |
+| The lead returns within 1 s | **missed** in 1 of 11, with 2.5 s |
+
+### Findings of the seventh check
+
+| finding | evidence | does promises.md at 27f0bb6 name it? |
+| --- | --- | --- |
+| The longer hold is the usual case on a busy machine | Each of the 15 outages has a run of `held` drops. The others lost 7 to 76 writes, against at most 10 in the sixth check. The leader was paused, cut off, without power or killed | No |
+| A resend is unlinked after its node, the leader, has lost power and taken the lead back | 3 times, with 2,581 to 5,732 records in between. All were carried out twice | As in the sixth check: only if a leader that has restarted "hadn't heard" |
+| A resend that a cut-off follower drops is unlinked | Once, 2,835 records after the first. The next resend was carried out, and names the dropped one | Probably, as 2,048 writes that passed before the leader heard |
+| Polls are lost between faults, and writes in harmless ones | The 13 cases that the report lists cost 1 to 12 writes each. Drops as `controller_busy` began before the first fault, so the likely cause is the shortage of CPU | In general: "nodes that are short of CPU lose more" |
+| The lead stayed away after a planned restart | Once. I didn't find the cause | No |
+
+### Reading the change
+
+I read the source while the run went on, and tested none of this. The change only lengthens a hold and delays `in_doubt`, and I found no way for it to break a promise.
+A hold's end is fixed when the lead is taken, at most about 255 ms later, so none lasts for ever. It scales with `deadline_ms`, to 50 s at the largest.
+
+- It applies more widely than to a stalled leader. Either peer's stall counts, so a killed leader or a handover can get it too. So does the node's own pause,
+  because packets are read before the pause is excused.
+- It doesn't apply to the first stall in a minute, on a node that has just restarted, after silences of 200 ms or more only, or for a peer whose connection has broken.
+  Nor does it apply to a write that is already logged as `in_doubt`, which its own leader can do as soon as the deadline has passed. So P4 still needs P2's assumption about the network.
+- With both peers present, a new leader doesn't connect to a held controller, so its polls can wait as long.
