@@ -51,6 +51,7 @@ fn a_long_pipeline_takes_effect_in_order_even_after_a_half_close() {
 }
 
 #[test]
+#[ignore = "needs root, to filter a TCP socket on newer kernels"]
 fn a_write_whose_answer_was_lost_on_the_cable_is_not_carried_out_again() {
     const DROP_EVERY_PACKET: SockFilter = SockFilter::new(6, 0, 0, 0);
     let rig = Rig::start();
