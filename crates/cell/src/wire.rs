@@ -1,11 +1,15 @@
 //! The packets between peers: a [`Header`], then any number of `(CellId, Message)` pairs, all in
 //! postcard's encoding.
 
+use std::num::NonZeroU64;
+use std::time::Duration;
+
 use qgate_chain::{DecodeError, DropReason, Hash, Origin, Outcome, WriteRef};
 use serde::{Deserialize, Serialize};
 
 use crate::config::CellId;
 use crate::request::Delivery;
+use crate::resends::{Key, LooseEnd};
 use crate::status::Status;
 use crate::time::Instant;
 
@@ -99,25 +103,51 @@ pub(crate) enum Message<'a> {
     Missed(Missed),
 }
 
-/// A write's id. No sequence reaches the top bit, so that says that the answer is only
-/// unacknowledged.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Missed(Origin);
+/// Travels as a write's id, in which no real sequence reaches the top two bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Origin", into = "Origin")]
+pub(crate) enum Missed {
+    /// The top bit says that the answer is only unacknowledged.
+    Write(Origin, Delivery),
+    /// Marked by the next bit. The rest of the sequence is the age in milliseconds and the index.
+    Loose(LooseEnd),
+}
 
 impl Missed {
     const UNACKNOWLEDGED: u64 = 1 << 63;
+    const LOOSE: u64 = 1 << 62;
+    /// Enough for 80 years at 100,000 records a second, and leaves 16 s for the age.
+    const INDEX_BITS: u32 = 48;
+    const INDEX: u64 = (1 << Self::INDEX_BITS) - 1;
+}
 
-    pub(crate) fn new(origin: Origin, delivery: Delivery) -> Self {
-        let flag = if delivery == Delivery::Unacknowledged { Self::UNACKNOWLEDGED } else { 0 };
-        Self(Origin { sequence: origin.sequence | flag, ..origin })
+impl From<Missed> for Origin {
+    fn from(missed: Missed) -> Self {
+        match missed {
+            Missed::Write(origin, Delivery::Missed) => origin,
+            Missed::Write(origin, Delivery::Unacknowledged) => {
+                Self { sequence: origin.sequence | Missed::UNACKNOWLEDGED, ..origin }
+            }
+            Missed::Loose(LooseEnd { key, first, age }) => {
+                let age = (age.as_millis() as u64) << Missed::INDEX_BITS;
+                Self { incarnation: key.0, sequence: Missed::LOOSE | age | first.get() }
+            }
+        }
     }
+}
 
-    pub(crate) fn origin(self) -> Origin {
-        Origin { sequence: self.0.sequence & !Self::UNACKNOWLEDGED, ..self.0 }
-    }
-
-    pub(crate) fn delivery(self) -> Delivery {
-        if self.0 == self.origin() { Delivery::Missed } else { Delivery::Unacknowledged }
+impl From<Origin> for Missed {
+    fn from(id: Origin) -> Self {
+        let sequence = id.sequence & !(Self::UNACKNOWLEDGED | Self::LOOSE);
+        let origin = Origin { sequence, ..id };
+        match NonZeroU64::new(sequence & Self::INDEX) {
+            Some(first) if id.sequence & Self::LOOSE != 0 => {
+                let age = Duration::from_millis(sequence >> Self::INDEX_BITS);
+                Self::Loose(LooseEnd { key: Key(id.incarnation), first, age })
+            }
+            _ if origin == id => Self::Write(origin, Delivery::Missed),
+            _ => Self::Write(origin, Delivery::Unacknowledged),
+        }
     }
 }
 
@@ -190,5 +220,27 @@ pub(crate) fn take_header(packet: &[u8]) -> Result<(Header, &[u8]), PacketError>
     match postcard::take_from_bytes(packet)? {
         (PROTOCOL_VERSION, _) => Ok(postcard::take_from_bytes(packet)?),
         (other, _) => Err(PacketError::Version(other)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::resends::RESEND_WINDOW;
+
+    #[test]
+    fn every_kind_of_miss_survives_its_form_as_a_write_id() {
+        let origin = Origin { incarnation: u64::MAX, sequence: 5 };
+        let first = NonZeroU64::new(Missed::INDEX).unwrap();
+        for missed in [
+            Missed::Write(origin, Delivery::Missed),
+            Missed::Write(origin, Delivery::Unacknowledged),
+            Missed::Loose(LooseEnd { key: Key(u64::MAX), first, age: RESEND_WINDOW }),
+        ] {
+            let mut bytes = Vec::new();
+            put(&mut bytes, &missed);
+            assert_eq!(postcard::from_bytes(&bytes), Ok(missed));
+            assert_eq!(postcard::from_bytes(&bytes), Ok(Origin::from(missed)));
+        }
     }
 }

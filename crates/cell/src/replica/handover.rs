@@ -38,14 +38,16 @@ impl Replica {
             .max_by_key(|(_, status)| (status.company.min(Company::Both), Reverse(status.rank)))
             .map(|(seat, _)| seat);
         if let (Some(seat), Role::Leader(lead)) = (successor, &mut self.role) {
-            let until = host.instant() + host.timing.suspicion();
+            let now = host.instant();
+            let until = now + host.timing.suspicion();
             host.advance_at(until);
             lead.successor = Some((seat, until));
             self.counters.handovers += 1;
             // The successor may have been away when the others heard of these.
             let link = host.link_mut(self.seats[seat].peer);
-            for (origin, delivery) in self.resends.doubts() {
-                link.post(self.id, &Message::Missed(Missed::new(origin, delivery)));
+            let doubts = self.resends.doubts().map(|(id, delivery)| Missed::Write(id, delivery));
+            for missed in doubts.chain(self.resends.loose_ends(now).map(Missed::Loose)) {
+                link.post(self.id, &Message::Missed(missed));
             }
         }
     }

@@ -12,7 +12,7 @@ use crate::relay::Route;
 use crate::resends::RESEND_WINDOW;
 use crate::status::{Company, Fitness, Stance, Status};
 use crate::time::Instant;
-use crate::wire::{self, Message, PacketError};
+use crate::wire::{self, Message, Missed, PacketError};
 
 /// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
 const SHARE_BYTES: usize = 16 << 10;
@@ -52,7 +52,8 @@ impl Replica {
                 self.learn(write, outcome, true);
                 self.anticipate_outcome(host.instant(), write);
             }
-            Message::Missed(missed) => self.resends.undelivered(missed.origin(), missed.delivery()),
+            Message::Missed(Missed::Write(id, delivery)) => self.resends.undelivered(id, delivery),
+            Message::Missed(Missed::Loose(end)) => self.resends.hear_of(host.instant(), end),
         }
         Ok(())
     }

@@ -51,7 +51,7 @@ impl Replica {
     ) {
         let origin = host.origin(sequence);
         self.resends.undelivered(origin, delivery);
-        let message = Message::Missed(Missed::new(origin, delivery));
+        let message = Message::Missed(Missed::Write(origin, delivery));
         for seat in SEATS {
             host.link_mut(self.seats[seat].peer).post(self.id, &message);
         }

@@ -10,9 +10,10 @@ use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGI
 use crate::time::Instant;
 
 /// A digest of what a write and its resends have in common: the station's host, the controller,
-/// the unit, the transaction id and the bytes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Key(pub(super) u64);
+/// the unit, the transaction id and the bytes. Builds by different compilers may disagree on it,
+/// which costs no more than the link from a [`LooseEnd`](super::LooseEnd).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key(pub(crate) u64);
 
 /// A `Write` record, or a `Resend` record that was answered from one.
 #[derive(Clone, Copy)]

@@ -63,6 +63,10 @@ impl Attempts {
         self.recent.iter().rev()
     }
 
+    pub(super) fn older(&self) -> impl Iterator<Item = &Attempt> {
+        self.older.values()
+    }
+
     pub(super) fn newest_first_mut(&mut self) -> impl Iterator<Item = &mut Attempt> {
         self.recent.iter_mut().rev()
     }

@@ -30,9 +30,10 @@ pub(crate) enum Kinship {
 impl Resends {
     /// Judges an offered write. One that isn't `in_time` will be dropped, whatever it is.
     pub(crate) fn kinship(&self, now: Instant, write: &Write<'_>, in_time: bool) -> Kinship {
-        let earlier = self.attempts.newest_with(Key::of(write));
+        let key = Key::of(write);
+        let earlier = self.attempts.newest_with(key);
         let Some(earlier) = earlier.filter(|earlier| now.since(earlier.at) <= RESEND_WINDOW) else {
-            return Kinship::Fresh;
+            return self.first_by_hearsay(now, key).map_or(Kinship::Fresh, Kinship::Retry);
         };
         let went_unanswered = self.went_unanswered(now, earlier, write);
         if went_unanswered && in_time && self.still_stands(earlier.answered_from) {
@@ -221,5 +222,47 @@ mod tests {
         }
         assert_eq!(resends.kinship(NOW, &write(900, 2), true), Kinship::Retry(missed));
         assert_eq!(resends.kinship(NOW + 2 * RESEND_WINDOW, &write(900, 2), true), Kinship::Fresh);
+    }
+
+    /// A leader that confirmed `missed`, then enough of another node's writes to make it old.
+    fn long_after(missed: Write<'static>, doubt: impl Fn(&mut Resends)) -> Resends {
+        let mut resends = confirmed(&[missed]);
+        doubt(&mut resends);
+        for index in 2..3_000 {
+            let origin = Origin { incarnation: 8, sequence: index.into() };
+            let other = Write { origin, transaction: 10 + index, ..advancing(1) };
+            resends.appended(NOW, index.into(), &Record::Write(other));
+            resends.settled(NOW, index.into(), CONFIRMED);
+        }
+        resends
+    }
+
+    fn successor_of(leader: &Resends, now: Instant) -> Resends {
+        let mut successor = confirmed(&[]);
+        leader.loose_ends(now).for_each(|end| successor.hear_of(now, end));
+        successor
+    }
+
+    #[test]
+    fn a_loose_end_outlasts_handovers_but_not_its_window_or_its_record() {
+        let leader = long_after(advancing(0), |leader| leader.lost(NOW, 7, NOW));
+        let later = NOW + RESEND_WINDOW / 2;
+        let mut third = successor_of(&successor_of(&leader, later), later);
+        assert_eq!(third.kinship(later, &write(900, 2), true), Kinship::Retry(FIRST));
+        assert_eq!(third.kinship(later + RESEND_WINDOW, &write(900, 2), true), Kinship::Fresh);
+        third.truncate(1);
+        assert_eq!(third.kinship(later, &write(900, 2), true), Kinship::Fresh);
+    }
+
+    #[test]
+    fn a_command_that_was_answered_or_may_have_been_with_a_fixed_id_is_no_loose_end() {
+        let count = |leader: Resends| leader.loose_ends(NOW).count();
+        assert_eq!(count(long_after(advancing(0), |_| ())), 0);
+        assert_eq!(count(long_after(write(0, 1), |leader| leader.lost(NOW, 7, NOW))), 0);
+
+        let mut leader = long_after(advancing(0), |leader| leader.lost(NOW, 7, NOW));
+        leader.appended(NOW, 3_000, &Record::Write(Write { retry_of: Some(FIRST), ..write(9, 2) }));
+        leader.settled(NOW, 3_000, CONFIRMED);
+        assert_eq!(count(leader), 0);
     }
 }

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod attempts;
+mod hearsay;
 mod kinship;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,8 @@ use qgate_chain::{Origin, Outcome, Record};
 pub(crate) use self::attempt::Key;
 use self::attempt::{Attempt, Fate, Missed};
 use self::attempts::Attempts;
+use self::hearsay::Hearsay;
+pub(crate) use self::hearsay::LooseEnd;
 pub(crate) use self::kinship::Kinship;
 use crate::config::Timing;
 use crate::request::Delivery;
@@ -34,6 +37,7 @@ const STRAGGLE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Resends {
     attempts: Attempts,
+    hearsay: BTreeMap<Key, Hearsay>,
     /// A station may give up on an answer that takes longer than this.
     patience: Duration,
     /// The incarnations that were lost just now, each with when. A follower may get their last
@@ -43,7 +47,12 @@ pub(crate) struct Resends {
 
 impl Resends {
     pub(crate) fn new(timing: &Timing) -> Self {
-        Self { attempts: Attempts::default(), patience: 2 * timing.deadline, losses: Vec::new() }
+        Self {
+            attempts: Attempts::default(),
+            hearsay: BTreeMap::new(),
+            patience: 2 * timing.deadline,
+            losses: Vec::new(),
+        }
     }
 
     /// Takes in the log's next record.
@@ -139,11 +148,13 @@ impl Resends {
 
     pub(crate) fn truncate(&mut self, len: u64) {
         self.attempts.truncate(len);
+        self.hearsay.retain(|_, heard| heard.first.get() < len);
     }
 
     /// Forgets the writes that can no longer be resent.
     pub(crate) fn prune(&mut self, now: Instant) {
         self.attempts.forget(|attempt| now.since(attempt.at) > RESEND_WINDOW);
+        self.hearsay.retain(|_, heard| now.since(heard.at) <= RESEND_WINDOW);
         self.losses.retain(|&(_, lost_at)| now.since(lost_at) <= STRAGGLE);
     }
 

@@ -17,6 +17,14 @@ fn unheard_write(world: &mut World) -> usize {
     first
 }
 
+/// Three seconds of writes to another controller, which are more than a node remembers.
+fn flood(world: &mut World, seat: usize) {
+    for _ in 0..3_000 {
+        world.write(seat, 1);
+        world.run_for(ms(1));
+    }
+}
+
 #[track_caller]
 fn assert_is_linked(history: &History, resend: usize, first: usize) {
     let first_index = NonZeroU64::new(logged(history, first).unwrap().0);
@@ -217,5 +225,42 @@ fn node_that_gets_the_lead_back_learns_which_answers_were_missed_while_it_was_aw
         let first = unheard_write(&mut world);
         assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
         resend_is_recognised(world, first);
+    });
+}
+
+#[test]
+fn node_that_gets_the_lead_back_links_a_resend_of_a_write_that_it_no_longer_remembers() {
+    on_one_cell(|mut world| {
+        let answered = write(&mut world, B);
+        world.run_for(ms(200));
+        world.inject(Fault::Kill(A, Moment::Now), ms(4_000));
+        world.run_for(ms(100));
+        let first = unheard_write(&mut world);
+        flood(&mut world, C);
+        assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
+        world.run_for(ms(300));
+        let [again, repeat] = [first, answered].map(|write| world.resend(write).unwrap());
+        world.run_for(ms(60));
+        let history = passes(world);
+        assert_is_linked(&history, again, first);
+        assert_eq!(logged(&history, repeat).unwrap().1.retry_of, None);
+    });
+}
+
+#[test]
+fn node_that_gets_the_lead_back_keeps_a_doubt_for_longer_than_the_write() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Kill(A, Moment::Now), ms(600));
+        world.run_for(ms(100));
+        assert!(forwards(&mut world, C));
+        // The others can't know whether an answer got out of a node that fell silent so soon.
+        let first = world.write(C, 0).unwrap();
+        world.run_for(ms(30));
+        world.inject(Fault::Pause(C, Moment::Now), ms(100));
+        assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
+        flood(&mut world, B);
+        let again = world.resend(first).unwrap();
+        world.run_for(ms(60));
+        assert_is_linked(&passes(world), again, first);
     });
 }
