@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `d6398623473a05073634961677ca5e07b0778128`. It's the first commit that ran a hall's flood for
+The baseline is commit `d6398623473a05073634961677ca5e07b0778128`, the first commit that ran a hall's flood for
 60 s without a drop. The figures are from its parent, which differs only by the README, on an idle 32-core virtual
 machine (AMD EPYC). Zipf 0.3, controllers at 50-150 µs, flush p50 about 0.11 ms, no fence (loopback).
 

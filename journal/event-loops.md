@@ -9,7 +9,7 @@ The first guess was plain lack of CPU. But most of the losses were at the busies
 one request at a time and so get one a turn. Turns that read stations for 500 µs starved them.
 
 ## Options
-Commit f1e60b2 (tag `trial-pacing`) has the turn budget and the tick as environment variables. Single
+Commit f1e60b2 has the turn budget and the tick as environment variables. Single
 runs of 5 s on 32 idle cores: Zipf 0.3, controllers that take 50-150 µs, flushes of about 0.15 ms, no
 fence, sealing on. CPU is all three nodes, start-up included. Times are from the scheduled send to the
 controller. The generator was itself 1-3 ms late at p99.9, and that column varies twofold between runs.

@@ -71,6 +71,19 @@ returned to a node that was away when the others heard of the miss. A leader now
 Telling every new leader would also cover a failover, but would put searches on the path that must fit in 50 ms. One more was a follower that got a write
 just after it had mourned that write's node. The other eight had over 2,048 writes in between. A ring twice as long would cost a node 8 MiB, and a hot cell would still outrun it.
 
+## Loose ends
+The sixth and seventh checks had seven resends unlinked in one way: the leader died with the answer in hand, and took the lead back 2,500 to 5,700 writes
+later. The doubts that it was told name a write by its id, and it no longer had the write, or had skipped it by installing history.
+
+| option | verdict, by reasoning |
+| --- | --- |
+| A ring that spans 10 s, and as much read back at a start | The only one that would also answer such resends from the log. But it's about 9 MiB more in a flood and 60 at the highest rates, every write's search grows with it, and a restart reads several times as much |
+| Keep the lead until the doubts have expired | A few lines, but the lead would stay away for up to 10 s after most crashes in a busy cell |
+| Hand over each command's digest and first index | Chosen. It costs nothing until a handover, and needs no memory of the write |
+
+They ride in the bits that the existing message leaves free, because an older node would hang up on a new kind of message in the middle of a handover.
+Writing the test showed a second way to lose the link: a doubt that was told in time was dropped when its write left the ring. Both scripts fail without the fix.
+
 ## Left
 The plainest class of miss is now a checker of the simulator. Its first form failed seed 373996, in which a backlog of 2,107 writes pushed the first
 attempt out of the ring. Any bounded memory has such a case, so we bounded the checker. A reviewer found that bound too wide, and the tighter one failed

@@ -85,9 +85,9 @@ Each was run against a product that was broken on purpose, beside its old form w
 
 ## The checker and the model
 Reading found no rule that is checked wrongly. These limit what a clean verdict says:
-- The checker prints "P1 to P5 held" even if no fault took a quorum away, and no rule bounds the writes that are lost or in doubt without any fault.
+- The checker printed "P1 to P5 held" even if no fault took a quorum away. It now says that P5 wasn't tested. No rule bounds the writes that are lost or in doubt without any fault.
 - It sees P1 only in the folders at the end, and P5 only where one fault hits two nodes. The order of flush and send rests on the simulator.
-- Three of the four bounds that run with the tests have one record, so two logs never differ in them except by length. Truncation after a crash is searched only in the longer runs.
+- Three of the four bounds that ran with the tests had one record, so two logs never differed in them except by length. Each now has at least two.
 
 ## Left
 - A firewall rule that starts to rewrite marks under a running node defeats the fence unnoticed. Testing every second would swamp the filter's count of dropped packets. The third review took that cost.

@@ -5,7 +5,7 @@ A hall's flood had a p99.9 anywhere from 8 to 35 ms, and 2 of 8 short healthy ru
 77,000 writes a second, was set by the same tail.
 
 We suspected the sealers, whose rounds start together on one disk; the tick, which gives a one-at-a-time controller
-one request a turn; and loops sharing a core with other threads. Commit 095577b (tag `trial-tail`) has a switch
+one request a turn; and loops sharing a core with other threads. Commit 095577b has a switch
 for each variant, and reports every turn, wait and flush over 2 ms.
 
 ## The losses: a core that was slow, though nothing else ran on it
@@ -79,8 +79,8 @@ interrupt core wasn't the whole answer. Something that grows with the run is the
 own record files, which share the disk. Failover got no better: a pause cost a median of 67 writes.
 
 ## The tail, attributed
-We listed every write over 5 ms with what the loops and the disk were doing then. Commit 306aad8 (tag `trial-spells`) has switches for the
-variants below, and 2e51166 (`trial-discard`) for the last.
+We listed every write over 5 ms with what the loops and the disk were doing then. Commit 306aad8 has switches for the
+variants below, and 2e51166 for the last.
 
 - **The first 80 ms** of a run have 120 to 860 such writes, which alone can set the p99.9 of a short run. Every thread, the generator's too,
   waits 3 to 8 ms for a core: this kernel packs an idle machine's threads onto few cores. The 3,528 drops of the first second are gone.
