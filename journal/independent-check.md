@@ -5,7 +5,7 @@ from the customer's brief, the interface and the manual, without reading the sou
 The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
 [The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
-[The seventh](#the-seventh-check) has the latest results, from one machine.
+[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) has the latest results.
 
 ## The promises that a black box can test
 
@@ -612,3 +612,48 @@ A hold's end is fixed when the lead is taken, at most about 255 ms later, so non
 - It doesn't apply to the first stall in a minute, on a node that has just restarted, after silences of 200 ms or more only, or for a peer whose connection has broken.
   Nor does it apply to a write that is already logged as `in_doubt`, which its own leader can do as soon as the deadline has passed. So P4 still needs P2's assumption about the network.
 - With both peers present, a new leader doesn't connect to a held controller, so its polls can wait as long.
+
+## The eighth check
+
+On 866e23d, through 103 faults and 2,285,318 writes, P1 to P5 held. **Three of the 33 checks failed: 17 resends lacked `retry_of`, and the longer hold cost over 100 ms six times.**
+The checks are unchanged, and each run was made once, after two short trials of the set-up. Nothing here stalls a write past the fence, so the longer hold's benefit is untested.
+
+The runs had busy resenders, network namespaces and the fence, with three cells, no skew, and controllers that answer at once. Each disk was ext4 on a loop device in memory, with flushes of 0.1 ms.
+A power cut stopped the node, shut its file system down unflushed, and removed its memo and namespace. A slow disk was a frozen file system. The median from send to receipt was 0.9 to 1.0 ms.
+
+| run | cores | busy | stolen | writes | resends that met a restarted leader | unlinked | of those resends, over 2,048 writes after their last attempt | unlinked |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `many-machines` | 32 | 11% | 0.01% | 938,140 | 191 | 5 | 32 | 5 |
+| `restarts` | 32 | 9% | 0.00% | 264,560 | 97 | 4 | 28 | 4 |
+| `lead-returns` | 32 | 9% | 0.00% | 142,623 | 58 | 0 | 21 | 0 |
+| `many-machines` | 8 | 34% | 0.02% | 939,995 | 200 | 7 | 42 | 6 |
+
+| promise | result |
+| --- | --- |
+| P1, P3, P4, P5; true outcomes and answers; order on a connection; refusals on record; `verify`, the witness and `status` | held |
+| P2: on time or never | held. Each of 2,162,345 forwarded writes left within 45 ms of its arrival, and none was received late |
+| A resend has `retry_of` | **broken** 17 times. All 65 that came over 2,048 writes late, to a leader that had restarted alone and taken the lead back, were linked. Of those, 51 followed a drop |
+| Only a resend has it; a confirmed write's resend gets the first answer (126 cases) | held. Of 33,934 deliberate repeats of an id, 384 were linked, each after exception 10 |
+| A fault costs the others at most 100 ms | **missed** 6 times, in `many-machines` |
+| A healthy cell serves 99%; some faults cost nothing; the lead returns within 1 s | held. No pipelined write or poll was lost between faults, and the lead was back within 0.5 s |
+
+### Findings of the eighth check
+
+| finding | evidence | does promises.md at 866e23d name it? |
+| --- | --- | --- |
+| A resend is unlinked after the leader and another node, or all three, have restarted | 15 times, 2,090 to 3,353 writes after a first attempt whose answer took 150 ms. All were carried out twice | No. The leader was there when the answer was missed |
+| A resend is unlinked when a quorum returns | Once. It came 206 ms after a refused attempt, on a new connection, and was logged before that one's outcome | Only for a repeat within two deadlines |
+| A resend that a cut-off follower drops is unlinked | Once, 2,845 writes after the first | Yes |
+| The longer hold follows a pause of 40 ms | Outages of 166 to 202 ms, each with `held` drops, when the leader was paused or killed 2 and 10 s later. The others lost 5 to 24 writes | Yes, up to 250 ms |
+
+### Reading the change
+
+I read 39270ae after the runs had begun, and found no way for it to fake an answer or to grow without bound. The first four cases are scripts in the simulator, each with one result on eight seeds.
+
+- **It adds a false link.** A loose end outlives its answered resend. If a station with a fixed id then repeats the write, and again 2,048 writes later and within 10 s of the first, the last repeat names the first attempt.
+- A loose end is ignored while the successor remembers any attempt. So a second resend is unlinked if the successor caught up from the log, and so is an early resend that follows a poll, if the miss was only feared.
+- A feared miss is no loose end unless the ids were advancing, so the resend of a connection's first write is still unlinked after 2,048 writes.
+- With a leader that dies just after an answer on a connection whose ids advance, the resend is linked, and isn't without the change.
+- Nothing checks that a loose end's index holds that command. A unit test gets a link to another write, but 640 scripted handovers didn't.
+- In a microbenchmark, listing a cell's loose ends took 1 µs with none, 0.17 ms with 6,000, and 1.3 ms when the newest 2,000 had been resent. An older node spends 0.1 ms on 128 of them.
+- In one more `lead-returns`, with 9f20666 on the returning node, 3 resends were unlinked as before the change, and the other 31 checks passed.
