@@ -100,20 +100,20 @@ pub(crate) enum Message<'a> {
         outcome: Outcome<&'a [u8]>,
     },
     /// A write's station may not have got the answer, so it may resend.
-    Missed(Missed),
+    Missed(Miss),
 }
 
 /// Travels as a write's id, in which no real sequence reaches the top two bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Origin", into = "Origin")]
-pub(crate) enum Missed {
+pub(crate) enum Miss {
     /// The top bit says that the answer is only unacknowledged.
     Write(Origin, Delivery),
     /// Marked by the next bit. The rest of the sequence is the age in milliseconds and the index.
     Loose(LooseEnd),
 }
 
-impl Missed {
+impl Miss {
     const UNACKNOWLEDGED: u64 = 1 << 63;
     const LOOSE: u64 = 1 << 62;
     /// Enough for 80 years at 100,000 records a second, and leaves 16 s for the age.
@@ -121,22 +121,22 @@ impl Missed {
     const INDEX: u64 = (1 << Self::INDEX_BITS) - 1;
 }
 
-impl From<Missed> for Origin {
-    fn from(missed: Missed) -> Self {
+impl From<Miss> for Origin {
+    fn from(missed: Miss) -> Self {
         match missed {
-            Missed::Write(origin, Delivery::Missed) => origin,
-            Missed::Write(origin, Delivery::Unacknowledged) => {
-                Self { sequence: origin.sequence | Missed::UNACKNOWLEDGED, ..origin }
+            Miss::Write(origin, Delivery::Missed) => origin,
+            Miss::Write(origin, Delivery::Unacknowledged) => {
+                Self { sequence: origin.sequence | Miss::UNACKNOWLEDGED, ..origin }
             }
-            Missed::Loose(LooseEnd { key, first, age }) => {
-                let age = (age.as_millis() as u64) << Missed::INDEX_BITS;
-                Self { incarnation: key.0, sequence: Missed::LOOSE | age | first.get() }
+            Miss::Loose(LooseEnd { key, first, age }) => {
+                let age = (age.as_millis() as u64) << Miss::INDEX_BITS;
+                Self { incarnation: key.0, sequence: Miss::LOOSE | age | first.get() }
             }
         }
     }
 }
 
-impl From<Origin> for Missed {
+impl From<Origin> for Miss {
     fn from(id: Origin) -> Self {
         let sequence = id.sequence & !(Self::UNACKNOWLEDGED | Self::LOOSE);
         let origin = Origin { sequence, ..id };
@@ -231,11 +231,11 @@ mod tests {
     #[test]
     fn every_kind_of_miss_survives_its_form_as_a_write_id() {
         let origin = Origin { incarnation: u64::MAX, sequence: 5 };
-        let first = NonZeroU64::new(Missed::INDEX).unwrap();
+        let first = NonZeroU64::new(Miss::INDEX).unwrap();
         for missed in [
-            Missed::Write(origin, Delivery::Missed),
-            Missed::Write(origin, Delivery::Unacknowledged),
-            Missed::Loose(LooseEnd { key: Key(u64::MAX), first, age: RESEND_WINDOW }),
+            Miss::Write(origin, Delivery::Missed),
+            Miss::Write(origin, Delivery::Unacknowledged),
+            Miss::Loose(LooseEnd { key: Key(u64::MAX), first, age: RESEND_WINDOW }),
         ] {
             let mut bytes = Vec::new();
             put(&mut bytes, &missed);

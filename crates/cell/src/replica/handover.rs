@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use super::{Replica, Role, other};
 use crate::host::Host;
 use crate::status::{Company, Fitness, Stance, Status};
-use crate::wire::{Message, Missed};
+use crate::wire::{Message, Miss};
 
 /// A peer that has flushed all but this many records can take over at once.
 const LAG_MAX: u64 = 2048;
@@ -38,17 +38,22 @@ impl Replica {
             .max_by_key(|(_, status)| (status.company.min(Company::Both), Reverse(status.rank)))
             .map(|(seat, _)| seat);
         if let (Some(seat), Role::Leader(lead)) = (successor, &mut self.role) {
-            let now = host.instant();
-            let until = now + host.timing.suspicion();
+            let until = host.instant() + host.timing.suspicion();
             host.advance_at(until);
             lead.successor = Some((seat, until));
             self.counters.handovers += 1;
-            // The successor may have been away when the others heard of these.
-            let link = host.link_mut(self.seats[seat].peer);
-            let doubts = self.resends.doubts().map(|(id, delivery)| Missed::Write(id, delivery));
-            for missed in doubts.chain(self.resends.loose_ends(now).map(Missed::Loose)) {
-                link.post(self.id, &Message::Missed(missed));
-            }
+            self.tell_misses(host, seat);
+        }
+    }
+
+    /// The successor may have been away when the others heard of these.
+    fn tell_misses(&self, host: &mut Host, seat: usize) {
+        let (committed, live) = (self.log.committed().len(), self.live_incarnations(host));
+        let loose_ends = self.resends.loose_ends(host.instant(), committed, &live);
+        let doubts = self.resends.doubts().map(|(id, delivery)| Miss::Write(id, delivery));
+        let link = host.link_mut(self.seats[seat].peer);
+        for miss in doubts.chain(loose_ends.into_iter().map(Miss::Loose)) {
+            link.post(self.id, &Message::Missed(miss));
         }
     }
 

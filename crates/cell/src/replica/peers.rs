@@ -12,7 +12,7 @@ use crate::relay::Route;
 use crate::resends::RESEND_WINDOW;
 use crate::status::{Company, Fitness, Stance, Status};
 use crate::time::Instant;
-use crate::wire::{self, Message, Missed, PacketError};
+use crate::wire::{self, Message, Miss, PacketError};
 
 /// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
 const SHARE_BYTES: usize = 16 << 10;
@@ -52,8 +52,8 @@ impl Replica {
                 self.learn(write, outcome, true);
                 self.anticipate_outcome(host.instant(), write);
             }
-            Message::Missed(Missed::Write(id, delivery)) => self.resends.undelivered(id, delivery),
-            Message::Missed(Missed::Loose(end)) => self.resends.hear_of(host.instant(), end),
+            Message::Missed(Miss::Write(id, delivery)) => self.resends.undelivered(id, delivery),
+            Message::Missed(Miss::Loose(end)) => self.resends.take_on(host.instant(), end),
         }
         Ok(())
     }
@@ -78,11 +78,14 @@ impl Replica {
     /// The same for the processes that ended while this node wasn't there to see it.
     pub(super) fn mourn_unseen(&mut self, host: &Host) {
         if host.instant().since(self.started_at) < RESEND_WINDOW {
-            let alive = SEATS.into_iter().filter(|&seat| self.is_alive(host, seat));
-            let peers = alive.filter_map(|seat| host.link(self.seats[seat].peer).incarnation());
-            let live: Vec<_> = peers.chain([host.identity.incarnation]).collect();
-            self.resends.lost_unseen(&live, host.timing.deadline);
+            self.resends.lost_unseen(&self.live_incarnations(host), host.timing.deadline);
         }
+    }
+
+    pub(super) fn live_incarnations(&self, host: &Host) -> Vec<u64> {
+        let alive = SEATS.into_iter().filter(|&seat| self.is_alive(host, seat));
+        let peers = alive.filter_map(|seat| host.link(self.seats[seat].peer).incarnation());
+        peers.chain([host.identity.incarnation]).collect()
     }
 
     /// Tells the peers that this node no longer guards the cell.

@@ -10,7 +10,7 @@ use crate::queue::{Earlier, PollGate, QueuedPoll};
 use crate::relay::{Outgoing, Payload, Route};
 use crate::request::{Delivery, Request};
 use crate::time::{Instant, drift};
-use crate::wire::{self, Message, Missed, Neighbour, Offer, RelayedPoll};
+use crate::wire::{self, Message, Miss, Neighbour, Offer, RelayedPoll};
 
 /// A note's text is cut to this length.
 const NOTE_BYTES_MAX: usize = 1024;
@@ -51,7 +51,7 @@ impl Replica {
     ) {
         let origin = host.origin(sequence);
         self.resends.undelivered(origin, delivery);
-        let message = Message::Missed(Missed::Write(origin, delivery));
+        let message = Message::Missed(Miss::Write(origin, delivery));
         for seat in SEATS {
             host.link_mut(self.seats[seat].peer).post(self.id, &message);
         }

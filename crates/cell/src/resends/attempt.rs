@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use qgate_chain::{Answer, Origin, Outcome, WallTime, Write};
 use qgate_modbus::Span;
@@ -106,6 +107,22 @@ impl Attempt {
 
     pub(super) fn is_answered(&self) -> bool {
         matches!(self.fate, Fate::Confirmed | Fate::Answered)
+    }
+
+    /// Whether nothing suggests that its station went without the answer.
+    pub(super) fn is_beyond_doubt(&self) -> bool {
+        self.is_answered()
+            && self.missed == Missed::No
+            && !self.was_slow
+            && !self.was_unacknowledged
+    }
+
+    /// How long before `write` it was made. A backlog enters the log all at once, so the times of
+    /// arrival count too, where one node took both.
+    pub(super) fn wait_until(&self, now: Instant, write: &Write<'_>) -> Duration {
+        let shares_clock = self.origin.incarnation == write.origin.incarnation;
+        let between_arrivals = shares_clock.then(|| write.time.since(self.time));
+        now.since(self.at).max(between_arrivals.unwrap_or_default())
     }
 
     pub(super) fn shares_connection(&self, write: &Write<'_>) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::attempt::{Attempt, Key, Missed};
+use super::attempt::{Attempt, Key};
 
 /// How many of a cell's newest attempts are remembered without a gap. A resend of an older one is
 /// still linked to it, but is carried out again, since a write in between may have overlapped it.
@@ -25,8 +25,7 @@ impl Attempts {
             && let Some(oldest) = self.pop_oldest()
         {
             self.older.remove(&oldest.key);
-            let is_done = oldest.is_answered() && oldest.missed == Missed::No;
-            if !is_done || oldest.is_resend() {
+            if !oldest.is_beyond_doubt() || oldest.is_resend() {
                 self.make_room();
                 self.older.insert(oldest.key, oldest);
             }
@@ -63,8 +62,9 @@ impl Attempts {
         self.recent.iter().rev()
     }
 
-    pub(super) fn older(&self) -> impl Iterator<Item = &Attempt> {
-        self.older.values()
+    /// Each command's attempts come in chain order.
+    pub(super) fn all(&self) -> impl Iterator<Item = &Attempt> {
+        self.older.values().chain(&self.recent)
     }
 
     pub(super) fn newest_first_mut(&mut self) -> impl Iterator<Item = &mut Attempt> {

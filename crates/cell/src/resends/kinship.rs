@@ -31,9 +31,11 @@ impl Resends {
     /// Judges an offered write. One that isn't `in_time` will be dropped, whatever it is.
     pub(crate) fn kinship(&self, now: Instant, write: &Write<'_>, in_time: bool) -> Kinship {
         let key = Key::of(write);
+        let fresh_unless_handed_over =
+            || self.first_handed_over(now, key).map_or(Kinship::Fresh, Kinship::Retry);
         let earlier = self.attempts.newest_with(key);
         let Some(earlier) = earlier.filter(|earlier| now.since(earlier.at) <= RESEND_WINDOW) else {
-            return self.first_by_hearsay(now, key).map_or(Kinship::Fresh, Kinship::Retry);
+            return fresh_unless_handed_over();
         };
         let went_unanswered = self.went_unanswered(now, earlier, write);
         if went_unanswered && in_time && self.still_stands(earlier.answered_from) {
@@ -44,7 +46,7 @@ impl Resends {
         {
             Kinship::Retry(earlier.first)
         } else {
-            Kinship::Fresh
+            fresh_unless_handed_over()
         }
     }
 
@@ -61,7 +63,7 @@ impl Resends {
         match (earlier.fate, earlier.missed) {
             (Fate::Dropped | Fate::Unknown, _) | (_, Missed::Known) => true,
             (Fate::Open, Missed::Feared) => true,
-            (Fate::Open, Missed::No) => means_resend(now.since(earlier.at)),
+            (Fate::Open, Missed::No) => means_resend(earlier.wait_until(now, write)),
             // If the node and the connection are still there, it was a false alarm.
             (_, Missed::Feared) => earlier.ids_advance || !earlier.shares_connection(write),
             (_, Missed::No) => false,
@@ -239,30 +241,52 @@ mod tests {
 
     fn successor_of(leader: &Resends, now: Instant) -> Resends {
         let mut successor = confirmed(&[]);
-        leader.loose_ends(now).for_each(|end| successor.hear_of(now, end));
+        for end in leader.loose_ends(now, u64::MAX, &[]) {
+            successor.take_on(now, end);
+        }
         successor
     }
 
     #[test]
-    fn a_loose_end_outlasts_handovers_but_not_its_window_or_its_record() {
+    fn a_loose_end_outlasts_handovers_but_not_its_window() {
         let leader = long_after(advancing(0), |leader| leader.lost(NOW, 7, NOW));
         let later = NOW + RESEND_WINDOW / 2;
-        let mut third = successor_of(&successor_of(&leader, later), later);
+        let third = successor_of(&successor_of(&leader, later), later);
         assert_eq!(third.kinship(later, &write(900, 2), true), Kinship::Retry(FIRST));
         assert_eq!(third.kinship(later + RESEND_WINDOW, &write(900, 2), true), Kinship::Fresh);
-        third.truncate(1);
-        assert_eq!(third.kinship(later, &write(900, 2), true), Kinship::Fresh);
     }
 
     #[test]
-    fn a_command_that_was_answered_or_may_have_been_with_a_fixed_id_is_no_loose_end() {
-        let count = |leader: Resends| leader.loose_ends(NOW).count();
-        assert_eq!(count(long_after(advancing(0), |_| ())), 0);
-        assert_eq!(count(long_after(write(0, 1), |leader| leader.lost(NOW, 7, NOW))), 0);
+    fn a_command_is_no_loose_end_if_it_is_uncommitted_or_may_have_been_answered() {
+        assert_eq!(long_after(advancing(0), |_| ()).loose_ends(NOW, 2, &[]), []);
 
-        let mut leader = long_after(advancing(0), |leader| leader.lost(NOW, 7, NOW));
-        leader.appended(NOW, 3_000, &Record::Write(Write { retry_of: Some(FIRST), ..write(9, 2) }));
-        leader.settled(NOW, 3_000, CONFIRMED);
-        assert_eq!(count(leader), 0);
+        let mut leader = long_after(write(0, 1), |leader| leader.lost(NOW, 7, NOW));
+        assert_eq!(leader.loose_ends(NOW, 2, &[]).len(), 1);
+        assert_eq!(leader.loose_ends(NOW, 1, &[]), []);
+        assert_eq!(leader.loose_ends(NOW, 2, &[7]), [], "a fixed id, and a false alarm");
+
+        let later = NOW + Duration::from_secs(1);
+        let resend = Write { retry_of: Some(FIRST), ..write(1_000, 2) };
+        leader.appended(later, 3_000, &Record::Write(resend));
+        leader.settled(later, 3_000, CONFIRMED);
+        assert_eq!(leader.loose_ends(later, 3_001, &[]), []);
+    }
+
+    #[test]
+    fn an_answer_that_was_slow_or_unacknowledged_is_remembered_for_longer() {
+        let doubts: [fn(&mut Attempt); 2] =
+            [|it| it.was_slow = true, |it| it.was_unacknowledged = true];
+        for doubt in doubts {
+            let leader = long_after(advancing(0), |it| doubt(it.attempts.get_mut(1).unwrap()));
+            assert_eq!(leader.kinship(NOW, &write(900, 2), true), Kinship::Retry(FIRST));
+        }
+    }
+
+    #[test]
+    fn a_fixed_id_in_a_backlog_is_judged_by_its_time_of_arrival() {
+        let mut resends = confirmed(&[]);
+        resends.appended(NOW, 1, &Record::Write(write(0, 1)));
+        assert_eq!(resends.kinship(NOW, &write(5, 1), true), Kinship::Fresh);
+        assert_eq!(resends.kinship(NOW, &write(206, 1), true), Kinship::Retry(FIRST));
     }
 }

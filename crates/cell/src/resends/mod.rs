@@ -6,8 +6,8 @@
 
 mod attempt;
 mod attempts;
-mod hearsay;
 mod kinship;
+mod loose_ends;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -18,9 +18,9 @@ use qgate_chain::{Origin, Outcome, Record};
 pub(crate) use self::attempt::Key;
 use self::attempt::{Attempt, Fate, Missed};
 use self::attempts::Attempts;
-use self::hearsay::Hearsay;
-pub(crate) use self::hearsay::LooseEnd;
 pub(crate) use self::kinship::Kinship;
+pub(crate) use self::loose_ends::LooseEnd;
+use self::loose_ends::Unanswered;
 use crate::config::Timing;
 use crate::request::Delivery;
 use crate::time::Instant;
@@ -37,7 +37,8 @@ const STRAGGLE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Resends {
     attempts: Attempts,
-    hearsay: BTreeMap<Key, Hearsay>,
+    /// The loose ends of earlier leaders.
+    handed_over: BTreeMap<Key, Unanswered>,
     /// A station may give up on an answer that takes longer than this.
     patience: Duration,
     /// The incarnations that were lost just now, each with when. A follower may get their last
@@ -49,7 +50,7 @@ impl Resends {
     pub(crate) fn new(timing: &Timing) -> Self {
         Self {
             attempts: Attempts::default(),
-            hearsay: BTreeMap::new(),
+            handed_over: BTreeMap::new(),
             patience: 2 * timing.deadline,
             losses: Vec::new(),
         }
@@ -61,12 +62,12 @@ impl Resends {
             Record::Write(write) => {
                 if let Some(index) = NonZeroU64::new(index) {
                     let missed = self.fear_for(write.origin, at);
-                    self.attempts.push(Attempt { missed, ..Attempt::new(at, index, &write) });
+                    self.remember(Attempt { missed, ..Attempt::new(at, index, &write) });
                 }
             }
             Record::Resend { origin, time, station, of } => {
                 if let Some(&write) = self.attempts.get(of) {
-                    self.attempts.push(Attempt {
+                    self.remember(Attempt {
                         index,
                         origin,
                         at,
@@ -148,14 +149,18 @@ impl Resends {
 
     pub(crate) fn truncate(&mut self, len: u64) {
         self.attempts.truncate(len);
-        self.hearsay.retain(|_, heard| heard.first.get() < len);
     }
 
     /// Forgets the writes that can no longer be resent.
     pub(crate) fn prune(&mut self, now: Instant) {
         self.attempts.forget(|attempt| now.since(attempt.at) > RESEND_WINDOW);
-        self.hearsay.retain(|_, heard| now.since(heard.at) <= RESEND_WINDOW);
+        self.handed_over.retain(|_, command| command.may_be_resent(now));
         self.losses.retain(|&(_, lost_at)| now.since(lost_at) <= STRAGGLE);
+    }
+
+    fn remember(&mut self, attempt: Attempt) {
+        self.handed_over.remove(&attempt.key);
+        self.attempts.push(attempt);
     }
 
     fn fear_for(&self, origin: Origin, at: Instant) -> Missed {

@@ -25,6 +25,19 @@ fn flood(world: &mut World, seat: usize) {
     }
 }
 
+fn await_the_lead_at_a(world: &mut World) {
+    assert!(world.run_until(ms(9_000), |world| world.leader(0) == Some(A)));
+    world.run_for(ms(300));
+}
+
+/// Sends a write again, and demands that the chain links it to the first attempt.
+#[track_caller]
+fn resend_is_linked(mut world: World, first: usize) {
+    let again = world.resend(first).unwrap();
+    world.run_for(ms(60));
+    assert_is_linked(&passes(world), again, first);
+}
+
 #[track_caller]
 fn assert_is_linked(history: &History, resend: usize, first: usize) {
     let first_index = NonZeroU64::new(logged(history, first).unwrap().0);
@@ -237,8 +250,7 @@ fn node_that_gets_the_lead_back_links_a_resend_of_a_write_that_it_no_longer_reme
         world.run_for(ms(100));
         let first = unheard_write(&mut world);
         flood(&mut world, C);
-        assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
-        world.run_for(ms(300));
+        await_the_lead_at_a(&mut world);
         let [again, repeat] = [first, answered].map(|write| world.resend(write).unwrap());
         world.run_for(ms(60));
         let history = passes(world);
@@ -259,8 +271,71 @@ fn node_that_gets_the_lead_back_keeps_a_doubt_for_longer_than_the_write() {
         world.inject(Fault::Pause(C, Moment::Now), ms(100));
         assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
         flood(&mut world, B);
-        let again = world.resend(first).unwrap();
+        resend_is_linked(world, first);
+    });
+}
+
+#[test]
+fn loose_end_links_no_deliberate_repeat_once_its_resend_is_answered() {
+    for seed in 0..8 {
+        let mut settings = Settings::default();
+        settings.load.fixed_ids = 1.0;
+        let mut world = plant(settings, seed);
+        world.inject(Fault::Kill(A, Moment::Now), ms(300));
+        world.run_for(ms(100));
+        let first = unheard_write(&mut world);
+        await_the_lead_at_a(&mut world);
+        for _ in 0..2 {
+            world.resend(first);
+            world.run_for(ms(200));
+        }
+        flood(&mut world, C);
+        let repeat = world.resend(first).unwrap();
         world.run_for(ms(60));
-        assert_is_linked(&passes(world), again, first);
+        assert_eq!(logged(&passes(world), repeat).unwrap().1.retry_of, None);
+    }
+}
+
+#[test]
+fn second_resend_is_linked_by_a_leader_that_read_of_the_first_only_in_the_log() {
+    for seed in 0..8 {
+        let mut world = plant(Settings { seal_every: FOR_GOOD, ..Settings::default() }, seed);
+        world.inject(Fault::Kill(A, Moment::Now), ms(4_000));
+        world.run_for(ms(100));
+        let first = unheard_write(&mut world);
+        let again = world.resend(first).unwrap();
+        world.abandon(again);
+        flood(&mut world, C);
+        await_the_lead_at_a(&mut world);
+        resend_is_linked(world, first);
+    }
+}
+
+#[test]
+fn first_write_of_a_connection_is_linked_to_by_the_leader_that_died_answering_it() {
+    on_one_cell(|mut world| {
+        let first = world.write(A, 0).unwrap();
+        world.run_for(ms(20));
+        world.inject(Fault::Kill(A, Moment::Now), ms(4_000));
+        flood(&mut world, C);
+        await_the_lead_at_a(&mut world);
+        resend_is_linked(world, first);
+    });
+}
+
+#[test]
+fn resend_behind_a_poll_is_linked_by_a_leader_that_was_away_for_the_doubt() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Kill(A, Moment::Now), ms(600));
+        world.run_for(ms(100));
+        assert!(forwards(&mut world, C));
+        let first = world.write(C, 0).unwrap();
+        world.run_for(ms(30));
+        world.inject(Fault::Pause(C, Moment::Now), ms(100));
+        await_the_lead_at_a(&mut world);
+        world.abandon(first);
+        world.poll(C, 0);
+        world.run_for(ms(20));
+        resend_is_recognised(world, first);
     });
 }
