@@ -5,7 +5,7 @@ from the customer's brief, the interface and the manual, without reading the sou
 The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
 [The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
-[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) has the latest results.
+[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) has the latest results.
 
 ## The promises that a black box can test
 
@@ -657,3 +657,32 @@ I read 39270ae after the runs had begun, and found no way for it to fake an answ
 - Nothing checks that a loose end's index holds that command. A unit test gets a link to another write, but 640 scripted handovers didn't.
 - In a microbenchmark, listing a cell's loose ends took 1 µs with none, 0.17 ms with 6,000, and 1.3 ms when the newest 2,000 had been resent. An older node spends 0.1 ms on 128 of them.
 - In one more `lead-returns`, with 9f20666 on the returning node, 3 resends were unlinked as before the change, and the other 31 checks passed.
+
+## The ninth check
+
+On db6d0c7, through 63 faults and 1,345,054 writes, P1 to P5 held, and every logged resend had `retry_of`. **One of the 33 checks failed: the longer hold cost over 100 ms twice. An added run found a new false link, which no check catches.**
+The checks and the set-up are the eighth's, on 32 cores with flushes of 0.1 to 0.2 ms, and each run was made once. A build on four cores ran beside the first. The median from send to receipt was 0.9 to 1.1 ms.
+
+| run | busy | stolen | writes | resends that met a restarted leader | of those, over 2,048 writes after their last attempt | unlinked |
+| --- | --- | --- | --- | --- | --- | --- |
+| `many-machines` | 21% | 0.01% | 938,878 | 210 | 32 | 0 |
+| `restarts` | 11% | 0.01% | 264,058 | 86 | 21 | 0 |
+| `lead-returns` | 10% | 0.01% | 142,118 | 55 | 20 | 0 |
+
+Each of 1,281,941 forwarded writes left within 45 ms of its arrival. Of 20,114 deliberate repeats of an id, 194 were linked, each after exception 10.
+After reading the change, I cut the link between b and c 20 times, for 1 s in every 3, once on db6d0c7 and once on 9f20666. Both runs passed all 33 checks, at 10 to 11% busy and 0.01% stolen.
+
+| finding | evidence | does promises.md at db6d0c7 name it? |
+| --- | --- | --- |
+| New: after a link is cut, a deliberate repeat of a fixed id on an unbroken connection has `retry_of` | 16 of 4,411 repeats in the added run, and none of 4,410 on 9f20666. The old leader takes the peer that it can't hear for dead, and hands over its answered writes as loose ends. All 16 were carried out | No. Only if the ids advance or the station has reconnected |
+| Still there: the longer hold follows a pause of 40 ms | Outages of 201 and 183 ms in one cell of `many-machines`, with 10 and 12 `held` drops, when the leader was paused or killed 2 and 10 s later | Yes, up to 250 ms |
+| Partly fixed: a slow answer's resend is unlinked after several nodes restart | All 9 that came over 2,048 writes late were linked. But a restart reads back only 4,096 sealed records. In the simulator, it's unlinked on 8 of 8 seeds if all three restart 3,200 writes after the first | No. Only for a prompt answer |
+| New: a slow answer's resend is unlinked if the leader was away for it, and takes over by election | 8 of 8 seeds in the simulator. A node that catches up gets the write and its outcome together, so it sees no delay | No longer. Only for a prompt answer |
+| Still there: a resend is unlinked when a quorum returns | Not seen in the runs. But times of arrival count only if one node took both attempts, and the eighth's case had two. A unit test of it gets no link | Only for a repeat within two deadlines |
+| Fixed: a resend that a cut-off follower drops is unlinked | All 7 that came over 2,048 writes after a forwarded attempt were linked | Yes, for a prompt answer |
+
+I found no way for the change to fake an answer or to grow without bound. The eighth's five findings in the code each have a test now, and those pass.
+
+- The check of false links skips repeats near a fault. The simulator gives every request a port of its own, so it never has a repeat that shares a connection.
+- A loose end is erased if its own write reaches a lagging successor after it. Only a unit test shows this.
+- In a microbenchmark, listing a cell's loose ends took 4 µs with none and 0.56 ms with 6,000. Holding 128 costs each write 12 ns.
