@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use super::{Replica, Role, other};
+use super::{Replica, Role, SEATS, other};
 use crate::host::Host;
 use crate::status::{Company, Fitness, Stance, Status};
 use crate::wire::{Message, Miss};
@@ -48,8 +48,8 @@ impl Replica {
 
     /// The successor may have been away when the others heard of these.
     fn tell_misses(&self, host: &mut Host, seat: usize) {
-        let (committed, live) = (self.log.committed().len(), self.live_incarnations(host));
-        let loose_ends = self.resends.loose_ends(host.instant(), committed, &live);
+        let (committed, latest) = (self.log.committed().len(), self.incarnations(host, SEATS));
+        let loose_ends = self.resends.loose_ends(host.instant(), committed, &latest);
         let doubts = self.resends.doubts().map(|(id, delivery)| Miss::Write(id, delivery));
         let link = host.link_mut(self.seats[seat].peer);
         for miss in doubts.chain(loose_ends.into_iter().map(Miss::Loose)) {

@@ -8,6 +8,7 @@ use super::{Replica, Role, SEATS, Seat, other};
 use crate::disk::Haste;
 use crate::host::Host;
 use crate::journal::{Life, Vote};
+use crate::link::Link;
 use crate::relay::Route;
 use crate::resends::RESEND_WINDOW;
 use crate::status::{Company, Fitness, Stance, Status};
@@ -78,14 +79,20 @@ impl Replica {
     /// The same for the processes that ended while this node wasn't there to see it.
     pub(super) fn mourn_unseen(&mut self, host: &Host) {
         if host.instant().since(self.started_at) < RESEND_WINDOW {
-            self.resends.lost_unseen(&self.live_incarnations(host), host.timing.deadline);
+            let alive = SEATS.into_iter().filter(|&seat| self.is_alive(host, seat));
+            let live = self.incarnations(host, alive);
+            self.resends.lost_unseen(&live, host.timing.deadline);
         }
     }
 
-    pub(super) fn live_incarnations(&self, host: &Host) -> Vec<u64> {
-        let alive = SEATS.into_iter().filter(|&seat| self.is_alive(host, seat));
-        let peers = alive.filter_map(|seat| host.link(self.seats[seat].peer).incarnation());
-        peers.chain([host.identity.incarnation]).collect()
+    /// This process, and the one last heard on each of `seats`.
+    pub(super) fn incarnations(
+        &self,
+        host: &Host,
+        seats: impl IntoIterator<Item = usize>,
+    ) -> Vec<u64> {
+        let links = seats.into_iter().map(|seat| host.link(self.seats[seat].peer));
+        links.filter_map(Link::incarnation).chain([host.identity.incarnation]).collect()
     }
 
     /// Tells the peers that this node no longer guards the cell.

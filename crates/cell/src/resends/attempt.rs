@@ -118,11 +118,9 @@ impl Attempt {
     }
 
     /// How long before `write` it was made. A backlog enters the log all at once, so the times of
-    /// arrival count too, where one node took both.
+    /// arrival count too.
     pub(super) fn wait_until(&self, now: Instant, write: &Write<'_>) -> Duration {
-        let shares_clock = self.origin.incarnation == write.origin.incarnation;
-        let between_arrivals = shares_clock.then(|| write.time.since(self.time));
-        now.since(self.at).max(between_arrivals.unwrap_or_default())
+        now.since(self.at).max(write.time.since(self.time))
     }
 
     pub(super) fn shares_connection(&self, write: &Write<'_>) -> bool {

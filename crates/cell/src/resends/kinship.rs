@@ -287,6 +287,9 @@ mod tests {
         let mut resends = confirmed(&[]);
         resends.appended(NOW, 1, &Record::Write(write(0, 1)));
         assert_eq!(resends.kinship(NOW, &write(5, 1), true), Kinship::Fresh);
-        assert_eq!(resends.kinship(NOW, &write(206, 1), true), Kinship::Retry(FIRST));
+        for incarnation in [7, 8] {
+            let resend = Write { origin: Origin { incarnation, sequence: 1 }, ..write(206, 2) };
+            assert_eq!(resends.kinship(NOW, &resend, true), Kinship::Retry(FIRST));
+        }
     }
 }

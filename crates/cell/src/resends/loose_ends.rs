@@ -37,11 +37,12 @@ impl Unanswered {
 impl Resends {
     /// The loose ends among the first `committed` records, which every later leader shares. If there
     /// are too many, it's those that a resend would carry out twice, and then the newest.
-    pub(crate) fn loose_ends(&self, now: Instant, committed: u64, live: &[u64]) -> Vec<LooseEnd> {
+    /// `latest` has each node's newest incarnation.
+    pub(crate) fn loose_ends(&self, now: Instant, committed: u64, latest: &[u64]) -> Vec<LooseEnd> {
         let mut commands = BTreeMap::new();
         for attempt in self.attempts.all() {
             let Attempt { key, first, at, fate, .. } = *attempt;
-            if awaits_resend(attempt, live) {
+            if awaits_resend(attempt, latest) {
                 commands.insert(key, Unanswered { first, at, was_dropped: fate == Fate::Dropped });
             } else {
                 commands.remove(&key);
@@ -68,8 +69,9 @@ impl Resends {
 }
 
 /// Whether any repeat of it is a resend, on whichever connection it comes.
-fn awaits_resend(attempt: &Attempt, live: &[u64]) -> bool {
-    let lost_its_connection = || !live.contains(&attempt.origin.incarnation);
+fn awaits_resend(attempt: &Attempt, latest: &[u64]) -> bool {
+    // A node that is merely out of earshot may still have its stations' connections.
+    let lost_its_connection = || !latest.contains(&attempt.origin.incarnation);
     match attempt.missed {
         Missed::Known => true,
         Missed::Feared if attempt.ids_advance || lost_its_connection() => true,
