@@ -5,7 +5,7 @@ from the customer's brief, the interface and the manual, without reading the sou
 The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
 [The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
-[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) has the latest results.
+[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) has the latest results.
 
 ## The promises that a black box can test
 
@@ -686,3 +686,28 @@ I found no way for the change to fake an answer or to grow without bound. The ei
 - The check of false links skips repeats near a fault. The simulator gives every request a port of its own, so it never has a repeat that shares a connection.
 - A loose end is erased if its own write reaches a lagging successor after it. Only a unit test shows this.
 - In a microbenchmark, listing a cell's loose ends took 4 µs with none and 0.56 ms with 6,000. Holding 128 costs each write 12 ns.
+
+## The tenth check
+
+On fd24023, through 83 faults and 1,609,743 writes, P1 to P5 held, and every logged resend had `retry_of`. **The ninth's false link is gone. One of the 34 checks failed: the longer hold cost over 100 ms four times. The fix loses a true link in the simulator.**
+The ninth's added run is now the schedule `link-cuts`. A new check forbids `retry_of` on the repeat of an answered write with a fixed id on the same connection, even in a fault, unless the repeat is dropped.
+The set-up is the eighth's, on 12 cores of 32, while another test ran on the rest. Flushes took 0.1 to 0.2 ms, and the median from send to receipt was 1.3 to 1.6 ms.
+Each run was made once, but a first `many-machines` was void from 140 s and left no logs to check: another mount namespace held its disks, so they stayed shut down after a power cut.
+
+| run | busy | stolen | writes | resends that met a restarted leader | deliberate repeats of an id | falsely linked |
+| --- | --- | --- | --- | --- | --- | --- |
+| `link-cuts` on db6d0c7 | 42% | 0.88% | 272,912 | 0 | 4,338 | **19**, which fail the new check alone |
+| `link-cuts` | 41% | 2.45% | 271,402 | 0 | 4,335 | 0 |
+| `many-machines` | 39% | 0.38% | 933,216 | 240 | 13,713 | 0 |
+| `restarts` | 39% | 0.05% | 263,286 | 80 | 4,156 | 0 |
+| `lead-returns` | 39% | 0.23% | 141,839 | 47 | 2,211 | 0 |
+
+Each of 1,544,656 forwarded writes left within 45 ms of its arrival. Of the deliberate repeats, 189 were linked, each after exception 10.
+Between faults, 94 pipelined writes were lost, all on connections that had died in a power cut and were still in TCP's back-off.
+
+| finding | evidence | does promises.md at fd24023 name it? |
+| --- | --- | --- |
+| New: a node that dies and stays dead leaves no loose end for a write whose ids weren't seen to advance | In the simulator, c dies 20 ms after a connection's first write. After 3,000 more, b restarts and a hands it the lead. The resend is unlinked on 8 of 8 seeds, and linked on all 8 on db6d0c7. Both carry it out again | Partly. The leader has restarted, but a handover is said to tell it of the writes that the old leader knows of |
+| Still there: the longer hold follows a pause of 40 ms | Outages of 161 to 190 ms in two cells of `many-machines`, each with 11 to 27 `held` drops, when the leader was paused or killed 2 and 10 s later. The others lost 5 to 20 writes | Yes, up to 250 ms |
+
+I read the change after the runs had begun, and found no way for it to fake an answer. Times of arrival from two nodes' clocks can add a link, but only to a write with no outcome yet, which is never answered from the log.

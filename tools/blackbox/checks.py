@@ -249,6 +249,32 @@ def only_resends_are_marked(trace: Trace) -> Findings:
 
 
 @check
+def a_repeat_on_its_connection_is_new(trace: Trace) -> Findings:
+    """Even in a fault, if the id is fixed and each earlier attempt was answered on that connection.
+
+    The promises let a dropped repeat be linked, on grounds that can't be seen from outside.
+    """
+    for journey in trace.journeys:
+        logged, request = journey.logged, journey.request
+        if logged.retry_of is None or logged.outcome == "dropped":
+            continue
+        if not request or request.style != "repeat-id":
+            continue
+        earlier = (r for r in trace.sent[logged.unit, logged.pdu] if r.time < request.time)
+        if all(
+            r.connection == request.connection
+            and r.answer
+            and not r.refused
+            and r.answered < request.time
+            for r in earlier
+        ):
+            yield (
+                f"record {logged.index}, sent at {request.time - trace.record.start:.3f} s through "
+                f"{request.node}, names record {logged.retry_of}, whose answer it followed"
+            )
+
+
+@check
 def times_are_those_of_arrival(trace: Trace) -> Findings:
     """`on_time_or_never` counts from these times, so one that is too late could hide a delay."""
     for journey in trace.journeys:

@@ -5,7 +5,14 @@ from dataclasses import replace
 
 from . import checks, service, wire
 from .record import Request, attribute
-from .spoilers import SPOILERS, far_away, sound_record, stall_in_a_followers_pause, tell_of_drops
+from .spoilers import (
+    SPOILERS,
+    far_away,
+    marked_repeat_in_a_cut,
+    sound_record,
+    stall_in_a_followers_pause,
+    tell_of_drops,
+)
 from .trace import Trace
 
 
@@ -62,6 +69,16 @@ class EachCheck(unittest.TestCase):
         timing = checks.on_time_or_never, checks.time_is_left_for_the_way
         for check in (*timing, checks.the_round_trip_is_real):
             self.assertEqual(list(check(Trace(record))), [])
+
+    def test_a_repeat_may_be_linked_where_the_promises_allow(self) -> None:
+        refusal = wire.exception(wire.tagged_write(1, 1), wire.NO_PATH)
+        changes = ("connection", 7), ("answer", None), ("answer", refusal), ("answered", 0.655)
+        for name, value in changes:
+            with self.subTest(name, value=value):
+                record = sound_record()
+                marked_repeat_in_a_cut(record)
+                setattr(record.requests[0], name, value)
+                self.assertEqual(list(checks.a_repeat_on_its_connection_is_new(Trace(record))), [])
 
     def test_idle_stations_are_no_outage(self) -> None:
         record = sound_record()

@@ -127,6 +127,16 @@ def marked_repeat(record: Record) -> None:
     record.log.append(replace(record.log[0], index=6, retry_of=0))
 
 
+def marked_repeat_in_a_cut(record: Record) -> None:
+    """A station gets its answer, and 50 ms later repeats the write on the same connection."""
+    record.schedule.append(Fault(0.6, "cut-link", ("a", "b"), 1))
+    first = record.requests[0]
+    first.style = "repeat-id"
+    record.requests.insert(1, replace(first, time=0.654, answered=0.658))
+    record.log.append(replace(record.log[0], index=6, time=0.654, retry_of=0))
+    record.receipts.insert(1, replace(record.receipts[0], time=0.657))
+
+
 def stall_in_a_followers_pause(record: Record) -> None:
     record.schedule.append(Fault(0.5, "pause", ("c",), 0.3))
     del record.receipts[:2]
@@ -322,6 +332,7 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], Callable[[Record], obje
     (checks.only_resends_are_marked, lambda r: setattr(r.log[1], "retry_of", 0)),
     (checks.only_resends_are_marked, names_a_second_attempt),
     (checks.only_resends_are_marked, marked_repeat),
+    (checks.a_repeat_on_its_connection_is_new, marked_repeat_in_a_cut),
     (service.a_healthy_cell_serves, lambda r: setattr(r.requests[0], "answer", None)),
     (service.a_healthy_cell_serves, lambda r: setattr(r.requests[2], "answer", None)),
     (service.a_healthy_cell_serves, refuse),
