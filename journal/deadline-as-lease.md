@@ -51,3 +51,26 @@ behind a radio link would get late writes on a healthy day.
 
 The wire gets a whole round trip, but at most half the deadline: after one slow handshake, writes must still flow to correct it. Under 5 ms nothing
 changes, and the kernel is asked once a connection. It does nothing against a network that stalls now and then, which is what made most of that plant's late writes.
+
+## A network that stalls
+The hold ended 5 ms after an inherited write's deadline, on the assumption that the wire takes no longer. On 305 virtual machines, 20 writes lay in a stalled machine for
+60 to 125 ms after the fence, and arrived behind the next leader's. A late write is beyond our reach, but one that undoes a later command isn't.
+
+| option | verdict |
+| --- | --- |
+| Leave it as a stated assumption | The default would give a wrong answer on ordinary virtual machines |
+| Always hold 200 ms longer | Every failover would cost those controllers five times as much, also on a sound network. Not built |
+| Hold longer if a peer was silent for 20 to 200 ms in the last minute | Chosen (27f0bb6). Such machines stall again and again, so the evidence is usually there |
+| Hold longer only if a peer's packet was delayed on its way, by the sender's stamp | It would ignore a process that merely paused. But it would also miss stalls that catch no packet, and we could no longer test it on those machines. Not built |
+
+The next run of the plant had no write out of order. Nor had the first, without the fix, so the firmer evidence is the simulator's script, which shows only that the hold is made.
+
+We expected the longer hold to be rare, and were wrong: a process that pauses looks the same as a network that stalls.
+
+| where | before | with the longer hold |
+| --- | --- | --- |
+| 60 clean faults of 300 ms: the leader's pause, kill or cut, median writes lost | 9 to 12 | 9 to 12 |
+| 1,026 mixed faults on 20 cores: the same, median and worst | 8 to 11, and 107 to 218 | 16 to 24, and 338 to 2,364 |
+| Black box, outages over its limit of 100 ms in 40 faults | 0, on separate machines | 15 on a starved machine. In the last two checks, 2 and 4, after a pause of 40 ms |
+
+Other changes lie between those columns too. We kept it, and left that check failing: it costs time, and what it prevents is a wrong answer. The fourth option is the one to try next.

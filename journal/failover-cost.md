@@ -49,4 +49,5 @@ All three fixes, and still two loops. A third costs 0.9 cores in a healthy flood
 - A leader that loses only its controllers costs about 50 ms of writes, the time that it takes to be sure.
 - A leader that can send but not hear costs up to 17 ms, because its last writes hold their controllers until they expire.
 - If a controller's answer is lost, its line waits for the device to repeat it. We can't tell that from a slow answer.
-- The mixed campaign, on 20 busy cores with 250 ms between faults, still has rare single faults that cost 100 to 800 writes. We didn't trace those.
+- The mixed campaign, on 20 busy cores with 250 ms between faults, still has rare single faults that cost 100 to 800 writes. Those that we traced hit a node that was leading all 42 cells, and were 17 to 28 ms of that load.
+  [The longer hold](deadline-as-lease.md#a-network-that-stalls) has since made the worst cases worse.

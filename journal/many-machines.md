@@ -1,9 +1,8 @@
 # The plant on many machines
 
-## What was planned
-380 cells on 300 two-core machines, with stations and controllers on 127 more. **That run has not been made.** The
-machines weren't to be had: requests for 427, 300 and then 48 were each refused, and two hours later so were requests for
-412, 305 and 101. What follows is two rehearsals on 15.
+## The problem
+The plant has 380 cells, and had to run on at least 300 small machines. For a long time they weren't to be had: requests for 427, 412, 305, 300, 101 and 48
+were all refused. So two rehearsals on 15 came first, and then [three runs on 305](#three-runs-of-the-whole-plant).
 
 ## The first rehearsal
 Commit 86c6907, before the loops were paced. 12 cells on 9 two-core machines, as dense as the full plant would be, with
@@ -31,7 +30,7 @@ cores. Zipf 0.3, controllers at 50-150 µs, flush p50 0.24 ms, fence on. One 8 s
 ## The second rehearsal
 Commit 80ea584, on as many machines, with `loops = 1`. This time it had every phase of the planned run: normal load, a skewed
 flood with polls, HAProxy, and the flood with a pause, a kill, a cut, a power cut and a replaced machine.
-[performance.md](../docs/performance.md#on-many-machines) has the tables. The checker found nothing in any of the 12 runs,
+The flood, at 395 writes and 395 polls a second for each cell, lost none of 142,313, with a p50 of 4.8 ms and a p99.9 of 20.1; HAProxy took 1.5 and 5.9. The checker found nothing in any of the 12 runs,
 and no write was late: the slowest took 47.9 ms.
 
 ### What limits it
@@ -61,13 +60,36 @@ A cut or a power cut comes when the machines' owner gets to it, so its time isn'
 a fault with unrelated drops. Each machine with stations sent its nodes ten UDP echoes a second, and wrote its own `--faults`
 file from the longest silence. That puts a fault on the stations' clock to within 0.1 s.
 
-### The layout that we would try
+### The layout that it suggested
 70 groups of three two-core machines, with 5 or 6 cells each, and 95 more with the stations and controllers of 4 cells each: 305 in all.
 Its flood would have a poll for every four writes, and both longer gaps. An average group's load is then just under that of the gap trial.
 
-## The last attempt
-For 551772f, six machines were refused twice and then had. They went to [the independent check](independent-check.md#the-fourth-check), which left no
-time to start 305, so we didn't ask for those, or for 15. The simulated plant's last run on separate machines is still that of 80ea584.
+On 551772f, [a black-box check](independent-check.md#the-fourth-check) put about 2,800 writes and 2,600 polls a second through one group of three two-core machines,
+with default gaps and loops. It saturated them, and 0.45% of writes were dropped between faults. So the whole plant did need that lighter layout.
 
-That check put about 2,800 writes and 2,600 polls a second through one group of three two-core machines, with default gaps and loops.
-It saturated them: 0.45% of writes were dropped between faults, and the network delivered six late. So the whole plant does need the lighter layout above, or larger machines.
+## Three runs of the whole plant
+All had that layout. [performance.md](../docs/performance.md#on-many-machines) has the method, and the third in full. Each figure is one run, and times are p50 and p99.9 in ms.
+
+| | 6cd0203 | d13e8dd | 27f0bb6 |
+| --- | --- | --- | --- |
+| Normal load: lost, and times | 6; 5.1, 25.9 | 30; 5.0, 23.9 | 28; 6.3, 27.8 |
+| Flood, one request in flight: lost | 112,643 of 27 million | 21,337 of 6.75 million | not run |
+| Flood, four in flight: lost, and times | not run | 898; 7.0, 22.8 | 862; 7.9, 26.5 |
+| Received late in the long flood | 761 | 1,431 | 392 |
+| HAProxy: times, and late | 1.6, 9.9; 38 | 1.8, 15.4; 255 | 1.9, 15.3; 177 |
+| Writes out of chain order | 0 | **15 in the flood, and 5 with faults** | 0 |
+
+### What only the whole plant showed
+- **The hottest controllers were full, at a few percent busy.** With one request in flight, a round trip of 2 ms allows 500 a second, and the skew gives the busiest of 1,520 more
+  than that. Among the rehearsal's 48 it didn't. The report now gives the round trip that would saturate the busiest controller.
+- **P4 broke.** Writes that had passed the fence lay for 60 to 125 ms in a stalled machine. The same stall made the others elect a leader, whose writes overtook them. The manual
+  had named the assumption, and we had thought that enough. [deadline-as-lease.md](deadline-as-lease.md#a-network-that-stalls) has the fix.
+- **"Late" needed dividing.** Even the plain relay delivers writes late here. The report now separates the way in, the way out, and leaving late, of which there was none.
+
+### Gaps, at scale
+With default gaps, the second run's flood took 5.7 and 22.3 ms outside its faults, at 8.4 packets a write, with the median machine 89% busy and the busiest 99%.
+The longer gaps added over a millisecond to that median, and in the third run gave 6.3 packets and 79%. We kept the defaults, since the longer gaps only pay on machines that are this short of packets.
+
+## Left
+The plant wasn't run again after 27f0bb6. The later changes decide only which repeats get `retry_of`, and its stations never resend.
+No run had the real plant's four polls for each write, which would need several times the packets.

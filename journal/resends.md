@@ -84,6 +84,16 @@ later. The doubts that it was told name a write by its id, and it no longer had 
 They ride in the bits that the existing message leaves free, because an older node would hang up on a new kind of message in the middle of a handover.
 Writing the test showed a second way to lose the link: a doubt that was told in time was dropped when its write left the ring. Both scripts fail without the fix.
 
+It took three forms, and each was checked by a fresh [black-box run](independent-check.md#the-eighth-check):
+
+| form | unlinked resends | what the check found |
+| --- | --- | --- |
+| 39270ae: a loose end counts if the node has no memory of the command | 17 in 103 faults, none after a lone restart | It was never erased, and linked a later deliberate repeat. The node's own copy could hide it. And a slow answer, the only evidence left after all three nodes restart, was forgotten with the ring |
+| db6d0c7: it counts beside that memory until the next attempt, and slow answers are kept | 0 in 63 | We took a node that the leader couldn't hear for one whose connections were gone. A cut link then falsely linked 16 of 4,411 repeats, and no check noticed |
+| fd24023: connections are gone only once their node has restarted | 0 in 83, and no false link in 24,415 repeats | A node that stays dead leaves no loose end for a connection's first write |
+
+We stopped there. Carrying the connection in each loose end would close that last case, but needs a new kind of message, and so a new version of the protocol.
+
 ## Left
 The plainest class of miss is now a checker of the simulator. Its first form failed seed 373996, in which a backlog of 2,107 writes pushed the first
 attempt out of the ring. Any bounded memory has such a case, so we bounded the checker. A reviewer found that bound too wide, and the tighter one failed

@@ -105,3 +105,17 @@ ever freed, six runs of 14 s gave 6.2-10.2 ms, against 6.1-9.3.
 
 Ten-minute floods still drop writes in a few seconds of their second half, 197 in one run and 2,595 in another. In the first, the
 loops' CPU use didn't grow and no turn was long, but the shared disk held flushes for 52 ms. What stalls it is unknown. Spells five seconds apart suggest the kernel's writeback.
+On fd24023 and another host, ten minutes lost nothing, with a p99.9 of 5.8 ms. We had changed nothing aimed at it, so the host is the likelier cause.
+
+## Twenty-seven nodes on one disk
+The plant's flood on one machine loses 1 to 3% of its writes, and more than the baseline did. Commit fe1cc22 has switches for these trials, which were short and few.
+
+| variant | lost | p99.9, ms |
+| --- | --- | --- |
+| Data in memory | 0 | 8.7 |
+| No sealing, and 4 ms between flushes | 0 | 12.0 |
+| 8 ms between flushes, 1 ms between packets, a tick of 800 µs, and staggered sealing | 0 | 16 to 17 |
+| Staggered sealing alone | inconclusive | |
+
+The disk takes about 40,000 write requests and 220 MB a second, and 27 nodes ask for all of that. We kept the defaults: a real node has a disk of its own, and the longer gaps would slow every write.
+We didn't find why the baseline suffers less.
