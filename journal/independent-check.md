@@ -2,7 +2,7 @@
 
 qgate's own checker could share a mistake with qgate. So [tools/blackbox](../tools/blackbox/README.md) was written
 from the customer's brief, the interface and the manual, without reading the source or using `qgate plant`.
-The first check ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
+Each check was made by a separate model, which is the "I" of its section. The first ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
 [The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
 [The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) has the latest results.

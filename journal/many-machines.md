@@ -1,8 +1,8 @@
 # The plant on many machines
 
 ## The problem
-The plant has 380 cells, and had to run on at least 300 small machines. For a long time they weren't to be had: requests for 427, 412, 305, 300, 101 and 48
-were all refused. So two rehearsals on 15 came first, and then [three runs on 305](#three-runs-of-the-whole-plant).
+The plant has 380 cells, and had to run on at least 300 small machines. That many are costly and hard to get,
+so two rehearsals on 15 came first, and then [three runs on 305](#three-runs-of-the-whole-plant).
 
 ## The first rehearsal
 Commit 86c6907, before the loops were paced. 12 cells on 9 two-core machines, as dense as the full plant would be, with
@@ -56,7 +56,7 @@ The two rounds differ by as much as the settings do, so only the pairs mean anyt
   place of 35, for a fifth fewer packets. It also lost 5 writes in place of 2. Each is one run.
 
 ### Timing faults that someone else makes
-A cut or a power cut comes when the machines' owner gets to it, so its time isn't known beforehand, and a wide window would charge
+A cut or a power cut is ordered from outside the machines and comes a little later, so its time isn't known beforehand, and a wide window would charge
 a fault with unrelated drops. Each machine with stations sent its nodes ten UDP echoes a second, and wrote its own `--faults`
 file from the longest silence. That puts a fault on the stations' clock to within 0.1 s.
 

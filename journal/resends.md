@@ -96,7 +96,7 @@ We stopped there. Carrying the connection in each loose end would close that las
 
 ## Left
 The plainest class of miss is now a checker of the simulator. Its first form failed seed 373996, in which a backlog of 2,107 writes pushed the first
-attempt out of the ring. Any bounded memory has such a case, so we bounded the checker. A reviewer found that bound too wide, and the tighter one failed
+attempt out of the ring. Any bounded memory has such a case, so we bounded the checker. A separate review by a model found that bound too wide, and the tighter one failed
 seed 460415, where over 4,096 drops filled the list of older attempts. That showed a real fault: a full list refused new entries and kept stale ones. It now
 forgets its oldest, which gives a limit that can be stated and checked.
 [promises.md](../docs/promises.md#a-stations-resend) lists the cases whose label can still be wrong. We didn't trace the last 310.

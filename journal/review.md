@@ -1,8 +1,8 @@
 # An independent review of the code
 
 ## Method
-A reader who had written none of the code followed one write from `docs/architecture.md` through `node`, `cell`, `store` and `device`, and then read `history` and `audit`.
-Repeats were sought with a clone detector and by hand, and unused dependencies and functions by searching for their names. Not read: most of
+Each review was made by a model that had written none of the code. The first followed one write from `docs/architecture.md` through `node`, `cell`, `store` and `device`, and then read `history` and `audit`.
+Repeats were sought with a clone detector and by reading, and unused dependencies and functions by searching for their names. Not read: most of
 `fence`, `config` and `admin`, all of `plant`, and the model. Nothing was measured.
 
 ## Bugs found and fixed
@@ -52,7 +52,7 @@ may lag. `verify` says where the signatures end, and a second copy or a witness 
 
 # A second review
 
-Another reader took what the first had left: `config`, `admin`, `fence`, catch-up, the simulated plant's checker and the model.
+Another review took what the first had left: `config`, `admin`, `fence`, catch-up, the simulated plant's checker and the model.
 
 ## Bugs found and fixed
 Each has a test that was seen to fail first. Where a test is a table of cases, that was its first new case.
