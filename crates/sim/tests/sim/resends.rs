@@ -17,6 +17,17 @@ fn unheard_write(world: &mut World) -> usize {
     first
 }
 
+/// A write whose node falls silent so soon that the others can't know whether the answer got out.
+fn write_doubted_while_a_is_away(world: &mut World) -> usize {
+    world.inject(Fault::Kill(A, Moment::Now), ms(600));
+    world.run_for(ms(100));
+    assert!(forwards(world, C));
+    let first = world.write(C, 0).unwrap();
+    world.run_for(ms(30));
+    world.inject(Fault::Pause(C, Moment::Now), ms(100));
+    first
+}
+
 /// Three seconds of writes to another controller, which are more than a node remembers.
 fn flood(world: &mut World, seat: usize) {
     for _ in 0..3_000 {
@@ -119,10 +130,7 @@ fn resend_that_catches_up_with_its_write_is_linked_to_it() {
     on_one_cell(|mut world| {
         assert!(forwards(&mut world, B));
         let first = world.write(B, 0).unwrap();
-        let again = world.resend(first).unwrap();
-        world.run_for(ms(60));
-        let history = passes(world);
-        assert_is_linked(&history, again, first);
+        resend_is_linked(world, first);
     });
 }
 
@@ -223,9 +231,7 @@ fn resend_of_a_sealed_write_is_linked_by_a_leader_that_has_restarted_or_been_rep
             world.inject(fault, ms(50));
             world.run_for(ms(100));
             assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
-            let again = world.resend(first).unwrap();
-            world.run_for(ms(60));
-            assert_is_linked(&passes(world), again, first);
+            resend_is_linked(world, first);
         }
     }
 }
@@ -262,13 +268,7 @@ fn node_that_gets_the_lead_back_links_a_resend_of_a_write_that_it_no_longer_reme
 #[test]
 fn node_that_gets_the_lead_back_keeps_a_doubt_for_longer_than_the_write() {
     on_one_cell(|mut world| {
-        world.inject(Fault::Kill(A, Moment::Now), ms(600));
-        world.run_for(ms(100));
-        assert!(forwards(&mut world, C));
-        // The others can't know whether an answer got out of a node that fell silent so soon.
-        let first = world.write(C, 0).unwrap();
-        world.run_for(ms(30));
-        world.inject(Fault::Pause(C, Moment::Now), ms(100));
+        let first = write_doubted_while_a_is_away(&mut world);
         assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
         flood(&mut world, B);
         resend_is_linked(world, first);
@@ -326,12 +326,7 @@ fn first_write_of_a_connection_is_linked_to_by_the_leader_that_died_answering_it
 #[test]
 fn resend_behind_a_poll_is_linked_by_a_leader_that_was_away_for_the_doubt() {
     on_one_cell(|mut world| {
-        world.inject(Fault::Kill(A, Moment::Now), ms(600));
-        world.run_for(ms(100));
-        assert!(forwards(&mut world, C));
-        let first = world.write(C, 0).unwrap();
-        world.run_for(ms(30));
-        world.inject(Fault::Pause(C, Moment::Now), ms(100));
+        let first = write_doubted_while_a_is_away(&mut world);
         await_the_lead_at_a(&mut world);
         world.abandon(first);
         world.poll(C, 0);
