@@ -43,12 +43,13 @@ impl Plant {
 
     /// A write can wait out a whole gap behind a poll, and must be sent within 90% of the deadline.
     fn missed_deadline(&self, controller: &Controller) -> Option<String> {
-        let (gap_ms, deadline_ms) = (controller.gap.as_millis(), self.deadline.as_millis());
-        (controller.gap >= self.deadline * 9 / 10).then(|| {
+        let deadline = self.deadline_of(controller);
+        let (gap_ms, deadline_ms) = (controller.gap.as_millis(), deadline.as_millis());
+        (controller.gap >= deadline * 9 / 10).then(|| {
             format!(
                 "gap_ms = {gap_ms} makes deadline_ms = {deadline_ms} unreachable for a write that \
                  closely follows another request, and such writes are dropped; lower gap_ms, or \
-                 raise deadline_ms to {} or more",
+                 set this controller's deadline_ms to {} or more",
                 2 * gap_ms
             )
         })

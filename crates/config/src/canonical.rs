@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use toml::{Table, Value};
 
-use crate::{Cell, Controller, Node, Plant};
+use crate::{Cell, Controller, Node, Plant, Station};
 
 /// Equal for two plant files, or two cells, that mean the same.
 ///
@@ -28,11 +28,12 @@ impl Plant {
         plant_table(self).to_string()
     }
 
-    /// Covers everything but the key folder's path and the order of `[[node]]` and `[[cell]]`.
+    /// Covers everything but the key folder's path and the order of nodes, cells and stations.
     pub fn fingerprint(&self) -> Fingerprint {
         let mut plant = Self { keys: Self::default().keys, ..self.clone() };
         plant.nodes.sort_by(|a, b| a.name.cmp(&b.name));
         plant.cells.sort_by(|a, b| a.name.cmp(&b.name));
+        plant.stations.sort_by(|a, b| a.name.cmp(&b.name));
         fingerprint(plant_table(&plant))
     }
 }
@@ -48,6 +49,9 @@ fn plant_table(plant: &Plant) -> Table {
     let mut table = without_defaults(plant);
     table.insert("node".into(), tables(&plant.nodes, without_defaults::<Node>));
     table.insert("cell".into(), tables(&plant.cells, cell_table));
+    if let Some(stations) = table.get_mut("station") {
+        *stations = tables(&plant.stations, without_defaults::<Station>);
+    }
     table
 }
 

@@ -8,6 +8,9 @@ use qgate_modbus::Access;
 
 use crate::values::{ip_of, is_host};
 use crate::{Cell, Controller, FLOATING_PORT, MatchReplies, NAME_LEN_MAX, Node, Plant, Protocol};
+use crate::{Station, WILDCARD, WriteRule};
+
+const DEADLINE_MS: RangeInclusive<u128> = 5..=10_000;
 
 /// The first broken rule, and the setting to change.
 #[derive(Debug)]
@@ -24,6 +27,7 @@ pub(crate) enum Section {
     Node(usize),
     Cell(usize),
     Controller(usize, usize),
+    Station(usize),
 }
 
 type Checked = Result<(), Mistake>;
@@ -31,7 +35,8 @@ type Checked = Result<(), Mistake>;
 impl Plant {
     pub(crate) fn check(&self) -> Checked {
         let top = Section::Top;
-        top.within("deadline_ms", self.deadline.as_millis(), 5..=10_000)?;
+        top.within("deadline_ms", self.deadline.as_millis(), DEADLINE_MS)?;
+        top.within("transit_max_ms", self.transit_max.as_millis(), 1..=120_000)?;
         top.within("loops", self.loops as u128, 1..=64)?;
         let gap_us_max = self.deadline.as_micros() / 4;
         top.within("flush_gap_us", self.flush_gap.as_micros(), 0..=gap_us_max)?;
@@ -49,7 +54,31 @@ impl Plant {
             self.check_cell(c, cell)?;
         }
         self.check_ports()?;
-        self.check_floating_addresses()
+        self.check_moving_addresses()?;
+        unique_names("station", self.stations.iter().map(|s| &s.name), Section::Station)?;
+        let mut stations = self.stations.iter().enumerate();
+        stations.try_for_each(|(s, station)| self.check_station(Section::Station(s), station))
+    }
+
+    fn check_station(&self, at: Section, station: &Station) -> Checked {
+        at.present("hosts", !station.hosts.is_empty())?;
+        station.write.iter().try_for_each(|rule| self.check_rule(at, rule))
+    }
+
+    /// A misspelled name would otherwise forbid what its author meant to allow.
+    fn check_rule(&self, at: Section, rule: &WriteRule) -> Checked {
+        let mut cells = self.cells.iter().filter(|cell| rule.covers_cell(&cell.name)).peekable();
+        let (kind, name) = if cells.peek().is_none() {
+            ("cell", &rule.cell)
+        } else if rule.controller == WILDCARD
+            || cells.any(|cell| cell.controller(&rule.controller).is_some())
+        {
+            return Ok(());
+        } else {
+            ("controller there", &rule.controller)
+        };
+        let problem = format!("in the rule \"{rule}\", no {kind} is named {name:?}");
+        at.fail("write", format!("{problem}; correct it, or write * for all"))
     }
 
     fn check_cell(&self, c: usize, cell: &Cell) -> Checked {
@@ -106,18 +135,35 @@ impl Plant {
         Ok(())
     }
 
-    fn check_floating_addresses(&self) -> Checked {
-        let devices = self.controllers().map(|(_, _, controller)| &controller.address.host);
-        let hosts = self.nodes.iter().map(|node| &node.host).chain(devices);
-        let mut taken: HashSet<IpAddr> = hosts.filter_map(|host| ip_of(host)).collect();
+    /// An address that moves between nodes belongs to nothing else, except that a controller's
+    /// floating address may be the one that the device has on its own network.
+    fn check_moving_addresses(&self) -> Checked {
+        let device_ip = |controller: &Controller| ip_of(&controller.address.host);
+        let devices: HashSet<_> = self.controllers().filter_map(|(.., c)| device_ip(c)).collect();
+        let mut taken: HashSet<_> = self.nodes.iter().filter_map(|n| ip_of(&n.host)).collect();
+        let mut claim = |at: Section, key, ip: IpAddr, own_device: Option<IpAddr>| {
+            let is_another_device = devices.contains(&ip) && own_device != Some(ip);
+            if ip.is_unspecified() || ip.is_multicast() || is_another_device || !taken.insert(ip) {
+                return at
+                    .fail(key, format!("{ip} is not free; pick an address that nothing uses"));
+            }
+            Ok(())
+        };
+        for (c, cell) in self.cells.iter().enumerate() {
+            let Some(source) = cell.source_address.map(|ip| ip.to_canonical()) else { continue };
+            claim(Section::Cell(c), "source_address", source, None)?;
+            let mut devices = cell.controllers.iter().filter_map(device_ip);
+            if let Some(device) = devices.find(|device| device.is_ipv4() != source.is_ipv4()) {
+                let problem = format!("{source} can't reach the controller at {device}");
+                let cure = "use IPv4 for both, or IPv6 for both";
+                return Section::Cell(c).fail("source_address", format!("{problem}; {cure}"));
+            }
+        }
         for (at, cell, controller) in self.controllers() {
             let Some(address) = controller.floating_address.map(|ip| ip.to_canonical()) else {
                 continue;
             };
-            if address.is_unspecified() || address.is_multicast() || !taken.insert(address) {
-                let message = format!("{address} is not free; pick an address that nothing uses");
-                return at.fail("floating_address", message);
-            }
+            claim(at, "floating_address", address, device_ip(controller))?;
             for node in cell.nodes.iter().filter_map(|name| self.node(name)) {
                 let mut served = self.cells_of(&node.name).flat_map(|cell| &cell.controllers);
                 if node.bind.is_unspecified() && served.any(|other| other.port == FLOATING_PORT) {
@@ -169,6 +215,14 @@ fn check_controller(at: Section, controller: &Controller) -> Checked {
     at.within("timeout_ms", controller.timeout.as_millis(), 1..=600_000)?;
     at.within("settle_ms", controller.settle.as_millis(), 0..=600_000)?;
     at.within("gap_ms", controller.gap.as_millis(), 0..=600_000)?;
+    at.within("idle_close_ms", controller.idle_close.as_millis(), 0..=86_400_000)?;
+    if let Some(deadline) = controller.deadline {
+        at.within("deadline_ms", deadline.as_millis(), DEADLINE_MS)?;
+    }
+    if !controller.idle_close.is_zero() && !controller.keep_alive.is_zero() {
+        let problem = "keep_alive_ms holds an idle connection, and idle_close_ms releases it";
+        return at.fail("idle_close_ms", format!("{problem}; remove one"));
+    }
 
     let without_ids = controller.protocol == Protocol::RtuOverTcp
         || controller.fixed_transaction.is_some()
@@ -217,6 +271,7 @@ impl Section {
             Self::Node(n) => vec![("node", n)],
             Self::Cell(c) => vec![("cell", c)],
             Self::Controller(c, k) => vec![("cell", c), ("controller", k)],
+            Self::Station(s) => vec![("station", s)],
         }
     }
 

@@ -10,6 +10,7 @@ pub mod import;
 pub mod keepalived;
 pub mod keys;
 mod plant;
+mod stations;
 mod text;
 mod tls;
 mod values;
@@ -21,5 +22,6 @@ pub use plant::{
     Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX, Node, OnDrop, Plant,
     Protocol, UnknownNode,
 };
+pub use stations::{Station, Subnet, WILDCARD, WriteRule};
 pub use tls::Tls;
 pub use values::Address;

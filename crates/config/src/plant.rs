@@ -7,7 +7,8 @@ use std::time::Duration;
 use qgate_modbus::{Access, Malformed, Span, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::values::{Address, ip_of, micros, millis, span, spans};
+use crate::Station;
+use crate::values::{Address, ip_of, micros, millis, optional_millis, span, spans};
 
 /// The longest name of a node, cell, hall or controller, in bytes.
 pub const NAME_LEN_MAX: usize = 64;
@@ -21,6 +22,9 @@ pub struct Plant {
     /// How long after its arrival a write may still reach the controller.
     #[serde(rename = "deadline_ms", with = "millis")]
     pub deadline: Duration,
+    /// The longest that a packet may lie in the network, for cells without a source address.
+    #[serde(rename = "transit_max_ms", with = "millis")]
+    pub transit_max: Duration,
     /// The key folder. [`Plant::load`] joins it to the file's own folder.
     pub keys: PathBuf,
     /// Where the kernel filter that stops late writes is used.
@@ -39,6 +43,9 @@ pub struct Plant {
     /// The groups of controllers, each with its own chain.
     #[serde(rename = "cell")]
     pub cells: Vec<Cell>,
+    /// Who may read and write. While there is none, every host may.
+    #[serde(rename = "station")]
+    pub stations: Vec<Station>,
 }
 
 impl Plant {
@@ -55,6 +62,16 @@ impl Plant {
     /// The cell of this name.
     pub fn cell(&self, name: &str) -> Option<&Cell> {
         self.cells.iter().find(|cell| cell.name == name)
+    }
+
+    /// The station of this name.
+    pub fn station(&self, name: &str) -> Option<&Station> {
+        self.stations.iter().find(|station| station.name == name)
+    }
+
+    /// How long after its arrival a write may still reach `controller`.
+    pub fn deadline_of(&self, controller: &Controller) -> Duration {
+        controller.deadline.unwrap_or(self.deadline)
     }
 
     /// The cells that `node` guards.
@@ -74,6 +91,7 @@ impl Default for Plant {
     fn default() -> Self {
         Self {
             deadline: Duration::from_millis(50),
+            transit_max: Duration::from_secs(1),
             keys: "keys".into(),
             fence: FencePolicy::Auto,
             loops: 2,
@@ -81,6 +99,7 @@ impl Default for Plant {
             packet_gap: Duration::from_micros(250),
             nodes: Vec::new(),
             cells: Vec::new(),
+            stations: Vec::new(),
         }
     }
 }
@@ -156,6 +175,8 @@ pub struct Cell {
     /// The names of three different nodes.
     #[serde(deserialize_with = "crate::values::three_nodes")]
     pub nodes: [String; 3],
+    /// The address from which the cell's leader talks to its controllers.
+    pub source_address: Option<IpAddr>,
     /// The devices behind the gate.
     #[serde(rename = "controller")]
     pub controllers: Vec<Controller>,
@@ -184,6 +205,7 @@ pub struct Controller {
     /// Stations reach it on this port of any of the cell's nodes.
     pub port: u16,
     /// Stations also reach it on [`FLOATING_PORT`] of this address, which moves between the nodes.
+    /// It may be the device's own address, if stations and controllers are on separate networks.
     pub floating_address: Option<IpAddr>,
     /// How the device frames its messages.
     pub protocol: Protocol,
@@ -191,6 +213,9 @@ pub struct Controller {
     pub max_in_flight: usize,
     /// The connections that the device accepts from the whole cell, if known.
     pub max_connections: Option<usize>,
+    /// Overrides the plant's deadline. [`Plant::deadline_of`] gives the one in force.
+    #[serde(rename = "deadline_ms", with = "optional_millis")]
+    pub deadline: Option<Duration>,
     /// How long to wait for the device's answer.
     #[serde(rename = "timeout_ms", with = "millis")]
     pub timeout: Duration,
@@ -203,6 +228,9 @@ pub struct Controller {
     /// How long a connection may idle before [`Self::probe`] is read. Zero means for ever.
     #[serde(rename = "keep_alive_ms", with = "millis")]
     pub keep_alive: Duration,
+    /// How long a connection may idle before it is released. Zero means for ever.
+    #[serde(rename = "idle_close_ms", with = "millis")]
+    pub idle_close: Duration,
     /// A harmless read, for keep-alives and to see whether the device answers.
     #[serde(with = "span")]
     pub probe: Span,
@@ -249,10 +277,12 @@ impl Default for Controller {
             protocol: Protocol::Tcp,
             max_in_flight: 1,
             max_connections: None,
+            deadline: None,
             timeout: Duration::from_secs(1),
             settle: Duration::ZERO,
             gap: Duration::ZERO,
             keep_alive: Duration::ZERO,
+            idle_close: Duration::ZERO,
             probe: Span::new(Table::HoldingRegisters, 0, 1),
             probe_unit: None,
             match_replies: MatchReplies::Id,

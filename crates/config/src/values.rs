@@ -59,19 +59,27 @@ impl FromStr for Address {
     }
 }
 
-impl TryFrom<String> for Address {
-    type Error = String;
+/// Lets serde read and write these types through their `FromStr` and `Display`.
+macro_rules! spelled_as_text {
+    ($($type:ty),+) => {$(
+        impl TryFrom<String> for $type {
+            type Error = String;
 
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
+            fn try_from(text: String) -> Result<Self, String> {
+                text.parse()
+            }
+        }
 
-impl From<Address> for String {
-    fn from(address: Address) -> Self {
-        address.to_string()
-    }
+        impl From<$type> for String {
+            fn from(value: $type) -> Self {
+                value.to_string()
+            }
+        }
+    )+};
 }
+pub(crate) use spelled_as_text;
+
+spelled_as_text!(Address);
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -138,6 +146,23 @@ macro_rules! whole_units {
 whole_units!(millis, from_millis, as_millis);
 whole_units!(micros, from_micros, as_micros);
 
+pub(crate) mod optional_millis {
+    use super::*;
+
+    pub(crate) fn serialize<S: Serializer>(
+        time: &Option<Duration>,
+        out: S,
+    ) -> Result<S::Ok, S::Error> {
+        time.map(|time| time.as_millis() as u64).serialize(out)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<Option<Duration>, D::Error> {
+        millis::deserialize(input).map(Some)
+    }
+}
+
 pub(crate) mod span {
     use super::*;
 
@@ -163,7 +188,7 @@ pub(crate) mod spans {
     }
 }
 
-fn parse_span(text: &str) -> Result<Span, String> {
+pub(crate) fn parse_span(text: &str) -> Result<Span, String> {
     let parse = || {
         let (table, range) = text.trim().split_once(' ')?;
         let table = Table::ALL.into_iter().find(|known| known.name() == table)?;

@@ -50,6 +50,12 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("6002", "6002\nfixed_transaction = 0\nmax_in_flight = 2", 36, "set max_in_flight = 1"),
         ("6002", "6002\nfloating_address = \"10.0.2.1\"", 35, "not free"),
         ("6002", "502\nfloating_address = \"10.0.3.1\"", 35, "already listens on port 502"),
+        ("= 50", "= 50\ntransit_max_ms = 0", 2, "use a number from 1 to"),
+        ("6002", "6002\ndeadline_ms = 4", 35, "use a number from 5 to 10000"),
+        ("6002", "6002\nkeep_alive_ms = 9\nidle_close_ms = 5", 36, "remove one"),
+        ("hall = \"h1\"", "source_address = \"10.0.2.2\"", 23, "not free"),
+        ("hall = \"h1\"", "source_address = \"10.0.1.1\"", 23, "not free"),
+        ("hall = \"h1\"", "source_address = \"fd00::9\"", 23, "use IPv4 for both"),
         ("input 100-119", "input 119-100", 35, "like \"holding 40\""),
         ("input 100-119", "holding 0", 35, "set probe to a harmless address"),
     ];
@@ -112,6 +118,25 @@ fn the_fingerprint_follows_meaning_not_spelling() {
     }
     let reread = Plant::parse(&plant().to_toml(), "plant.toml").unwrap();
     assert_eq!(reread, plant());
+}
+
+/// Nodes of different releases compare fingerprints during an upgrade.
+#[test]
+fn a_file_of_release_0_1_keeps_its_fingerprint() {
+    assert_eq!(plant().fingerprint().to_string(), "122995693112");
+}
+
+#[test]
+fn a_floating_address_may_be_the_devices_own() {
+    assert!(edited("6002", "6002\nfloating_address = \"10.0.2.2\"").is_ok());
+}
+
+#[test]
+fn a_controller_may_have_its_own_deadline() {
+    let plant = edited("6002", "6002\ndeadline_ms = 400").unwrap();
+    let deadlines = plant.cells[0].controllers.iter().map(|c| plant.deadline_of(c).as_millis());
+    assert!(deadlines.eq([50, 400]));
+    assert_eq!(Plant::parse(&plant.to_toml(), "site/plant.toml").unwrap().cells, plant.cells);
 }
 
 #[test]
