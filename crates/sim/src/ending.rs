@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_cell::Progress;
 
-use crate::SEATS;
+use crate::NODES;
 use crate::check::{self, Violation};
 use crate::clock::ms;
 use crate::disk::Journal;
@@ -26,9 +26,9 @@ impl World {
         self.heal();
         self.env.history.served_at = self.serve().then_some(self.env.now);
         self.env.history.agreed_at = self.run_until(PATIENCE, Self::agrees).then_some(self.env.now);
-        for seat in SEATS {
+        for node in NODES {
             for cell in 0..self.env.settings.cells {
-                trace!(self.env, "{} ends with {:?}", NODE_NAMES[seat], self.status(seat, cell));
+                trace!(self.env, "{} ends with {:?}", NODE_NAMES[node], self.status(node, cell));
             }
         }
         self.gather();
@@ -58,8 +58,8 @@ impl World {
         let end = self.env.now + PATIENCE;
         while self.env.now < end && self.run_until(end - self.env.now, Self::is_writable) {
             let controllers = 0..self.env.settings.controllers();
-            let places = controllers.flat_map(|plc| SEATS.map(|seat| (seat, plc)));
-            let writes: Vec<_> = places.filter_map(|(seat, plc)| self.write(seat, plc)).collect();
+            let places = controllers.flat_map(|plc| NODES.map(|node| (node, plc)));
+            let writes: Vec<_> = places.filter_map(|(node, plc)| self.write(node, plc)).collect();
             let answered = |world: &Self| {
                 writes.iter().all(|&write| world.history().requests[write].answer().is_some())
             };
@@ -72,9 +72,9 @@ impl World {
 
     /// Whether every node is a full member of every cell, and says that it can take writes.
     pub fn is_writable(&self) -> bool {
-        SEATS.into_iter().all(|seat| {
-            let writable = |cell| self.status(seat, cell).is_some_and(|view| view.writable);
-            self.is_active(seat) && (0..self.env.settings.cells).all(writable)
+        NODES.into_iter().all(|node| {
+            let writable = |cell| self.status(node, cell).is_some_and(|view| view.writable);
+            self.is_active(node) && (0..self.env.settings.cells).all(writable)
         })
     }
 
@@ -86,9 +86,9 @@ impl World {
             let heads: Vec<_> =
                 chains.flatten().map(|chain| (chain.head(), chain.open().count())).collect();
             let nothing_pending =
-                |seat| self.status(seat, cell).is_some_and(|view| view.len == view.committed);
+                |node| self.status(node, cell).is_some_and(|view| view.len == view.committed);
             heads.iter().all(|&head| head == (heads[0].0, 0))
-                && SEATS.into_iter().all(nothing_pending)
+                && NODES.into_iter().all(nothing_pending)
         };
         let at_rest = |running: &Process| running.flushing.is_none() && !running.leaving;
         let replied = |request: &Request| {
@@ -102,7 +102,7 @@ impl World {
     fn gather(&mut self) {
         self.track_outage();
         for (cell, &id) in self.env.history.cells.iter_mut().zip(&self.env.cell_ids) {
-            cell.copies = SEATS.map(|seat| self.machines[seat].disk.copy(id));
+            cell.copies = NODES.map(|node| self.machines[node].disk.copy(id));
             cell.remembered.clear();
             for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
                 let notes = process.engine.journal().notes.iter();

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use qgate_cell::CellId;
 use qgate_chain::WriteRef;
 
-use crate::Seat;
+use crate::NodeIndex;
 use crate::clock::{Time, between};
 use crate::field::{Caller, Field, FieldAction};
 use crate::history::{Cell, History};
@@ -38,7 +38,7 @@ pub(crate) struct Env {
     pub(crate) stations: Vec<Station>,
     pub(crate) history: History,
     /// The last node to see its phase or leader change.
-    pub(crate) changed: Option<Seat>,
+    pub(crate) changed: Option<NodeIndex>,
     /// Ordered by time and then by when it was scheduled.
     agenda: BTreeMap<(Time, u64), Action>,
     scheduled: u64,
@@ -50,19 +50,19 @@ pub(crate) enum Action {
     /// Something becomes readable for a process, if it still runs.
     Input { process: usize, input: Input },
     /// A packet reaches the far end of its link.
-    Packet { from: Caller, to: Seat, bytes: Vec<u8> },
+    Packet { from: Caller, to: NodeIndex, bytes: Vec<u8> },
     /// A process's flush is done, unless the disk is stalled.
     Flushed { process: usize },
     /// A process's sealer runs.
     Seal { process: usize },
     /// A process has copied a peer's history.
-    Fetched { process: usize, cell: usize, from: Seat },
-    /// A seat's program starts, unless it runs already or is still meant to be down.
-    Start(Seat),
+    Fetched { process: usize, cell: usize, from: NodeIndex },
+    /// A node's program starts, unless it runs already or is still meant to be down.
+    Start(NodeIndex),
     /// A replaced machine is switched off for good.
     Scrap { process: usize },
-    /// An operator tells the other two that a seat is lost, and keeps repeating it.
-    Declare { lost: Seat, during: Range<Time> },
+    /// An operator tells the other two that a node is lost, and keeps repeating it.
+    Declare { lost: NodeIndex, during: Range<Time> },
     /// A station sends its next requests.
     Burst { station: usize },
     /// A station stops waiting for the answer to a write.
@@ -117,8 +117,8 @@ impl Env {
         between(&mut self.rng, most / 2, most)
     }
 
-    pub(crate) fn note_flushed(&mut self, seat: Seat, cell: usize, record: WriteRef) {
-        self.history.cells[cell].flushes.entry(record).or_default()[seat].get_or_insert(self.now);
+    pub(crate) fn note_flushed(&mut self, node: NodeIndex, cell: usize, record: WriteRef) {
+        self.history.cells[cell].flushes.entry(record).or_default()[node].get_or_insert(self.now);
     }
 
     pub(crate) fn cell_number(&self, id: CellId) -> usize {

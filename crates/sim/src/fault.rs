@@ -9,59 +9,61 @@ use crate::env::{Action, trace};
 use crate::field::Controller;
 use crate::history::Stop;
 use crate::machine::Machine;
-use crate::network::{Link, Network, Weather};
+use crate::network::{Link, LinkQuality, Network};
 use crate::process::Input;
 use crate::world::World;
-use crate::{SEATS, Seat, others};
+use crate::{NODES, NodeIndex, others};
 
 /// One fault. It lasts for the span given to [`World::inject`].
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     /// The process stops running, while its kernel goes on.
-    Pause(Seat, Moment),
+    Pause(NodeIndex, Moment),
     /// The process dies, tearing any flush. The boot memo survives.
-    Kill(Seat, Moment),
+    Kill(NodeIndex, Moment),
     /// The machine dies, tearing any flush. The boot memo and the monotonic clock are lost.
-    PowerCut(Seat, Moment),
+    PowerCut(NodeIndex, Moment),
     /// The process hands over and exits when it's drained.
-    Shutdown(Seat),
+    Shutdown(NodeIndex),
     /// Flushes don't return.
-    StallDisk(Seat),
+    StallDisk(NodeIndex),
     /// The node comes back on an empty disk.
-    Wipe(Seat),
+    Wipe(NodeIndex),
     /// The node comes back on a copy made by [`World::back_up`], or on an empty disk.
-    RollBack(Seat),
+    RollBack(NodeIndex),
     /// The node comes back with a bit of its log flipped.
-    Corrupt(Seat),
+    Corrupt(NodeIndex),
     /// A new machine takes the node's name. The old one was only paused, and wakes for a while.
-    /// If a second seat is given, it then talks only to the old one, and the third to the new.
-    Replace(Seat, Option<Seat>),
+    /// If a second node is given, it then talks only to the old one, and the third to the new.
+    Replace(NodeIndex, Option<NodeIndex>),
     /// An operator keeps telling the other two nodes that this one is lost.
-    DeclareLost(Seat),
+    DeclareLost(NodeIndex),
     /// The wall clock jumps by so many seconds.
-    StepWall(Seat, i64),
-    /// Packets from the first seat to the second vanish.
-    CutOneWay(Seat, Seat),
-    /// Packets between two seats vanish.
-    CutLink(Seat, Seat),
-    /// No packet passes between this seat and any node or controller.
-    Isolate(Seat),
-    /// Packets from the first seat to the second all arrive at the end.
-    HoldLink(Seat, Seat),
+    StepWall(NodeIndex, i64),
+    /// Packets from the first node to the second vanish.
+    CutOneWay(NodeIndex, NodeIndex),
+    /// Packets between two nodes vanish.
+    CutLink(NodeIndex, NodeIndex),
+    /// No packet passes between this node and any node or controller.
+    Isolate(NodeIndex),
+    /// Packets from the first node to the second all arrive at the end.
+    HoldLink(NodeIndex, NodeIndex),
     /// Both ends see their connection break, and can't send until it's back.
-    ResetLink(Seat, Seat),
+    ResetLink(NodeIndex, NodeIndex),
     /// All links lose, repeat, delay and reorder packets.
-    Storm(Weather),
+    Degrade(LinkQuality),
     /// A controller takes requests in, but works on them only at the end.
     StallController(usize),
     /// A controller carries out requests without answering.
     MuteController(usize),
-    /// No packet passes between a seat and a controller.
-    CutController(Seat, usize),
+    /// No packet passes between a node and a controller.
+    CutController(NodeIndex, usize),
+    /// Packets between a node and a controller lie in the network, and arrive in order at the end.
+    StallPath(NodeIndex, usize),
     /// A controller resets its connections.
     HangUp(usize),
     /// A node reloads a plant file that lacks a controller, and the true one at the end.
-    Unlist(Seat, usize),
+    Unlist(NodeIndex, usize),
 }
 
 /// Where in a process's loop a fault strikes.
@@ -90,7 +92,7 @@ pub(crate) enum Interruption {
 }
 
 /// How long a replaced machine goes on after it wakes.
-const ZOMBIE_LIFE: Duration = ms(200);
+const REPLACED_RUNS_FOR: Duration = ms(200);
 
 impl World {
     /// Starts a fault that ends by itself after `span`.
@@ -99,37 +101,37 @@ impl World {
         let until = self.env.now + span;
         let stop = |how| Interruption::Stop(how, span);
         match fault {
-            Fault::Pause(seat, moment) => self.set_trap(seat, moment, Interruption::Pause(span)),
-            Fault::Kill(seat, moment) => self.set_trap(seat, moment, stop(Stop::Killed)),
-            Fault::PowerCut(seat, moment) => self.set_trap(seat, moment, stop(Stop::PowerCut)),
-            Fault::Shutdown(seat) => {
-                self.machines[seat].down_until = until;
-                self.give_to_machine(seat, Input::Leave);
+            Fault::Pause(node, moment) => self.set_trap(node, moment, Interruption::Pause(span)),
+            Fault::Kill(node, moment) => self.set_trap(node, moment, stop(Stop::Killed)),
+            Fault::PowerCut(node, moment) => self.set_trap(node, moment, stop(Stop::PowerCut)),
+            Fault::Shutdown(node) => {
+                self.machines[node].down_until = until;
+                self.give_to_machine(node, Input::Leave);
             }
-            Fault::StallDisk(seat) => self.machines[seat].stalled_until = until,
-            Fault::Wipe(seat) => self.lose_data(seat, span).disk = Disk::default(),
-            Fault::RollBack(seat) => {
-                let backup = self.env.rng.choice(&self.machines[seat].backups).cloned();
-                self.lose_data(seat, span).disk = backup.unwrap_or_default();
+            Fault::StallDisk(node) => self.machines[node].stalled_until = until,
+            Fault::Wipe(node) => self.lose_data(node, span).disk = Disk::default(),
+            Fault::RollBack(node) => {
+                let backup = self.env.rng.choice(&self.machines[node].backups).cloned();
+                self.lose_data(node, span).disk = backup.unwrap_or_default();
             }
-            Fault::Corrupt(seat) => {
+            Fault::Corrupt(node) => {
                 let mut rng = self.env.rng.fork();
-                self.lose_data(seat, span).disk.corrupt(&mut rng);
+                self.lose_data(node, span).disk.corrupt(&mut rng);
             }
-            Fault::Replace(seat, audience) => self.replace(seat, audience, span),
-            Fault::DeclareLost(seat) => self.declare(seat, self.env.now..until),
-            Fault::StepWall(seat, seconds) => {
-                let machine = &mut self.machines[seat];
+            Fault::Replace(node, peer) => self.replace(node, peer, span),
+            Fault::DeclareLost(node) => self.declare(node, self.env.now..until),
+            Fault::StepWall(node, seconds) => {
+                let machine = &mut self.machines[node];
                 machine.clock.step_wall(seconds);
                 machine.process.iter_mut().for_each(|process| process.caller.clock = machine.clock);
             }
             Fault::CutOneWay(from, to) => self.env.network.link(from, to).cut_until = until,
             Fault::CutLink(a, b) => self.both_ways(a, b, |link| link.cut_until = until),
-            Fault::Isolate(seat) => {
-                for peer in others(seat) {
-                    self.both_ways(seat, peer, |link| link.cut_until = until);
+            Fault::Isolate(node) => {
+                for peer in others(node) {
+                    self.both_ways(node, peer, |link| link.cut_until = until);
                 }
-                self.env.field.controllers.iter_mut().for_each(|plc| plc.cut_until[seat] = until);
+                self.env.field.controllers.iter_mut().for_each(|plc| plc.cut_until[node] = until);
             }
             Fault::HoldLink(from, to) => self.env.network.link(from, to).held_until = until,
             Fault::ResetLink(a, b) => {
@@ -137,97 +139,101 @@ impl World {
                 self.give_to_machine(a, Input::LinkDown { peer: b });
                 self.give_to_machine(b, Input::LinkDown { peer: a });
             }
-            Fault::Storm(weather) => self.env.network.storm = Some((weather, until)),
+            Fault::Degrade(links) => self.env.network.degraded = Some((links, until)),
             Fault::StallController(plc) => self.env.field.controllers[plc].stall(until),
             Fault::MuteController(plc) => self.env.field.controllers[plc].silent_until = until,
-            Fault::CutController(seat, plc) => {
-                self.env.field.controllers[plc].cut_until[seat] = until
+            Fault::CutController(node, plc) => {
+                self.env.field.controllers[plc].cut_until[node] = until
+            }
+            Fault::StallPath(node, plc) => {
+                self.env.field.controllers[plc].stalled_until[node] = until
             }
             Fault::HangUp(plc) => self.env.hang_up(plc),
-            Fault::Unlist(seat, plc) => self.unlist(seat, plc, span),
+            Fault::Unlist(node, plc) => self.unlist(node, plc, span),
         }
     }
 
     /// Copies a node's disk, for [`Fault::RollBack`].
-    pub fn back_up(&mut self, seat: Seat) {
-        let machine = &mut self.machines[seat];
+    pub fn back_up(&mut self, node: NodeIndex) {
+        let machine = &mut self.machines[node];
         machine.backups.push(machine.disk.clone());
     }
 
     /// Ends every fault now, and starts the nodes that are down.
     pub fn heal(&mut self) {
         trace!(self.env, "ALL FAULTS END");
-        self.env.history.calm_at = self.env.now;
+        self.env.history.healed_at = self.env.now;
         while self.machines.len() > 3 {
             self.stop(self.machines.len() - 1, Stop::PowerCut, Duration::ZERO);
             self.machines.pop();
         }
         self.env.network = Network::default();
         self.env.field.controllers.iter_mut().for_each(Controller::heal);
-        for seat in SEATS {
-            let machine = &mut self.machines[seat];
+        for node in NODES {
+            let machine = &mut self.machines[node];
             (machine.stalled_until, machine.down_until) = (Time::ZERO, Time::ZERO);
             if let Some(process) = &mut machine.process {
                 (process.trap, process.paused_until) = (None, Time::ZERO);
                 process.give(&mut self.env, Input::Reload { without: None });
             }
-            self.start(seat);
+            self.start(node);
         }
     }
 
     pub(crate) fn scrap(&mut self, process: usize) {
-        if let Some(zombie) = self.host_of(process) {
-            self.stop(zombie, Stop::PowerCut, Duration::ZERO);
+        if let Some(replaced) = self.host_of(process) {
+            self.stop(replaced, Stop::PowerCut, Duration::ZERO);
         }
     }
 
-    pub(crate) fn declare(&mut self, lost: Seat, during: Range<Time>) {
-        if self.env.now < during.end && self.env.history.calm_at < during.start {
+    pub(crate) fn declare(&mut self, lost: NodeIndex, during: Range<Time>) {
+        if self.env.now < during.end && self.env.history.healed_at < during.start {
             others(lost)
                 .into_iter()
-                .for_each(|seat| self.give_to_machine(seat, Input::Declare { lost }));
+                .for_each(|node| self.give_to_machine(node, Input::Declare { lost }));
             self.env.after(ms(15), Action::Declare { lost, during });
         }
     }
 
-    fn unlist(&mut self, seat: Seat, plc: usize, span: Duration) {
-        let Some(running) = &self.machines[seat].process else { return };
+    fn unlist(&mut self, node: NodeIndex, plc: usize, span: Duration) {
+        let Some(running) = &self.machines[node].process else { return };
         let process = running.caller.process;
         self.give(process, Input::Reload { without: Some(plc) });
         self.env.after(span, Action::Input { process, input: Input::Reload { without: None } });
     }
 
-    fn set_trap(&mut self, seat: Seat, moment: Moment, interruption: Interruption) {
-        match &mut self.machines[seat].process {
+    fn set_trap(&mut self, node: NodeIndex, moment: Moment, interruption: Interruption) {
+        match &mut self.machines[node].process {
             Some(process) if moment != Moment::Now => {
                 process.trap = Some(Trap { moment, interruption });
             }
-            _ => self.interrupt(seat, interruption),
+            _ => self.interrupt(node, interruption),
         }
     }
 
     /// Stops a node so that its disk can be changed. The boot memo no longer vouches for it.
-    fn lose_data(&mut self, seat: Seat, span: Duration) -> &mut Machine {
+    fn lose_data(&mut self, node: NodeIndex, span: Duration) -> &mut Machine {
         let how = if self.env.rng.bool() { Stop::Killed } else { Stop::PowerCut };
-        self.stop(seat, how, span);
-        self.machines[seat].boot = self.env.rng.u64(..);
-        &mut self.machines[seat]
+        self.stop(node, how, span);
+        self.machines[node].boot = self.env.rng.u64(..);
+        &mut self.machines[node]
     }
 
-    fn replace(&mut self, seat: Seat, audience: Option<Seat>, span: Duration) {
-        self.zombie_audience = audience;
-        self.interrupt(seat, Interruption::Pause(span));
-        let new = Machine::new(seat, &mut self.env);
-        let mut zombie = std::mem::replace(&mut self.machines[seat], new);
-        if let Some(process) = &mut zombie.process {
+    fn replace(&mut self, node: NodeIndex, peer: Option<NodeIndex>, span: Duration) {
+        self.replaced_peer = peer;
+        self.interrupt(node, Interruption::Pause(span));
+        let new = Machine::new(node, &mut self.env);
+        let mut replaced = std::mem::replace(&mut self.machines[node], new);
+        if let Some(process) = &mut replaced.process {
             process.trap = None;
-            self.env.after(span + ZOMBIE_LIFE, Action::Scrap { process: process.caller.process });
-            self.machines.push(zombie);
+            self.env
+                .after(span + REPLACED_RUNS_FOR, Action::Scrap { process: process.caller.process });
+            self.machines.push(replaced);
         }
-        self.start(seat);
+        self.start(node);
     }
 
-    fn both_ways(&mut self, a: Seat, b: Seat, change: impl Fn(&mut Link)) {
+    fn both_ways(&mut self, a: NodeIndex, b: NodeIndex, change: impl Fn(&mut Link)) {
         change(self.env.network.link(a, b));
         change(self.env.network.link(b, a));
     }

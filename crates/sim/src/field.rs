@@ -7,7 +7,7 @@ use std::time::Duration;
 use qgate_cell::Instant;
 use qgate_chain::WriteRef;
 
-use crate::Seat;
+use crate::NodeIndex;
 use crate::clock::{Clock, Time, between, ms};
 use crate::env::{Action, Env, trace};
 use crate::history::Delivery;
@@ -26,9 +26,11 @@ pub(crate) struct Controller {
     busy_until: Time,
     /// Until then, it carries out requests without answering.
     pub(crate) silent_until: Time,
-    /// Until then, no packet passes between it and each seat.
+    /// Until then, no packet passes between it and each node.
     pub(crate) cut_until: [Time; 3],
-    /// Each seat's wire keeps its packets in order.
+    /// Until then, packets between it and each node lie in the network, beyond the fence.
+    pub(crate) stalled_until: [Time; 3],
+    /// Each node's wire keeps its packets in order.
     last_arrival: [Time; 3],
     connections: Vec<usize>,
 }
@@ -37,7 +39,7 @@ pub(crate) struct Controller {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Caller {
     pub(crate) process: usize,
-    pub(crate) seat: Seat,
+    pub(crate) node: NodeIndex,
     pub(crate) clock: Clock,
 }
 
@@ -56,6 +58,7 @@ struct Socket {
 pub(crate) struct Segment {
     number: usize,
     sent: Time,
+    stalled: bool,
     write: Option<(WriteRef, Instant)>,
     pdu: Arc<[u8]>,
 }
@@ -126,7 +129,13 @@ impl Env {
         let state = &mut self.field.sockets[socket];
         let number = state.sent;
         state.sent += 1;
-        state.queue.push_back(Segment { number, sent: self.now, write, pdu: pdu.into() });
+        state.queue.push_back(Segment {
+            number,
+            sent: self.now,
+            stalled: false,
+            write,
+            pdu: pdu.into(),
+        });
         if state.queue.len() == 1 {
             self.transmit(socket);
         }
@@ -138,7 +147,8 @@ impl Env {
         let state = &mut self.field.sockets[socket];
         state.closed = true;
         state.queue.clear();
-        self.after(self.settings.wire_time + delay, Action::Field(FieldAction::Forget { socket }));
+        let noticed = (self.now + self.settings.wire_time + delay).max(self.stall_end(socket));
+        self.at(noticed, Action::Field(FieldAction::Forget { socket }));
     }
 
     /// Resets all of a controller's connections from its own end.
@@ -184,7 +194,8 @@ impl Env {
                 let backoff = between(&mut self.rng, ms(2), ms(60));
                 return self.after(backoff, Action::Field(FieldAction::Retransmit { socket }));
             }
-            let segment = self.field.sockets[socket].queue.pop_front().expect("it has a front");
+            let mut segment = self.field.sockets[socket].queue.pop_front().expect("it has a front");
+            segment.stalled = self.now < self.stall_end(socket);
             self.cross_wire(socket, FieldAction::Arrive { socket, segment });
         }
     }
@@ -193,7 +204,7 @@ impl Env {
         if !self.controller(socket).connections.contains(&socket) {
             return self.tell_caller(socket, LineNews::Reset);
         }
-        let Segment { number, sent, write, pdu } = segment;
+        let Segment { number, sent, stalled, write, pdu } = segment;
         if !self.is_wire_cut(socket) {
             self.field.sockets[socket].acknowledged = number + 1;
         }
@@ -208,7 +219,8 @@ impl Env {
         let (controller, write) = (self.field.sockets[socket].controller, write.map(|pair| pair.0));
         trace!(self, "plc{controller} receives {pdu:02x?} {write:?}");
         let cell = self.settings.cell_of(controller);
-        let delivery = Delivery { sent, arrived: now, controller, cell, write, pdu, answer };
+        let delivery =
+            Delivery { sent, arrived: now, stalled, controller, cell, write, pdu, answer };
         self.history.deliveries.push(delivery);
     }
 
@@ -225,9 +237,9 @@ impl Env {
     }
 
     fn cross_wire(&mut self, socket: usize, action: FieldAction) {
-        let arrival = self.now + self.about(self.settings.wire_time);
-        let seat = self.field.sockets[socket].caller.seat;
-        let last_arrival = &mut self.controller(socket).last_arrival[seat];
+        let arrival = (self.now + self.about(self.settings.wire_time)).max(self.stall_end(socket));
+        let node = self.field.sockets[socket].caller.node;
+        let last_arrival = &mut self.controller(socket).last_arrival[node];
         *last_arrival = arrival.max(*last_arrival);
         let in_order = *last_arrival;
         self.at(in_order, Action::Field(action));
@@ -238,13 +250,18 @@ impl Env {
         if !self.is_wire_cut(socket) {
             let input = Input::Line { controller, socket, news };
             let action = Action::Input { process: caller.process, input };
-            self.after(self.settings.wire_time / 2, action);
+            self.at((self.now + self.settings.wire_time / 2).max(self.stall_end(socket)), action);
         }
+    }
+
+    fn stall_end(&self, socket: usize) -> Time {
+        let Socket { caller, controller, .. } = self.field.sockets[socket];
+        self.field.controllers[controller].stalled_until[caller.node]
     }
 
     fn is_wire_cut(&self, socket: usize) -> bool {
         let Socket { caller, controller, .. } = self.field.sockets[socket];
-        self.now < self.field.controllers[controller].cut_until[caller.seat]
+        self.now < self.field.controllers[controller].cut_until[caller.node]
     }
 
     fn controller(&mut self, socket: usize) -> &mut Controller {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use qgate_cell::{Reply, Ticket};
 use qgate_chain::{Hash, WriteRef};
 
-use crate::Seat;
+use crate::NodeIndex;
 use crate::clock::Time;
 
 /// The record of one run.
@@ -28,7 +28,7 @@ pub struct History {
     /// The spans in which no two running nodes could pass a packet.
     pub outages: Vec<Range<Time>>,
     /// When the faults stopped.
-    pub calm_at: Time,
+    pub healed_at: Time,
     /// When every node next had a write to every controller answered.
     pub served_at: Option<Time>,
     /// When the nodes then agreed on every chain, with nothing outstanding.
@@ -69,6 +69,8 @@ pub struct Delivery {
     pub sent: Time,
     /// When it arrived.
     pub arrived: Time,
+    /// Whether it lay in a stalled link on its way.
+    pub stalled: bool,
     /// The controller.
     pub controller: usize,
     /// The cell of that controller.
@@ -84,13 +86,13 @@ pub struct Delivery {
 /// One cell's chain.
 #[derive(Clone, Debug, Default)]
 pub struct Cell {
-    /// When each seat first had each record on its disk, by the record's index and tag.
+    /// When each node first had each record on its disk, by the record's index and tag.
     pub flushes: HashMap<WriteRef, [Option<Time>; 3]>,
     /// Each time that a node took more of the chain for committed.
     pub commits: Vec<Commit>,
     /// The nodes that stopped because they saw two chains.
-    pub halted: Vec<Seat>,
-    /// Each seat's disk at the end: its sealed history, then its log.
+    pub halted: Vec<NodeIndex>,
+    /// Each node's disk at the end: its sealed history, then its log.
     pub copies: [Vec<Entry>; 3],
     /// The writes whose fate some boot memo holds at the end.
     pub remembered: Vec<WriteRef>,
@@ -102,7 +104,7 @@ pub struct Commit {
     /// When it came to believe it.
     pub at: Time,
     /// The node.
-    pub seat: Seat,
+    pub node: NodeIndex,
     /// The record.
     pub last: WriteRef,
 }
@@ -120,7 +122,7 @@ pub struct Entry {
 #[derive(Clone, Debug)]
 pub struct Process {
     /// The node.
-    pub seat: Seat,
+    pub node: NodeIndex,
     /// How it stopped, if it did.
     pub stop: Option<Stop>,
     /// The bytes that its engine held at the end of the run, if it ran until then.
@@ -149,7 +151,7 @@ impl Request {
 }
 
 impl Cell {
-    /// How many seats had flushed `record` by `time`.
+    /// How many nodes had flushed `record` by `time`.
     pub fn flushed_copies(&self, record: WriteRef, time: Time) -> usize {
         let times = self.flushes.get(&record).into_iter().flatten().flatten();
         times.filter(|&&flushed| flushed <= time).count()

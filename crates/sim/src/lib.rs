@@ -32,17 +32,17 @@ pub use clock::{Time, ms, us};
 pub use fault::{Fault, Moment};
 pub use history::History;
 pub use nemesis::{Failure, fuzz_seed, run_seed};
-pub use network::Weather;
+pub use network::LinkQuality;
 pub use settings::{Load, Settings};
 pub use world::World;
 
-/// One of the three nodes, from 0 to 2. A seat outlives the machines and processes that fill it.
-pub type Seat = usize;
+/// One of the three nodes, from 0 to 2. A node outlives its processes, and even its machine.
+pub type NodeIndex = usize;
 
-/// Every seat.
-pub const SEATS: [Seat; 3] = [0, 1, 2];
+/// Every node.
+pub const NODES: [NodeIndex; 3] = [0, 1, 2];
 
-/// The two seats other than `seat`.
-pub fn others(seat: Seat) -> [Seat; 2] {
-    [(seat + 1) % 3, (seat + 2) % 3]
+/// The two nodes other than `node`.
+pub fn others(node: NodeIndex) -> [NodeIndex; 2] {
+    [(node + 1) % 3, (node + 2) % 3]
 }

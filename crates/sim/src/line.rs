@@ -158,7 +158,7 @@ impl Line {
                 return self.finish(step, job, WriteResult::NotSent(DropReason::ControllerBusy));
             }
             Job::Write(permit) => {
-                trace!(step.env, "{} sends {:?}", NODE_NAMES[self.caller.seat], permit.write());
+                trace!(step.env, "{} sends {:?}", NODE_NAMES[self.caller.node], permit.write());
                 let write = Some((permit.write(), permit.deadline()));
                 step.env.send_request(socket, write, permit.pdu())
             }
@@ -207,7 +207,7 @@ impl Line {
     fn finish(&self, step: &mut Step<'_>, job: Job, result: WriteResult<'_>) {
         match (job, result) {
             (Job::Write(permit), _) => {
-                let name = NODE_NAMES[self.caller.seat];
+                let name = NODE_NAMES[self.caller.node];
                 trace!(step.env, "{name} learns of {:?}: {result:02x?}", permit.write());
                 step.engine.handle_write_result(step.now, permit, result);
             }
@@ -220,7 +220,7 @@ impl Line {
     }
 
     fn report_reach(&self, step: &mut Step<'_>, reached: bool) {
-        let name = NODE_NAMES[self.caller.seat];
+        let name = NODE_NAMES[self.caller.node];
         trace!(step.env, "{name} reaches plc{}: {reached}", self.controller);
         step.engine.handle_reach(step.now, self.id, reached);
     }

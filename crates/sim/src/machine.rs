@@ -3,7 +3,7 @@
 use qgate_cell::Identity;
 use qgate_chain::{Record, WriteRef};
 
-use crate::Seat;
+use crate::NodeIndex;
 use crate::clock::{Clock, Time, ms};
 use crate::disk::{Disk, Journal, Notes, appended};
 use crate::env::{Action, Env, trace};
@@ -16,7 +16,7 @@ use crate::settings::NODE_NAMES;
 const KEEPALIVE: Time = ms(150);
 
 pub(crate) struct Machine {
-    pub(crate) seat: Seat,
+    pub(crate) node: NodeIndex,
     pub(crate) clock: Clock,
     pub(crate) disk: Disk,
     /// Copies of the disk at earlier times.
@@ -32,9 +32,9 @@ pub(crate) struct Machine {
 
 impl Machine {
     /// A new machine with an empty disk.
-    pub(crate) fn new(seat: Seat, env: &mut Env) -> Self {
+    pub(crate) fn new(node: NodeIndex, env: &mut Env) -> Self {
         Self {
-            seat,
+            node,
             clock: Clock::boot(env.now, env.settings.wall_error, &mut env.rng),
             disk: Disk::default(),
             backups: Vec::new(),
@@ -51,8 +51,8 @@ impl Machine {
     }
 
     pub(crate) fn start(&mut self, env: &mut Env) {
-        let (seat, number) = (self.seat, env.history.processes.len());
-        env.history.processes.push(history::Process { seat, stop: None, heap_bytes: None });
+        let (node, number) = (self.node, env.history.processes.len());
+        env.history.processes.push(history::Process { node, stop: None, heap_bytes: None });
         let mut restored = self.disk.open(&env.cell_ids, &mut env.rng);
         for ((cell, write), progress) in &self.notes {
             restored[env.cell_number(*cell)].notes.push((*write, progress.clone()));
@@ -62,19 +62,19 @@ impl Machine {
             let damage = if found.damaged { ", damaged" } else { "" };
             trace!(
                 env,
-                "{} starts: cell{cell} has {sealed}+{logged} records{damage}", NODE_NAMES[seat]
+                "{} starts: cell{cell} has {sealed}+{logged} records{damage}", NODE_NAMES[node]
             );
             // Start-up flushes whatever it finds.
             let mut head = found.base.head();
             for (index, body) in (sealed..).zip(&found.records) {
                 head = head.link(body);
-                env.note_flushed(seat, cell, WriteRef { index, tag: head.tag() });
+                env.note_flushed(node, cell, WriteRef { index, tag: head.tag() });
             }
         }
-        let name = NODE_NAMES[seat].to_owned();
+        let name = NODE_NAMES[node].to_owned();
         let identity = Identity { name, incarnation: env.rng.u64(..), boot: self.boot };
         let journal = Journal { batch: Vec::new(), notes: std::mem::take(&mut self.notes) };
-        let caller = Caller { process: number, seat, clock: self.clock };
+        let caller = Caller { process: number, node, clock: self.clock };
         self.process = Some(Process::new(env, caller, identity, journal, restored));
         let first_seal = env.about(env.settings.seal_every);
         env.after(first_seal, Action::Seal { process: number });
@@ -83,7 +83,7 @@ impl Machine {
     /// Ends the process, if there is one, and for a power cut the boot too.
     pub(crate) fn stop(&mut self, env: &mut Env, how: Stop) {
         if let Some(mut process) = self.process.take() {
-            trace!(env, "{} stops: {how:?}", NODE_NAMES[self.seat]);
+            trace!(env, "{} stops: {how:?}", NODE_NAMES[self.node]);
             env.history.processes[process.caller.process].stop = Some(how);
             self.notes = std::mem::take(&mut process.engine.journal().notes);
             self.disk.tear(&process.flushing.take().unwrap_or_default(), &mut env.rng);
@@ -106,8 +106,8 @@ impl Machine {
         let batch = process.flushing.take().expect("a flush was started");
         self.disk.flush(&batch);
         for (cell, record, body) in appended(&batch) {
-            trace!(env, "{} flushed {}: {}", NODE_NAMES[self.seat], record.index, describe(body));
-            env.note_flushed(self.seat, env.cell_number(cell), record);
+            trace!(env, "{} flushed {}: {}", NODE_NAMES[self.node], record.index, describe(body));
+            env.note_flushed(self.node, env.cell_number(cell), record);
         }
         process.give(env, Input::Flushed);
     }

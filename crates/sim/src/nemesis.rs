@@ -10,10 +10,10 @@ use crate::check::Violation;
 use crate::clock::{between, ms, us};
 use crate::fault::{Fault, Moment};
 use crate::history::History;
-use crate::network::Weather;
+use crate::network::LinkQuality;
 use crate::settings::{Settings, pick};
 use crate::world::World;
-use crate::{SEATS, Seat, others};
+use crate::{NODES, NodeIndex, others};
 
 /// Why a run failed.
 #[derive(Debug)]
@@ -28,7 +28,7 @@ pub enum Failure {
 pub fn run_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);
     let settings = Settings { trace, ..Settings::draw(&mut rng) };
-    guard(|| Nemesis::torment(settings, rng).verdict())?.map_err(Failure::Violation)
+    guard(|| Nemesis::run(settings, rng).verdict())?.map_err(Failure::Violation)
 }
 
 /// Like [`run_seed`], but with peers whose packets are sometimes altered. No promise holds against
@@ -36,8 +36,8 @@ pub fn run_seed(seed: u64, trace: bool) -> Result<History, Failure> {
 pub fn fuzz_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);
     let mut settings = Settings { trace, ..Settings::draw(&mut rng) };
-    settings.weather.garbled = pick(&mut rng, &[0.003, 0.03, 0.3]);
-    guard(|| Nemesis::torment(settings, rng).env.history)
+    settings.links.garbled = pick(&mut rng, &[0.003, 0.03, 0.3]);
+    guard(|| Nemesis::run(settings, rng).env.history)
 }
 
 fn guard<T>(run: impl FnOnce() -> T) -> Result<T, Failure> {
@@ -57,7 +57,7 @@ struct Nemesis {
 #[derive(Clone, Copy)]
 enum Loss {
     /// It counts until the node has recovered.
-    Disk(Seat),
+    Disk(NodeIndex),
     /// It counts until the operator has stopped and all three are members again.
     Declared { until: Duration },
     /// Two machines have had one name, and nobody can say which holds the promises.
@@ -65,7 +65,7 @@ enum Loss {
 }
 
 /// A family of faults. Each run draws from only a few, which reaches deeper than an even mix.
-type Family = fn(&mut Nemesis, Seat, Duration);
+type Family = fn(&mut Nemesis, NodeIndex, Duration);
 
 const FAMILIES: [Family; 12] = [
     Nemesis::pause,
@@ -77,13 +77,13 @@ const FAMILIES: [Family; 12] = [
     Nemesis::lose_machine,
     Nemesis::cut,
     Nemesis::delay,
-    Nemesis::storm,
-    Nemesis::upset_controller,
+    Nemesis::degrade,
+    Nemesis::disturb_controller,
     Nemesis::step_wall,
 ];
 
 impl Nemesis {
-    fn torment(settings: Settings, mut rng: Rng) -> World {
+    fn run(settings: Settings, mut rng: Rng) -> World {
         let families = (0..rng.usize(2..=6)).map(|_| pick(&mut rng, &FAMILIES)).collect::<Vec<_>>();
         let mut nemesis = Self { world: World::new(settings, rng.u64(..)), rng, lost: None };
         nemesis.world.set_loaded(true);
@@ -98,10 +98,10 @@ impl Nemesis {
         }
         let end = nemesis.world.now() + length;
         while nemesis.world.now() < end {
-            let seat = nemesis.stalk(pace);
+            let node = nemesis.await_victim(pace);
             let span = pick(&mut nemesis.rng, &[ms(10), ms(60), pace * 2]);
             let span = between(&mut nemesis.rng, us(500), span);
-            pick(&mut nemesis.rng, &families)(&mut nemesis, seat, span);
+            pick(&mut nemesis.rng, &families)(&mut nemesis, node, span);
         }
         nemesis.world.run_for(between(&mut nemesis.rng, us(1), ms(100)));
         nemesis.world
@@ -109,11 +109,11 @@ impl Nemesis {
 
     /// Waits for the time of the next fault, and chooses its victim. Many come on the heels of
     /// the last, or in the middle of the election or recovery that it caused.
-    fn stalk(&mut self, pace: Duration) -> Seat {
+    fn await_victim(&mut self, pace: Duration) -> NodeIndex {
         if self.rng.u8(..3) == 0 {
             let changes = (0..self.rng.u8(1..4)).map(|_| self.world.run_until_change(ms(25)));
-            if let Some(seat) = changes.last().flatten().filter(|_| self.rng.bool()) {
-                return seat;
+            if let Some(node) = changes.last().flatten().filter(|_| self.rng.bool()) {
+                return node;
             }
         } else {
             let gap = pick(&mut self.rng, &[ms(3), pace, pace]);
@@ -132,123 +132,123 @@ impl Nemesis {
         self.world.inject(pick(&mut self.rng, faults), span);
     }
 
-    fn may_lose(&self, seat: Seat) -> bool {
-        let all_active = || SEATS.into_iter().all(|seat| self.world.is_active(seat));
+    fn may_lose(&self, node: NodeIndex) -> bool {
+        let all_active = || NODES.into_iter().all(|node| self.world.is_active(node));
         match self.lost {
             None => true,
-            Some(Loss::Disk(lost)) => lost == seat || self.world.is_active(lost),
+            Some(Loss::Disk(lost)) => lost == node || self.world.is_active(lost),
             Some(Loss::Declared { until }) => self.world.now() > until + ms(300) && all_active(),
             Some(Loss::Replaced) => false,
         }
     }
 
-    fn pause(&mut self, seat: Seat, span: Duration) {
+    fn pause(&mut self, node: NodeIndex, span: Duration) {
         let moment = self.moment();
-        self.world.inject(Fault::Pause(seat, moment), span);
+        self.world.inject(Fault::Pause(node, moment), span);
     }
 
-    fn crash(&mut self, seat: Seat, span: Duration) {
+    fn crash(&mut self, node: NodeIndex, span: Duration) {
         let moment = self.moment();
-        self.one_of(&[Fault::Kill(seat, moment), Fault::PowerCut(seat, moment)], span);
+        self.one_of(&[Fault::Kill(node, moment), Fault::PowerCut(node, moment)], span);
     }
 
-    fn blackout(&mut self, seat: Seat, span: Duration) {
-        let spared = self.rng.bool().then_some(seat);
-        for seat in SEATS.into_iter().filter(|&seat| Some(seat) != spared) {
+    fn blackout(&mut self, node: NodeIndex, span: Duration) {
+        let spared = self.rng.bool().then_some(node);
+        for node in NODES.into_iter().filter(|&node| Some(node) != spared) {
             let span = between(&mut self.rng, us(1), span);
             self.one_of(
-                &[Fault::Kill(seat, Moment::Now), Fault::PowerCut(seat, Moment::Now)],
+                &[Fault::Kill(node, Moment::Now), Fault::PowerCut(node, Moment::Now)],
                 span,
             );
         }
     }
 
-    fn shut_down(&mut self, seat: Seat, span: Duration) {
-        self.world.inject(Fault::Shutdown(seat), span);
+    fn shut_down(&mut self, node: NodeIndex, span: Duration) {
+        self.world.inject(Fault::Shutdown(node), span);
     }
 
-    fn stall_disk(&mut self, seat: Seat, span: Duration) {
-        self.world.inject(Fault::StallDisk(seat), span);
+    fn stall_disk(&mut self, node: NodeIndex, span: Duration) {
+        self.world.inject(Fault::StallDisk(node), span);
     }
 
-    fn lose_disk(&mut self, seat: Seat, span: Duration) {
-        if self.rng.u8(..3) == 0 || !self.may_lose(seat) {
-            return SEATS.into_iter().for_each(|seat| self.world.back_up(seat));
+    fn lose_disk(&mut self, node: NodeIndex, span: Duration) {
+        if self.rng.u8(..3) == 0 || !self.may_lose(node) {
+            return NODES.into_iter().for_each(|node| self.world.back_up(node));
         }
-        self.lost = Some(Loss::Disk(seat));
-        self.one_of(&[Fault::Wipe(seat), Fault::RollBack(seat), Fault::Corrupt(seat)], span);
+        self.lost = Some(Loss::Disk(node));
+        self.one_of(&[Fault::Wipe(node), Fault::RollBack(node), Fault::Corrupt(node)], span);
     }
 
-    fn lose_machine(&mut self, seat: Seat, span: Duration) {
-        if !self.may_lose(seat) {
+    fn lose_machine(&mut self, node: NodeIndex, span: Duration) {
+        if !self.may_lose(node) {
             return;
         }
         if self.rng.u8(..3) == 0 {
             self.lost = Some(Loss::Replaced);
-            let audience = self.rng.bool().then(|| pick(&mut self.rng, &others(seat)));
-            return self.world.inject(Fault::Replace(seat, audience), span);
+            let peer = self.rng.bool().then(|| pick(&mut self.rng, &others(node)));
+            return self.world.inject(Fault::Replace(node, peer), span);
         }
         // The operator may be wrong: the node may be only paused or cut off.
         let (span, now) = (span + ms(100), Moment::Now);
         let away = [
-            Fault::PowerCut(seat, now),
-            Fault::Wipe(seat),
-            Fault::Pause(seat, now),
-            Fault::Isolate(seat),
+            Fault::PowerCut(node, now),
+            Fault::Wipe(node),
+            Fault::Pause(node, now),
+            Fault::Isolate(node),
         ];
         self.one_of(&away, span);
-        let rebooted = pick(&mut self.rng, &others(seat));
+        let rebooted = pick(&mut self.rng, &others(node));
         self.world.inject(Fault::PowerCut(rebooted, now), span / 8);
-        self.world.inject(Fault::DeclareLost(seat), span);
+        self.world.inject(Fault::DeclareLost(node), span);
         self.lost = Some(Loss::Declared { until: self.world.now() + span });
     }
 
-    fn cut(&mut self, seat: Seat, span: Duration) {
-        let peer = pick(&mut self.rng, &others(seat));
-        let (out, back) = (Fault::CutOneWay(seat, peer), Fault::CutOneWay(peer, seat));
+    fn cut(&mut self, node: NodeIndex, span: Duration) {
+        let peer = pick(&mut self.rng, &others(node));
+        let (out, back) = (Fault::CutOneWay(node, peer), Fault::CutOneWay(peer, node));
         match self.rng.u8(..4) {
-            0 => others(seat)
+            0 => others(node)
                 .into_iter()
-                .for_each(|peer| self.world.inject(Fault::CutLink(seat, peer), span)),
-            _ => self.one_of(&[out, back, Fault::CutLink(seat, peer), Fault::Isolate(seat)], span),
+                .for_each(|peer| self.world.inject(Fault::CutLink(node, peer), span)),
+            _ => self.one_of(&[out, back, Fault::CutLink(node, peer), Fault::Isolate(node)], span),
         }
     }
 
-    fn delay(&mut self, seat: Seat, span: Duration) {
-        let peer = pick(&mut self.rng, &others(seat));
-        let (out, back) = (Fault::HoldLink(seat, peer), Fault::HoldLink(peer, seat));
-        self.one_of(&[out, back, Fault::ResetLink(seat, peer)], span);
+    fn delay(&mut self, node: NodeIndex, span: Duration) {
+        let peer = pick(&mut self.rng, &others(node));
+        let (out, back) = (Fault::HoldLink(node, peer), Fault::HoldLink(peer, node));
+        self.one_of(&[out, back, Fault::ResetLink(node, peer)], span);
     }
 
-    fn storm(&mut self, _: Seat, span: Duration) {
+    fn degrade(&mut self, _: NodeIndex, span: Duration) {
         let shares = [0.0, 0.02, 0.3];
-        let weather = Weather {
+        let links = LinkQuality {
             latency: pick(&mut self.rng, &[us(200), ms(3), ms(15)]),
             loss: pick(&mut self.rng, &shares),
             repeats: pick(&mut self.rng, &shares),
-            strays: pick(&mut self.rng, &shares),
-            ..self.world.env.settings.weather
+            reordered: pick(&mut self.rng, &shares),
+            ..self.world.env.settings.links
         };
-        self.world.inject(Fault::Storm(weather), span * 2);
+        self.world.inject(Fault::Degrade(links), span * 2);
     }
 
-    fn upset_controller(&mut self, seat: Seat, span: Duration) {
+    fn disturb_controller(&mut self, node: NodeIndex, span: Duration) {
         let plc = self.rng.usize(..self.world.env.settings.controllers());
-        let cut = Fault::CutController(seat, plc);
+        let cut = Fault::CutController(node, plc);
         let faults = [
             cut,
             cut,
             Fault::StallController(plc),
             Fault::MuteController(plc),
             Fault::HangUp(plc),
-            Fault::Unlist(seat, plc),
+            Fault::Unlist(node, plc),
         ];
         self.one_of(&faults, span);
     }
 
-    fn step_wall(&mut self, seat: Seat, span: Duration) {
+    fn step_wall(&mut self, node: NodeIndex, span: Duration) {
         let seconds = pick(&mut self.rng, &[-86_400, -11, -1, 1, 11, 86_400]);
-        self.world.inject(Fault::StepWall(seat, seconds), span);
+        self.world.inject(Fault::StepWall(node, seconds), span);
     }
 }
 

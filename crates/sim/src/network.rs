@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::Seat;
+use crate::NodeIndex;
 use crate::clock::{Time, between, ms};
 use crate::env::{Action, Env};
 use crate::field::Caller;
 
 /// How the links treat packets.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct LinkQuality {
     /// A packet takes from half of this to all of it.
     pub latency: Duration,
     /// The share of packets that are lost.
@@ -19,7 +19,7 @@ pub struct Weather {
     /// The share that arrive twice.
     pub repeats: f64,
     /// The share that arrive out of order, up to 300 ms late.
-    pub strays: f64,
+    pub reordered: f64,
     /// The share that are altered, which only a faulty peer can do.
     pub garbled: f64,
 }
@@ -28,11 +28,11 @@ pub struct Weather {
 #[derive(Default)]
 pub(crate) struct Network {
     links: [[Link; 3]; 3],
-    /// Weather that replaces the usual until some time.
-    pub(crate) storm: Option<(Weather, Time)>,
+    /// A quality that replaces the usual until some time.
+    pub(crate) degraded: Option<(LinkQuality, Time)>,
 }
 
-/// One direction between two seats.
+/// One direction between two nodes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Link {
     /// Until then, packets vanish.
@@ -44,7 +44,7 @@ pub(crate) struct Link {
     last_arrival: Time,
 }
 
-impl Weather {
+impl LinkQuality {
     /// Every packet arrives once, in order.
     pub fn clear(latency: Duration) -> Self {
         Self { latency, ..Self::default() }
@@ -52,37 +52,37 @@ impl Weather {
 }
 
 impl Network {
-    pub(crate) fn link(&mut self, from: Seat, to: Seat) -> &mut Link {
+    pub(crate) fn link(&mut self, from: NodeIndex, to: NodeIndex) -> &mut Link {
         &mut self.links[from][to]
     }
 
-    pub(crate) fn is_cut(&self, from: Seat, to: Seat, now: Time) -> bool {
+    pub(crate) fn is_cut(&self, from: NodeIndex, to: NodeIndex, now: Time) -> bool {
         now < self.links[from][to].cut_until
     }
 }
 
 impl Env {
-    /// Puts a packet on a link, where the weather decides its fate.
-    pub(crate) fn send_packet(&mut self, from: Caller, to: Seat, mut bytes: Vec<u8>) {
-        let weather = match self.network.storm {
-            Some((storm, until)) if self.now < until => storm,
-            _ => self.settings.weather,
+    /// Puts a packet on a link, whose quality decides its fate.
+    pub(crate) fn send_packet(&mut self, from: Caller, to: NodeIndex, mut bytes: Vec<u8>) {
+        let links = match self.network.degraded {
+            Some((degraded, until)) if self.now < until => degraded,
+            _ => self.settings.links,
         };
-        if self.network.is_cut(from.seat, to, self.now) || self.chance(weather.loss) {
+        if self.network.is_cut(from.node, to, self.now) || self.chance(links.loss) {
             return;
         }
-        if self.chance(weather.garbled) {
+        if self.chance(links.garbled) {
             garble(&mut bytes, &mut self.rng);
         }
-        let stray_at = self.now + between(&mut self.rng, weather.latency, ms(300));
-        if self.chance(weather.strays) {
-            return self.at(stray_at, Action::Packet { from, to, bytes });
+        let late_at = self.now + between(&mut self.rng, links.latency, ms(300));
+        if self.chance(links.reordered) {
+            return self.at(late_at, Action::Packet { from, to, bytes });
         }
-        if self.chance(weather.repeats) {
-            self.at(stray_at, Action::Packet { from, to, bytes: bytes.clone() });
+        if self.chance(links.repeats) {
+            self.at(late_at, Action::Packet { from, to, bytes: bytes.clone() });
         }
-        let arrival = self.now + self.about(weather.latency);
-        let link = self.network.link(from.seat, to);
+        let arrival = self.now + self.about(links.latency);
+        let link = self.network.link(from.node, to);
         link.last_arrival = arrival.max(link.last_arrival).max(link.held_until);
         let in_order = link.last_arrival;
         self.at(in_order, Action::Packet { from, to, bytes });

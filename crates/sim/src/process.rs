@@ -19,7 +19,7 @@ use crate::history::{Commit, History};
 use crate::line::{Line, LineNews, Step};
 use crate::settings::{NODE_NAMES, controller_name};
 use crate::station::station_of;
-use crate::{Seat, others};
+use crate::{NodeIndex, others};
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
 
@@ -48,7 +48,7 @@ pub(crate) struct Process {
     unread: VecDeque<Input>,
     /// Read, but not yet handed to the engine.
     read: VecDeque<Input>,
-    peers: [(Seat, PeerId); 2],
+    peers: [(NodeIndex, PeerId); 2],
     lines: Vec<Line>,
     to_attend: Vec<usize>,
     committed: Vec<u64>,
@@ -58,13 +58,13 @@ pub(crate) struct Process {
 #[derive(Debug)]
 pub(crate) enum Input {
     Request { number: usize, arrival: Now },
-    Packet { from: Seat, bytes: Vec<u8> },
-    LinkDown { peer: Seat },
+    Packet { from: NodeIndex, bytes: Vec<u8> },
+    LinkDown { peer: NodeIndex },
     Line { controller: usize, socket: usize, news: LineNews },
     Flushed,
     Sealed { cell: CellId, len: u64 },
     Installed { cell: CellId, summary: Summary, last_sealed: Vec<Box<[u8]>> },
-    Declare { lost: Seat },
+    Declare { lost: NodeIndex },
     Leave,
     Reload { without: Option<usize> },
 }
@@ -92,7 +92,7 @@ impl Process {
     ) -> Self {
         let (settings, now) = (&env.settings, caller.clock.read(env.now));
         let mut engine = Engine::new(now, identity, settings.timing, journal);
-        let peers = others(caller.seat).map(|seat| (seat, engine.add_peer(NODE_NAMES[seat])));
+        let peers = others(caller.node).map(|node| (node, engine.add_peer(NODE_NAMES[node])));
         for (cell, restored) in restored.into_iter().enumerate() {
             let id = engine.add_cell(now, settings.cell_config(cell), restored);
             let text = format!("process {}", caller.process);
@@ -220,7 +220,7 @@ impl Process {
             Input::Request { number, arrival } => self.take_request(env, number, arrival),
             Input::Packet { from, bytes } => {
                 let result = self.engine.handle_packet(now, self.peer(from), &bytes);
-                let garbled = env.settings.weather.garbled > 0.0;
+                let garbled = env.settings.links.garbled > 0.0;
                 assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
             }
             Input::LinkDown { peer } => self.engine.handle_link_down(now, self.peer(peer)),
@@ -285,11 +285,11 @@ impl Process {
             }
             Some(Event::Changed(cell)) => {
                 trace!(env, "{}", self.describe(env, cell));
-                env.changed = Some(self.caller.seat);
+                env.changed = Some(self.caller.node);
             }
             Some(Event::Halted { cell, .. }) => {
                 let cell = env.cell_number(cell);
-                env.history.cells[cell].halted.push(self.caller.seat);
+                env.history.cells[cell].halted.push(self.caller.node);
             }
             None => {
                 let Some(line) = self.to_attend.pop() else { return Stage::Flush };
@@ -319,7 +319,7 @@ impl Process {
     }
 
     fn send_packet(&mut self, env: &mut Env, peer: usize) -> bool {
-        let ((to, id), from, mut packet) = (self.peers[peer], self.caller.seat, Vec::new());
+        let ((to, id), from, mut packet) = (self.peers[peer], self.caller.node, Vec::new());
         let has_room = env.network.link(from, to).full_until <= env.now;
         let due = has_room && self.engine.poll_packet(self.now, id, &mut packet);
         if due {
@@ -332,7 +332,7 @@ impl Process {
     fn sleep(&mut self, env: &mut Env) {
         let clock = self.caller.clock;
         let packets = self.peers.map(|(to, id)| {
-            let room_at = env.network.link(self.caller.seat, to).full_until;
+            let room_at = env.network.link(self.caller.node, to).full_until;
             clock.when(self.engine.packet_due_at(id)).max(room_at)
         });
         let timers = self.lines.iter().map(Line::due).chain(packets);
@@ -349,7 +349,7 @@ impl Process {
             assert!(summary.len() >= *known, "a commit was taken back");
             if std::mem::replace(known, summary.len()) < summary.len() {
                 let last = WriteRef { index: summary.len() - 1, tag: summary.head().tag() };
-                let commit = Commit { at: env.now, seat: self.caller.seat, last };
+                let commit = Commit { at: env.now, node: self.caller.node, last };
                 env.history.cells[cell].commits.push(commit);
             }
         }
@@ -374,11 +374,11 @@ impl Process {
         format!("{name} sees cell{cell}: {phase:?}, term {term}, leader {leader}")
     }
 
-    fn peer(&self, seat: Seat) -> PeerId {
-        self.peers[usize::from(self.peers[1].0 == seat)].1
+    fn peer(&self, node: NodeIndex) -> PeerId {
+        self.peers[usize::from(self.peers[1].0 == node)].1
     }
 
     fn name(&self) -> &'static str {
-        NODE_NAMES[self.caller.seat]
+        NODE_NAMES[self.caller.node]
     }
 }

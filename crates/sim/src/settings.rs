@@ -6,16 +6,16 @@ use fastrand::Rng;
 use qgate_cell::{CellConfig, CellId, ControllerConfig, Timing};
 
 use crate::clock::{between, ms, us};
-use crate::network::Weather;
-use crate::{SEATS, Seat};
+use crate::network::LinkQuality;
+use crate::{NODES, NodeIndex};
 
-/// The nodes' names, by seat.
+/// The nodes' names, by node.
 pub(crate) const NODE_NAMES: [&str; 3] = ["a", "b", "c"];
 
 /// Everything about a plant that stays the same during a run.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// How many cells the three nodes guard. Cell `n` prefers seat `n % 3` as its leader.
+    /// How many cells the three nodes guard. Cell `n` prefers node `n % 3` as its leader.
     pub cells: usize,
     /// How many controllers each cell has. They are numbered through the whole plant.
     pub controllers_per_cell: usize,
@@ -24,7 +24,7 @@ pub struct Settings {
     /// What the stations send.
     pub load: Load,
     /// The links between nodes, when all is well.
-    pub weather: Weather,
+    pub links: LinkQuality,
     /// How far a machine's wall clock may be from true time. More than zero.
     pub wall_error: Duration,
     /// A flush takes from half of this to all of it.
@@ -82,7 +82,7 @@ impl Default for Settings {
                 padding: 0,
                 patience: ms(500),
             },
-            weather: Weather::clear(us(200)),
+            links: LinkQuality::clear(us(200)),
             wall_error: ms(2_000),
             flush_time: ms(1),
             seal_every: ms(200),
@@ -122,7 +122,7 @@ impl Settings {
                 padding: pick(rng, &[0, 0, 248]),
                 patience: between(rng, ms(30), ms(150)),
             },
-            weather: Weather::clear(pick(rng, &[us(100), us(500), ms(2)])),
+            links: LinkQuality::clear(pick(rng, &[us(100), us(500), ms(2)])),
             flush_time: pick(rng, &[us(200), ms(2), ms(6)]),
             seal_every: pick(rng, &[ms(20), ms(100), ms(1000)]),
             wire_time: pick(rng, &[us(100), ms(1), ms(4)]),
@@ -151,7 +151,7 @@ impl Settings {
         let controllers = (0..self.controllers()).filter(|&number| self.cell_of(number) == cell);
         CellConfig {
             name: cell_name(cell),
-            members: SEATS.map(|rank| NODE_NAMES[(cell + rank) % 3].to_owned()),
+            members: NODES.map(|rank| NODE_NAMES[(cell + rank) % 3].to_owned()),
             controllers: controllers
                 .map(|number| ControllerConfig {
                     name: controller_name(number),
@@ -163,7 +163,7 @@ impl Settings {
     }
 }
 
-pub(crate) fn seat_of(name: &str) -> Option<Seat> {
+pub(crate) fn node_named(name: &str) -> Option<NodeIndex> {
     NODE_NAMES.iter().position(|&node| node == name)
 }
 

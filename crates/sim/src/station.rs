@@ -11,7 +11,7 @@ use crate::history::Request;
 use crate::process::Input;
 use crate::settings::{NODE_NAMES, Settings};
 use crate::world::World;
-use crate::{SEATS, Seat};
+use crate::{NODES, NodeIndex};
 
 const READ_REGISTERS: u8 = 3;
 const WRITE_REGISTER: u8 = 6;
@@ -20,7 +20,7 @@ const VENDOR_FUNCTION: u8 = 0x41;
 
 /// A client of one controller.
 pub(crate) struct Station {
-    home: Seat,
+    home: NodeIndex,
     controller: usize,
     fixed_id: bool,
     connection: Option<Connection>,
@@ -37,9 +37,9 @@ struct Connection {
 }
 
 impl Station {
-    /// One for each controller on each seat. Station `3 * controller + seat` is at home on `seat`.
+    /// One for each controller on each node. Station `3 * controller + node` is at home on `node`.
     pub(crate) fn all(settings: &Settings, rng: &mut Rng) -> Vec<Self> {
-        let places = (0..settings.controllers()).flat_map(|plc| SEATS.map(|seat| (plc, seat)));
+        let places = (0..settings.controllers()).flat_map(|plc| NODES.map(|node| (plc, node)));
         places
             .map(|(controller, home)| Self {
                 home,
@@ -65,16 +65,16 @@ pub(crate) fn station_of(request: &Request) -> usize {
 }
 
 impl World {
-    /// Sends one write to `controller` from its station on `seat`, and returns the request's
+    /// Sends one write to `controller` from its station on `node`, and returns the request's
     /// number, unless no node is running.
-    pub fn write(&mut self, seat: Seat, controller: usize) -> Option<usize> {
+    pub fn write(&mut self, node: NodeIndex, controller: usize) -> Option<usize> {
         let pdu = [&[WRITE_REGISTERS, 0, 0, 0, 2, 4], &self.serial()[..]].concat();
-        self.send_at_home(seat, controller, pdu.into())
+        self.send_at_home(node, controller, pdu.into())
     }
 
     /// Like [`Self::write`], with a poll.
-    pub fn poll(&mut self, seat: Seat, controller: usize) -> Option<usize> {
-        self.send_at_home(seat, controller, self.poll_pdu())
+    pub fn poll(&mut self, node: NodeIndex, controller: usize) -> Option<usize> {
+        self.send_at_home(node, controller, self.poll_pdu())
     }
 
     /// Closes the connection on which a request was sent, so that its answer can't be delivered.
@@ -88,11 +88,11 @@ impl World {
         self.send(station_of(first), first.ticket.transaction, first.pdu.clone())
     }
 
-    /// The same, over a new connection to the node on `seat`.
-    pub fn resend_through(&mut self, seat: Seat, request: usize) -> Option<usize> {
+    /// The same, over a new connection to the node on `node`.
+    pub fn resend_through(&mut self, node: NodeIndex, request: usize) -> Option<usize> {
         let station = station_of(&self.env.history.requests[request]);
         let id = self.env.history.requests.len() as u64;
-        self.env.stations[station].connection = Some(self.connect(seat, id)?);
+        self.env.stations[station].connection = Some(self.connect(node, id)?);
         self.resend(request)
     }
 
@@ -151,9 +151,14 @@ impl World {
         [READ_REGISTERS, high, low, 0, 1].into()
     }
 
-    fn send_at_home(&mut self, seat: Seat, controller: usize, pdu: Arc<[u8]>) -> Option<usize> {
-        let station = 3 * controller + seat;
-        let at_home = |open: &Connection| self.env.history.processes[open.process].seat == seat;
+    fn send_at_home(
+        &mut self,
+        node: NodeIndex,
+        controller: usize,
+        pdu: Arc<[u8]>,
+    ) -> Option<usize> {
+        let station = 3 * controller + node;
+        let at_home = |open: &Connection| self.env.history.processes[open.process].node == node;
         self.env.stations[station].connection.take_if(|open| !at_home(open));
         self.send_new(station, pdu)
     }
@@ -192,7 +197,7 @@ impl World {
             replies: Vec::new(),
             heard: false,
         };
-        let name = NODE_NAMES[self.env.history.processes[request.process].seat];
+        let name = NODE_NAMES[self.env.history.processes[request.process].node];
         trace!(
             self.env,
             "request {number} from {} reaches {name}: {:02x?}", request.source, request.pdu
@@ -209,10 +214,10 @@ impl World {
         Some(number)
     }
 
-    /// Connects to the node on `seat`, or else to the next that is listening.
-    fn connect(&self, seat: Seat, id: u64) -> Option<Connection> {
+    /// Connects to the node on `node`, or else to the next that is listening.
+    fn connect(&self, node: NodeIndex, id: u64) -> Option<Connection> {
         let mut running =
-            (0..3).filter_map(|step| self.machines[(seat + step) % 3].process.as_ref());
+            (0..3).filter_map(|step| self.machines[(node + step) % 3].process.as_ref());
         let process = running.find(|process| !process.leaving)?.caller.process;
         Some(Connection { id, process, last_transaction: None })
     }

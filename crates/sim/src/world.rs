@@ -12,18 +12,18 @@ use crate::field::Caller;
 use crate::history::{History, Stop};
 use crate::machine::Machine;
 use crate::process::{Input, Process};
-use crate::settings::{Settings, seat_of};
-use crate::{SEATS, Seat, others};
+use crate::settings::{Settings, node_named};
+use crate::{NODES, NodeIndex, others};
 
 /// Three nodes, with their stations and controllers.
 pub struct World {
     pub(crate) env: Env,
-    /// One for each seat, then any that were replaced but still run.
+    /// One for each node, then any that were replaced but still run.
     pub(crate) machines: Vec<Machine>,
     /// Whether the stations are sending.
     pub(crate) loaded: bool,
-    /// The one seat that a replaced machine talks to. Otherwise chance decides for each packet.
-    pub(crate) zombie_audience: Option<Seat>,
+    /// The one node that a replaced machine talks to. Otherwise chance decides for each packet.
+    pub(crate) replaced_peer: Option<NodeIndex>,
     outage_since: Option<Time>,
 }
 
@@ -31,10 +31,10 @@ impl World {
     /// A new plant on empty disks, with its stations silent.
     pub fn new(settings: Settings, seed: u64) -> Self {
         let mut env = Env::new(settings, Rng::with_seed(seed));
-        let machines = SEATS.map(|seat| Machine::new(seat, &mut env)).into();
+        let machines = NODES.map(|node| Machine::new(node, &mut env)).into();
         let mut world =
-            Self { env, machines, loaded: false, zombie_audience: None, outage_since: None };
-        SEATS.into_iter().for_each(|seat| world.start(seat));
+            Self { env, machines, loaded: false, replaced_peer: None, outage_since: None };
+        NODES.into_iter().for_each(|node| world.start(node));
         (0..world.env.stations.len()).for_each(|station| world.schedule_burst(station));
         world
     }
@@ -76,7 +76,7 @@ impl World {
 
     /// Lets time pass until just after some node sees its phase or leader change, and returns that
     /// node, unless `limit` runs out first.
-    pub fn run_until_change(&mut self, limit: Duration) -> Option<Seat> {
+    pub fn run_until_change(&mut self, limit: Duration) -> Option<NodeIndex> {
         let end = self.env.now + limit;
         self.env.changed = None;
         while self.env.changed.is_none() && self.env.now < end {
@@ -96,20 +96,20 @@ impl World {
     }
 
     /// A node's view of a cell, if the node is running.
-    pub fn status(&self, seat: Seat, cell: usize) -> Option<CellStatus> {
-        self.machines[seat].process.as_ref()?.engine.cell_status(self.env.cell_ids[cell])
+    pub fn status(&self, node: NodeIndex, cell: usize) -> Option<CellStatus> {
+        self.machines[node].process.as_ref()?.engine.cell_status(self.env.cell_ids[cell])
     }
 
     /// The leader that a cell has in the highest term known to any node.
-    pub fn leader(&self, cell: usize) -> Option<Seat> {
-        let views = SEATS.into_iter().filter_map(|seat| self.status(seat, cell));
-        seat_of(&views.max_by_key(|view| (view.term, view.leader.is_some()))?.leader?)
+    pub fn leader(&self, cell: usize) -> Option<NodeIndex> {
+        let views = NODES.into_iter().filter_map(|node| self.status(node, cell));
+        node_named(&views.max_by_key(|view| (view.term, view.leader.is_some()))?.leader?)
     }
 
     /// Whether a node is running, and a full member of every cell with no peer declared lost.
-    pub fn is_active(&self, seat: Seat) -> bool {
+    pub fn is_active(&self, node: NodeIndex) -> bool {
         (0..self.env.settings.cells).all(|cell| {
-            let view = self.status(seat, cell);
+            let view = self.status(node, cell);
             view.is_some_and(|view| view.phase == Phase::Active && view.lost.is_none())
         })
     }
@@ -135,11 +135,11 @@ impl World {
         }
     }
 
-    pub(crate) fn start(&mut self, seat: Seat) {
-        let machine = &mut self.machines[seat];
+    pub(crate) fn start(&mut self, node: NodeIndex) {
+        let machine = &mut self.machines[node];
         if machine.process.is_none() && machine.down_until <= self.env.now {
             self.track_outage();
-            self.machines[seat].start(&mut self.env);
+            self.machines[node].start(&mut self.env);
         }
     }
 
@@ -147,16 +147,16 @@ impl World {
     /// power failed or the link is cut.
     pub(crate) fn stop(&mut self, machine: usize, how: Stop, span: Duration) {
         let host = &mut self.machines[machine];
-        let (seat, was_running) = (host.seat, host.process.is_some());
+        let (node, was_running) = (host.node, host.process.is_some());
         host.stop(&mut self.env, how);
         host.down_until = host.down_until.max(self.env.now + span);
-        self.env.at(host.down_until, Action::Start(seat));
-        for peer in others(seat).into_iter().filter(|_| was_running && how != Stop::PowerCut) {
+        self.env.at(host.down_until, Action::Start(node));
+        for peer in others(node).into_iter().filter(|_| was_running && how != Stop::PowerCut) {
             if let Some(process) = &self.machines[peer].process
-                && !self.env.network.is_cut(seat, peer, self.env.now)
+                && !self.env.network.is_cut(node, peer, self.env.now)
             {
-                let (process, input) = (process.caller.process, Input::LinkDown { peer: seat });
-                self.env.after(self.env.settings.weather.latency, Action::Input { process, input });
+                let (process, input) = (process.caller.process, Input::LinkDown { peer: node });
+                self.env.after(self.env.settings.links.latency, Action::Input { process, input });
             }
         }
     }
@@ -179,11 +179,11 @@ impl World {
         // A paused node counts, since two can take turns through their sockets' buffers.
         let mut running = [false; 3];
         for machine in &self.machines {
-            running[machine.seat] |= machine.process.is_some();
+            running[machine.node] |= machine.process.is_some();
         }
         let cut = |from, to| self.env.network.is_cut(from, to, now);
-        let linked = |[a, b]: [Seat; 2]| running[a] && running[b] && !(cut(a, b) && cut(b, a));
-        if SEATS.map(others).into_iter().any(linked) {
+        let linked = |[a, b]: [NodeIndex; 2]| running[a] && running[b] && !(cut(a, b) && cut(b, a));
+        if NODES.map(others).into_iter().any(linked) {
             self.env.history.outages.extend(self.outage_since.take().map(|since| since..now));
         } else {
             self.outage_since.get_or_insert(now);
@@ -208,7 +208,7 @@ impl World {
             Action::Flushed { process } => self.on_host(process, Machine::finish_flush),
             Action::Seal { process } => self.on_host(process, Machine::seal),
             Action::Fetched { process, cell, from } => self.install(process, cell, from),
-            Action::Start(seat) => self.start(seat),
+            Action::Start(node) => self.start(node),
             Action::Scrap { process } => self.scrap(process),
             Action::Declare { lost, during } => self.declare(lost, during),
             Action::Burst { station } => self.burst(station),
@@ -217,18 +217,18 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, sender: Caller, to: Seat, bytes: Vec<u8>) {
-        let (from, now) = (sender.seat, self.env.now);
-        let zombie = (3..self.machines.len()).find(|&at| self.machines[at].is_awake(now));
+    fn deliver(&mut self, sender: Caller, to: NodeIndex, bytes: Vec<u8>) {
+        let (from, now) = (sender.node, self.env.now);
+        let replaced = (3..self.machines.len()).find(|&at| self.machines[at].is_awake(now));
         let mut machine = to;
-        if let Some(zombie) = zombie {
-            let (seat, audience) = (self.machines[zombie].seat, self.zombie_audience);
-            let is_zombies = self.host_of(sender.process) == Some(zombie);
-            if from == seat && audience.is_some_and(|audience| (audience == to) != is_zombies) {
+        if let Some(replaced) = replaced {
+            let (node, peer) = (self.machines[replaced].node, self.replaced_peer);
+            let is_from_replaced = self.host_of(sender.process) == Some(replaced);
+            if from == node && peer.is_some_and(|peer| (peer == to) != is_from_replaced) {
                 return;
             }
-            if to == seat && audience.map_or_else(|| self.env.rng.bool(), |only| only == from) {
-                machine = zombie;
+            if to == node && peer.map_or_else(|| self.env.rng.bool(), |only| only == from) {
+                machine = replaced;
             }
         }
         if !self.env.network.is_cut(from, to, now) {
@@ -236,11 +236,11 @@ impl World {
         }
     }
 
-    fn install(&mut self, process: usize, cell: usize, from: Seat) {
+    fn install(&mut self, process: usize, cell: usize, from: NodeIndex) {
         let Some(host) = self.host_of(process) else { return };
-        let (seat, cell) = (self.machines[host].seat, self.env.cell_ids[cell]);
+        let (node, cell) = (self.machines[host].node, self.env.cell_ids[cell]);
         let cut = |from, to| self.env.network.is_cut(from, to, self.env.now);
-        if self.machines[from].process.is_none() || cut(seat, from) || cut(from, seat) {
+        if self.machines[from].process.is_none() || cut(node, from) || cut(from, node) {
             return;
         }
         let theirs = self.machines[from].disk.history(cell).to_vec();

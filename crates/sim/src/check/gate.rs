@@ -54,7 +54,7 @@ pub(super) fn needs_quorum(evidence: &Evidence<'_>) -> Finding {
 
 pub(super) fn progress(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
-    let took = history.served_at.map(|served| served - history.calm_at);
+    let took = history.served_at.map(|served| served - history.healed_at);
     ensure!(took.is_some(), "writes were never served again");
     ensure!(took <= Some(RECOVERY_MAX), "writes were served again only after {took:?}");
     ensure!(history.agreed_at.is_some(), "the nodes never came to rest");

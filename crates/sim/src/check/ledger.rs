@@ -12,7 +12,7 @@ use crate::settings::controller_name;
 
 pub(super) fn one_chain(evidence: &Evidence<'_>) -> Finding {
     for (cell, records) in evidence.history.cells.iter().zip(&evidence.records) {
-        ensure!(cell.halted.is_empty(), "seats {:?} saw two chains", cell.halted);
+        ensure!(cell.halted.is_empty(), "nodes {:?} saw two chains", cell.halted);
         well_formed(cell, records)?;
         let (chain, at_rest) = (cell.chain(), evidence.history.agreed_at.is_some());
         ensure!(

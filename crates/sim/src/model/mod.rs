@@ -12,7 +12,7 @@ use stateright::{Checker, Model, Property};
 
 use self::state::{Node, State};
 pub use self::step::{Loss, Step};
-use crate::SEATS;
+use crate::NODES;
 
 /// The protocol, as far as some bound, and perhaps with a flaw put in.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -107,7 +107,7 @@ impl Model for Protocol {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = *state;
         next.take(step, self)?;
-        SEATS.into_iter().for_each(|seat| next.ask(seat));
+        NODES.into_iter().for_each(|index| next.ask(index));
         if next.crashes == self.crashes {
             // Nothing unflushed can be lost any more, so states that differ only in that are one.
             next.nodes.iter_mut().for_each(Node::flush);

@@ -1,6 +1,6 @@
 //! The model's state. Its names follow the engine's.
 
-use crate::{SEATS, Seat};
+use crate::{NODES, NodeIndex};
 
 pub(super) const RECORDS_MAX: usize = 4;
 
@@ -42,7 +42,7 @@ pub(super) struct Stored {
     pub(super) term: u8,
     pub(super) vote: Vote,
     pub(super) whole: Whole,
-    /// The life held for each peer, by seat.
+    /// The life held for each peer, by node.
     pub(super) lives: [Life; 3],
     pub(super) log: Log,
 }
@@ -53,7 +53,7 @@ pub(super) enum Role {
     #[default]
     Follower,
     Candidate,
-    /// With the lengths that it has heard acknowledged, by seat.
+    /// With the lengths that it has heard acknowledged, by node.
     Leader([u8; 3]),
 }
 
@@ -63,7 +63,7 @@ pub(super) struct Recovery {
     pub(super) asking: bool,
     pub(super) answered: [bool; 3],
     pub(super) highest_term: u8,
-    /// The best log reported, with its holder's term and seat.
+    /// The best log reported, with its holder's term and node.
     pub(super) best: (Position, u8, u8),
 }
 
@@ -114,16 +114,16 @@ pub(super) type Position = (u8, u8);
 impl State {
     /// A plant that has started, and elected node 0.
     pub(super) fn initial() -> Self {
-        let nodes = SEATS.map(|seat| {
+        let nodes = NODES.map(|index| {
             let stored = Stored { term: 1, vote: Vote::Spent, whole: true, ..Stored::default() };
-            let role = if seat == 0 { Role::Leader([0; 3]) } else { Role::Follower };
+            let role = if index == 0 { Role::Leader([0; 3]) } else { Role::Follower };
             Node { role, memory: stored, disk: stored }
         });
         Self { nodes, terms_led: 1 << 1, ..Self::default() }
     }
 
-    pub(super) fn position(&self, seat: Seat) -> Position {
-        let log = &self.nodes[seat].memory.log;
+    pub(super) fn position(&self, index: NodeIndex) -> Position {
+        let log = &self.nodes[index].memory.log;
         (log.ids().last().map_or(0, |&id| self.records[usize::from(id)].term), log.len)
     }
 
@@ -137,18 +137,18 @@ impl State {
         })
     }
 
-    /// Whether `seat` holds the life that `peer` goes by.
-    pub(super) fn knows(&self, seat: Seat, peer: Seat) -> bool {
-        self.nodes[seat].memory.lives[peer] == Life::Current
+    /// Whether `node` holds the life that `peer` goes by.
+    pub(super) fn knows(&self, index: NodeIndex, peer: NodeIndex) -> bool {
+        self.nodes[index].memory.lives[peer] == Life::Current
     }
 
-    /// Whether `seat` counts `peer` as a full member.
-    pub(super) fn counts(&self, seat: Seat, peer: Seat) -> bool {
-        self.knows(seat, peer) && self.nodes[peer].is_active()
+    /// Whether `node` counts `peer` as a full member.
+    pub(super) fn counts(&self, index: NodeIndex, peer: NodeIndex) -> bool {
+        self.knows(index, peer) && self.nodes[peer].is_active()
     }
 
-    pub(super) fn share_term(&self, seat: Seat, peer: Seat) -> bool {
-        self.nodes[seat].memory.term == self.nodes[peer].memory.term
+    pub(super) fn share_term(&self, index: NodeIndex, peer: NodeIndex) -> bool {
+        self.nodes[index].memory.term == self.nodes[peer].memory.term
     }
 }
 

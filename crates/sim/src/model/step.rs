@@ -4,46 +4,46 @@ use std::sync::LazyLock;
 
 use super::state::{Fate, Life, Node, RECORDS_MAX, Record, Recovery, Role, State, Stored, Vote};
 use super::{Flaw, Protocol};
-use crate::{SEATS, Seat, others};
+use crate::{NODES, NodeIndex, others};
 
-/// Something that a node does or suffers. With two seats, the first acts on what the second says.
+/// Something that a node does or suffers. With two nodes, the first acts on what the second says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Heeds a peer's lives and term (`handle_status`).
-    Hear(Seat, Seat),
+    Hear(NodeIndex, NodeIndex),
     /// Starts a new term, before its own vote is flushed (`stand`).
-    Stand(Seat),
+    Stand(NodeIndex),
     /// Votes, and flushes (`vote`).
-    Vote(Seat, Seat),
+    Vote(NodeIndex, NodeIndex),
     /// Hears of a vote, flushes, and takes the lead (`count_votes`).
-    Win(Seat, Seat),
+    Win(NodeIndex, NodeIndex),
     /// Appends a write, without flushing (`admit`).
-    Append(Seat),
+    Append(NodeIndex),
     /// Copies one record, without flushing (`handle_append`).
-    Copy(Seat, Seat),
+    Copy(NodeIndex, NodeIndex),
     /// Hears what a follower has just flushed (`new_ack`, `handle_ack`).
-    HearAck(Seat, Seat),
+    HearAck(NodeIndex, NodeIndex),
     /// Commits what two nodes have flushed (`count_copies`).
     Commit {
         /// The leader.
-        seat: Seat,
+        index: NodeIndex,
         /// Whether its own flush has returned.
         flushed: bool,
     },
     /// Waits out the hold, and lets a write out (`next_request`).
-    Send(Seat),
+    Send(NodeIndex),
     /// Starts recovery again, under the same life (`recheck_recovery`).
-    Retry(Seat),
+    Retry(NodeIndex),
     /// Gets a peer's answer to it (`choose_source`).
-    HearReport(Seat, Seat),
+    HearReport(NodeIndex, NodeIndex),
     /// Flushes, and becomes a full member (`finish_recovery`).
-    Recover(Seat),
+    Recover(NodeIndex),
     /// Takes an operator's word that the peer is lost (`declare_lost`).
-    Declare(Seat, Seat),
+    Declare(NodeIndex, NodeIndex),
     /// Stops, and starts again.
     Crash {
         /// The node.
-        seat: Seat,
+        index: NodeIndex,
         /// Whether a last flush got through.
         flushed: bool,
         /// What is lost with the process.
@@ -68,22 +68,22 @@ pub enum Loss {
 pub(super) static ALL: LazyLock<Vec<Step>> = LazyLock::new(|| {
     use Step::{Append, Copy, Declare, Hear, HearAck, HearReport, Recover, Retry, Send, Win};
     let mut steps = Vec::new();
-    for seat in SEATS {
-        steps.extend([Step::Stand, Append, Send, Retry, Recover].map(|step| step(seat)));
-        for peer in others(seat) {
+    for index in NODES {
+        steps.extend([Step::Stand, Append, Send, Retry, Recover].map(|step| step(index)));
+        for peer in others(index) {
             let paired = [Hear, Step::Vote, Win, Copy, HearAck, HearReport, Declare];
-            steps.extend(paired.map(|step| step(seat, peer)));
+            steps.extend(paired.map(|step| step(index, peer)));
         }
         for flushed in [false, true] {
-            steps.push(Step::Commit { seat, flushed });
+            steps.push(Step::Commit { index, flushed });
             steps.extend([Loss::Nothing, Loss::Power].map(|loss| Step::Crash {
-                seat,
+                index,
                 flushed,
                 loss,
             }));
         }
         let losses = (0..RECORDS_MAX as u8).map(Loss::After).chain([Loss::Disk]);
-        steps.extend(losses.map(|loss| Step::Crash { seat, flushed: false, loss }));
+        steps.extend(losses.map(|loss| Step::Crash { index, flushed: false, loss }));
     }
     steps
 });
@@ -96,49 +96,49 @@ impl State {
     /// Takes a step, if it's possible.
     pub(super) fn take(&mut self, step: Step, rules: &Protocol) -> Option<()> {
         match step {
-            Step::Hear(seat, peer) => self.hear(seat, peer),
-            Step::Stand(seat) => self.stand(seat, rules),
-            Step::Vote(seat, peer) => self.vote(seat, peer),
-            Step::Win(seat, peer) => self.win(seat, peer, rules),
-            Step::Append(seat) => self.append(seat, rules),
-            Step::Copy(seat, peer) => self.copy(seat, peer),
-            Step::HearAck(seat, peer) => self.hear_ack(seat, peer),
-            Step::Commit { seat, flushed } => self.commit(seat, flushed),
-            Step::Send(seat) => self.send(seat, rules),
-            Step::Retry(seat) => self.retry(seat),
-            Step::HearReport(seat, peer) => self.hear_report(seat, peer, rules),
-            Step::Recover(seat) => self.recover(seat),
-            Step::Declare(seat, peer) => self.declare(seat, peer, rules),
-            Step::Crash { seat, flushed, loss } => self.crash(seat, flushed, loss, rules),
+            Step::Hear(index, peer) => self.hear(index, peer),
+            Step::Stand(index) => self.stand(index, rules),
+            Step::Vote(index, peer) => self.vote(index, peer),
+            Step::Win(index, peer) => self.win(index, peer, rules),
+            Step::Append(index) => self.append(index, rules),
+            Step::Copy(index, peer) => self.copy(index, peer),
+            Step::HearAck(index, peer) => self.hear_ack(index, peer),
+            Step::Commit { index, flushed } => self.commit(index, flushed),
+            Step::Send(index) => self.send(index, rules),
+            Step::Retry(index) => self.retry(index),
+            Step::HearReport(index, peer) => self.hear_report(index, peer, rules),
+            Step::Recover(index) => self.recover(index),
+            Step::Declare(index, peer) => self.declare(index, peer, rules),
+            Step::Crash { index, flushed, loss } => self.crash(index, flushed, loss, rules),
         }
     }
 
-    fn hear(&mut self, seat: Seat, peer: Seat) -> Option<()> {
-        let held = self.nodes[seat].memory.lives[peer];
-        let is_disowned = match self.nodes[peer].memory.lives[seat] {
+    fn hear(&mut self, index: NodeIndex, peer: NodeIndex) -> Option<()> {
+        let held = self.nodes[index].memory.lives[peer];
+        let is_disowned = match self.nodes[peer].memory.lives[index] {
             Life::Current => false,
             Life::Earlier => {
-                self.knows(seat, peer) || held != Life::Revoked && self.nodes[peer].is_active()
+                self.knows(index, peer) || held != Life::Revoked && self.nodes[peer].is_active()
             }
             Life::Revoked => true,
         };
-        if is_disowned && self.nodes[seat].is_active() {
-            self.begin_recovery(seat);
+        if is_disowned && self.nodes[index].is_active() {
+            self.begin_recovery(index);
         }
         let is_joining = matches!(self.nodes[peer].role, Role::Recovering(step) if !step.asking);
         if held != Life::Current && is_joining {
-            self.set_life(seat, peer, Life::Current);
+            self.set_life(index, peer, Life::Current);
         }
-        let (term, counts) = (self.nodes[peer].memory.term, self.counts(seat, peer));
-        let node = &mut self.nodes[seat];
+        let (term, counts) = (self.nodes[peer].memory.term, self.counts(index, peer));
+        let node = &mut self.nodes[index];
         if counts && node.is_active() && term > node.memory.term {
             (node.role, node.memory.term, node.memory.vote) = (Role::Follower, term, Vote::Free);
         }
         Some(())
     }
 
-    fn stand(&mut self, seat: Seat, rules: &Protocol) -> Option<()> {
-        let node = &mut self.nodes[seat];
+    fn stand(&mut self, index: NodeIndex, rules: &Protocol) -> Option<()> {
+        let node = &mut self.nodes[index];
         only_if(node.is_active() && self.elections < rules.elections)?;
         self.elections += 1;
         node.memory.term += 1;
@@ -146,27 +146,27 @@ impl State {
         Some(())
     }
 
-    fn deserves_vote(&self, seat: Seat, candidate: Seat) -> bool {
-        self.nodes[seat].role == Role::Follower
+    fn deserves_vote(&self, index: NodeIndex, candidate: NodeIndex) -> bool {
+        self.nodes[index].role == Role::Follower
             && self.nodes[candidate].role == Role::Candidate
-            && self.counts(seat, candidate)
-            && self.share_term(seat, candidate)
+            && self.counts(index, candidate)
+            && self.share_term(index, candidate)
     }
 
-    fn vote(&mut self, seat: Seat, peer: Seat) -> Option<()> {
-        only_if(self.deserves_vote(seat, peer) && self.position(peer) >= self.position(seat))?;
-        let node = &mut self.nodes[seat];
+    fn vote(&mut self, index: NodeIndex, peer: NodeIndex) -> Option<()> {
+        only_if(self.deserves_vote(index, peer) && self.position(peer) >= self.position(index))?;
+        let node = &mut self.nodes[index];
         only_if(node.memory.vote == Vote::Free)?;
         node.memory.vote = Vote::For(peer as u8);
         node.flush();
         Some(())
     }
 
-    fn win(&mut self, seat: Seat, peer: Seat, rules: &Protocol) -> Option<()> {
-        only_if(self.deserves_vote(peer, seat) && self.counts(seat, peer))?;
-        only_if(self.nodes[peer].memory.vote == Vote::For(seat as u8))?;
-        only_if(self.position(seat) >= self.position(peer) || rules.has(Flaw::UncheckedVote))?;
-        let node = &mut self.nodes[seat];
+    fn win(&mut self, index: NodeIndex, peer: NodeIndex, rules: &Protocol) -> Option<()> {
+        only_if(self.deserves_vote(peer, index) && self.counts(index, peer))?;
+        only_if(self.nodes[peer].memory.vote == Vote::For(index as u8))?;
+        only_if(self.position(index) >= self.position(peer) || rules.has(Flaw::UncheckedVote))?;
+        let node = &mut self.nodes[index];
         node.flush();
         node.role = Role::Leader([0; 3]);
         self.term_led_twice |= self.terms_led & 1 << node.memory.term != 0;
@@ -174,10 +174,12 @@ impl State {
         Some(())
     }
 
-    fn append(&mut self, seat: Seat, rules: &Protocol) -> Option<()> {
-        let Node { role: Role::Leader(_), memory, .. } = &mut self.nodes[seat] else { return None };
+    fn append(&mut self, index: NodeIndex, rules: &Protocol) -> Option<()> {
+        let Node { role: Role::Leader(_), memory, .. } = &mut self.nodes[index] else {
+            return None;
+        };
         only_if(self.appended < rules.records)?;
-        let fate = if rules.sending { Fate::Queued(seat as u8) } else { Fate::Over };
+        let fate = if rules.sending { Fate::Queued(index as u8) } else { Fate::Over };
         let record = Record { term: memory.term, fate };
         self.records[usize::from(self.appended)] = record;
         memory.log.push(self.appended);
@@ -185,54 +187,54 @@ impl State {
         Some(())
     }
 
-    fn follows(&self, seat: Seat, leader: Seat) -> bool {
-        self.nodes[seat].role == Role::Follower
+    fn follows(&self, index: NodeIndex, leader: NodeIndex) -> bool {
+        self.nodes[index].role == Role::Follower
             && matches!(self.nodes[leader].role, Role::Leader(_))
-            && self.counts(seat, leader)
-            && self.counts(leader, seat)
-            && self.share_term(seat, leader)
+            && self.counts(index, leader)
+            && self.counts(leader, index)
+            && self.share_term(index, leader)
     }
 
-    fn copy(&mut self, seat: Seat, peer: Seat) -> Option<()> {
+    fn copy(&mut self, index: NodeIndex, peer: NodeIndex) -> Option<()> {
         let theirs = self.nodes[peer].memory;
-        let is_source = self.all_reports(seat).is_some_and(|Recovery { best, .. }| {
+        let is_source = self.all_reports(index).is_some_and(|Recovery { best, .. }| {
             let (target, source_term, source) = best;
-            (source_term, source) == (theirs.term, peer as u8) && self.position(seat) < target
+            (source_term, source) == (theirs.term, peer as u8) && self.position(index) < target
         });
-        only_if(self.follows(seat, peer) || is_source && self.has_joined(seat, peer))?;
-        let log = &mut self.nodes[seat].memory.log;
+        only_if(self.follows(index, peer) || is_source && self.has_joined(index, peer))?;
+        let log = &mut self.nodes[index].memory.log;
         let matched = log.matched(&theirs.log);
         only_if(matched < theirs.log.len())?;
         *log = theirs.log.prefix(matched + 1);
         Some(())
     }
 
-    fn hear_ack(&mut self, seat: Seat, peer: Seat) -> Option<()> {
-        only_if(self.follows(peer, seat))?;
+    fn hear_ack(&mut self, index: NodeIndex, peer: NodeIndex) -> Option<()> {
+        only_if(self.follows(peer, index))?;
         self.nodes[peer].flush();
-        let matched = self.nodes[peer].disk.log.matched(&self.nodes[seat].memory.log);
+        let matched = self.nodes[peer].disk.log.matched(&self.nodes[index].memory.log);
         // An acknowledgement that ends in an earlier term can commit nothing.
-        only_if(self.ends_in_own_term(seat, matched))?;
-        let Role::Leader(acked) = &mut self.nodes[seat].role else { return None };
+        only_if(self.ends_in_own_term(index, matched))?;
+        let Role::Leader(acked) = &mut self.nodes[index].role else { return None };
         acked[peer] = acked[peer].max(matched);
         Some(())
     }
 
-    fn ends_in_own_term(&self, seat: Seat, len: u8) -> bool {
-        let Stored { term, log, .. } = self.nodes[seat].memory;
+    fn ends_in_own_term(&self, index: NodeIndex, len: u8) -> bool {
+        let Stored { term, log, .. } = self.nodes[index].memory;
         log.prefix(len).ids().last().is_some_and(|&id| self.records[usize::from(id)].term == term)
     }
 
-    fn commit(&mut self, seat: Seat, flushed: bool) -> Option<()> {
-        let node = &mut self.nodes[seat];
+    fn commit(&mut self, index: NodeIndex, flushed: bool) -> Option<()> {
+        let node = &mut self.nodes[index];
         let Role::Leader(mut copies) = node.role else { return None };
         if flushed {
             node.flush();
         }
-        copies[seat] = node.disk.log.len();
+        copies[index] = node.disk.log.len();
         copies.sort_unstable();
         let log = node.memory.log.prefix(copies[1]);
-        only_if(self.ends_in_own_term(seat, log.len()))?;
+        only_if(self.ends_in_own_term(index, log.len()))?;
         self.forked |= log.matched(&self.committed) < log.len().min(self.committed.len());
         if log.len() > self.committed.len() {
             self.committed = log;
@@ -242,10 +244,10 @@ impl State {
 
     /// A node sends a write that it appended once that record is committed, whoever leads by then.
     /// Whatever comes before it in its log must first be over, which waiting always brings about.
-    fn send(&mut self, seat: Seat, rules: &Protocol) -> Option<()> {
-        let log = self.nodes[seat].memory.log;
+    fn send(&mut self, index: NodeIndex, rules: &Protocol) -> Option<()> {
+        let log = self.nodes[index].memory.log;
         let committed = log.prefix(log.matched(&self.committed));
-        let is_own = |&id: &u8| self.records[usize::from(id)].fate == Fate::Queued(seat as u8);
+        let is_own = |&id: &u8| self.records[usize::from(id)].fate == Fate::Queued(index as u8);
         let index = committed.ids().iter().position(is_own)?;
         let id = usize::from(log.ids()[index]);
         for &earlier in &log.ids()[..index] {
@@ -260,25 +262,25 @@ impl State {
         Some(())
     }
 
-    fn begin_recovery(&mut self, seat: Seat) {
-        let node = &mut self.nodes[seat];
+    fn begin_recovery(&mut self, index: NodeIndex) {
+        let node = &mut self.nodes[index];
         node.role = Role::Recovering(Recovery::default());
         // It takes on whatever lives its peers go by.
         for life in node.memory.lives.iter_mut().filter(|life| **life != Life::Revoked) {
             *life = Life::Current;
         }
         node.flush();
-        for peer in others(seat) {
+        for peer in others(index) {
             let Node { memory, disk, .. } = &mut self.nodes[peer];
-            if memory.lives[seat] == Life::Current {
-                (memory.lives[seat], disk.lives[seat]) = (Life::Earlier, Life::Earlier);
+            if memory.lives[index] == Life::Current {
+                (memory.lives[index], disk.lives[index]) = (Life::Earlier, Life::Earlier);
             }
         }
     }
 
     /// Forgets the acknowledgements of the peer's earlier life.
-    fn set_life(&mut self, seat: Seat, peer: Seat, life: Life) {
-        let node = &mut self.nodes[seat];
+    fn set_life(&mut self, index: NodeIndex, peer: NodeIndex, life: Life) {
+        let node = &mut self.nodes[index];
         node.memory.lives[peer] = life;
         node.flush();
         if let Role::Leader(acked) = &mut node.role {
@@ -286,37 +288,38 @@ impl State {
         }
     }
 
-    fn has_joined(&self, seat: Seat, peer: Seat) -> bool {
-        self.knows(seat, peer) && self.knows(peer, seat)
+    fn has_joined(&self, index: NodeIndex, peer: NodeIndex) -> bool {
+        self.knows(index, peer) && self.knows(peer, index)
     }
 
     /// Both peers, unless both survivors hold that the third is lost.
-    fn witnesses(&self, seat: Seat) -> impl Iterator<Item = Seat> {
-        others(seat).into_iter().filter(move |&peer| {
-            let third = 3 - seat - peer;
-            let is_lost = |holder: Seat| self.nodes[holder].memory.lives[peer] == Life::Revoked;
-            !(is_lost(seat) && is_lost(third) && self.knows(seat, third))
+    fn witnesses(&self, index: NodeIndex) -> impl Iterator<Item = NodeIndex> {
+        others(index).into_iter().filter(move |&peer| {
+            let third = 3 - index - peer;
+            let is_lost =
+                |holder: NodeIndex| self.nodes[holder].memory.lives[peer] == Life::Revoked;
+            !(is_lost(index) && is_lost(third) && self.knows(index, third))
         })
     }
 
     /// Starts the second round if the first is over. Waiting with it would allow nothing new.
-    pub(super) fn ask(&mut self, seat: Seat) {
-        let has_joined = self.witnesses(seat).all(|peer| self.has_joined(seat, peer));
-        if let Role::Recovering(step) = &mut self.nodes[seat].role {
+    pub(super) fn ask(&mut self, index: NodeIndex) {
+        let has_joined = self.witnesses(index).all(|peer| self.has_joined(index, peer));
+        if let Role::Recovering(step) = &mut self.nodes[index].role {
             step.asking |= has_joined;
         }
     }
 
-    fn retry(&mut self, seat: Seat) -> Option<()> {
-        only_if(!self.nodes[seat].is_active())?;
-        self.nodes[seat].role = Role::Recovering(Recovery::default());
+    fn retry(&mut self, index: NodeIndex) -> Option<()> {
+        only_if(!self.nodes[index].is_active())?;
+        self.nodes[index].role = Role::Recovering(Recovery::default());
         Some(())
     }
 
-    fn hear_report(&mut self, seat: Seat, peer: Seat, rules: &Protocol) -> Option<()> {
-        only_if(self.has_joined(seat, peer))?;
+    fn hear_report(&mut self, index: NodeIndex, peer: NodeIndex, rules: &Protocol) -> Option<()> {
+        only_if(self.has_joined(index, peer))?;
         let (position, term) = (self.position(peer), self.nodes[peer].memory.term);
-        let Role::Recovering(step) = &mut self.nodes[seat].role else { return None };
+        let Role::Recovering(step) = &mut self.nodes[index].role else { return None };
         only_if(!step.answered[peer] && (step.asking || rules.has(Flaw::OneRoundRecovery)))?;
         step.answered[peer] = true;
         step.highest_term = step.highest_term.max(term);
@@ -324,33 +327,39 @@ impl State {
         Some(())
     }
 
-    fn all_reports(&self, seat: Seat) -> Option<Recovery> {
-        let Role::Recovering(step) = self.nodes[seat].role else { return None };
-        self.witnesses(seat).all(|peer| step.answered[peer]).then_some(step)
+    fn all_reports(&self, index: NodeIndex) -> Option<Recovery> {
+        let Role::Recovering(step) = self.nodes[index].role else { return None };
+        self.witnesses(index).all(|peer| step.answered[peer]).then_some(step)
     }
 
-    fn recover(&mut self, seat: Seat) -> Option<()> {
-        let (step, position) = (self.all_reports(seat)?, self.position(seat));
+    fn recover(&mut self, index: NodeIndex) -> Option<()> {
+        let (step, position) = (self.all_reports(index)?, self.position(index));
         only_if(position >= step.best.0)?;
-        let node = &mut self.nodes[seat];
+        let node = &mut self.nodes[index];
         node.memory.term = node.memory.term.max(step.highest_term).max(position.0);
         (node.role, node.memory.vote, node.memory.whole) = (Role::Follower, Vote::Spent, true);
         node.flush();
         Some(())
     }
 
-    fn declare(&mut self, seat: Seat, lost: Seat, rules: &Protocol) -> Option<()> {
+    fn declare(&mut self, index: NodeIndex, lost: NodeIndex, rules: &Protocol) -> Option<()> {
         only_if(rules.declaration && *self.declared.get_or_insert(lost as u8) == lost as u8)?;
         only_if(self.lost_disk != Some(true) || rules.has(Flaw::RolledBackSurvivor))?;
-        let survivor = 3 - seat - lost;
-        only_if(self.knows(seat, survivor))?;
-        only_if(self.nodes[seat].memory.whole && self.nodes[survivor].memory.whole)?;
-        self.set_life(seat, lost, Life::Revoked);
+        let survivor = 3 - index - lost;
+        only_if(self.knows(index, survivor))?;
+        only_if(self.nodes[index].memory.whole && self.nodes[survivor].memory.whole)?;
+        self.set_life(index, lost, Life::Revoked);
         Some(())
     }
 
-    fn crash(&mut self, seat: Seat, flushed: bool, loss: Loss, rules: &Protocol) -> Option<()> {
-        let Node { memory, disk, role } = self.nodes[seat];
+    fn crash(
+        &mut self,
+        index: NodeIndex,
+        flushed: bool,
+        loss: Loss,
+        rules: &Protocol,
+    ) -> Option<()> {
+        let Node { memory, disk, role } = self.nodes[index];
         let mut stored = if flushed { memory } else { disk };
         if let Loss::Nothing | Loss::Power = loss {
             let is_harmless = (loss, role, stored) == (Loss::Nothing, Role::Follower, memory);
@@ -360,12 +369,13 @@ impl State {
             only_if(rules.disk_loss && self.lost_disk.is_none())?;
             stored = self.lose_disk(disk, loss, rules)?;
         }
-        self.nodes[seat] = Node { role: Role::Follower, memory: stored, disk: stored };
+        self.nodes[index] = Node { role: Role::Follower, memory: stored, disk: stored };
         let was_active = !matches!(role, Role::Recovering(_)) || rules.has(Flaw::EarlyMemo);
         if !(loss == Loss::Nothing && was_active) {
-            self.begin_recovery(seat);
+            self.begin_recovery(index);
         }
-        let queued = self.records.iter_mut().filter(|write| write.fate == Fate::Queued(seat as u8));
+        let queued =
+            self.records.iter_mut().filter(|write| write.fate == Fate::Queued(index as u8));
         queued.for_each(|write| write.fate = Fate::Over);
         Some(())
     }

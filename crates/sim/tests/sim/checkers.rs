@@ -99,7 +99,7 @@ fn writes_out_of_order_or_twice() {
 
 #[test]
 fn write_forwarded_during_an_outage() {
-    breaks(Promise::NeedsQuorum, |history| history.outages.push(ms(0)..history.calm_at));
+    breaks(Promise::NeedsQuorum, |history| history.outages.push(ms(0)..history.healed_at));
 }
 
 #[test]
@@ -202,7 +202,7 @@ fn write_unaccounted_for() {
 #[test]
 fn plant_that_does_not_come_back() {
     breaks(Promise::Progress, |history| history.served_at = None);
-    breaks(Promise::Progress, |history| history.served_at = Some(history.calm_at + ms(4_000)));
+    breaks(Promise::Progress, |history| history.served_at = Some(history.healed_at + ms(4_000)));
     breaks(Promise::Progress, |history| history.agreed_at = None);
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use qgate_sim::{Fault, History, Load, Moment, SEATS, Settings, World, ms, us};
+use qgate_sim::{Fault, History, Load, Moment, NODES, Settings, World, ms, us};
 
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, plant, write};
 
@@ -19,13 +19,13 @@ fn hall_in_flood(seed: u64) -> World {
     world
 }
 
-/// The writes that never reached their controller, by cell, of stations that weren't on `seat`.
-fn losses(history: &History, seat: usize) -> Vec<usize> {
+/// The writes that never reached their controller, by cell, of stations that weren't on `node`.
+fn losses(history: &History, node: usize) -> Vec<usize> {
     let arrived: HashSet<_> =
         history.deliveries.iter().map(|got| (got.controller, &got.pdu)).collect();
     let writes = history.requests.iter().filter(|request| request.is_write);
     writes
-        .filter(|write| history.processes[write.process].seat != seat)
+        .filter(|write| history.processes[write.process].node != node)
         .filter(|write| !arrived.contains(&(write.controller, &write.pdu)))
         .map(|write| write.controller * history.cells.len() / controllers(history))
         .collect()
@@ -79,14 +79,14 @@ fn stalled_disk_loses_no_write() {
 
 #[test]
 fn rolling_restart_loses_no_write_of_another_nodes_station() {
-    for seat in SEATS {
-        let mut world = plant(Settings { cells: 3, ..Settings::default() }, seat as u64);
+    for node in NODES {
+        let mut world = plant(Settings { cells: 3, ..Settings::default() }, node as u64);
         world.set_loaded(true);
         world.run_for(ms(50));
-        world.inject(Fault::Shutdown(seat), ms(200));
-        assert!(world.run_until(ms(100), |world| world.status(seat, 0).is_none()), "it drains");
+        world.inject(Fault::Shutdown(node), ms(200));
+        assert!(world.run_until(ms(100), |world| world.status(node, 0).is_none()), "it drains");
         world.run_for(ms(3_000));
-        assert_eq!(losses(&passes(world), seat), [0; 0]);
+        assert_eq!(losses(&passes(world), node), [0; 0]);
     }
 }
 
@@ -123,7 +123,7 @@ fn one_cut_link_strands_nobody() {
         on_one_cell(|mut world| {
             world.inject(fault, FOR_GOOD);
             world.run_for(ms(500));
-            assert!(SEATS.into_iter().all(|seat| forwards(&mut world, seat)), "{fault:?}");
+            assert!(NODES.into_iter().all(|node| forwards(&mut world, node)), "{fault:?}");
             passes(world);
         });
     }
@@ -153,7 +153,7 @@ fn node_that_once_lost_a_controller_still_bridges_a_cut_link() {
         world.run_for(ms(5_000));
         world.inject(Fault::CutLink(B, C), FOR_GOOD);
         world.run_for(ms(100));
-        assert!(SEATS.into_iter().all(|seat| forwards(&mut world, seat)));
+        assert!(NODES.into_iter().all(|node| forwards(&mut world, node)));
         passes(world);
     });
 }
@@ -199,8 +199,8 @@ fn device_with_one_connection_fails_over_from_a_killed_leader() {
 fn follower_gives_back_a_devices_only_connection() {
     let mut world = plant(Settings { one_connection: true, ..Settings::default() }, 0);
     // Each node fails to reach the second controller, so none is a better leader than another.
-    for seat in SEATS {
-        world.inject(Fault::CutController(seat, 1), FOR_GOOD);
+    for node in NODES {
+        world.inject(Fault::CutController(node, 1), FOR_GOOD);
     }
     world.inject(Fault::HangUp(1), ms(0));
     world.run_for(ms(300));
@@ -217,9 +217,9 @@ fn follower_gives_back_a_devices_only_connection() {
 #[test]
 fn all_three_shut_down_at_once() {
     let mut world = plant(Settings { cells: 3, ..Settings::default() }, 0);
-    SEATS.into_iter().for_each(|seat| world.inject(Fault::Shutdown(seat), FOR_GOOD));
+    NODES.into_iter().for_each(|node| world.inject(Fault::Shutdown(node), FOR_GOOD));
     world.run_for(ms(100));
-    assert!(SEATS.into_iter().all(|seat| world.status(seat, 0).is_none()));
+    assert!(NODES.into_iter().all(|node| world.status(node, 0).is_none()));
     passes(world);
 }
 
@@ -275,8 +275,8 @@ fn leader_that_never_commits_does_not_serve_a_poll_after_the_write_that_followed
             world.run_until_change(ms(50)).expect("the election goes on");
         }
         // A logs the second write as it wakes, wins the lead back, and forwards it.
-        [A, C].into_iter().for_each(|seat| world.inject(Fault::ResetLink(B, seat), ms(100)));
-        [A, C].into_iter().for_each(|seat| world.inject(Fault::CutLink(B, seat), ms(100)));
+        [A, C].into_iter().for_each(|node| world.inject(Fault::ResetLink(B, node), ms(100)));
+        [A, C].into_iter().for_each(|node| world.inject(Fault::CutLink(B, node), ms(100)));
         world.run_for(ms(200));
         passes(world);
     });

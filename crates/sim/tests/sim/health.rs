@@ -1,18 +1,18 @@
 //! A plant that is left alone.
 
 use qgate_cell::Phase;
-use qgate_sim::{Fault, Moment, SEATS, Settings, Weather, World, ms};
+use qgate_sim::{Fault, LinkQuality, Moment, NODES, Settings, World, ms};
 
 use crate::{A, B, C, FOR_GOOD, forwards, on_one_cell, passes, plant};
 
 fn terms(world: &World) -> [u64; 3] {
-    SEATS.map(|seat| world.status(seat, 0).unwrap().term)
+    NODES.map(|node| world.status(node, 0).unwrap().term)
 }
 
 #[test]
 fn no_election_and_no_loss_when_healthy() {
     let slow =
-        Settings { flush_time: ms(5), weather: Weather::clear(ms(1)), ..Settings::default() };
+        Settings { flush_time: ms(5), links: LinkQuality::clear(ms(1)), ..Settings::default() };
     let mut world = plant(slow, 0);
     let before = terms(&world);
     world.set_loaded(true);
@@ -44,7 +44,7 @@ fn follower_that_comes_back_starts_no_election() {
 fn idle_chain_does_not_grow() {
     let mut world = plant(Settings::default(), 0);
     assert!(forwards(&mut world, B));
-    let lengths = |world: &World| SEATS.map(|seat| world.status(seat, 0).unwrap().len);
+    let lengths = |world: &World| NODES.map(|node| world.status(node, 0).unwrap().len);
     let before = lengths(&world);
     world.run_for(ms(30_000));
     assert_eq!(lengths(&world), before);
@@ -66,13 +66,13 @@ fn memory_does_not_grow_with_history() {
 #[test]
 fn leader_whose_followers_cannot_flush_says_so_and_goes_on_polling() {
     on_one_cell(|mut world| {
-        [B, C].into_iter().for_each(|seat| world.inject(Fault::StallDisk(seat), ms(1_000)));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), ms(1_000)));
         world.write(A, 0);
         let poll = world.poll(A, 0).unwrap();
         world.run_for(ms(100));
         assert!(world.history().requests[poll].answer().is_some());
         world.run_for(ms(200));
-        assert!(SEATS.into_iter().all(|seat| !world.status(seat, 0).unwrap().writable));
+        assert!(NODES.into_iter().all(|node| !world.status(node, 0).unwrap().writable));
         passes(world);
     });
 }
@@ -94,7 +94,7 @@ fn node_that_must_fetch_history_says_that_it_is_recovering() {
 #[test]
 fn polls_go_on_without_a_quorum() {
     let mut world = plant(Settings::default(), 0);
-    [A, B].into_iter().for_each(|seat| world.inject(Fault::PowerCut(seat, Moment::Now), FOR_GOOD));
+    [A, B].into_iter().for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), FOR_GOOD));
     world.run_for(ms(200));
     let first = world.history().requests.len();
     world.set_loaded(true);

@@ -17,7 +17,7 @@ use qgate_sim::{History, Settings, World, ms};
 /// Longer than any test: the fault lasts until the world is healed.
 const FOR_GOOD: Duration = Duration::from_secs(1_000);
 
-/// Seats in a one-cell plant, in their order of succession.
+/// Nodes in a one-cell plant, in their order of succession.
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
@@ -44,8 +44,8 @@ fn passes(world: World) -> History {
 }
 
 /// Sends one write to the first controller, and gives it more than its deadline.
-fn write(world: &mut World, seat: usize) -> usize {
-    let request = world.write(seat, 0).expect("a node is running");
+fn write(world: &mut World, node: usize) -> usize {
+    let request = world.write(node, 0).expect("a node is running");
     world.run_for(ms(60));
     request
 }
@@ -56,8 +56,8 @@ fn deliveries(history: &History, request: usize) -> usize {
 }
 
 /// Whether a write sent now gets through.
-fn forwards(world: &mut World, seat: usize) -> bool {
-    let request = write(world, seat);
+fn forwards(world: &mut World, node: usize) -> bool {
+    let request = write(world, node);
     deliveries(world.history(), request) == 1
 }
 

@@ -95,7 +95,7 @@ fn long_outage_is_counted_in_bounded_memory() {
     let usual = Settings::default();
     let load = Load { gap: us(600), polls: 0.0, ..usual.load };
     let mut world = plant(Settings { load, ..usual }, 0);
-    [A, B].into_iter().for_each(|seat| world.inject(Fault::Kill(seat, Moment::Now), FOR_GOOD));
+    [A, B].into_iter().for_each(|node| world.inject(Fault::Kill(node, Moment::Now), FOR_GOOD));
     world.set_loaded(true);
     world.run_for(ms(3_000));
     assert!(records(&passes(world)).any(|(_, record)| matches!(record, Record::Refused { .. })));

@@ -1,17 +1,17 @@
 //! Nodes that come back with less than they had.
 
 use qgate_cell::Phase;
-use qgate_sim::{Fault, Moment, SEATS, World, ms};
+use qgate_sim::{Fault, Moment, NODES, World, ms};
 
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, write};
 
-fn phase(world: &World, seat: usize) -> Phase {
-    world.status(seat, 0).unwrap().phase
+fn phase(world: &World, node: usize) -> Phase {
+    world.status(node, 0).unwrap().phase
 }
 
 /// Forwards a write whose record only A and B hold, and leaves C cut off from both.
 fn forward_without_c(world: &mut World) {
-    [A, B].into_iter().for_each(|seat| world.inject(Fault::CutLink(seat, C), FOR_GOOD));
+    [A, B].into_iter().for_each(|node| world.inject(Fault::CutLink(node, C), FOR_GOOD));
     assert!(forwards(world, A));
 }
 
@@ -100,7 +100,7 @@ fn power_cut_of_all_three_under_load() {
     on_one_cell(|mut world| {
         world.set_loaded(true);
         world.run_for(ms(100));
-        SEATS.into_iter().for_each(|seat| world.inject(Fault::PowerCut(seat, Moment::Now), ms(50)));
+        NODES.into_iter().for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), ms(50)));
         world.run_for(ms(300));
         assert!(world.is_writable());
         passes(world);
@@ -157,7 +157,7 @@ fn running_node_cannot_be_declared_lost() {
     on_one_cell(|mut world| {
         world.inject(Fault::DeclareLost(A), ms(100));
         world.run_for(ms(200));
-        assert!(SEATS.into_iter().all(|seat| world.is_active(seat)));
+        assert!(NODES.into_iter().all(|node| world.is_active(node)));
         assert_eq!(world.leader(0), Some(A));
     });
 }
@@ -199,7 +199,7 @@ fn node_that_missed_both_peers_recoveries_rejoins() {
         world.inject(Fault::Kill(C, Moment::Now), ms(300));
         [A, B]
             .into_iter()
-            .for_each(|seat| world.inject(Fault::PowerCut(seat, Moment::Now), ms(15)));
+            .for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), ms(15)));
         world.run_for(ms(400));
         passes(world);
     });
@@ -207,14 +207,14 @@ fn node_that_missed_both_peers_recoveries_rejoins() {
 
 #[test]
 fn two_copies_of_an_earlier_terms_record_do_not_commit_it() {
-    let elect = |world: &mut World, seat| {
-        while world.leader(0) != Some(seat) {
+    let elect = |world: &mut World, node| {
+        while world.leader(0) != Some(node) {
             world.run_until_change(ms(500)).expect("the election goes on");
         }
     };
     on_one_cell(|mut world| {
         // Only A gets the write, and only B the record that opens its own term in the same place.
-        [B, C].into_iter().for_each(|seat| world.inject(Fault::CutLink(A, seat), FOR_GOOD));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::CutLink(A, node), FOR_GOOD));
         world.write(A, 0);
         elect(&mut world, B);
         world.inject(Fault::CutLink(B, C), FOR_GOOD);

@@ -29,9 +29,9 @@ fn write_doubted_while_a_is_away(world: &mut World) -> usize {
 }
 
 /// Three seconds of writes to another controller, which are more than a node remembers.
-fn flood(world: &mut World, seat: usize) {
+fn flood(world: &mut World, node: usize) {
     for _ in 0..3_000 {
-        world.write(seat, 1);
+        world.write(node, 1);
         world.run_for(ms(1));
     }
 }
@@ -179,7 +179,7 @@ fn poll_waits_for_a_resend_that_a_cut_off_leader_cannot_commit() {
         world.abandon(first);
         world.run_for(ms(60));
         // A would answer the resend from its log. B has a later write, so it forwards the resend.
-        [B, C].into_iter().for_each(|seat| world.inject(Fault::CutLink(A, seat), ms(30)));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::CutLink(A, node), ms(30)));
         world.write(B, 0);
         world.run_for(ms(10));
         world.resend(first);
@@ -196,7 +196,7 @@ fn restarted_node_sees_an_overlapping_write_whose_wall_clock_was_wrong() {
         let first = unheard_write(&mut world);
         world.inject(Fault::StepWall(C, -86_400), ms(0));
         assert!(forwards(&mut world, C));
-        [A, B, C].into_iter().for_each(|seat| world.inject(Fault::Kill(seat, Moment::Now), ms(5)));
+        [A, B, C].into_iter().for_each(|node| world.inject(Fault::Kill(node, Moment::Now), ms(5)));
         world.run_for(ms(1_500));
         world.resend(first);
         world.run_for(ms(60));
