@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use qgate_chain::{DropReason, Outcome, Record, Summary, Write};
+use qgate_chain::{DropReason, Outcome, Record, Summary, Write, WriteVersion};
 
 use crate::config::CellId;
 use crate::host::Host;
@@ -170,8 +170,7 @@ impl Relay {
         let mut write = Write {
             origin: host.origin(self.next_sequence),
             time: request.arrival.wall,
-            retry_of: None,
-            ids_advance: request.ids_advance,
+            version: WriteVersion::V1 { retry_of: None, ids_advance: request.ids_advance },
             station: request.station,
             controller,
             unit: request.ticket.unit,
@@ -180,7 +179,10 @@ impl Relay {
         };
         let earlier = self.newest.insert(Key::of(&write), self.next_sequence);
         if earlier.is_some_and(|earlier| self.owes_reply(host, earlier)) {
-            write.retry_of = Some(FOLLOWS_UNANSWERED);
+            write.version = WriteVersion::V1 {
+                retry_of: Some(FOLLOWS_UNANSWERED),
+                ids_advance: request.ids_advance,
+            };
         }
         let lapse =
             if deadline <= host.instant() { DropReason::Late } else { DropReason::NoQuorum };

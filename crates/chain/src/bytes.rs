@@ -1,6 +1,7 @@
 //! The big-endian fields that bodies are made of.
 
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 
 /// Why some bytes are not a record's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,6 +31,14 @@ impl<'a> Reader<'a> {
         self.array().map(u8::from_be_bytes)
     }
 
+    pub(crate) fn bool(&mut self) -> Result<bool, DecodeError> {
+        match self.u8()? {
+            0 => Ok(false),
+            1 => Ok(true),
+            _ => Err(DecodeError::Invalid("flag")),
+        }
+    }
+
     pub(crate) fn u16(&mut self) -> Result<u16, DecodeError> {
         self.array().map(u16::from_be_bytes)
     }
@@ -48,17 +57,29 @@ impl<'a> Reader<'a> {
         self.0.split_off(..len).ok_or(DecodeError::Short)
     }
 
+    /// Bytes behind a two-byte length, which must lie in `allowed`.
+    pub(crate) fn long(&mut self, allowed: RangeInclusive<usize>) -> Result<&'a [u8], DecodeError> {
+        let len = usize::from(self.u16()?);
+        if !allowed.contains(&len) {
+            return Err(DecodeError::Invalid("PDU length"));
+        }
+        self.0.split_off(..len).ok_or(DecodeError::Short)
+    }
+
     pub(crate) fn name(&mut self) -> Result<&'a str, DecodeError> {
         str::from_utf8(self.counted()?).map_err(|_| DecodeError::Invalid("name"))
     }
 
+    pub(crate) fn host(&mut self) -> Result<IpAddr, DecodeError> {
+        match self.u8()? {
+            4 => self.array::<4>().map(IpAddr::from),
+            6 => self.array::<16>().map(IpAddr::from),
+            _ => Err(DecodeError::Invalid("address family")),
+        }
+    }
+
     pub(crate) fn address(&mut self) -> Result<SocketAddr, DecodeError> {
-        let host = match self.u8()? {
-            4 => IpAddr::from(self.array::<4>()?),
-            6 => IpAddr::from(self.array::<16>()?),
-            _ => return Err(DecodeError::Invalid("address family")),
-        };
-        Ok(SocketAddr::new(host, self.u16()?))
+        Ok(SocketAddr::new(self.host()?, self.u16()?))
     }
 
     pub(crate) fn rest(&mut self) -> &'a [u8] {
@@ -71,8 +92,8 @@ pub(crate) fn put_counted(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
-pub(crate) fn put_address(out: &mut Vec<u8>, address: SocketAddr) {
-    match address.ip() {
+pub(crate) fn put_host(out: &mut Vec<u8>, host: IpAddr) {
+    match host {
         IpAddr::V4(host) => {
             out.push(4);
             out.extend(host.octets());
@@ -82,5 +103,9 @@ pub(crate) fn put_address(out: &mut Vec<u8>, address: SocketAddr) {
             out.extend(host.octets());
         }
     }
+}
+
+pub(crate) fn put_address(out: &mut Vec<u8>, address: SocketAddr) {
+    put_host(out, address.ip());
     out.extend(address.port().to_be_bytes());
 }

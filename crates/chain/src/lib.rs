@@ -12,12 +12,16 @@ mod link;
 mod outcome;
 mod record;
 mod summary;
+mod topic;
+mod write;
 
 pub use bytes::DecodeError;
 pub use link::{Hash, WriteRef};
 pub use outcome::{Answer, DropReason, Outcome, Outcomes};
 pub use record::{
-    BODY_BYTES_MAX, FORMAT_VERSION, NAME_BYTES_MAX, Origin, PDU_BYTES_MAX, Record, Topic, WallTime,
-    Write,
+    BODY_BYTES_MAX, FORMAT_VERSION, LONG_PDU_BYTES_MAX, NAME_BYTES_MAX, Origin, PDU_BYTES_MAX,
+    Record, WallTime,
 };
 pub use summary::Summary;
+pub use topic::Topic;
+pub use write::{Write, WriteVersion};

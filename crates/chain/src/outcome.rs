@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{DecodeError, Reader, put_counted};
+use crate::record::LONG_PDU_BYTES_MAX;
 
 /// What became of a logged write.
 ///
@@ -50,6 +51,10 @@ pub enum DropReason {
     Overload = 5,
     /// The node that logged it crashed or lost the lead before sending it.
     LeaderLost = 6,
+    /// The plant file's rules forbid its station to write that.
+    Denied = 7,
+    /// It arrived on a floating address that had moved to another node.
+    AddressMoved = 8,
 }
 
 /// The list in an outcomes record: pairs of a write's index and its outcome.
@@ -61,6 +66,10 @@ const DROPPED: u8 = 1;
 const FORWARDED_ECHO: u8 = 2;
 const FORWARDED_PDU: u8 = 3;
 const FORWARDED_UNKNOWN: u8 = 4;
+const FORWARDED_LONG_PDU: u8 = 5;
+
+/// The shortest answer whose length doesn't fit in one byte.
+const LONG_ANSWER_BYTES_MIN: usize = 256;
 
 impl<B: AsRef<[u8]>> Outcome<B> {
     /// Whether no later outcome can replace this one.
@@ -74,6 +83,15 @@ impl<B: AsRef<[u8]>> Outcome<B> {
             Self::Forwarded { .. } => "forwarded",
             Self::Dropped(_) => "dropped",
             Self::InDoubt => "in_doubt",
+        }
+    }
+
+    /// The lowest record format that has this outcome.
+    pub fn version(&self) -> u16 {
+        match self {
+            Self::Dropped(reason) => reason.version(),
+            _ if self.long_answer().is_some() => 2,
+            _ => 1,
         }
     }
 
@@ -92,6 +110,13 @@ impl<B: AsRef<[u8]>> Outcome<B> {
         list.extend(index.to_be_bytes());
         match self {
             Self::InDoubt => list.push(IN_DOUBT),
+            Self::Forwarded { waited_us, .. } if let Some(pdu) = self.long_answer() => {
+                let len = u16::try_from(pdu.len()).expect("no PDU is that long");
+                list.push(FORWARDED_LONG_PDU);
+                list.extend(waited_us.to_be_bytes());
+                list.extend(len.to_be_bytes());
+                list.extend_from_slice(pdu);
+            }
             Self::Dropped(reason) => list.extend([DROPPED, *reason as u8]),
             Self::Forwarded { waited_us, answer } => {
                 list.push(match answer {
@@ -105,6 +130,11 @@ impl<B: AsRef<[u8]>> Outcome<B> {
                 }
             }
         }
+    }
+
+    fn long_answer(&self) -> Option<&[u8]> {
+        let Self::Forwarded { answer: Answer::Pdu(pdu), .. } = self else { return None };
+        Some(pdu.as_ref()).filter(|pdu| pdu.len() >= LONG_ANSWER_BYTES_MIN)
     }
 
     fn map<'a, C>(&'a self, convert: impl FnOnce(&'a B) -> C) -> Outcome<C> {
@@ -148,7 +178,7 @@ impl<'a> Answer<&'a [u8]> {
 
 impl DropReason {
     /// Every reason, in the order of its number.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Late,
         Self::NoQuorum,
         Self::Held,
@@ -156,6 +186,8 @@ impl DropReason {
         Self::ControllerDown,
         Self::Overload,
         Self::LeaderLost,
+        Self::Denied,
+        Self::AddressMoved,
     ];
 
     /// The word in logs and metrics.
@@ -168,7 +200,14 @@ impl DropReason {
             Self::ControllerDown => "controller_down",
             Self::Overload => "overload",
             Self::LeaderLost => "leader_lost",
+            Self::Denied => "denied",
+            Self::AddressMoved => "address_moved",
         }
+    }
+
+    /// The lowest record format that has this reason.
+    pub fn version(self) -> u16 {
+        if matches!(self, Self::Denied | Self::AddressMoved) { 2 } else { 1 }
     }
 }
 
@@ -203,14 +242,19 @@ fn decode_pair<'a>(reader: &mut Reader<'a>) -> Result<(u64, Outcome<&'a [u8]>), 
             let reason = DropReason::ALL.get(usize::from(reader.u8()?));
             Outcome::Dropped(*reason.ok_or(DecodeError::Invalid("drop reason"))?)
         }
-        code @ (FORWARDED_ECHO | FORWARDED_PDU | FORWARDED_UNKNOWN) => Outcome::Forwarded {
-            waited_us: reader.u32()?,
-            answer: match code {
-                FORWARDED_ECHO => Answer::Echo,
-                FORWARDED_PDU => Answer::Pdu(reader.counted()?),
-                _ => Answer::Unknown,
-            },
-        },
+        code @ (FORWARDED_ECHO | FORWARDED_PDU | FORWARDED_UNKNOWN | FORWARDED_LONG_PDU) => {
+            Outcome::Forwarded {
+                waited_us: reader.u32()?,
+                answer: match code {
+                    FORWARDED_ECHO => Answer::Echo,
+                    FORWARDED_PDU => Answer::Pdu(reader.counted()?),
+                    FORWARDED_LONG_PDU => {
+                        Answer::Pdu(reader.long(LONG_ANSWER_BYTES_MIN..=LONG_PDU_BYTES_MAX)?)
+                    }
+                    _ => Answer::Unknown,
+                },
+            }
+        }
         _ => return Err(DecodeError::Invalid("outcome")),
     };
     Ok((index, outcome))

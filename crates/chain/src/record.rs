@@ -1,22 +1,25 @@
 //! The kinds of record, and their one canonical encoding.
 
-use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::{DecodeError, Reader, put_address, put_counted};
+use crate::bytes::{DecodeError, Reader, put_address, put_counted, put_host};
 use crate::outcome::Outcomes;
+use crate::topic::Topic;
+use crate::write::{Write, WriteVersion};
 
-/// The version of the record format, which record 0 of each chain states.
-pub const FORMAT_VERSION: u16 = 1;
+/// The newest record format. Each format has all the records of those before it.
+pub const FORMAT_VERSION: u16 = 2;
 /// No body is longer.
 pub const BODY_BYTES_MAX: usize = 4096;
 /// No name of a cell, node or controller is longer.
 pub const NAME_BYTES_MAX: usize = 64;
-/// No Modbus PDU is longer.
+/// No PDU of standard Modbus is longer.
 pub const PDU_BYTES_MAX: usize = 253;
+/// No PDU in record format 2 is longer. Some makers' own functions exceed the standard.
+pub const LONG_PDU_BYTES_MAX: usize = 2000;
 
 /// Microseconds since 1970 (UTC) on some node's wall clock. It labels records and orders nothing.
 #[derive(
@@ -39,7 +42,7 @@ pub struct Origin {
 pub enum Record<'a> {
     /// Record 0, which ties the chain to its cell.
     Genesis {
-        /// The [`FORMAT_VERSION`] when the chain began.
+        /// The record format in use when the chain began.
         version: u16,
         /// The cell's name.
         cell: &'a str,
@@ -92,60 +95,52 @@ pub enum Record<'a> {
         /// The details, for people to read.
         text: &'a str,
     },
-}
-
-/// A station's command to a controller.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Write<'a> {
-    /// The id given by the node where it arrived.
-    pub origin: Origin,
-    /// When it arrived there.
-    pub time: WallTime,
-    /// The index of the first attempt, if the station resent an unanswered write.
-    pub retry_of: Option<NonZeroU64>,
-    /// Whether the request before it on the same connection had another transaction id.
-    pub ids_advance: bool,
-    /// Where it came from.
-    pub station: SocketAddr,
-    /// The controller's name.
-    pub controller: &'a str,
-    /// The Modbus unit id.
-    pub unit: u8,
-    /// The station's own transaction id.
-    pub transaction: u16,
-    /// The PDU as it came: 1 to [`PDU_BYTES_MAX`] bytes.
-    pub pdu: &'a [u8],
-}
-
-/// What a [`Record::Note`] is about. The numbers are part of the record format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Topic {
-    /// A node's process started.
-    Started = 0,
-    /// A node finished recovering.
-    Recovered = 1,
-    /// A node took up a changed plant file or key.
-    PlantChanged = 2,
-    /// An operator gave a command.
-    Operator = 3,
-    /// A node found damage in its history, or repaired it.
-    Damage = 4,
-    /// A node's wall clock jumped.
-    ClockStep = 5,
-    /// A node moved history to an archive.
-    Archived = 6,
+    /// A controller acknowledged a write after the write's deadline.
+    Late {
+        /// The node's id for this record.
+        origin: Origin,
+        /// When the node learned of it.
+        time: WallTime,
+        /// The index of the write.
+        of: u64,
+        /// How long after the deadline, in microseconds.
+        late_us: u32,
+        /// Whether a later write may have reached the controller first.
+        overtaken: bool,
+    },
+    /// A floating address moves to another node.
+    Address {
+        /// The node's id for this record.
+        origin: Origin,
+        /// When the move was asked for.
+        time: WallTime,
+        /// The address that stations connect to.
+        address: IpAddr,
+        /// The name of the node that holds it from here on.
+        holder: &'a str,
+    },
+    /// The cell's nodes change.
+    Members {
+        /// The node's id for this record.
+        origin: Origin,
+        /// When the change was asked for.
+        time: WallTime,
+        /// The names of the cell's nodes from here on.
+        nodes: [&'a str; 3],
+    },
 }
 
 const GENESIS: u8 = 0;
 const TERM: u8 = 1;
-const WRITE: u8 = 2;
+pub(crate) const WRITE_V1: u8 = 2;
 const OUTCOMES: u8 = 3;
 const RESEND: u8 = 4;
 const REFUSED: u8 = 5;
 const NOTE: u8 = 6;
-
-const FLAG_IDS_ADVANCE: u8 = 1;
-const FLAG_RETRY: u8 = 2;
+pub(crate) const WRITE_V2: u8 = 7;
+const LATE: u8 = 8;
+const ADDRESS: u8 = 9;
+const MEMBERS: u8 = 10;
 
 impl WallTime {
     /// The time since `earlier`, or zero if that is later.
@@ -164,7 +159,7 @@ impl<'a> Record<'a> {
         let record = match reader.u8()? {
             GENESIS => Self::Genesis { version: reader.u16()?, cell: reader.name()? },
             TERM => Self::Term { term: reader.u64()?, time: time(reader)?, leader: reader.name()? },
-            WRITE => Self::Write(Write::decode(reader)?),
+            kind @ (WRITE_V1 | WRITE_V2) => Self::Write(Write::decode(kind, reader)?),
             OUTCOMES => Self::Outcomes(Outcomes::parse(reader.rest())?),
             RESEND => Self::Resend {
                 origin: origin(reader)?,
@@ -186,6 +181,24 @@ impl<'a> Record<'a> {
                     .ok_or(DecodeError::Invalid("topic"))?,
                 node: reader.name()?,
                 text: str::from_utf8(reader.rest()).map_err(|_| DecodeError::Invalid("text"))?,
+            },
+            LATE => Self::Late {
+                origin: origin(reader)?,
+                time: time(reader)?,
+                of: reader.u64()?,
+                late_us: reader.u32()?,
+                overtaken: reader.bool()?,
+            },
+            ADDRESS => Self::Address {
+                origin: origin(reader)?,
+                time: time(reader)?,
+                address: reader.host()?,
+                holder: reader.name()?,
+            },
+            MEMBERS => Self::Members {
+                origin: origin(reader)?,
+                time: time(reader)?,
+                nodes: [reader.name()?, reader.name()?, reader.name()?],
             },
             _ => return Err(DecodeError::Invalid("kind")),
         };
@@ -227,6 +240,37 @@ impl<'a> Record<'a> {
                 put_counted(out, node.as_bytes());
                 out.extend_from_slice(text.as_bytes());
             }
+            Self::Late { origin, time, of, late_us, overtaken } => {
+                put_head(out, LATE, origin, time);
+                out.extend(of.to_be_bytes());
+                out.extend(late_us.to_be_bytes());
+                out.push(overtaken.into());
+            }
+            Self::Address { origin, time, address, holder } => {
+                put_head(out, ADDRESS, origin, time);
+                put_host(out, address);
+                put_counted(out, holder.as_bytes());
+            }
+            Self::Members { origin, time, nodes } => {
+                put_head(out, MEMBERS, origin, time);
+                nodes.iter().for_each(|node| put_counted(out, node.as_bytes()));
+            }
+        }
+    }
+
+    /// The lowest record format that has this record.
+    pub fn version(&self) -> u16 {
+        match *self {
+            Self::Genesis { .. }
+            | Self::Term { .. }
+            | Self::Write(Write { version: WriteVersion::V1 { .. }, .. })
+            | Self::Resend { .. }
+            | Self::Refused { .. } => 1,
+            Self::Write(_) | Self::Late { .. } | Self::Address { .. } | Self::Members { .. } => 2,
+            Self::Note { topic, .. } => topic.version(),
+            Self::Outcomes(outcomes) => {
+                outcomes.map(|(_, outcome)| outcome.version()).fold(1, u16::max)
+            }
         }
     }
 
@@ -247,6 +291,9 @@ impl<'a> Record<'a> {
             Self::Resend { .. } => "resend",
             Self::Refused { .. } => "refused",
             Self::Note { .. } => "note",
+            Self::Late { .. } => "late",
+            Self::Address { .. } => "address",
+            Self::Members { .. } => "members",
         }
     }
 
@@ -256,7 +303,10 @@ impl<'a> Record<'a> {
             Self::Write(Write { origin, .. })
             | Self::Resend { origin, .. }
             | Self::Refused { origin, .. }
-            | Self::Note { origin, .. } => Some(origin),
+            | Self::Note { origin, .. }
+            | Self::Late { origin, .. }
+            | Self::Address { origin, .. }
+            | Self::Members { origin, .. } => Some(origin),
             Self::Genesis { .. } | Self::Term { .. } | Self::Outcomes(_) => None,
         }
     }
@@ -268,92 +318,24 @@ impl<'a> Record<'a> {
             | Self::Term { time, .. }
             | Self::Resend { time, .. }
             | Self::Refused { time, .. }
-            | Self::Note { time, .. } => Some(time),
+            | Self::Note { time, .. }
+            | Self::Late { time, .. }
+            | Self::Address { time, .. }
+            | Self::Members { time, .. } => Some(time),
             Self::Genesis { .. } | Self::Outcomes(_) => None,
         }
     }
 }
 
-impl<'a> Write<'a> {
-    fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let (origin, time, flags) = (origin(reader)?, time(reader)?, reader.u8()?);
-        if flags & !(FLAG_IDS_ADVANCE | FLAG_RETRY) != 0 {
-            return Err(DecodeError::Invalid("flag"));
-        }
-        let retry_of = match flags & FLAG_RETRY {
-            0 => None,
-            _ => Some(NonZeroU64::new(reader.u64()?).ok_or(DecodeError::Invalid("retry_of"))?),
-        };
-        let write = Self {
-            origin,
-            time,
-            retry_of,
-            ids_advance: flags & FLAG_IDS_ADVANCE != 0,
-            station: reader.address()?,
-            controller: reader.name()?,
-            unit: reader.u8()?,
-            transaction: reader.u16()?,
-            pdu: reader.rest(),
-        };
-        match write.pdu.len() {
-            1..=PDU_BYTES_MAX => Ok(write),
-            _ => Err(DecodeError::Invalid("PDU length")),
-        }
-    }
-
-    fn encode(&self, out: &mut Vec<u8>) {
-        put_head(out, WRITE, self.origin, self.time);
-        let ids_advance = if self.ids_advance { FLAG_IDS_ADVANCE } else { 0 };
-        match self.retry_of {
-            None => out.push(ids_advance),
-            Some(first) => {
-                out.push(ids_advance | FLAG_RETRY);
-                out.extend(first.get().to_be_bytes());
-            }
-        }
-        put_address(out, self.station);
-        put_counted(out, self.controller.as_bytes());
-        out.push(self.unit);
-        out.extend(self.transaction.to_be_bytes());
-        out.extend_from_slice(self.pdu);
-    }
-}
-
-impl Topic {
-    /// Every topic, in the order of its number.
-    pub const ALL: [Self; 7] = [
-        Self::Started,
-        Self::Recovered,
-        Self::PlantChanged,
-        Self::Operator,
-        Self::Damage,
-        Self::ClockStep,
-        Self::Archived,
-    ];
-
-    /// The word in logs.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Started => "started",
-            Self::Recovered => "recovered",
-            Self::PlantChanged => "plant_changed",
-            Self::Operator => "operator",
-            Self::Damage => "damage",
-            Self::ClockStep => "clock_step",
-            Self::Archived => "archived",
-        }
-    }
-}
-
-fn origin(reader: &mut Reader<'_>) -> Result<Origin, DecodeError> {
+pub(crate) fn origin(reader: &mut Reader<'_>) -> Result<Origin, DecodeError> {
     Ok(Origin { incarnation: reader.u64()?, sequence: reader.u64()? })
 }
 
-fn time(reader: &mut Reader<'_>) -> Result<WallTime, DecodeError> {
+pub(crate) fn time(reader: &mut Reader<'_>) -> Result<WallTime, DecodeError> {
     reader.array().map(|bytes| WallTime(i64::from_be_bytes(bytes)))
 }
 
-fn put_head(out: &mut Vec<u8>, kind: u8, origin: Origin, time: WallTime) {
+pub(crate) fn put_head(out: &mut Vec<u8>, kind: u8, origin: Origin, time: WallTime) {
     out.push(kind);
     out.extend(origin.incarnation.to_be_bytes());
     out.extend(origin.sequence.to_be_bytes());

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use qgate_chain::{
     Answer, DecodeError, DropReason, Hash, Origin, Outcome, Outcomes, PDU_BYTES_MAX, Record, Topic,
-    WallTime, Write,
+    WallTime, Write, WriteVersion,
 };
 
 fn pdu() -> impl Strategy<Value = Vec<u8>> {
@@ -16,7 +16,7 @@ fn pdu() -> impl Strategy<Value = Vec<u8>> {
 }
 
 fn outcome() -> impl Strategy<Value = Outcome> {
-    let pdu = pdu().prop_map(|pdu| Answer::Pdu(pdu.into()));
+    let pdu = vec(any::<u8>(), 1..400).prop_map(|pdu| Answer::Pdu(pdu.into()));
     let answer = prop_oneof![Just(Answer::Echo), Just(Answer::Unknown), pdu];
     prop_oneof![
         Just(Outcome::InDoubt),
@@ -29,10 +29,10 @@ fn outcome() -> impl Strategy<Value = Outcome> {
 prop_compose! {
     /// The fields of a record of any kind.
     fn fields()(
-        kind in 0..7u8,
+        kind in 0..11u8,
         numbers in any::<[u64; 4]>(),
         retry_of in any::<Option<NonZeroU64>>(),
-        ids_advance in any::<bool>(),
+        flag in any::<bool>(),
         station in any::<(IpAddr, u16)>(),
         name in "\\PC{0,16}",
         text in "\\PC{0,200}",
@@ -43,7 +43,7 @@ prop_compose! {
         let mut list = Vec::new();
         outcomes.iter().for_each(|(index, outcome)| outcome.encode(*index, &mut list));
         let station = station.into();
-        Fields { kind, numbers, retry_of, ids_advance, station, name, text, pdu, topic, list }
+        Fields { kind, numbers, retry_of, flag, station, name, text, pdu, topic, list }
     }
 }
 
@@ -52,7 +52,7 @@ struct Fields {
     kind: u8,
     numbers: [u64; 4],
     retry_of: Option<NonZeroU64>,
-    ids_advance: bool,
+    flag: bool,
     station: SocketAddr,
     name: String,
     text: String,
@@ -68,11 +68,13 @@ impl Fields {
         match self.kind {
             0 => Record::Genesis { version: number as u16, cell: &self.name },
             1 => Record::Term { term: number, time, leader: &self.name },
-            2 => Record::Write(Write {
+            2 | 7 => Record::Write(Write {
                 origin,
                 time,
-                retry_of: self.retry_of,
-                ids_advance: self.ids_advance,
+                version: match self.kind {
+                    2 => WriteVersion::V1 { retry_of: self.retry_of, ids_advance: self.flag },
+                    _ => WriteVersion::V2 { resendable: self.flag, early_ms: (number % 3) as u32 },
+                },
                 station,
                 controller: &self.name,
                 unit: (number >> 16) as u8,
@@ -82,7 +84,16 @@ impl Fields {
             3 => Record::Outcomes(Outcomes::parse(&self.list).unwrap()),
             4 => Record::Resend { origin, time, station, of: number },
             5 => Record::Refused { origin, time, until: WallTime(!time.0), count: number },
-            _ => Record::Note { origin, time, topic, node: &self.name, text: &self.text },
+            6 => Record::Note { origin, time, topic, node: &self.name, text: &self.text },
+            8 => Record::Late {
+                origin,
+                time,
+                of: number,
+                late_us: !number as u32,
+                overtaken: self.flag,
+            },
+            9 => Record::Address { origin, time, address: station.ip(), holder: &self.name },
+            _ => Record::Members { origin, time, nodes: ["a", &self.name, "c"] },
         }
     }
 }
@@ -126,8 +137,7 @@ fn the_encoding_of_version_1_never_changes() {
     let write = Record::Write(Write {
         origin: Origin { incarnation: 0x0102_0304_0506_0708, sequence: 9 },
         time: WallTime(0x0a0b),
-        retry_of: NonZeroU64::new(17),
-        ids_advance: true,
+        version: WriteVersion::V1 { retry_of: NonZeroU64::new(17), ids_advance: true },
         station: "127.0.0.1:50122".parse().unwrap(),
         controller: "oven",
         unit: 1,
@@ -141,6 +151,51 @@ fn the_encoding_of_version_1_never_changes() {
         Hash::ZERO.link(&write.to_body()).to_string(),
         "e61b265fd2ba0202bb77123f83d6506f10a9408909b8e446a82823711a9e34db"
     );
+}
+
+#[test]
+fn the_encoding_of_version_2_never_changes() {
+    let (origin, time) = (Origin { incarnation: 1, sequence: 2 }, WallTime(3));
+    let station: SocketAddr = "10.0.0.1:258".parse().unwrap();
+    let version = WriteVersion::V2 { resendable: true, early_ms: 9 };
+    let write = Write {
+        origin,
+        time,
+        version,
+        station,
+        controller: "o",
+        unit: 1,
+        transaction: 7,
+        pdu: &[6],
+    };
+    for (record, kind, rest) in [
+        (Record::Write(write), "07", "03 00000009 04 0a000001 0102 01 6f 01 0007 06"),
+        (
+            Record::Late { origin, time, of: 4, late_us: 5, overtaken: true },
+            "08",
+            "0000000000000004 00000005 01",
+        ),
+        (
+            Record::Address { origin, time, address: station.ip(), holder: "a" },
+            "09",
+            "04 0a000001 01 61",
+        ),
+        (Record::Members { origin, time, nodes: ["a", "b", "c"] }, "0a", "01 61 01 62 01 63"),
+    ] {
+        let expected = format!("{kind} 0000000000000001 0000000000000002 0000000000000003 {rest}");
+        assert_eq!(hex::encode(record.to_body()), expected.replace(' ', ""));
+        assert_eq!(record.version(), 2);
+    }
+}
+
+#[test]
+fn a_new_drop_reason_needs_version_2() {
+    for (reason, version) in [(DropReason::LeaderLost, 1), (DropReason::Denied, 2)] {
+        let mut list = Vec::new();
+        <Outcome>::Dropped(reason).encode(1, &mut list);
+        <Outcome>::InDoubt.encode(2, &mut list);
+        assert_eq!(Record::Outcomes(Outcomes::parse(&list).unwrap()).version(), version);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a summary remembers, and that it stays small.
 
 use qgate_chain::{
-    DropReason, Origin, Outcome, Outcomes, Record, Summary, WallTime, Write, WriteRef,
+    DropReason, Origin, Outcome, Outcomes, Record, Summary, WallTime, Write, WriteRef, WriteVersion,
 };
 
 fn apply(summary: &mut Summary, record: &Record<'_>) -> WriteRef {
@@ -14,8 +14,7 @@ fn write(summary: &mut Summary, incarnation: u64, sequence: u64) -> WriteRef {
     let write = Write {
         origin: Origin { incarnation, sequence },
         time: WallTime(0),
-        retry_of: None,
-        ids_advance: false,
+        version: WriteVersion::V1 { retry_of: None, ids_advance: false },
         station: "127.0.0.1:1".parse().unwrap(),
         controller: "oven",
         unit: 1,

@@ -32,7 +32,7 @@ pub struct Scope {
     pub earliest: WallTime,
     /// No record has a later time.
     pub latest: WallTime,
-    /// No outcome is about a write with a lower index.
+    /// No outcome or late mark is about a write with a lower index.
     pub settles_from: u64,
 }
 
@@ -131,9 +131,16 @@ impl Scope {
 
     #[inline]
     pub(crate) fn include(&mut self, record: &Record<'_>) {
-        if let Record::Outcomes(outcomes) = *record {
-            self.settles_from = outcomes.map(|(index, _)| index).fold(self.settles_from, u64::min);
-        } else if let Some(time) = record.time() {
+        match *record {
+            Record::Outcomes(outcomes) => {
+                self.settles_from =
+                    outcomes.map(|(index, _)| index).fold(self.settles_from, u64::min);
+            }
+            Record::Late { of, .. } => self.settles_from = self.settles_from.min(of),
+            Record::Write(write) => self.earliest = self.earliest.min(write.earliest()),
+            _ => {}
+        }
+        if let Some(time) = record.time() {
             self.earliest = self.earliest.min(time);
             self.latest = self.latest.max(time);
         }

@@ -8,8 +8,8 @@ use std::io::Write as _;
 
 use foldhash::HashMap;
 use qgate_chain::{
-    Answer, BODY_BYTES_MAX, DropReason, Origin, Outcome, Outcomes, PDU_BYTES_MAX, Record, WallTime,
-    Write,
+    Answer, BODY_BYTES_MAX, DropReason, LONG_PDU_BYTES_MAX, Origin, Outcome, Outcomes, Record,
+    WallTime, Write, WriteVersion,
 };
 use zstd::zstd_safe::{CCtx, CParameter, DCtx};
 
@@ -136,15 +136,15 @@ struct Packer<'a> {
 }
 
 /// All of a write that a flow doesn't store again.
-type FlowKey<'a> = (u64, Option<std::num::NonZeroU64>, bool, std::net::SocketAddr, &'a str, u8);
+type FlowKey<'a> = (u64, WriteVersion, std::net::SocketAddr, &'a str, u8);
 
 impl<'a> Packer<'a> {
     fn record(&mut self, record: Record<'a>, body: &[u8]) {
         match record {
             Record::Outcomes(outcomes) => return self.outcomes(outcomes),
             Record::Write(write) => {
-                let Write { origin, retry_of, ids_advance, station, controller, unit, .. } = write;
-                let key = (origin.incarnation, retry_of, ids_advance, station, controller, unit);
+                let Write { origin, version, station, controller, unit, .. } = write;
+                let key = (origin.incarnation, version, station, controller, unit);
                 let unused = self.context.flows.len();
                 let flow = *self.flow_numbers.entry(key).or_insert(unused);
                 if flow != unused {
@@ -258,7 +258,8 @@ impl<'a> Unpacker<'a> {
         let sequence_step = self.number(Numbers::Sequence)?;
         let time_step = self.signed(Numbers::Time)?;
         let transaction_step = u16::try_from(self.number(Numbers::Transaction)?).ok()?;
-        let len = self.length().filter(|len| (1..=PDU_BYTES_MAX).contains(len))?;
+        let pdu_bytes_max = self.context.flows.get(flow)?.0.version.pdu_bytes_max();
+        let len = self.length().filter(|len| (1..=pdu_bytes_max).contains(len))?;
         let head = self.columns[PDU_HEADS].bytes(len.min(PDU_HEAD_BYTES))?;
         self.scratch.clear();
         self.scratch.extend_from_slice(head);
@@ -297,7 +298,7 @@ impl<'a> Unpacker<'a> {
         let answer = match self.number(Numbers::Code)? {
             CODE_ECHO => Answer::Echo,
             CODE_UNKNOWN => Answer::Unknown,
-            CODE_PDU => Answer::Pdu(self.whole().filter(|pdu| pdu.len() <= u8::MAX.into())?),
+            CODE_PDU => Answer::Pdu(self.whole().filter(|pdu| pdu.len() <= LONG_PDU_BYTES_MAX)?),
             CODE_IN_DOUBT => return Some(Outcome::InDoubt),
             code => {
                 let reason = DropReason::ALL.get(usize::try_from(code - CODE_FIRST_DROP).ok()?)?;

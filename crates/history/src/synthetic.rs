@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use qgate_chain::{
-    Answer, DropReason, FORMAT_VERSION, Origin, Outcome, Outcomes, Record, WallTime, Write,
+    Answer, DropReason, Origin, Outcome, Outcomes, Record, WallTime, Write, WriteVersion,
 };
 
 /// When a synthetic chain begins: 2027-01-01T00:00:00Z.
@@ -45,7 +45,7 @@ impl Traffic {
             open: Vec::new(),
             doubt: None,
         };
-        traffic.push(Record::Genesis { version: FORMAT_VERSION, cell });
+        traffic.push(Record::Genesis { version: 1, cell });
         traffic.push(Record::Term { term: 1, time: START, leader: "a" });
         traffic
     }
@@ -69,8 +69,7 @@ impl Traffic {
         self.push(Record::Write(Write {
             origin: self.origins[node],
             time,
-            retry_of: None,
-            ids_advance: true,
+            version: WriteVersion::V1 { retry_of: None, ids_advance: true },
             station: SocketAddr::from(([10, 1, 7, 20 + node as u8], 50_000 + connection as u16)),
             controller: CONTROLLERS[connection / 3],
             unit: 1,

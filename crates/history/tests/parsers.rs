@@ -10,7 +10,9 @@ use std::num::NonZeroU64;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use qgate_chain::{Answer, DropReason, Hash, Origin, Outcome, Outcomes, Record, WallTime, Write};
+use qgate_chain::{
+    Answer, DropReason, Hash, Origin, Outcome, Outcomes, Record, WallTime, Write, WriteVersion,
+};
 use qgate_history::synthetic::Traffic;
 use qgate_history::{Block, FileName, Flaw, Folder, History, Records, Snapshot};
 
@@ -156,8 +158,10 @@ fn write() -> impl Strategy<Value = Vec<u8>> {
             Record::Write(Write {
                 origin: Origin { incarnation, sequence },
                 time: WallTime(time),
-                retry_of: NonZeroU64::new(retry_of),
-                ids_advance: true,
+                version: WriteVersion::V1 {
+                    retry_of: NonZeroU64::new(retry_of),
+                    ids_advance: true,
+                },
                 station: station.parse::<SocketAddr>().unwrap(),
                 controller: "oven",
                 unit: 1,

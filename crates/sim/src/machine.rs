@@ -132,7 +132,7 @@ impl Machine {
 fn describe(body: &[u8]) -> String {
     match Record::decode(body) {
         Ok(Record::Write(write)) => {
-            format!("write from {} retry_of {:?}", write.station, write.retry_of)
+            format!("write from {} retry_of {:?}", write.station, write.version.retry_of())
         }
         Ok(Record::Outcomes(list)) => format!("{:?}", list.collect::<Vec<_>>()),
         Ok(Record::Term { term, leader, .. }) => format!("term {term} led by {leader}"),

@@ -291,6 +291,11 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "Find the station that floods, or spread the cells over more nodes.",
         ),
         DropReason::LeaderLost => ("the leader was lost", failover),
+        DropReason::Denied => (
+            "the rules forbid the write",
+            "Find the station with `qgate log --outcome dropped`, and check its rules.",
+        ),
+        DropReason::AddressMoved => ("the address had moved to another node", failover),
     }
 }
 

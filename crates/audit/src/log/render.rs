@@ -151,7 +151,7 @@ impl<'a> WriteLine<'a> {
             function: write.pdu[0],
             pdu: hex::encode(write.pdu),
             outcome: outcome.map_or("pending", Outcome::name),
-            retry_of: write.retry_of,
+            retry_of: write.version.retry_of(),
             hash: Hex(linked.hash.0),
             table: effect.map(|effect| effect.span.table.name()),
             address: effect.map(|effect| effect.span.start),
@@ -238,6 +238,12 @@ impl<'a> EventLine<'a> {
             Record::Refused { until, count, .. } => {
                 (None, format!("{count} more writes were refused until {}", Utc(until)))
             }
+            Record::Late { of, late_us, overtaken, .. } => {
+                let order = if overtaken { ", perhaps after a later write" } else { "" };
+                (None, format!("write {of} was acknowledged {late_us} µs past its deadline{order}"))
+            }
+            Record::Address { address, holder, .. } => (Some(holder), format!("holds {address}")),
+            Record::Members { nodes, .. } => (None, format!("the nodes are {}", nodes.join(", "))),
             Record::Write(_) | Record::Outcomes(_) => unreachable!("these are not events"),
         };
         let event = match record {

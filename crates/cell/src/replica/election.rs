@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use qgate_chain::{FORMAT_VERSION, Record};
+use qgate_chain::Record;
 
 use super::{Lead, Replica, Role, SEATS};
 use crate::host::Host;
@@ -206,7 +206,7 @@ impl Replica {
         let (now, never) = (host.now, Instant::default());
         if self.log.len() == 0 {
             let cell = &self.name.clone();
-            self.lead_with(host, &Record::Genesis { version: FORMAT_VERSION, cell }, never);
+            self.lead_with(host, &Record::Genesis { version: 1, cell }, never);
         }
         let tip = self.log.tip();
         self.hold_inherited(host, &tip);

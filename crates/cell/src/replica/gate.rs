@@ -6,7 +6,7 @@
 
 use qgate_chain::{
     Answer, BODY_BYTES_MAX, DropReason, Outcome, Outcomes, PDU_BYTES_MAX, Record, Summary, Write,
-    WriteRef,
+    WriteRef, WriteVersion,
 };
 
 use super::replication::ends_hold;
@@ -53,7 +53,10 @@ impl Replica {
         let origin = match record {
             Record::Write(Write { origin, .. })
             | Record::Refused { origin, .. }
-            | Record::Note { origin, .. } => origin,
+            | Record::Note { origin, .. }
+            | Record::Late { origin, .. }
+            | Record::Address { origin, .. }
+            | Record::Members { origin, .. } => origin,
             _ => return Err(PacketError::Misbehaved("only a leader makes that kind of record")),
         };
         if !self.is_open_in(offer.term) || self.has_logged(origin) {
@@ -274,11 +277,12 @@ impl Replica {
     ) {
         let (deadline, lapse) = (deadline.unwrap_or_default(), deadline.err());
         let in_time = deadline > host.instant();
-        write.retry_of = match self.resends.kinship(host.instant(), &write, in_time) {
+        let retry_of = match self.resends.kinship(host.instant(), &write, in_time) {
             Kinship::Fresh => None,
             Kinship::Retry(first) => Some(first),
             Kinship::Repeat { of } => return self.answer_resend(host, write, sender, of),
         };
+        write.version = WriteVersion::V1 { retry_of, ids_advance: write.version.ids_advance() };
         let logged = self.lead_with(host, &Record::Write(write), deadline);
         host.journal.note(self.id, logged, Progress::Queued);
 

@@ -80,7 +80,7 @@ impl Attempt {
         Self {
             key: Key::of(write),
             index: index.get(),
-            first: write.retry_of.unwrap_or(index),
+            first: write.version.retry_of().unwrap_or(index),
             answered_from: index.get(),
             origin: write.origin,
             at,
@@ -88,7 +88,7 @@ impl Attempt {
             controller: digest(write.controller) as u32,
             port: write.station.port(),
             sets: effect.map(|effect| effect.span),
-            ids_advance: write.ids_advance,
+            ids_advance: write.version.ids_advance(),
             fate: Fate::Open,
             was_slow: false,
             was_unacknowledged: false,

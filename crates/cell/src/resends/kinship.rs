@@ -54,8 +54,8 @@ impl Resends {
     fn went_unanswered(&self, now: Instant, earlier: &Attempt, write: &Write<'_>) -> bool {
         // Two programs that use one id for everything may send the same write at the same time.
         let means_resend =
-            |waited| earlier.has_own_id() || write.ids_advance || waited > self.patience;
-        if write.retry_of == Some(FOLLOWS_UNANSWERED)
+            |waited| earlier.has_own_id() || write.version.ids_advance() || waited > self.patience;
+        if write.version.retry_of() == Some(FOLLOWS_UNANSWERED)
             && means_resend(write.time.since(earlier.time))
         {
             return true;
@@ -73,7 +73,7 @@ impl Resends {
     /// Whether `write` looks like a resend, though the station may have got its answer.
     fn may_have_gone_unanswered(&self, earlier: &Attempt, write: &Write<'_>) -> bool {
         // Some clients start their ids afresh on each connection, and so repeat them all day.
-        if write.ids_advance {
+        if write.version.ids_advance() {
             return false;
         }
         let has_moved = earlier.port != write.station.port();
@@ -93,7 +93,7 @@ impl Resends {
         let was_overtaken = earlier.is_resend() && write.time <= earlier.time;
         let has_moved = earlier.port != write.station.port();
         let reuses_id = self.began_with_new_id(earlier) || has_moved && earlier.has_own_id();
-        was_overtaken || earlier.fate == Fate::Open || reuses_id && !write.ids_advance
+        was_overtaken || earlier.fate == Fate::Open || reuses_id && !write.version.ids_advance()
     }
 
     fn began_with_new_id(&self, attempt: &Attempt) -> bool {
@@ -112,7 +112,7 @@ impl Resends {
 
 #[cfg(test)]
 mod tests {
-    use qgate_chain::{Answer, DropReason, Origin, Outcome, Record, WallTime};
+    use qgate_chain::{Answer, DropReason, Origin, Outcome, Record, WallTime, WriteVersion};
 
     use super::*;
     use crate::config::Timing;
@@ -126,8 +126,7 @@ mod tests {
         Write {
             origin: Origin { incarnation: 7, sequence: ms as u64 },
             time: WallTime(ms * 1000),
-            retry_of: None,
-            ids_advance: false,
+            version: WriteVersion::V1 { retry_of: None, ids_advance: false },
             station: ([10, 0, 0, 1], port).into(),
             controller: "oven",
             unit: 1,
@@ -137,7 +136,7 @@ mod tests {
     }
 
     fn advancing(ms: i64) -> Write<'static> {
-        Write { ids_advance: true, ..write(ms, 1) }
+        Write { version: WriteVersion::V1 { retry_of: None, ids_advance: true }, ..write(ms, 1) }
     }
 
     fn confirmed(writes: &[Write<'_>]) -> Resends {
@@ -172,7 +171,13 @@ mod tests {
 
     #[test]
     fn the_last_of_a_burst_of_resends_is_linked_though_the_answer_has_left() {
-        let resends = confirmed(&[advancing(0), Write { retry_of: Some(FIRST), ..write(0, 1) }]);
+        let resends = confirmed(&[
+            advancing(0),
+            Write {
+                version: WriteVersion::V1 { retry_of: Some(FIRST), ids_advance: false },
+                ..write(0, 1)
+            },
+        ]);
         assert_eq!(resends.kinship(NOW, &write(3, 1), true), Kinship::Retry(FIRST));
         assert_eq!(resends.kinship(NOW, &write(50, 1), true), Kinship::Fresh);
         assert_eq!(confirmed(&[advancing(0)]).kinship(NOW, &write(3, 1), true), Kinship::Fresh);
@@ -181,7 +186,10 @@ mod tests {
     #[test]
     fn a_fixed_id_that_crosses_with_its_answer_is_a_resend_only_after_a_long_wait() {
         let resends = confirmed(&[write(0, 1)]);
-        let crossing = |ms| Write { retry_of: Some(FOLLOWS_UNANSWERED), ..write(ms, 1) };
+        let crossing = |ms| Write {
+            version: WriteVersion::V1 { retry_of: Some(FOLLOWS_UNANSWERED), ids_advance: false },
+            ..write(ms, 1)
+        };
         assert_eq!(resends.kinship(NOW, &crossing(5), true), Kinship::Fresh);
         assert_eq!(resends.kinship(NOW, &crossing(130), true), Kinship::Retry(FIRST));
     }
@@ -266,7 +274,10 @@ mod tests {
         assert_eq!(leader.loose_ends(NOW, 2, &[7]), [], "a fixed id, and a false alarm");
 
         let later = NOW + Duration::from_secs(1);
-        let resend = Write { retry_of: Some(FIRST), ..write(1_000, 2) };
+        let resend = Write {
+            version: WriteVersion::V1 { retry_of: Some(FIRST), ids_advance: false },
+            ..write(1_000, 2)
+        };
         leader.appended(later, 3_000, &Record::Write(resend));
         leader.settled(later, 3_000, CONFIRMED);
         assert_eq!(leader.loose_ends(later, 3_001, &[]), []);

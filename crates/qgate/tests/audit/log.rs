@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use qgate_audit::Source;
 use qgate_audit::log::{self, Query};
-use qgate_chain::{Answer, Hash, Origin, Outcome, Outcomes, Record, Topic, WallTime, Write};
+use qgate_chain::{
+    Answer, Hash, Origin, Outcome, Outcomes, Record, Topic, WallTime, Write, WriteVersion,
+};
 use qgate_history::synthetic::START;
 use serde_json::{Value, json};
 
@@ -134,8 +136,7 @@ fn write(controller: &str, after_us: i64, pdu: &[u8]) -> Vec<u8> {
     let write = Write {
         origin: ORIGIN,
         time: WallTime(START.0 + after_us),
-        retry_of: None,
-        ids_advance: true,
+        version: WriteVersion::V1 { retry_of: None, ids_advance: true },
         station: "10.0.0.7:50122".parse().unwrap(),
         controller,
         unit: 1,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use qgate_cell::Reply;
-use qgate_chain::{Record, Write};
+use qgate_chain::{Record, Write, WriteVersion};
 
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
@@ -77,7 +77,9 @@ pub(super) fn resends(evidence: &Evidence<'_>) -> Finding {
         let Some(&(cell, index)) = evidence.places[number].first() else { continue };
         let (of, absorbed) = match evidence.records[cell][index as usize] {
             Record::Resend { of, .. } => (of, true),
-            Record::Write(Write { retry_of: Some(of), .. }) => (of.get(), false),
+            Record::Write(Write {
+                version: WriteVersion::V1 { retry_of: Some(of), .. }, ..
+            }) => (of.get(), false),
             _ => continue,
         };
         let first = evidence.writes.get(&(cell, of));
@@ -85,7 +87,7 @@ pub(super) fn resends(evidence: &Evidence<'_>) -> Finding {
             return Err(format!("request {number} is no repeat of record {of}"));
         };
         if absorbed {
-            let advancing = request.ids_advance || first.write.ids_advance;
+            let advancing = request.ids_advance || first.write.version.ids_advance();
             ensure!(advancing, "request {number} was absorbed, though its ids don't advance");
             ensure!(registers(&request.pdu).is_some(), "request {number} isn't safe to absorb");
             let since =
@@ -120,7 +122,7 @@ pub(super) fn linked_resends(evidence: &Evidence<'_>) -> Finding {
             && first.process == request.process
             && first.replies.iter().all(|(at, _)| *at > request.arrived);
         ensure!(
-            !is_resend || later.write.retry_of.is_some(),
+            !is_resend || later.write.version.retry_of().is_some(),
             "request {number} isn't linked to request {before}, which it resent"
         );
     }

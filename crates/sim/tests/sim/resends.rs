@@ -52,7 +52,7 @@ fn resend_is_linked(mut world: World, first: usize) {
 #[track_caller]
 fn assert_is_linked(history: &History, resend: usize, first: usize) {
     let first_index = NonZeroU64::new(logged(history, first).unwrap().0);
-    assert_eq!(logged(history, resend).unwrap().1.retry_of, first_index);
+    assert_eq!(logged(history, resend).unwrap().1.version.retry_of(), first_index);
 }
 
 fn is_confirmed(world: &World, request: usize) -> bool {
@@ -79,7 +79,7 @@ fn resend_is_recognised(mut world: World, first: usize) {
     world.run_for(ms(60));
     let history = passes(world);
     assert!(history.requests[again].heard);
-    assert!(logged(&history, again).is_none_or(|(_, write)| write.retry_of.is_some()));
+    assert!(logged(&history, again).is_none_or(|(_, write)| write.version.retry_of().is_some()));
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn repeat_of_an_answered_write_is_a_new_command() {
         world.run_for(ms(60));
         let history = passes(world);
         assert_eq!(deliveries(&history, first), 2);
-        assert_eq!(logged(&history, again).unwrap().1.retry_of, None);
+        assert_eq!(logged(&history, again).unwrap().1.version.retry_of(), None);
     });
 }
 
@@ -261,7 +261,7 @@ fn node_that_gets_the_lead_back_links_a_resend_of_a_write_that_it_no_longer_reme
         world.run_for(ms(60));
         let history = passes(world);
         assert_is_linked(&history, again, first);
-        assert_eq!(logged(&history, repeat).unwrap().1.retry_of, None);
+        assert_eq!(logged(&history, repeat).unwrap().1.version.retry_of(), None);
     });
 }
 
@@ -292,7 +292,7 @@ fn loose_end_links_no_deliberate_repeat_once_its_resend_is_answered() {
         flood(&mut world, C);
         let repeat = world.resend(first).unwrap();
         world.run_for(ms(60));
-        assert_eq!(logged(&passes(world), repeat).unwrap().1.retry_of, None);
+        assert_eq!(logged(&passes(world), repeat).unwrap().1.version.retry_of(), None);
     }
 }
 

@@ -1,0 +1,59 @@
+//! The subjects of notes.
+
+/// What a [`Record::Note`](crate::Record::Note) is about. The numbers are part of the record format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    /// A node's process started.
+    Started = 0,
+    /// A node finished recovering.
+    Recovered = 1,
+    /// A node took up a changed plant file or key.
+    PlantChanged = 2,
+    /// An operator gave a command.
+    Operator = 3,
+    /// A node found damage in its history, or repaired it.
+    Damage = 4,
+    /// A node's wall clock jumped.
+    ClockStep = 5,
+    /// A node moved history to an archive.
+    Archived = 6,
+    /// A node took up changed rules about which station may write what.
+    RulesChanged = 7,
+    /// An operator accepted that records were lost with two nodes' disks.
+    LossAccepted = 8,
+}
+
+impl Topic {
+    /// Every topic, in the order of its number.
+    pub const ALL: [Self; 9] = [
+        Self::Started,
+        Self::Recovered,
+        Self::PlantChanged,
+        Self::Operator,
+        Self::Damage,
+        Self::ClockStep,
+        Self::Archived,
+        Self::RulesChanged,
+        Self::LossAccepted,
+    ];
+
+    /// The word in logs.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Started => "started",
+            Self::Recovered => "recovered",
+            Self::PlantChanged => "plant_changed",
+            Self::Operator => "operator",
+            Self::Damage => "damage",
+            Self::ClockStep => "clock_step",
+            Self::Archived => "archived",
+            Self::RulesChanged => "rules_changed",
+            Self::LossAccepted => "loss_accepted",
+        }
+    }
+
+    /// The lowest record format that has this topic.
+    pub fn version(self) -> u16 {
+        if matches!(self, Self::RulesChanged | Self::LossAccepted) { 2 } else { 1 }
+    }
+}

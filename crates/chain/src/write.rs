@@ -1,0 +1,169 @@
+//! The record of a station's command, in both of its formats.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroU64};
+
+use crate::bytes::{DecodeError, Reader, put_address, put_counted};
+use crate::record::{
+    LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WRITE_V1, WRITE_V2, WallTime, origin, put_head, time,
+};
+
+/// A station's command to a controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Write<'a> {
+    /// The id given by the node where it arrived.
+    pub origin: Origin,
+    /// When it arrived there.
+    pub time: WallTime,
+    /// What is known about resends, which differs between the record formats.
+    pub version: WriteVersion,
+    /// Where it came from.
+    pub station: SocketAddr,
+    /// The controller's name.
+    pub controller: &'a str,
+    /// The Modbus unit id.
+    pub unit: u8,
+    /// The station's own transaction id.
+    pub transaction: u16,
+    /// The PDU as it came: 1 to [`WriteVersion::pdu_bytes_max`] bytes.
+    pub pdu: &'a [u8],
+}
+
+/// The fields of a [`Write`] that depend on the record format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum WriteVersion {
+    /// Format 1, in which the leader named the attempt that a write repeats.
+    V1 {
+        /// The index of the first attempt, if the station resent an unanswered write.
+        retry_of: Option<NonZeroU64>,
+        /// Whether the request before it on the same connection had another transaction id.
+        ids_advance: bool,
+    },
+    /// Format 2, in which readers work out from the chain which attempt a write repeats.
+    V2 {
+        /// Whether its transaction id differed from that of the first request on its connection.
+        resendable: bool,
+        /// It may have arrived up to this many milliseconds before its `time`. This is zero
+        /// unless the node was held up, and the kernel kept one time stamp for several requests.
+        early_ms: u32,
+    },
+}
+
+const FLAG_IDS_ADVANCE: u8 = 1;
+const FLAG_RETRY: u8 = 2;
+const FLAG_RESENDABLE: u8 = 1;
+const FLAG_EARLY: u8 = 2;
+
+impl WriteVersion {
+    /// The first attempt that the record itself names. A format 2 record names none.
+    pub fn retry_of(self) -> Option<NonZeroU64> {
+        match self {
+            Self::V1 { retry_of, .. } => retry_of,
+            Self::V2 { .. } => None,
+        }
+    }
+
+    /// Whether the station had been seen to change its transaction id on that connection.
+    pub fn ids_advance(self) -> bool {
+        match self {
+            Self::V1 { ids_advance, .. } => ids_advance,
+            Self::V2 { resendable, .. } => resendable,
+        }
+    }
+
+    /// How many milliseconds before its `time` the write may have arrived.
+    pub fn early_ms(self) -> u32 {
+        match self {
+            Self::V1 { .. } => 0,
+            Self::V2 { early_ms, .. } => early_ms,
+        }
+    }
+
+    /// No PDU in a write of this format is longer.
+    pub fn pdu_bytes_max(self) -> usize {
+        match self {
+            Self::V1 { .. } => PDU_BYTES_MAX,
+            Self::V2 { .. } => LONG_PDU_BYTES_MAX,
+        }
+    }
+
+    fn decode(kind: u8, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match (kind, reader.u8()?) {
+            (WRITE_V2, flags) if flags & !(FLAG_RESENDABLE | FLAG_EARLY) == 0 => {
+                let early_ms = match flags & FLAG_EARLY {
+                    0 => 0,
+                    _ => NonZeroU32::new(reader.u32()?)
+                        .ok_or(DecodeError::Invalid("early_ms"))?
+                        .get(),
+                };
+                Ok(Self::V2 { resendable: flags & FLAG_RESENDABLE != 0, early_ms })
+            }
+            (WRITE_V1, flags) if flags & !(FLAG_IDS_ADVANCE | FLAG_RETRY) == 0 => {
+                let retry_of = match flags & FLAG_RETRY {
+                    0 => None,
+                    _ => Some(
+                        NonZeroU64::new(reader.u64()?).ok_or(DecodeError::Invalid("retry_of"))?,
+                    ),
+                };
+                Ok(Self::V1 { retry_of, ids_advance: flags & FLAG_IDS_ADVANCE != 0 })
+            }
+            _ => Err(DecodeError::Invalid("flag")),
+        }
+    }
+
+    fn encode(self, out: &mut Vec<u8>) {
+        let flag = |is_set, flag| if is_set { flag } else { 0 };
+        match self {
+            Self::V1 { retry_of, ids_advance } => {
+                out.push(
+                    flag(ids_advance, FLAG_IDS_ADVANCE) | flag(retry_of.is_some(), FLAG_RETRY),
+                );
+                if let Some(first) = retry_of {
+                    out.extend(first.get().to_be_bytes());
+                }
+            }
+            Self::V2 { resendable, early_ms } => {
+                out.push(flag(resendable, FLAG_RESENDABLE) | flag(early_ms != 0, FLAG_EARLY));
+                if early_ms != 0 {
+                    out.extend(early_ms.to_be_bytes());
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Write<'a> {
+    /// The earliest that it may have arrived.
+    pub fn earliest(&self) -> WallTime {
+        WallTime(self.time.0.saturating_sub(i64::from(self.version.early_ms()) * 1000))
+    }
+
+    pub(crate) fn decode(kind: u8, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let write = Self {
+            origin: origin(reader)?,
+            time: time(reader)?,
+            version: WriteVersion::decode(kind, reader)?,
+            station: reader.address()?,
+            controller: reader.name()?,
+            unit: reader.u8()?,
+            transaction: reader.u16()?,
+            pdu: reader.rest(),
+        };
+        let fits = (1..=write.version.pdu_bytes_max()).contains(&write.pdu.len());
+        fits.then_some(write).ok_or(DecodeError::Invalid("PDU length"))
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        let kind = match self.version {
+            WriteVersion::V1 { .. } => WRITE_V1,
+            WriteVersion::V2 { .. } => WRITE_V2,
+        };
+        put_head(out, kind, self.origin, self.time);
+        self.version.encode(out);
+        put_address(out, self.station);
+        put_counted(out, self.controller.as_bytes());
+        out.push(self.unit);
+        out.extend(self.transaction.to_be_bytes());
+        out.extend_from_slice(self.pdu);
+    }
+}
