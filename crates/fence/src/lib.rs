@@ -2,7 +2,7 @@
 //!
 //! Checking the clock before `send` is not enough. The process can be paused between the check and
 //! the call, and TCP retransmits a lost segment long after the call has returned. So a socket
-//! carries its deadline in its [`Mark`], and the kernel compares that with `CLOCK_MONOTONIC` each
+//! carries its deadline in its [`Mark`], and the kernel compares that with its clock each
 //! time one of the socket's packets is about to leave. The filter has no state, so one copy serves
 //! every node on an interface, and it belongs to the interface, so it outlives them all.
 //!
@@ -10,6 +10,7 @@
 //! [`installed`] and [`remove`] serve the operator.
 
 mod check;
+mod clock;
 mod error;
 mod filter;
 mod keeper;
@@ -18,7 +19,8 @@ mod netlink;
 mod program;
 mod sys;
 
+pub use clock::{now_ns, slew_max};
 pub use error::Error;
 pub use filter::{Installed, installed, remove};
 pub use keeper::{Cover, Fence, Mode, Policy, Route};
-pub use mark::{HORIZON, Mark, now_ns};
+pub use mark::{HORIZON, Mark};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use crate::clock::on_filter_clock;
 
 /// The filter takes a deadline further ahead than this for one that has passed and wrapped around.
 pub const HORIZON: Duration = Duration::from_nanos((HORIZON_TICKS as u64) << TICK_SHIFT);
@@ -18,12 +18,16 @@ impl Mark {
     /// The mark of a socket whose packets always pass.
     pub const NONE: Self = Self(0);
 
-    /// The mark of a socket whose payload may leave only before `deadline_ns`, as [`now_ns`] counts.
+    /// The mark of a socket whose payload may leave only before `deadline_ns`, as
+    /// [`now_ns`](crate::now_ns) counts.
+    ///
+    /// The mark expires early by the [`slew_max`](crate::slew_max) of the time that is left, so
+    /// make it when the socket is about to send.
     ///
     /// A socket must not outlive its deadline by 17 minutes with data unsent, or the mark looks
     /// fresh again. `TCP_USER_TIMEOUT` sees to that.
-    pub const fn until(deadline_ns: u64) -> Self {
-        Self(TAG << TICK_BITS | (deadline_ns >> TICK_SHIFT) as u32 & TICK_MASK)
+    pub fn until(deadline_ns: u64) -> Self {
+        Self(TAG << TICK_BITS | (on_filter_clock(deadline_ns) >> TICK_SHIFT) as u32 & TICK_MASK)
     }
 
     /// The number to give the kernel.
@@ -36,12 +40,6 @@ impl Mark {
         let mark = TAG << TICK_BITS | value & TICK_MASK;
         ((mark ^ value) & mask == 0).then_some(Self(mark))
     }
-}
-
-/// `CLOCK_MONOTONIC` in nanoseconds, which is the clock that the filter reads.
-pub fn now_ns() -> u64 {
-    let now = clock_gettime(ClockId::Monotonic);
-    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
 }
 
 pub(crate) const TAG: u32 = 0xb7;

@@ -9,8 +9,8 @@ use mio::{Interest, Registry, Token};
 use qgate_cell::{Instant, Now};
 use qgate_chain::WallTime;
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
 };
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
@@ -18,12 +18,26 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// Reads both clocks. The monotonic one is read first, so a pause between the two readings can
 /// only make a wall-clock time look earlier when it's converted.
 pub(crate) fn now() -> Now {
-    let instant = instant();
+    with_wall_time(instant())
+}
+
+/// Like [`now`], but on `CLOCK_MONOTONIC`, which is slewed along with the wall clock. Only a step
+/// moves those two apart.
+pub(crate) fn slewed_now() -> Now {
+    with_wall_time(slewed_instant())
+}
+
+fn slewed_instant() -> Instant {
+    let now = clock_gettime(ClockId::Monotonic);
+    Instant(now.tv_sec as u64 * NANOS_PER_SECOND + now.tv_nsec as u64)
+}
+
+fn with_wall_time(instant: Instant) -> Now {
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Now { instant, wall: wall_time(wall.as_secs() as i64, wall.subsec_nanos().into()) }
 }
 
-/// Reads the monotonic clock on which the fence judges deadlines.
+/// Reads the clock that deadlines are set on, which nothing slews.
 pub(crate) fn instant() -> Instant {
     Instant(qgate_fence::now_ns())
 }
@@ -45,6 +59,8 @@ pub(crate) fn wall_time(seconds: i64, nanos: i64) -> WallTime {
 pub(crate) struct Alarm {
     timer: OwnedFd,
     set_for: Instant,
+    /// The same moment on the timer's own clock. That one is slewed, so it may get there first.
+    rings_at: Instant,
 }
 
 impl Alarm {
@@ -52,18 +68,20 @@ impl Alarm {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
         registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { timer, set_for: Instant::NEVER })
+        Ok(Self { timer, set_for: Instant::NEVER, rings_at: Instant::NEVER })
     }
 
     /// Makes sure of a wake-up no later than `moment`, which lies after `now`.
     pub(crate) fn ring_by(&mut self, now: Instant, moment: Instant) -> io::Result<()> {
-        if now < self.set_for && self.set_for <= moment {
+        let slewed = slewed_instant();
+        if now < self.set_for && self.set_for <= moment && slewed < self.rings_at {
             return Ok(());
         }
+        self.rings_at = slewed + moment.since(instant());
         // Setting the timer also clears it, so it never needs to be read.
         let it_value = Timespec {
-            tv_sec: (moment.0 / NANOS_PER_SECOND) as _,
-            tv_nsec: (moment.0 % NANOS_PER_SECOND) as _,
+            tv_sec: (self.rings_at.0 / NANOS_PER_SECOND) as _,
+            tv_nsec: (self.rings_at.0 % NANOS_PER_SECOND) as _,
         };
         let once = Itimerspec { it_interval: Timespec::default(), it_value };
         timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
@@ -72,7 +90,7 @@ impl Alarm {
     }
 }
 
-/// Notices when the wall clock jumps against the monotonic one.
+/// Notices when the wall clock jumps, given readings of [`slewed_now`].
 pub(crate) struct StepWatch {
     last: Now,
 }

@@ -111,7 +111,7 @@ impl Supervisor {
 
     /// Serves until it's told to stop, and then hands over the cells and closes the data folder.
     pub(crate) fn obey(mut self, orders: &Receiver<Order>) -> Result<(), Error> {
-        let mut wall_clock = StepWatch::new(clock::now());
+        let mut wall_clock = StepWatch::new(clock::slewed_now());
         loop {
             match orders.recv_timeout(STEP_CHECK_GAP) {
                 Ok(Order::Reload) => {
@@ -126,7 +126,7 @@ impl Supervisor {
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            if let Some(step_us) = wall_clock.step_us(clock::now) {
+            if let Some(step_us) = wall_clock.step_us(clock::slewed_now) {
                 let text = format!("the wall clock stepped by {:+.3} s", step_us as f64 / 1e6);
                 tracing::warn!("{text}");
                 self.note(Topic::ClockStep, &text);
