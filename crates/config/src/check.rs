@@ -214,6 +214,7 @@ fn check_controller(at: Section, controller: &Controller) -> Checked {
     at.within("max_connections", controller.max_connections.unwrap_or(1) as u128, 1..=65_535)?;
     at.within("timeout_ms", controller.timeout.as_millis(), 1..=600_000)?;
     at.within("settle_ms", controller.settle.as_millis(), 0..=600_000)?;
+    at.within("baud", controller.baud.unwrap_or(9_600).into(), 50..=10_000_000)?;
     at.within("gap_ms", controller.gap.as_millis(), 0..=600_000)?;
     at.within("idle_close_ms", controller.idle_close.as_millis(), 0..=86_400_000)?;
     if let Some(deadline) = controller.deadline {

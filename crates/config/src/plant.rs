@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use qgate_modbus::{Access, Malformed, Span, Table};
+use qgate_modbus::{Access, Dialect, Malformed, Span, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::Station;
@@ -236,6 +236,16 @@ pub struct Controller {
     pub probe: Span,
     /// The unit id for [`Self::probe`], if the plant file names one.
     pub probe_unit: Option<u8>,
+    /// Whether the device answers some read. If not, writes never wait for [`Self::probe`].
+    pub answers_reads: bool,
+    /// Whether a connection may carry more than one request.
+    pub reuse_connections: bool,
+    /// Whether a unit that has stopped answering is tried only now and then.
+    pub back_off_dead_units: bool,
+    /// Whether the device speaks Enron Modbus.
+    pub enron: bool,
+    /// The speed of the serial line behind a gateway that passes RTU frames, if known.
+    pub baud: Option<u32>,
     /// How an answer is paired with its request.
     pub match_replies: MatchReplies,
     /// The only transaction id that the device accepts.
@@ -252,11 +262,10 @@ pub struct Controller {
 impl Controller {
     /// Like [`qgate_modbus::classify`], but a read of [`Self::logged_reads`] counts as a write.
     pub fn classify(&self, pdu: &[u8]) -> Result<Access, Malformed> {
+        let dialect = if self.enron { Dialect::Enron } else { Dialect::Standard };
+        let access = dialect.classify(pdu)?;
         let logged = |logged| Span::read_by(pdu).is_some_and(|read| read.overlaps(logged));
-        if self.logged_reads.iter().any(logged) {
-            return Ok(Access::Write);
-        }
-        qgate_modbus::classify(pdu)
+        Ok(if self.logged_reads.iter().any(logged) { Access::Write } else { access })
     }
 
     /// The request that reads [`Self::probe`].
@@ -285,6 +294,11 @@ impl Default for Controller {
             idle_close: Duration::ZERO,
             probe: Span::new(Table::HoldingRegisters, 0, 1),
             probe_unit: None,
+            answers_reads: true,
+            reuse_connections: true,
+            back_off_dead_units: true,
+            enron: false,
+            baud: None,
             match_replies: MatchReplies::Id,
             fixed_transaction: None,
             broadcast_unit_0: false,

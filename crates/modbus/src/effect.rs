@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::function::*;
-use crate::{classify, word};
+use crate::{Dialect, word};
 
 /// One of a device's four address spaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,9 +61,9 @@ impl Span {
         Self { table, start, last: start.saturating_add(count.saturating_sub(1)) }
     }
 
-    /// What a well-formed request with function 1 to 4 reads.
+    /// What a request with function 1 to 4 reads, if it is well-formed in some dialect.
     pub fn read_by(pdu: &[u8]) -> Option<Self> {
-        classify(pdu).ok()?;
+        Dialect::Enron.classify(pdu).ok()?;
         let table = Table::ALL.into_iter().find(|table| table.read_function() == pdu[0])?;
         Some(Self::new(table, word(pdu, 1), word(pdu, 3)))
     }
@@ -108,7 +108,7 @@ impl<'a> Write<'a> {
     pub fn decode(pdu: &'a [u8]) -> Option<Self> {
         use Table::{Coils, HoldingRegisters};
 
-        classify(pdu).ok()?;
+        Dialect::Enron.classify(pdu).ok()?;
         let single = |table, data| Self { span: Span::new(table, word(pdu, 1), 1), data };
         let registers = |offset| {
             let (count, bytes) = (word(pdu, offset + 2), &pdu[offset + 5..]);
@@ -118,7 +118,9 @@ impl<'a> Write<'a> {
         };
         Some(match pdu[0] {
             WRITE_COIL => single(Coils, Data::Coil(word(pdu, 3))),
-            WRITE_REGISTER => single(HoldingRegisters, Data::Words { bytes: &pdu[3..], width: 2 }),
+            WRITE_REGISTER => {
+                single(HoldingRegisters, Data::Words { bytes: &pdu[3..], width: pdu.len() - 3 })
+            }
             MASK_WRITE_REGISTER => single(HoldingRegisters, Data::Mask(word(pdu, 3), word(pdu, 5))),
             WRITE_COILS => Self {
                 span: Span::new(Coils, word(pdu, 1), word(pdu, 3)),

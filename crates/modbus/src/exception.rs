@@ -9,6 +9,8 @@ use crate::function::EXCEPTION_BIT;
 pub struct Exception(pub u8);
 
 impl Exception {
+    /// The device refused the request, and its reply ends before the code.
+    pub const UNSTATED: Self = Self(0x00);
     /// The device doesn't support the function.
     pub const ILLEGAL_FUNCTION: Self = Self(0x01);
     /// The device has no such address.
@@ -28,10 +30,8 @@ impl Exception {
 
     /// The exception that a reply's PDU reports, if it is one.
     pub fn of_reply(pdu: &[u8]) -> Option<Self> {
-        match *pdu {
-            [function, code, ..] if function & EXCEPTION_BIT != 0 => Some(Self(code)),
-            _ => None,
-        }
+        let (function, rest) = pdu.split_first()?;
+        (function & EXCEPTION_BIT != 0).then(|| rest.first().copied().map_or(Self::UNSTATED, Self))
     }
 
     /// The PDU that answers a request for `function` with this exception.
@@ -43,6 +43,7 @@ impl Exception {
 impl fmt::Display for Exception {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let meaning = match *self {
+            Self::UNSTATED => "no reason given",
             Self::ILLEGAL_FUNCTION => "illegal function",
             Self::ILLEGAL_ADDRESS => "illegal address",
             Self::ILLEGAL_VALUE => "illegal value",

@@ -18,14 +18,16 @@
 mod effect;
 mod exception;
 pub mod function;
+mod layout;
 mod mbap;
 mod request;
 pub mod rtu;
 
 pub use effect::{Span, Table, Write};
 pub use exception::Exception;
+pub use layout::{Length, may_confirm_itself, reply_length_fits};
 pub use mbap::{FRAME_LEN_MAX, Frame, FramingError, HEADER_LEN, PDU_LEN_MAX};
-pub use request::{Access, Malformed, classify};
+pub use request::{Access, Dialect, Malformed, classify};
 
 /// The big-endian word at `offset`, which the caller has checked to lie inside `bytes`.
 fn word(bytes: &[u8], offset: usize) -> u16 {

@@ -14,6 +14,29 @@ pub enum Access {
     Write,
 }
 
+/// The forms of request that a device understands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialect {
+    /// Those of the specification.
+    Standard,
+    /// Also those of Enron Modbus, which flow computers speak. Function 6 may carry 32 bits, and
+    /// the quantity of a read may be a record's number.
+    Enron,
+}
+
+impl Dialect {
+    /// Like [`classify`], which is for [`Self::Standard`].
+    pub fn classify(self, pdu: &[u8]) -> Result<Access, Malformed> {
+        match (self, pdu) {
+            (Self::Enron, [READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS, _, _, _, _]) => {
+                Ok(Access::Read)
+            }
+            (Self::Enron, [WRITE_REGISTER, _, _, _, _, _, _]) => Ok(Access::Write),
+            _ => classify(pdu),
+        }
+    }
+}
+
 /// Why a request must not reach a controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants and their fields")]
@@ -39,6 +62,15 @@ impl Malformed {
             Self::Quantity { .. } => "quantity",
             Self::ByteCount { .. } => "byte_count",
         }
+    }
+
+    /// Whether [`Dialect::Enron`] allows the request.
+    pub fn is_enron(&self) -> bool {
+        matches!(
+            self,
+            Self::Length { function: WRITE_REGISTER, length: 7 }
+                | Self::Quantity { function: READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS, .. }
+        )
     }
 }
 

@@ -3,7 +3,7 @@
 use crc::{CRC_16_MODBUS, Crc};
 
 use crate::function::*;
-use crate::{PDU_LEN_MAX, word};
+use crate::{Length, PDU_LEN_MAX, word};
 
 /// The bytes around the PDU: the unit id and the CRC.
 pub const OVERHEAD: usize = 3;
@@ -32,39 +32,15 @@ impl<'a> Frame<'a> {
     /// passes the check a byte early, so public functions must also end where their layout allows.
     pub fn parse_reply(stream: &'a [u8]) -> Result<Option<Self>, Error> {
         Self::parse(stream, |pdu| match pdu[0] {
-            EXCEPTION_BIT.. | READ_EXCEPTION_STATUS => Size::Known(2),
-            READ_COILS..=READ_INPUT_REGISTERS
-            | READ_EVENT_LOG
-            | REPORT_SERVER_ID
-            | READ_FILE_RECORD
-            | WRITE_FILE_RECORD
-            | WRITE_READ_REGISTERS => Size::counted_at(pdu, 1),
-            WRITE_COIL | WRITE_REGISTER | READ_EVENT_COUNTER | WRITE_COILS | WRITE_REGISTERS => {
-                Size::Known(5)
-            }
-            MASK_WRITE_REGISTER => Size::Known(7),
-            READ_FIFO if pdu.len() < 3 => Size::Incomplete,
-            READ_FIFO => Size::Known(3 + usize::from(word(pdu, 1))),
-            DIAGNOSTICS if word(pdu, 1) <= PUBLIC_DIAGNOSTICS_MAX => Size::in_words(pdu),
-            ENCAPSULATED if pdu[1] == DEVICE_IDENTIFICATION => Size::in_objects(pdu),
-            _ => Size::Open,
+            DIAGNOSTICS if word(pdu, 1) <= PUBLIC_DIAGNOSTICS_MAX => in_words(pdu),
+            ENCAPSULATED if pdu[1] == DEVICE_IDENTIFICATION => in_objects(pdu),
+            _ => Length::of_reply(pdu),
         })
     }
 
     /// Like [`Self::parse_reply`], for the server's side of the stream.
     pub fn parse_request(stream: &'a [u8]) -> Result<Option<Self>, Error> {
-        Self::parse(stream, |pdu| match pdu[0] {
-            READ_COILS..=WRITE_REGISTER => Size::Known(5),
-            READ_EXCEPTION_STATUS | READ_EVENT_COUNTER | READ_EVENT_LOG | REPORT_SERVER_ID => {
-                Size::Known(1)
-            }
-            WRITE_COILS | WRITE_REGISTERS => Size::counted_at(pdu, 5),
-            READ_FILE_RECORD | WRITE_FILE_RECORD => Size::counted_at(pdu, 1),
-            MASK_WRITE_REGISTER => Size::Known(7),
-            WRITE_READ_REGISTERS => Size::counted_at(pdu, 9),
-            READ_FIFO => Size::Known(3),
-            _ => Size::Open,
-        })
+        Self::parse(stream, Length::of_request)
     }
 
     /// The frame's size on the wire.
@@ -81,19 +57,19 @@ impl<'a> Frame<'a> {
         out.extend_from_slice(&crc.to_le_bytes());
     }
 
-    fn parse(stream: &'a [u8], size: fn(&[u8]) -> Size) -> Result<Option<Self>, Error> {
+    fn parse(stream: &'a [u8], length: fn(&[u8]) -> Length) -> Result<Option<Self>, Error> {
         if stream.len() <= OVERHEAD {
             return Ok(None);
         }
-        match size(&stream[1..]) {
-            Size::Known(length) if length > PDU_LEN_MAX => Err(Error::TooLong),
-            Size::Known(length) => match stream.get(..OVERHEAD + length) {
+        match length(&stream[1..]) {
+            Length::Known(length) if length > PDU_LEN_MAX => Err(Error::TooLong),
+            Length::Known(length) => match stream.get(..OVERHEAD + length) {
                 Some(bytes) => Self::checked(bytes).ok_or(Error::Crc).map(Some),
                 None => Ok(None),
             },
             _ if stream.len() > OVERHEAD + PDU_LEN_MAX => Err(Error::TooLong),
-            Size::Incomplete => Ok(None),
-            Size::Open => Ok(Self::checked(stream)),
+            Length::Incomplete => Ok(None),
+            Length::Open => Ok(Self::checked(stream)),
         }
     }
 
@@ -115,31 +91,17 @@ pub enum Error {
     TooLong,
 }
 
-/// What the first bytes of a PDU say about its size.
-enum Size {
-    Known(usize),
-    Incomplete,
-    Open,
+/// A function code, then any number of words.
+fn in_words(pdu: &[u8]) -> Length {
+    if pdu.len() % 2 == 1 { Length::Open } else { Length::Incomplete }
 }
 
-impl Size {
-    fn counted_at(pdu: &[u8], offset: usize) -> Self {
-        let size = |&count| Self::Known(offset + 1 + usize::from(count));
-        pdu.get(offset).map_or(Self::Incomplete, size)
+/// Seven bytes, then each object's id, length and value. The count of objects is no guide: where
+/// they span several replies, a device may give the total in each.
+fn in_objects(pdu: &[u8]) -> Length {
+    let mut end = 7;
+    while end + CRC_LEN < pdu.len() {
+        end += 2 + usize::from(pdu[end + 1]);
     }
-
-    /// A function code, then any number of words.
-    fn in_words(pdu: &[u8]) -> Self {
-        if pdu.len() % 2 == 1 { Self::Open } else { Self::Incomplete }
-    }
-
-    /// Seven bytes, then each object's id, length and value. The count of objects is no guide:
-    /// where they span several replies, a device may give the total in each.
-    fn in_objects(pdu: &[u8]) -> Self {
-        let mut end = 7;
-        while end + CRC_LEN < pdu.len() {
-            end += 2 + usize::from(pdu[end + 1]);
-        }
-        if end + CRC_LEN == pdu.len() { Self::Open } else { Self::Incomplete }
-    }
+    if end + CRC_LEN == pdu.len() { Length::Open } else { Length::Incomplete }
 }

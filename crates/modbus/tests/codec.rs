@@ -3,7 +3,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use qgate_modbus::{
-    Access, Exception, Frame, FramingError, Malformed, Span, Table, Write, classify, rtu,
+    Access, Dialect, Exception, Frame, FramingError, Malformed, Span, Table, Write, classify,
+    may_confirm_itself, rtu,
 };
 
 /// Short PDUs with small bytes are far more often well-formed than uniform ones.
@@ -61,8 +62,9 @@ proptest! {
     }
 
     #[test]
-    fn a_read_has_no_effect_and_no_room_for_more(pdu in any_pdu(), surplus in vec(any::<u8>(), 1..20)) {
+    fn a_read_has_no_effect_and_no_room_for_more(pdu in any_pdu(), surplus in vec(any::<u8>(), 1..20), enron: bool) {
         let write = Write::decode(&pdu);
+        let classify = |pdu: &[u8]| if enron { Dialect::Enron } else { Dialect::Standard }.classify(pdu);
         if classify(&pdu) == Ok(Access::Read) {
             prop_assert_eq!(write, None);
             prop_assert!(classify(&[pdu.clone(), surplus].concat()).is_err());
@@ -177,4 +179,29 @@ fn a_public_rtu_reply_is_not_cut_short_where_its_crc_ends_in_zero() {
             assert_eq!(rtu::Frame::parse_reply(&wire), Ok(Some(frame)));
         }
     }
+}
+
+#[test]
+fn enron_requests_pass_only_in_their_dialect() {
+    let (write, read) = ([6, 0x1b, 0x59, 0x43, 0xc8, 0, 0], [3, 0x02, 0xbd, 0, 126]);
+    assert!(classify(&write).unwrap_err().is_enron() && classify(&read).unwrap_err().is_enron());
+    assert_eq!(Dialect::Enron.classify(&write), Ok(Access::Write));
+    assert_eq!(Dialect::Enron.classify(&read), Ok(Access::Read));
+    assert!(Write::decode(&write).unwrap().values().eq([0x43c8_0000]));
+}
+
+#[test]
+fn a_refusal_without_its_code_is_still_a_refusal() {
+    assert_eq!(Exception::of_reply(&[0x86]), Some(Exception::UNSTATED));
+    assert_eq!(Exception::of_reply(&[6]), None);
+}
+
+#[test]
+fn an_echo_is_mistakable_only_where_the_reply_can_repeat_the_request() {
+    let mistakable: [&[u8]; 5] =
+        [&[5, 0, 1, 255, 0], &[6, 0, 1, 1, 2, 3, 4], &[8, 0, 0, 1, 2], &[1, 3, 0, 0, 24], &[65]];
+    let plain: [&[u8]; 5] =
+        [&[3, 3, 0, 0, 1], &[1, 0, 0, 0, 24], &[16, 0, 0, 0, 1, 2, 0, 0], &[17], &[43, 14, 1, 0]];
+    assert!(mistakable.into_iter().all(may_confirm_itself));
+    assert!(!plain.into_iter().any(may_confirm_itself));
 }

@@ -1,0 +1,88 @@
+//! How long a PDU is, going by its own function code and counts.
+
+use crate::function::*;
+use crate::word;
+
+/// What the first bytes of a PDU say about its length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Length {
+    /// It has this many bytes.
+    Known(usize),
+    /// More bytes are needed to tell.
+    Incomplete,
+    /// Its function has no fixed layout.
+    Open,
+}
+
+impl Length {
+    /// The length of the reply whose PDU begins with `start`.
+    pub fn of_reply(start: &[u8]) -> Self {
+        let Some(&function) = start.first() else { return Self::Incomplete };
+        match function {
+            EXCEPTION_BIT.. | READ_EXCEPTION_STATUS => Self::Known(2),
+            READ_COILS..=READ_INPUT_REGISTERS
+            | READ_EVENT_LOG
+            | REPORT_SERVER_ID
+            | READ_FILE_RECORD
+            | WRITE_FILE_RECORD
+            | WRITE_READ_REGISTERS => Self::counted_at(start, 1),
+            WRITE_COIL | WRITE_REGISTER | READ_EVENT_COUNTER | WRITE_COILS | WRITE_REGISTERS => {
+                Self::Known(5)
+            }
+            MASK_WRITE_REGISTER => Self::Known(7),
+            READ_FIFO if start.len() < 3 => Self::Incomplete,
+            READ_FIFO => Self::Known(3 + usize::from(word(start, 1))),
+            _ => Self::Open,
+        }
+    }
+
+    /// The length of the request whose PDU begins with `start`.
+    pub fn of_request(start: &[u8]) -> Self {
+        let Some(&function) = start.first() else { return Self::Incomplete };
+        match function {
+            READ_COILS..=WRITE_REGISTER => Self::Known(5),
+            READ_EXCEPTION_STATUS | READ_EVENT_COUNTER | READ_EVENT_LOG | REPORT_SERVER_ID => {
+                Self::Known(1)
+            }
+            WRITE_COILS | WRITE_REGISTERS => Self::counted_at(start, 5),
+            READ_FILE_RECORD | WRITE_FILE_RECORD => Self::counted_at(start, 1),
+            MASK_WRITE_REGISTER => Self::Known(7),
+            WRITE_READ_REGISTERS => Self::counted_at(start, 9),
+            READ_FIFO => Self::Known(3),
+            _ => Self::Open,
+        }
+    }
+
+    fn counted_at(pdu: &[u8], offset: usize) -> Self {
+        let length = |&count| Self::Known(offset + 1 + usize::from(count));
+        pdu.get(offset).map_or(Self::Incomplete, length)
+    }
+}
+
+/// Whether a reply of `length` bytes is what the well-formed `request` asks for, or `None` if the
+/// request doesn't settle that. Registers may have 16 or 32 bits.
+pub fn reply_length_fits(request: &[u8], length: usize) -> Option<bool> {
+    let &[function, _, _, high, low, ..] = request else { return None };
+    let quantity = usize::from(u16::from_be_bytes([high, low]));
+    Some(match function {
+        READ_COILS | READ_DISCRETE_INPUTS => length == 2 + quantity.div_ceil(8),
+        READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS | WRITE_READ_REGISTERS => {
+            length == 2 + 2 * quantity || length == 2 + 4 * quantity
+        }
+        WRITE_COIL | WRITE_REGISTER | MASK_WRITE_REGISTER => length == request.len(),
+        WRITE_COILS | WRITE_REGISTERS => length == 5,
+        _ => return None,
+    })
+}
+
+/// Whether a device that carries out `request` may reply with the very same bytes.
+pub fn may_confirm_itself(request: &[u8]) -> bool {
+    let fits_its_layout = match Length::of_reply(request) {
+        Length::Known(length) => length == request.len() || request[0] == WRITE_REGISTER,
+        Length::Incomplete => false,
+        Length::Open => {
+            request[0] != ENCAPSULATED || request.get(1) != Some(&DEVICE_IDENTIFICATION)
+        }
+    };
+    fits_its_layout && reply_length_fits(request, request.len()) != Some(false)
+}
