@@ -28,9 +28,9 @@ impl Plant {
         plant_table(self).to_string()
     }
 
-    /// Covers everything but the key folder's path and the order of nodes, cells and stations.
+    /// Covers everything but the paths of other files and the order of nodes, cells and stations.
     pub fn fingerprint(&self) -> Fingerprint {
-        let mut plant = Self { keys: Self::default().keys, ..self.clone() };
+        let mut plant = Self { keys: Self::default().keys, tags: None, ..self.clone() };
         plant.nodes.sort_by(|a, b| a.name.cmp(&b.name));
         plant.cells.sort_by(|a, b| a.name.cmp(&b.name));
         plant.stations.sort_by(|a, b| a.name.cmp(&b.name));

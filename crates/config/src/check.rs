@@ -30,10 +30,11 @@ pub(crate) enum Section {
     Station(usize),
 }
 
-type Checked = Result<(), Mistake>;
+pub(crate) type Checked = Result<(), Mistake>;
 
 impl Plant {
     pub(crate) fn check(&self) -> Checked {
+        self.check_size()?;
         let top = Section::Top;
         top.within("deadline_ms", self.deadline.as_millis(), DEADLINE_MS)?;
         top.within("transit_max_ms", self.transit_max.as_millis(), 1..=120_000)?;
@@ -116,14 +117,15 @@ impl Plant {
                 claim(Section::Node(n), key, node, port, format!("the {key} of {}", node.name))?;
             }
         }
+        let members = self.members();
         for (at, cell, controller) in self.controllers() {
-            for node in cell.nodes.iter().filter_map(|name| self.node(name)) {
+            for node in &members[&*cell.name] {
                 let purpose = format!("{}/{} on node {}", cell.name, controller.name, node.name);
                 claim(at, "port", node, controller.port, purpose)?;
             }
         }
         for (at, cell, Controller { address, .. }) in self.controllers() {
-            let nodes = cell.nodes.iter().filter_map(|name| self.node(name));
+            let nodes = members[&*cell.name].iter();
             let dialling_themselves = nodes.filter(|node| is_own_host(node, &address.host));
             let aliases = dialling_themselves.map(|node| node.address(address.port));
             let mut targets = aliases.chain([address.clone()]);
@@ -159,24 +161,31 @@ impl Plant {
                 return Section::Cell(c).fail("source_address", format!("{problem}; {cure}"));
             }
         }
+        let members = self.members();
+        let on_floating_port = self.controllers().filter(|(.., it)| it.port == FLOATING_PORT);
+        let listeners = on_floating_port.flat_map(|(_, cell, _)| &members[&*cell.name]);
+        let in_the_way: HashSet<_> =
+            listeners.filter(|node| node.bind.is_unspecified()).map(|node| &node.name).collect();
         for (at, cell, controller) in self.controllers() {
             let Some(address) = controller.floating_address.map(|ip| ip.to_canonical()) else {
                 continue;
             };
             claim(at, "floating_address", address, device_ip(controller))?;
-            for node in cell.nodes.iter().filter_map(|name| self.node(name)) {
-                let mut served = self.cells_of(&node.name).flat_map(|cell| &cell.controllers);
-                if node.bind.is_unspecified() && served.any(|other| other.port == FLOATING_PORT) {
-                    let message = format!(
-                        "node {} already listens on port {FLOATING_PORT} of all its addresses; \
-                         give that controller another port, or the node a bind address",
-                        node.name
-                    );
-                    return at.fail("floating_address", message);
-                }
+            if let Some(node) = cell.nodes.iter().find(|node| in_the_way.contains(node)) {
+                let message = format!(
+                    "node {node} already listens on port {FLOATING_PORT} of all its addresses; \
+                     give that controller another port, or the node a bind address"
+                );
+                return at.fail("floating_address", message);
             }
         }
         Ok(())
+    }
+
+    /// Each cell's nodes, by the cell's name.
+    fn members(&self) -> HashMap<&str, Vec<&Node>> {
+        let nodes = |cell: &Cell| cell.nodes.iter().filter_map(|name| self.node(name)).collect();
+        self.cells.iter().map(|cell| (&*cell.name, nodes(cell))).collect()
     }
 
     pub(crate) fn controllers(&self) -> impl Iterator<Item = (Section, &Cell, &Controller)> {
@@ -276,7 +285,7 @@ impl Section {
         }
     }
 
-    fn fail(self, key: &'static str, message: impl Into<String>) -> Checked {
+    pub(crate) fn fail(self, key: &'static str, message: impl Into<String>) -> Checked {
         Err(Mistake { section: self, key, message: message.into() })
     }
 

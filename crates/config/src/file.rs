@@ -34,7 +34,7 @@ pub enum PlantError {
 impl Plant {
     /// Reads and checks the plant file at `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, PlantError> {
-        Ok(Self::load_as_written(&path)?.with_keys_beside(path.as_ref()))
+        Ok(Self::load_as_written(&path)?.with_paths_beside(path.as_ref()))
     }
 
     /// Like [`Self::load`], but leaves [`Self::keys`] relative to the file, for writing it back.
@@ -46,16 +46,19 @@ impl Plant {
 
     /// Like [`Self::load`], for a file whose text is already at hand.
     pub fn parse(text: &str, path: impl AsRef<Path>) -> Result<Self, PlantError> {
-        Ok(Self::checked(text, path.as_ref())?.with_keys_beside(path.as_ref()))
+        Ok(Self::checked(text, path.as_ref())?.with_paths_beside(path.as_ref()))
     }
 
-    fn with_keys_beside(self, file: &Path) -> Self {
-        Self { keys: file.with_file_name(&self.keys), ..self }
+    fn with_paths_beside(self, file: &Path) -> Self {
+        let tags = self.tags.as_ref().map(|tags| file.with_file_name(tags));
+        Self { keys: file.with_file_name(&self.keys), tags, ..self }
     }
 
     fn checked(text: &str, path: &Path) -> Result<Self, PlantError> {
         let mistake = |offset: usize, message| {
             let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            let setting = text.lines().nth(line - 1).and_then(|line| line.split('#').next());
+            let message = setting.and_then(crate::text::lookalike).unwrap_or(message);
             PlantError::Mistake { path: path.to_owned(), line, message }
         };
         let plant: Self = toml::from_str(text)

@@ -9,7 +9,9 @@ mod file;
 pub mod import;
 pub mod keepalived;
 pub mod keys;
+pub mod limits;
 mod plant;
+pub mod sheet;
 mod stations;
 mod text;
 mod tls;
@@ -23,5 +25,6 @@ pub use plant::{
     Protocol, UnknownNode,
 };
 pub use stations::{Station, Subnet, WILDCARD, WriteRule};
+pub use text::read_limited;
 pub use tls::Tls;
 pub use values::Address;

@@ -1,5 +1,6 @@
 //! The settings of a plant file. Each struct's `Default` gives the defaults of its optional ones.
 
+use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -27,6 +28,8 @@ pub struct Plant {
     pub transit_max: Duration,
     /// The key folder. [`Plant::load`] joins it to the file's own folder.
     pub keys: PathBuf,
+    /// A list that gives registers names, types and scales. It is joined like [`Self::keys`].
+    pub tags: Option<PathBuf>,
     /// Where the kernel filter that stops late writes is used.
     pub fence: FencePolicy,
     /// Event loops per node.
@@ -81,9 +84,8 @@ impl Plant {
 
     /// The other nodes that share a cell with `node`.
     pub fn peers_of<'a>(&'a self, node: &'a str) -> impl Iterator<Item = &'a Node> {
-        self.nodes.iter().filter(move |peer| {
-            peer.name != node && self.cells_of(node).any(|cell| cell.seat_of(&peer.name).is_some())
-        })
+        let members: HashSet<_> = self.cells_of(node).flat_map(|cell| &cell.nodes).collect();
+        self.nodes.iter().filter(move |peer| peer.name != node && members.contains(&peer.name))
     }
 }
 
@@ -93,6 +95,7 @@ impl Default for Plant {
             deadline: Duration::from_millis(50),
             transit_max: Duration::from_secs(1),
             keys: "keys".into(),
+            tags: None,
             fence: FencePolicy::Auto,
             loops: 2,
             flush_gap: Duration::from_micros(1000),

@@ -1,14 +1,47 @@
 //! Text as people's editors and spreadsheets save it.
 
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
-use std::{fs, io};
+
+use crate::limits::FILE_BYTES_MAX;
+
+/// Reads a file of at most [`FILE_BYTES_MAX`], without ever holding more than that.
+pub fn read_limited(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes)?;
+    if bytes.len() as u64 > FILE_BYTES_MAX {
+        let problem = format!("it is larger than the limit of {} MiB", FILE_BYTES_MAX >> 20);
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, problem));
+    }
+    Ok(bytes)
+}
 
 pub(crate) fn read(path: &Path) -> io::Result<String> {
-    fs::read(path).map(|bytes| decode(&bytes))
+    read_limited(path).map(|bytes| decode(&bytes))
 }
 
 /// Reads UTF-8, or UTF-16 with its byte order mark. Any other letter becomes U+FFFD, which does no
 /// harm in a comment and is refused in a name.
 pub(crate) fn decode(bytes: &[u8]) -> String {
     encoding_rs::UTF_8.decode(bytes).0.into_owned()
+}
+
+/// Names the first character in `line` that passes for ASCII on a screen, as those do that come
+/// with text pasted from a word processor or a web page.
+pub(crate) fn lookalike(line: &str) -> Option<String> {
+    line.chars().enumerate().find_map(|(position, c)| {
+        let (what, cure) = match c {
+            _ if c.is_ascii() => return None,
+            _ if c.is_whitespace() => ("a non-breaking or other special space", "type a space"),
+            '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}' => {
+                ("an invisible character", "delete it")
+            }
+            '\u{2018}'..='\u{201f}' => ("a curly quotation mark", "type a straight one"),
+            '\u{2010}'..='\u{2015}' | '\u{2212}' => ("a typographic dash", "type a hyphen"),
+            char::REPLACEMENT_CHARACTER => ("a byte that is not UTF-8", "type the line again"),
+            _ => return None,
+        };
+        Some(format!("column {} holds {what} (U+{:04X}); {cure}", position + 1, u32::from(c)))
+    })
 }

@@ -56,6 +56,10 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("hall = \"h1\"", "source_address = \"10.0.2.2\"", 23, "not free"),
         ("hall = \"h1\"", "source_address = \"10.0.1.1\"", 23, "not free"),
         ("hall = \"h1\"", "source_address = \"fd00::9\"", 23, "use IPv4 for both"),
+        ("port = 6002", "port\u{a0}= 6002", 34, "column 5 holds a non-breaking"),
+        ("\"mixer\"", "\u{201c}mixer\u{201d}", 32, "a curly quotation mark"),
+        ("\"mixer\"", "\"mixer\u{200b}\"", 32, "an invisible character"),
+        ("6002", "6001 # \u{a0}", 34, "already used"),
         ("input 100-119", "input 119-100", 35, "like \"holding 40\""),
         ("input 100-119", "holding 0", 35, "set probe to a harmless address"),
     ];
@@ -152,4 +156,17 @@ fn a_gap_that_outlasts_the_deadline_is_reported() {
     assert!(edited("6001", "6001\ngap_ms = 10").unwrap().warnings().is_empty());
     let warnings = edited("6001", "6001\ngap_ms = 50").unwrap().warnings();
     assert!(warnings[0].starts_with("paint/oven: gap_ms = 50 makes deadline_ms = 50 unreachable"));
+}
+
+#[test]
+fn a_plant_past_a_limit_is_refused_by_that_limit() {
+    let with_cells = |count| {
+        let cell = |n| format!("[[cell]]\nname = 'c{n}'\nnodes = ['a', 'b', 'c']\n");
+        Plant::parse(&(PLANT.to_owned() + &(1..count).map(cell).collect::<String>()), "plant.toml")
+    };
+    assert!(with_cells(2048).is_ok());
+    assert!(with_cells(2049).unwrap_err().to_string().contains("2048 cells on a node"));
+    assert!(with_cells(25_000).unwrap_err().to_string().contains("4096 cells in a plant"));
+    let endless = Plant::load("/dev/zero").unwrap_err().to_string();
+    assert!(endless.contains("the limit of 4 MiB"), "{endless}");
 }

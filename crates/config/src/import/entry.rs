@@ -3,33 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use toml::{Table, Value};
+use toml::Value;
 
-use super::sheet::Row;
+use super::columns::OWN_COLUMNS;
+use crate::check::is_name_char;
 use crate::file::explain;
-use crate::{Address, Controller};
-
-const MODBUS_PORT: u16 = 502;
-/// The columns that are not simply a controller's setting of the same name.
-const OWN_COLUMNS: [&str; 11] = [
-    "hall",
-    "cell",
-    "controller",
-    "address",
-    "port",
-    "device_port",
-    "station_port",
-    "nodes",
-    "node_1",
-    "node_2",
-    "node_3",
-];
-
-/// Whether the column is read. Others, such as notes and vendors, are left out.
-pub(super) fn is_known(column: &str) -> bool {
-    let tried = set(&Controller::default(), column, Value::Table(Table::new()));
-    OWN_COLUMNS.contains(&column) || !tried.is_err_and(|error| error.starts_with("unknown key"))
-}
+use crate::sheet::{Row, title_words};
+use crate::{Address, Controller, FLOATING_PORT as MODBUS_PORT};
 
 /// A row's filled fields, by column.
 pub(super) struct Entry<'a>(BTreeMap<&'a str, &'a str>);
@@ -46,13 +26,29 @@ impl<'a> Entry<'a> {
         ))
     }
 
-    /// The name in `column`, with hyphens for its spaces.
-    pub(super) fn name(&self, column: &str) -> Result<String, String> {
-        Ok(self.required(column)?.split_whitespace().collect::<Vec<_>>().join("-"))
+    pub(super) fn source_address(&self) -> Result<Option<IpAddr>, String> {
+        let parse = |field: &str| {
+            field.parse().map_err(|_| format!("the source_address {field:?} is not an IP address"))
+        };
+        self.optional("source_address")?.map(parse).transpose()
     }
 
-    pub(super) fn hall(&self) -> Result<Option<String>, String> {
-        self.0.contains_key("hall").then(|| self.name("hall")).transpose()
+    /// The field in `column`, unless it is a placeholder that merely passes for a host's name.
+    pub(super) fn host(&self, column: &str) -> Result<&'a str, String> {
+        let text = self.required(column)?;
+        let is_word = |label: &str| label.trim_matches(['x', 'X']).len() > 1;
+        let is_name = text.starts_with(|c: char| c.is_ascii_alphabetic())
+            && match text.trim_end_matches('.').rsplit_once('.') {
+                Some((_, domain)) => is_word(domain),
+                None => text.contains(|c: char| c.is_ascii_digit()) || text == "localhost",
+            };
+        if is_name || text.contains(':') || text.chars().all(|c| c.is_ascii_digit() || c == '.') {
+            return Ok(text);
+        }
+        Err(format!(
+            "{text:?} is not an address; fill in the IP address, or the host's full name, or \
+             delete the row"
+        ))
     }
 
     /// The nodes that the row names, each as `NAME`, `HOST` or `NAME=HOST`.
@@ -66,7 +62,7 @@ impl<'a> Entry<'a> {
 
     /// Sets what the row gives, and leaves the controller's other settings as they are.
     pub(super) fn apply(&self, controller: &mut Controller) -> Result<(), String> {
-        let (address, station_port) = self.address_and_port()?;
+        let (address, station_port) = self.address_and_port(controller.address.port)?;
         controller.address = address;
         controller.port = station_port.unwrap_or(controller.port);
         for (&column, &field) in self.0.iter().filter(|(column, _)| !OWN_COLUMNS.contains(column)) {
@@ -80,8 +76,9 @@ impl<'a> Entry<'a> {
     }
 
     /// A column titled `port` may be the device's or the stations', and is never guessed at.
-    fn address_and_port(&self) -> Result<(Address, Option<u16>), String> {
-        let text = self.required("address")?;
+    /// A row that gives no port keeps `old_port`, unless that is 0.
+    fn address_and_port(&self, old_port: u16) -> Result<(Address, Option<u16>), String> {
+        let text = self.host("address")?;
         let (device, station) = (self.port("device_port")?, self.port("station_port")?);
         let plain = self.port("port")?;
         if text.contains(':') && text.parse::<IpAddr>().is_err() {
@@ -99,6 +96,7 @@ impl<'a> Entry<'a> {
                      column device_port or station_port"
                 ));
             }
+            (None, _, None) if old_port != 0 => (old_port, station),
             (None, ..) => (plain.unwrap_or(MODBUS_PORT), station),
         };
         Ok((Address { host: text.to_owned(), port }.to_string().parse()?, station))
@@ -116,15 +114,34 @@ impl<'a> Entry<'a> {
         self.0.get(column).map(parse).transpose()
     }
 
-    fn required(&self, column: &str) -> Result<&'a str, String> {
+    pub(super) fn required(&self, column: &str) -> Result<&'a str, String> {
+        let missing = || format!("this row has no {column}; fill it in, or delete the row");
+        self.optional(column)?.ok_or_else(missing)
+    }
+
+    pub(super) fn optional(&self, column: &str) -> Result<Option<&'a str>, String> {
         match self.0.get(column) {
-            None => Err(format!("this row has no {column}; fill it in, or delete the row")),
             Some(field) if field.contains(char::REPLACEMENT_CHARACTER) => {
                 Err(format!("the {column} {field:?} is not UTF-8; save the sheet as CSV in UTF-8"))
             }
-            Some(field) => Ok(field),
+            field => Ok(field.copied()),
         }
     }
+}
+
+/// `text` as a plant file's name: `Oven 1` is `Oven-1`, and `Kühler #2 (north)` `Kuhler-2-north`.
+pub(super) fn plain_name(text: &str) -> String {
+    let hyphenated = hyphenated(text);
+    if hyphenated.chars().all(is_name_char) {
+        return hyphenated;
+    }
+    let ascii = deunicode::deunicode(text);
+    let words = ascii.split(|c| c == '-' || !is_name_char(c)).filter(|word| !word.is_empty());
+    words.collect::<Vec<_>>().join("-")
+}
+
+pub(super) fn hyphenated(text: &str) -> String {
+    text.split_whitespace().collect::<Vec<_>>().join("-")
 }
 
 /// The TOML values that a field might stand for, the likeliest first.
@@ -137,7 +154,11 @@ fn readings(field: &str) -> Vec<Value> {
     };
     let list = text.split([',', ';']).map(Value::from).collect();
     let number = whole_number(field).map(Value::Integer);
-    [number, flag.map(Value::Boolean), Some(text.into()), Some(Value::Array(list))]
+    // `Modbus TCP/IP` is the choice `tcp`, and `RTU over TCP` is `rtu-over-tcp`.
+    let words = title_words(field);
+    let choice = words.trim_start_matches("modbus").trim_end_matches("_ip").trim_matches('_');
+    let choice = Some(choice.replace('_', "-").into());
+    [number, flag.map(Value::Boolean), Some(text.into()), choice, Some(Value::Array(list))]
         .into_iter()
         .flatten()
         .collect()
@@ -145,14 +166,14 @@ fn readings(field: &str) -> Vec<Value> {
 
 /// Reads `1500`, `1500.00`, `1 500 ms` and `1.5E+03`, but not `1.000` or `1,000`, which are one or
 /// a thousand depending on the country.
-fn whole_number(field: &str) -> Option<i64> {
+pub(super) fn whole_number(field: &str) -> Option<i64> {
     let text = field.trim_end_matches("ms").replace(char::is_whitespace, "").replace(',', ".");
     let ambiguous = text.split_once('.').is_some_and(|(_, decimals)| decimals.len() == 3);
     let number: f64 = text.parse().ok()?;
     (number.fract() == 0.0 && !ambiguous).then_some(number as i64)
 }
 
-fn set(controller: &Controller, key: &str, value: Value) -> Result<Controller, String> {
+pub(super) fn set(controller: &Controller, key: &str, value: Value) -> Result<Controller, String> {
     let mut table = crate::canonical::without_defaults(controller);
     table.insert(key.to_owned(), value);
     table.try_into().map_err(|error| explain(&error))

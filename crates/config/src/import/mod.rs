@@ -1,37 +1,61 @@
 //! Builds a plant from the list of controllers that an engineer keeps in a spreadsheet.
 
+mod addresses;
+mod columns;
 mod entry;
-mod sheet;
+mod pool;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use self::entry::Entry;
-use self::sheet::{Row, Sheet};
-use crate::check::{Section, is_name_char};
+pub use self::addresses::AddressRange;
+use self::columns::Columns;
+use self::entry::{Entry, hyphenated, plain_name};
+pub use self::pool::Machine;
+use self::pool::Pool;
+use crate::check::{Checked, Section, is_name_char};
+use crate::limits::CONTROLLERS_MAX;
+use crate::sheet::{Sheet, SheetError};
 use crate::{Cell, Controller, Node, Plant};
 
 const PEER_PORT: u16 = 7400;
 const ADMIN_PORT: u16 = 7401;
 const STATION_PORT_FIRST: u16 = 6001;
 
+/// What to do beyond what the list says.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Where to place new cells whose rows name no nodes.
+    pub pool: Vec<Machine>,
+    /// Where to take source addresses from, for the cells that have none.
+    pub source_addresses: Vec<AddressRange>,
+    /// Make each controller's own address its floating address.
+    pub keep_addresses: bool,
+    /// The titles of columns to leave out.
+    pub ignore: Vec<String>,
+}
+
 /// Adds the controllers in `csv` to `base`, or updates those that it has. Nothing is removed.
-///
-/// A new cell whose rows name no nodes gets `default_nodes`, each `NAME`, `HOST` or `NAME=HOST`.
-pub fn import(csv: &[u8], base: Plant, default_nodes: &[String]) -> Result<Imported, ImportError> {
-    let Sheet { header, rows } = Sheet::read(csv, &["cell", "controller", "address"])?;
-    let (columns, ignored_columns) = columns(&header)?;
-    if rows.is_empty() {
-        return Err(header.error("there is no controller under this header".into()));
+pub fn import(csv: &[u8], base: Plant, options: &Options) -> Result<Imported, SheetError> {
+    let sheet = Sheet::read(csv, &["cell", "controller", "address"], columns::alias)?;
+    if sheet.rows.is_empty() {
+        return Err(sheet.header.error("there is no controller under this header".into()));
     }
-    let mut builder = Builder { plant: base, lines: HashMap::new() };
-    for row in &rows {
-        let added = Entry::new(&columns, row).and_then(|entry| builder.add(&entry, row.line));
+    if let Some(row) = sheet.rows.get(CONTROLLERS_MAX) {
+        return Err(row.error(format!("the limit is {CONTROLLERS_MAX} controllers in a plant")));
+    }
+    let columns = Columns::of(&sheet, &options.ignore)?;
+    let mut builder = Builder { plant: base, ..Builder::default() };
+    for row in &sheet.rows {
+        let added = Entry::new(&columns.names, row).and_then(|entry| builder.add(&entry, row.line));
         added.map_err(|message| row.error(message))?;
     }
-    builder.seat_default_nodes(default_nodes)?;
     let ports_chosen = builder.choose_ports();
-    builder.plant.check().map_err(|mistake| builder.error(mistake.section, mistake.message))?;
-    Ok(Imported { plant: builder.plant, ignored_columns, ports_chosen })
+    builder.complete(options).map_err(|mistake| {
+        let line = builder.lines.get(&mistake.section).copied().unwrap_or(sheet.header.line);
+        SheetError { line, message: mistake.message }
+    })?;
+    let Builder { plant, respelled, .. } = builder;
+    Ok(Imported { plant, ignored_columns: columns.left_out, ports_chosen, respelled })
 }
 
 /// A checked plant, and what its author should know about how it was made.
@@ -43,62 +67,42 @@ pub struct Imported {
     pub ignored_columns: Vec<String>,
     /// How many controllers had no station port, and were given a free one.
     pub ports_chosen: usize,
+    /// The names that lost more than their spaces, each with what it became.
+    pub respelled: BTreeMap<String, String>,
 }
 
-/// A mistake in the list.
-#[derive(Debug, thiserror::Error)]
-#[error("line {line}: {message}")]
-pub struct ImportError {
-    /// Counted from 1.
-    pub line: u64,
-    /// What is wrong, and how to put it right.
-    pub message: String,
-}
-
-impl Row {
-    fn error(&self, message: String) -> ImportError {
-        ImportError { line: self.line, message }
-    }
-}
-
-/// Each column's setting, or `None`; and the titles of the latter.
-fn columns(header: &Row) -> Result<(Vec<Option<String>>, Vec<String>), ImportError> {
-    let (mut columns, mut ignored) = (Vec::new(), Vec::new());
-    for title in &header.fields {
-        let column = Some(sheet::column(title)).filter(|column| entry::is_known(column));
-        match &column {
-            Some(name) if columns.contains(&column) => {
-                let problem = format!("{title:?} is a second column for the {name}");
-                return Err(header.error(format!("{problem}; rename or delete one")));
-            }
-            None if !title.is_empty() => ignored.push(title.clone()),
-            _ => {}
-        }
-        columns.push(column);
-    }
-    Ok((columns, ignored))
-}
-
+#[derive(Default)]
 struct Builder {
     plant: Plant,
     /// The line of the list that each part of the plant came from.
     lines: HashMap<Section, u64>,
+    /// How the list spells each cell, by its position.
+    cell_spellings: HashMap<usize, String>,
+    respelled: BTreeMap<String, String>,
 }
 
 impl Builder {
     fn add(&mut self, entry: &Entry, line: u64) -> Result<(), String> {
-        let (cell_name, name) = (entry.name("cell")?, entry.name("controller")?);
+        let spelling = entry.required("cell")?;
+        let (cell_name, name) = (self.name(spelling), self.name(entry.required("controller")?));
+        let hall = entry.optional("hall")?.map(|hall| self.name(hall));
         let nodes = self.nodes(&entry.nodes(), line)?;
         let c = position_or_push(&mut self.plant.cells, |cell| cell.name == cell_name);
         self.lines.entry(Section::Cell(c)).or_insert(line);
+        let first = self.cell_spellings.entry(c).or_insert_with(|| spelling.to_owned());
+        if hyphenated(first) != hyphenated(spelling) {
+            let problem = format!("{spelling:?} and {first:?} would both be cell {cell_name}");
+            return Err(format!("{problem}; spell them alike, or rename one"));
+        }
         let cell = &mut self.plant.cells[c];
         cell.name = cell_name;
 
-        if let Some(hall) = entry.hall()? {
-            let first = cell.hall.get_or_insert_with(|| hall.clone());
-            if *first != hall {
-                return Err(format!("cell {} is already in hall {first}; rename one", cell.name));
-            }
+        if !agree(&mut cell.hall, hall) {
+            let first = cell.hall.as_deref().unwrap_or_default();
+            return Err(format!("cell {} is already in hall {first}; rename one", cell.name));
+        }
+        if !agree(&mut cell.source_address, entry.source_address()?) {
+            return Err(format!("cell {} has another source_address; give it one", cell.name));
         }
         if let Some(nodes) = nodes {
             if has_nodes(cell) && cell.nodes != nodes {
@@ -114,6 +118,14 @@ impl Builder {
         }
         cell.controllers[k].name = name;
         entry.apply(&mut cell.controllers[k])
+    }
+
+    fn name(&mut self, text: &str) -> String {
+        let name = plain_name(text);
+        if name != hyphenated(text) {
+            self.respelled.insert(text.to_owned(), name.clone());
+        }
+        name
     }
 
     /// Finds or adds three nodes, and returns their names.
@@ -149,17 +161,41 @@ impl Builder {
         Ok(node.name.clone())
     }
 
-    fn seat_default_nodes(&mut self, default_nodes: &[String]) -> Result<(), ImportError> {
-        for c in 0..self.plant.cells.len() {
-            if has_nodes(&self.plant.cells[c]) {
-                continue;
-            }
-            let line = self.lines[&Section::Cell(c)];
-            let missing = "this cell has no nodes; add a column `nodes` with three hosts, or name \
-                           three for all cells with --nodes";
-            let nodes = self.nodes(default_nodes, line).and_then(|n| n.ok_or(missing.into()));
-            self.plant.cells[c].nodes = nodes.map_err(|message| ImportError { line, message })?;
+    fn complete(&mut self, options: &Options) -> Checked {
+        self.plant.check_size()?;
+        self.place_cells(&options.pool)?;
+        if options.keep_addresses {
+            addresses::float_device_addresses(&mut self.plant)?;
         }
+        addresses::choose_source_addresses(&mut self.plant, &options.source_addresses)?;
+        self.plant.check()
+    }
+
+    fn place_cells(&mut self, machines: &[Machine]) -> Checked {
+        let is_unplaced = |&c: &usize| !has_nodes(&self.plant.cells[c]);
+        let unplaced: Vec<_> = (0..self.plant.cells.len()).filter(is_unplaced).collect();
+        let Some(&first) = unplaced.first() else { return Ok(()) };
+        let (known, mut nodes) = (self.plant.nodes.len(), Vec::new());
+        for Machine { node, hall } in machines {
+            match self.node(node, self.lines[&Section::Cell(first)]) {
+                Ok(name) => nodes.push((hall.clone(), name)),
+                Err(message) => return Section::Cell(first).fail("nodes", message),
+            }
+        }
+        let mut pool = Pool::new(&self.plant, nodes);
+        for c in unplaced {
+            let cell = &mut self.plant.cells[c];
+            let Some(nodes) = pool.place(&cell.hall, cell.controllers.len()) else {
+                let message = "this cell has no nodes; add a column `nodes` with three hosts, or \
+                               give at least three for its hall with --nodes or --machines";
+                return Section::Cell(c).fail("nodes", message);
+            };
+            cell.nodes = nodes;
+        }
+        // A machine that got no cell would only show as an unreachable node.
+        let used: HashSet<_> = self.plant.cells.iter().flat_map(|cell| &cell.nodes).collect();
+        let added = self.plant.nodes.split_off(known);
+        self.plant.nodes.extend(added.into_iter().filter(|node| used.contains(&node.name)));
         Ok(())
     }
 
@@ -167,6 +203,7 @@ impl Builder {
     /// finds nothing there, rather than another controller.
     fn choose_ports(&mut self) -> usize {
         let own_ports = self.plant.nodes.iter().flat_map(|node| [node.peer_port, node.admin_port]);
+        let own_ports = own_ports.chain([PEER_PORT, ADMIN_PORT]);
         let station_ports = self.plant.controllers().map(|(.., controller)| controller.port);
         let taken: HashSet<u16> = own_ports.chain(station_ports).collect();
         let free = (STATION_PORT_FIRST..=u16::MAX).filter(|port| !taken.contains(port));
@@ -174,10 +211,15 @@ impl Builder {
         let waiting = controllers.filter(|controller: &&mut Controller| controller.port == 0);
         waiting.zip(free).map(|(controller, port)| controller.port = port).count()
     }
+}
 
-    fn error(&self, section: Section, message: String) -> ImportError {
-        ImportError { line: self.lines.get(&section).copied().unwrap_or(1), message }
+/// Takes on `given`, unless another value is set.
+fn agree<T: PartialEq>(setting: &mut Option<T>, given: Option<T>) -> bool {
+    if setting.is_none() {
+        *setting = given;
+        return true;
     }
+    given.is_none() || given == *setting
 }
 
 fn has_nodes(cell: &Cell) -> bool {

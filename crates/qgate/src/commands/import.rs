@@ -1,46 +1,92 @@
 //! `qgate import`
 
-use std::fs;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow};
-use qgate_config::Plant;
-use qgate_config::import::import;
+use qgate_config::import::{AddressRange, Imported, Machine, Options, import};
+use qgate_config::sheet::SheetError;
+use qgate_config::{Plant, read_limited};
 
 /// Print a plant file made from a spreadsheet's list of controllers
 ///
 /// The list needs the columns cell, controller and address. It may also have hall, nodes,
-/// device_port, station_port and any setting of a controller.
+/// source_address, device_port, station_port and any setting of a controller.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The list, saved as CSV
     csv: PathBuf,
-    /// Three nodes for the cells that the list gives none: each NAME=HOST, HOST or a known NAME
+    /// Three or more nodes to spread the cells over: each NAME=HOST, HOST or a known NAME
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     nodes: Vec<String>,
+    /// Like --nodes, from a list with the columns name, host and perhaps hall
+    #[arg(long, value_name = "CSV")]
+    machines: Option<PathBuf>,
+    /// Free addresses on the controllers' networks, from which each cell gets a source_address
+    #[arg(long, value_delimiter = ',', value_name = "FIRST-LAST")]
+    source_addresses: Vec<AddressRange>,
+    /// Have the nodes answer stations at each controller's own address, so that no station changes
+    #[arg(long)]
+    keep_addresses: bool,
+    /// Leave out the column with this title
+    #[arg(long, value_name = "TITLE")]
+    ignore: Vec<String>,
     /// Add to this plant file's settings, so that its controllers keep their ports
     #[arg(long, value_name = "PLANT")]
     onto: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let list = args.csv.display();
-    let csv = fs::read(&args.csv).with_context(|| format!("can't read {list}"))?;
-    let base = args.onto.map(Plant::load_as_written).transpose()?.unwrap_or_default();
-    let imported = import(&csv, base, &args.nodes).map_err(|error| anyhow!("{list}, {error}"))?;
+    let Args { csv, nodes, machines, source_addresses, keep_addresses, ignore, onto } = args;
+    let mut pool: Vec<_> = nodes.into_iter().map(|node| Machine { node, hall: None }).collect();
+    if let Some(list) = machines {
+        pool.extend(read_list(&list, Machine::read_list)?);
+    }
+    let options = Options { pool, source_addresses, keep_addresses, ignore };
+    let base = onto.map(Plant::load_as_written).transpose()?.unwrap_or_default();
+    let imported = read_list(&csv, |bytes| import(bytes, base, &options))?;
 
-    if !imported.ignored_columns.is_empty() {
-        eprintln!("note: left out the columns {:?}", imported.ignored_columns);
-    }
-    if imported.ports_chosen > 0 {
-        eprintln!(
-            "note: station ports chosen: {}. Import later lists --onto this plant to keep them.",
-            imported.ports_chosen
-        );
-    }
+    write_notes(&imported);
     super::init::warn_about(&imported.plant);
     io::stdout().write_all(imported.plant.to_toml().as_bytes())?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn read_list<T>(
+    path: &Path,
+    parse: impl FnOnce(&[u8]) -> Result<T, SheetError>,
+) -> anyhow::Result<T> {
+    let bytes = read_limited(path).with_context(|| format!("can't read {}", path.display()))?;
+    parse(&bytes).map_err(|error| anyhow!("{}, {error}", path.display()))
+}
+
+fn write_notes(Imported { plant, ignored_columns, ports_chosen, respelled }: &Imported) {
+    if !ignored_columns.is_empty() {
+        eprintln!("note: left out the columns {ignored_columns:?}");
+    }
+    for (text, name) in respelled {
+        eprintln!("note: {text:?} is named {name}");
+    }
+    if *ports_chosen > 0 {
+        eprintln!(
+            "note: station ports chosen: {ports_chosen}. Import later lists --onto this plant to \
+             keep them."
+        );
+    }
+    let exposed = plant.cells.iter().filter(|cell| cell.source_address.is_none()).count();
+    if exposed > 0 {
+        eprintln!(
+            "note: cells without a source_address: {exposed}. If such a cell's leader is \
+             unplugged, writes can stop for a second. Add --source-addresses FIRST-LAST."
+        );
+    }
+    let controllers = plant.cells.iter().flat_map(|cell| &cell.controllers);
+    let fixed = controllers.filter(|controller| controller.floating_address.is_none()).count();
+    if fixed > 0 {
+        eprintln!(
+            "note: controllers without a floating_address: {fixed}. A station that knows one \
+             address loses them with that node. Add the column, or --keep-addresses."
+        );
+    }
 }

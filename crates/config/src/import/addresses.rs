@@ -1,0 +1,81 @@
+//! Gives out the addresses that move between a cell's nodes.
+
+use std::collections::HashSet;
+use std::net::{IpAddr, Ipv4Addr};
+use std::str::FromStr;
+
+use crate::Plant;
+use crate::check::{Checked, Section};
+use crate::limits::CELLS_MAX;
+use crate::values::ip_of;
+
+/// Free IPv4 addresses on a controllers' network, spelled `FIRST-LAST`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AddressRange {
+    first: Ipv4Addr,
+    last: Ipv4Addr,
+}
+
+impl FromStr for AddressRange {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        match (first.trim().parse(), last.trim().parse()) {
+            (Ok(first), Ok(last)) if first <= last => Ok(Self { first, last }),
+            _ => Err("write the first and the last address, like 10.0.2.200-10.0.2.250".into()),
+        }
+    }
+}
+
+impl AddressRange {
+    /// Smaller for a range that shares more leading bits with `device`, and so likelier its subnet.
+    fn distance(&self, device: Ipv4Addr) -> u32 {
+        u32::BITS - (self.first.to_bits() ^ device.to_bits()).leading_zeros()
+    }
+}
+
+/// Gives each cell that has no source address one from the range nearest to its controllers.
+pub(super) fn choose_source_addresses(plant: &mut Plant, ranges: &[AddressRange]) -> Checked {
+    let devices = plant.controllers().map(|(.., controller)| controller);
+    let devices = devices.flat_map(|it| [ip_of(&it.address.host), it.floating_address]);
+    let nodes = plant.nodes.iter().map(|node| ip_of(&node.host));
+    let sources = plant.cells.iter().map(|cell| cell.source_address);
+    let taken: HashSet<_> = devices.chain(nodes).chain(sources).flatten().collect();
+    let free = |range: &AddressRange| {
+        let all = (range.first..=range.last).map(IpAddr::from);
+        all.filter(|address| !taken.contains(address)).take(CELLS_MAX)
+    };
+    let mut supplies: Vec<_> = ranges.iter().map(|range| (range, free(range))).collect();
+    let mut given = HashSet::new();
+
+    for (c, cell) in plant.cells.iter_mut().enumerate() {
+        let device = cell.controllers.iter().find_map(|it| ip_of(&it.address.host));
+        let (None, Some(IpAddr::V4(device))) = (cell.source_address, device) else { continue };
+        let nearest = supplies.iter_mut().min_by_key(|(range, _)| range.distance(device));
+        let Some((AddressRange { first, last }, supply)) = nearest else { break };
+        cell.source_address = supply.find(|&address| given.insert(address));
+        if cell.source_address.is_none() {
+            let message = format!("{first}-{last} has no address left for this cell; widen it");
+            return Section::Cell(c).fail("source_address", message);
+        }
+    }
+    Ok(())
+}
+
+/// Has the nodes answer stations at each controller's own address, so that no station changes.
+pub(super) fn float_device_addresses(plant: &mut Plant) -> Checked {
+    for (c, cell) in plant.cells.iter_mut().enumerate() {
+        let controllers = cell.controllers.iter_mut().enumerate();
+        for (k, controller) in controllers.filter(|(_, it)| it.floating_address.is_none()) {
+            let address = &controller.address;
+            controller.floating_address = ip_of(&address.host);
+            if controller.floating_address.is_none() || address.port != crate::FLOATING_PORT {
+                let problem = format!("only an IP address with port 502 can float, not {address}");
+                let cure = "give this row a floating_address of its own";
+                return Section::Controller(c, k).fail("address", format!("{problem}; {cure}"));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! How large a plant may be. Each limit is several times what a plant of 380 cells needs.
+
+use std::collections::HashMap;
+
+use crate::Plant;
+use crate::check::{Checked, Section};
+
+/// The size of a plant file, a key file or an imported list.
+pub const FILE_BYTES_MAX: u64 = 4 << 20;
+/// Nodes in a plant.
+pub const NODES_MAX: usize = 4096;
+/// Cells in a plant.
+pub const CELLS_MAX: usize = 4096;
+/// Cells on one node.
+pub const CELLS_PER_NODE_MAX: usize = 2048;
+/// Controllers in a plant.
+pub const CONTROLLERS_MAX: usize = 20_000;
+/// Ranges in one controller's `logged_reads`, which every poll is compared with.
+pub const LOGGED_READS_MAX: usize = 256;
+/// Entries in all stations' `hosts` together.
+pub const STATION_HOSTS_MAX: usize = 20_000;
+/// Entries in all stations' `write` together.
+pub const WRITE_RULES_MAX: usize = 50_000;
+
+impl Plant {
+    /// This runs before the other checks, and so bounds their work.
+    pub(crate) fn check_size(&self) -> Checked {
+        let nodes = (0..self.nodes.len()).map(|n| (Section::Node(n), 1));
+        at_most(NODES_MAX, "nodes", nodes)?;
+        let cells = (0..self.cells.len()).map(|c| (Section::Cell(c), 1));
+        at_most(CELLS_MAX, "cells", cells)?;
+        at_most(CONTROLLERS_MAX, "controllers", self.controllers().map(|(at, ..)| (at, 1)))?;
+        let stations = || self.stations.iter().enumerate().map(|(s, it)| (Section::Station(s), it));
+        let hosts = stations().map(|(at, station)| (at, station.hosts.len()));
+        at_most(STATION_HOSTS_MAX, "hosts of stations", hosts)?;
+        let rules = stations().map(|(at, station)| (at, station.write.len()));
+        at_most(WRITE_RULES_MAX, "write rules", rules)?;
+
+        for (at, _, controller) in self.controllers() {
+            if controller.logged_reads.len() > LOGGED_READS_MAX {
+                let message = format!("the limit is {LOGGED_READS_MAX} ranges; join some of them");
+                return at.fail("logged_reads", message);
+            }
+        }
+        let mut guarded = HashMap::<&str, usize>::new();
+        for (c, cell) in self.cells.iter().enumerate() {
+            for node in cell.nodes.iter().filter(|node| !node.is_empty()) {
+                let count = guarded.entry(node).or_default();
+                *count += 1;
+                if *count > CELLS_PER_NODE_MAX {
+                    let problem = format!("the limit is {CELLS_PER_NODE_MAX} cells on a node");
+                    let message = format!("{problem}; move some from {node} to other nodes");
+                    return Section::Cell(c).fail("nodes", message);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Fails at the section whose count takes the total past `limit`.
+fn at_most(limit: usize, things: &str, counts: impl Iterator<Item = (Section, usize)>) -> Checked {
+    let mut total = 0;
+    for (at, count) in counts {
+        total += count;
+        if total > limit {
+            let problem = format!("the limit is {limit} {things} in a plant");
+            return at.fail("name", format!("{problem}; split it into several plants"));
+        }
+    }
+    Ok(())
+}
