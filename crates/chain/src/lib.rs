@@ -7,6 +7,7 @@
 
 #![forbid(unsafe_code)]
 
+mod assignments;
 mod bytes;
 mod link;
 mod outcome;
@@ -15,6 +16,7 @@ mod summary;
 mod topic;
 mod write;
 
+pub use assignments::{Holder, Members};
 pub use bytes::DecodeError;
 pub use link::{Hash, WriteRef};
 pub use outcome::{Answer, DropReason, Outcome, Outcomes};

@@ -1,9 +1,11 @@
 //! What must be remembered of a chain's past in order to continue it.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::assignments::{Assignments, Holder, Members};
 use crate::link::{Hash, WriteRef};
 use crate::record::{Origin, Record};
 
@@ -15,6 +17,8 @@ const DOUBTS_MAX: usize = 4096;
 
 /// The fold of a chain's first [`len`](Self::len) records. It doesn't grow with history, and is
 /// the same on every node, so it's stored with segments and start-up reads no older record.
+///
+/// Store it with [`encode`](Self::encode): its serde form has only the fields of format 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Summary {
     len: u64,
@@ -26,6 +30,9 @@ pub struct Summary {
     open: VecDeque<WriteRef>,
     /// Writes whose outcome is `in_doubt`, in chain order.
     doubts: VecDeque<WriteRef>,
+    /// Present from the chain's first record of format 2 on.
+    #[serde(skip)]
+    assignments: Option<Assignments>,
 }
 
 impl Summary {
@@ -38,6 +45,9 @@ impl Summary {
                 outcomes.for_each(|(index, outcome)| self.settle(index, outcome.is_final()));
             }
             _ => {}
+        }
+        if self.assignments.is_some() || record.version() > 1 {
+            self.assignments.get_or_insert_default().apply(record, self.len);
         }
         if let Some(origin) = record.origin() {
             self.note_origin(origin);
@@ -64,6 +74,52 @@ impl Summary {
     /// The term in which the last record was appended.
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// The lowest record format that has all the records so far.
+    pub fn version(&self) -> u16 {
+        if self.assignments.is_some() { 2 } else { 1 }
+    }
+
+    /// The cell's nodes, if any record has named them.
+    pub fn members(&self) -> Option<&Members> {
+        self.assignments.as_ref()?.members.as_ref()
+    }
+
+    /// The holder of each floating address that any record has named.
+    pub fn holders(&self) -> &[Holder] {
+        self.assignments.as_ref().map_or(&[], |assignments| &assignments.holders)
+    }
+
+    /// The holder of `address`, if any record has named one.
+    pub fn holder(&self, address: IpAddr) -> Option<&Holder> {
+        self.holders().iter().find(|holder| holder.address == address)
+    }
+
+    /// Appends the summary to `out`, in the format that [`version`](Self::version) gives.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let encoded = match &self.assignments {
+            None => postcard::to_io(self, out),
+            Some(assignments) => postcard::to_io(&(self, assignments), out),
+        };
+        encoded.expect("a vector takes any summary");
+    }
+
+    /// Takes a summary in the format `version` off the front of `bytes`.
+    pub fn decode(version: u16, bytes: &mut &[u8]) -> Option<Self> {
+        // No real chain comes near this length, and stopping here keeps index arithmetic in range.
+        const LEN_MAX: u64 = 1 << 62;
+        let (mut summary, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        match version {
+            1 => {}
+            2 => {
+                let (assignments, after) = postcard::take_from_bytes(rest).ok()?;
+                (summary.assignments, rest) = (Some(assignments), after);
+            }
+            _ => return None,
+        }
+        *bytes = rest;
+        (summary.len < LEN_MAX).then_some(summary)
     }
 
     /// Whether the chain holds this record, or a later one from the same incarnation.

@@ -43,7 +43,7 @@ impl Block {
         let count = range.end - range.start;
         assert!((1..=BLOCK_RECORDS).contains(&count));
         let mut bytes = Vec::new();
-        frame::put(&mut bytes, Kind::Block, |out| {
+        frame::put(&mut bytes, kind_of(records), |out| {
             out.extend(range.start.to_be_bytes());
             out.extend((count as u32).to_be_bytes());
             Scope::of(records).put(out);
@@ -93,18 +93,24 @@ impl Block {
             return Err(Flaw::Changed.at(linked.index));
         }
         let mut frames = Fields(&self.bytes);
-        let flaw = if frames.frame(Kind::Block).is_none() || !frames.0.is_empty() || scope.is_none()
-        {
-            Flaw::Corrupt("block")
-        } else if records.head() != header.head {
-            Flaw::Changed
-        } else if scope != Some(header.scope) {
-            Flaw::Misindexed
-        } else {
-            return Ok(records);
-        };
+        let flaw =
+            if frames.frame(kind_of(&records)).is_none() || !frames.0.is_empty() || scope.is_none()
+            {
+                Flaw::Corrupt("block")
+            } else if records.head() != header.head {
+                Flaw::Changed
+            } else if scope != Some(header.scope) {
+                Flaw::Misindexed
+            } else {
+                return Ok(records);
+            };
         Err(flaw.within(header.records))
     }
+}
+
+/// A block of format 1 records keeps the bytes that every release reads.
+fn kind_of(records: &Records) -> Kind {
+    if records.version() == 1 { Kind::Block } else { Kind::Block2 }
 }
 
 impl Checked {

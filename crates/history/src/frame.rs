@@ -5,11 +5,14 @@ pub const FRAME_BYTES_MAX: usize = 32 << 20;
 /// The length and the checksum.
 pub(crate) const PREFIX_BYTES: usize = 8;
 
-/// What a frame holds. The last byte of each file's magic versions them all.
+/// What a frame holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub(crate) enum Kind {
+    /// A block whose records are all of format 1.
     Block = b'B',
+    /// A block with a record of format 2.
+    Block2 = b'D',
     Checkpoint = b'C',
     Head = b'H',
     Index = b'I',

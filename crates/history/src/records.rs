@@ -12,6 +12,7 @@ pub struct Records {
     first: u64,
     prev: Hash,
     writes: u64,
+    has_format_2: bool,
     bodies: Vec<u8>,
     /// Where each body ends, and its hash.
     links: Vec<(usize, Hash)>,
@@ -54,6 +55,11 @@ impl Records {
         self.writes
     }
 
+    /// The lowest record format that has all the records.
+    pub fn version(&self) -> u16 {
+        if self.has_format_2 { 2 } else { 1 }
+    }
+
     /// What the first record links to.
     pub fn prev(&self) -> Hash {
         self.prev
@@ -88,6 +94,7 @@ impl Records {
             return Err(Flaw::Unlinked.at(self.range().end));
         }
         self.writes += next.writes;
+        self.has_format_2 |= next.has_format_2;
         let offset = self.bodies.len();
         self.bodies.extend_from_slice(&next.bodies);
         self.links.extend(next.links.iter().map(|&(end, hash)| (offset + end, hash)));
@@ -105,6 +112,7 @@ impl Records {
         let start = self.bodies.len();
         record.encode(&mut self.bodies);
         self.writes += u64::from(matches!(record, Record::Write(_)));
+        self.has_format_2 = self.has_format_2 || record.version() > 1;
         self.links.push((self.bodies.len(), self.head().link(&self.bodies[start..])));
     }
 }

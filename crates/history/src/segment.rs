@@ -73,7 +73,7 @@ impl Segment {
     }
 }
 
-const MAGIC: &[u8] = b"qgateSG1";
+const MAGIC: Magic = *b"qgateSG";
 const SEGMENT_BLOCKS: usize = (SEGMENT_RECORDS / BLOCK_RECORDS) as usize;
 const FOOTER_BYTES: usize = PREFIX_BYTES + 1 + SEGMENT_BLOCKS * (12 + Scope::BYTES);
 
@@ -100,8 +100,7 @@ impl Index {
     pub(crate) fn add(&mut self, start: &Summary, block: &Block, out: &mut Vec<u8>) {
         let before = out.len();
         if self.0.is_empty() {
-            out.extend(MAGIC);
-            put_summary(out, Kind::Start, start);
+            put_header(out, MAGIC, Kind::Start, start);
         }
         let offset = self.end() + (out.len() - before) as u64;
         self.0.push(Entry { offset, len: block.as_bytes().len() as u32, scope: block.scope() });
@@ -146,24 +145,28 @@ impl Index {
     }
 }
 
-pub(crate) fn put_summary(out: &mut Vec<u8>, kind: Kind, summary: &Summary) {
-    frame::put(out, kind, |out| {
-        postcard::to_io(summary, out).expect("serialising into memory can't fail");
-    });
+/// What a file starts with. One digit follows: the record format of the summary behind it.
+pub(crate) type Magic = [u8; 7];
+
+pub(crate) fn put_header(out: &mut Vec<u8>, magic: Magic, kind: Kind, summary: &Summary) {
+    out.extend(magic);
+    out.push(b'0' + summary.version() as u8);
+    frame::put(out, kind, |out| summary.encode(out));
 }
 
-pub(crate) fn take_summary(frames: &mut Fields<'_>, kind: Kind) -> Option<Summary> {
-    // No real chain comes near this length, and stopping here keeps index arithmetic in range.
-    const LEN_MAX: u64 = 1 << 62;
-    postcard::from_bytes(frames.frame(kind)?.0).ok().filter(|s: &Summary| s.len() < LEN_MAX)
+pub(crate) fn take_header(file: &mut Fields<'_>, magic: Magic, kind: Kind) -> Option<Summary> {
+    file.array().filter(|found| *found == magic)?;
+    let version = file.u8()?.checked_sub(b'0')?;
+    let mut fields = file.frame(kind)?.0;
+    Summary::decode(version.into(), &mut fields).filter(|_| fields.is_empty())
 }
 
 /// Reads a segment's header, and says where its first block lies.
 pub(crate) fn read_start(first: u64, blob: &dyn Blob) -> Result<(Summary, u64), Error> {
-    let magic = blob.read(0, MAGIC.len())?;
-    let frame = read_frame(blob, MAGIC.len() as u64)?;
-    match take_summary(&mut Fields(&frame), Kind::Start).filter(|_| magic == MAGIC) {
-        Some(start) if start.len() == first => Ok((start, (MAGIC.len() + frame.len()) as u64)),
+    let mut header = blob.read(0, MAGIC.len() + 1)?;
+    header.extend(read_frame(blob, header.len() as u64)?);
+    match take_header(&mut Fields(&header), MAGIC, Kind::Start) {
+        Some(start) if start.len() == first => Ok((start, header.len() as u64)),
         Some(_) => Err(Flaw::Misplaced.at(first).into()),
         None => Err(Flaw::Corrupt("segment's header").at(first).into()),
     }

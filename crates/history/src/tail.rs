@@ -7,10 +7,10 @@ use crate::error::{Damage, Flaw};
 use crate::frame::{self, Fields, Kind};
 use crate::head::SignedHead;
 use crate::records::Records;
-use crate::segment::{Index, put_summary, take_summary};
+use crate::segment::{Index, Magic, put_header, take_header};
 use crate::{BLOCK_RECORDS, SEGMENT_RECORDS};
 
-const MAGIC: &[u8] = b"qgateTL1";
+const MAGIC: Magic = *b"qgateTL";
 
 /// The contents of a tail file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,8 +38,8 @@ pub(crate) struct Parsed {
 impl Tail {
     /// Reads a file, or returns `None` if not even its header is sound.
     pub(crate) fn parse(file: &[u8]) -> Option<Parsed> {
-        let mut frames = Fields(file.strip_prefix(MAGIC)?);
-        let start = take_summary(&mut frames, Kind::Checkpoint)?;
+        let mut frames = Fields(file);
+        let start = take_header(&mut frames, MAGIC, Kind::Checkpoint)?;
         let index = Index::take(&mut frames)?;
         if index.records() != start.len() % SEGMENT_RECORDS {
             return None;
@@ -63,8 +63,8 @@ impl Tail {
 
     /// A whole file, to be synced before anyone can read it.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        let mut file = MAGIC.to_vec();
-        put_summary(&mut file, Kind::Checkpoint, &self.start);
+        let mut file = Vec::new();
+        put_header(&mut file, MAGIC, Kind::Checkpoint, &self.start);
         self.index.put(&mut file);
         self.pieces.iter().for_each(|piece| file.extend(piece.as_bytes()));
         self.heads.iter().for_each(|head| head.put(&mut file));

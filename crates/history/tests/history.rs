@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use ed25519_dalek::SigningKey;
-use qgate_chain::{Hash, Record, Summary};
+use qgate_chain::{Hash, Origin, Record, Summary, WallTime};
 use qgate_history::synthetic::Traffic;
 use qgate_history::{
     BLOCK_RECORDS, Block, Damage, Error, FileName, Flaw, Folder, History, SEGMENT_RECORDS,
@@ -32,6 +32,33 @@ fn reads_back_what_was_appended_however_it_was_cut() {
         fs::read(path(&folder, FileName::Segment(0))).unwrap()
     });
     assert!(files.iter().all(|file| *file == files[0]), "the cuts depend on the index alone");
+}
+
+#[test]
+fn files_change_version_at_the_first_record_of_format_2_and_keep_the_assignments() {
+    let mut bodies = bodies(6_000, 1);
+    let (origin, time) = (Origin { incarnation: 1, sequence: 1 }, WallTime(1));
+    let address = [10, 0, 0, 1].into();
+    let (folder, mut history) = filled(&bodies[..5_000]);
+    let tail = || fs::read(path(&folder, FileName::Tail)).unwrap();
+    assert!(tail().starts_with(b"qgateTL1"));
+
+    bodies[5_000] = Record::Members { origin, time, nodes: ["a", "b", "d"] }.to_body();
+    bodies[5_001] = Record::Address { origin, time, address, holder: "a" }.to_body();
+    bodies[5_002] = Record::Address { origin, time, address, holder: "b" }.to_body();
+    history.append(&bodies[5_000..]).unwrap();
+    history.sync().unwrap();
+    assert!(tail().starts_with(b"qgateTL2"));
+    let snapshot = Snapshot::open(folder.path()).unwrap();
+    let kinds = snapshot.blocks(0).take(2).map(|block| block.unwrap().as_bytes()[8]);
+    assert_eq!(kinds.collect::<Vec<_>>(), b"BD");
+
+    let reopened = reopen(folder.path());
+    assert_eq!(read(folder.path()), bodies);
+    let members = reopened.summary().members().unwrap();
+    assert_eq!((members.nodes.join(" "), members.since), ("a b d".into(), 5_000));
+    let holder = reopened.summary().holder(address).unwrap();
+    assert_eq!((&*holder.node, holder.since), ("b", 5_002));
 }
 
 #[test]

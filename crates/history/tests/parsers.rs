@@ -152,15 +152,17 @@ fn body() -> impl Strategy<Value = Vec<u8>> {
 
 /// Few enough connections that flows are reused, and any values in the fields that differ.
 fn write() -> impl Strategy<Value = Vec<u8>> {
-    let flow = (0..2u64, 0..2u64, prop_oneof![Just("10.0.0.1:5"), Just("[::1]:6")]);
+    let flow = (0..2u64, 0..4u64, prop_oneof![Just("10.0.0.1:5"), Just("[::1]:6")]);
     (flow, any::<(u64, i64, u16)>(), vec(any::<u8>(), 1..=253)).prop_map(
-        |((incarnation, retry_of, station), (sequence, time, transaction), pdu)| {
+        |((incarnation, variant, station), (sequence, time, transaction), pdu)| {
             Record::Write(Write {
                 origin: Origin { incarnation, sequence },
                 time: WallTime(time),
-                version: WriteVersion::V1 {
-                    retry_of: NonZeroU64::new(retry_of),
-                    ids_advance: true,
+                version: match variant {
+                    0 | 1 => {
+                        WriteVersion::V1 { retry_of: NonZeroU64::new(variant), ids_advance: true }
+                    }
+                    _ => WriteVersion::V2 { resendable: true, early_ms: variant as u32 - 2 },
                 },
                 station: station.parse::<SocketAddr>().unwrap(),
                 controller: "oven",
@@ -174,7 +176,7 @@ fn write() -> impl Strategy<Value = Vec<u8>> {
 }
 
 fn outcomes() -> impl Strategy<Value = Vec<u8>> {
-    let pdu = vec(any::<u8>(), 0..=255).prop_map(Answer::Pdu);
+    let pdu = vec(any::<u8>(), 0..=300).prop_map(Answer::Pdu);
     let answer = prop_oneof![Just(Answer::Echo), Just(Answer::Unknown), pdu];
     let outcome = prop_oneof![
         Just(Outcome::InDoubt),

@@ -15,7 +15,9 @@ use super::entry::Entries;
 use super::state::CellLog;
 
 /// The version of the data folder's layout, its checkpoint and its batches.
-pub const FORMAT_VERSION: u16 = 1;
+///
+/// Version 2 may hold records of format 2, which a reader of version 1 would take for damage.
+pub const FORMAT_VERSION: u16 = 2;
 
 const MAGIC: &[u8; 8] = b"qgatelog";
 
@@ -47,7 +49,7 @@ pub enum CheckpointError {
     #[error("the checkpoint is damaged")]
     Damaged,
     /// They are whole, but in another format.
-    #[error("the log has format {0}, and this qgate reads format {FORMAT_VERSION}")]
+    #[error("the log has format {0}, and this qgate reads formats up to {FORMAT_VERSION}")]
     Version(u16),
 }
 
@@ -87,7 +89,9 @@ impl Checkpoint {
             .and_then(|(covered, _)| covered.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or(CheckpointError::Damaged)?;
         match u16::from_le_bytes(*version) {
-            FORMAT_VERSION => postcard::from_bytes(fields).map_err(|_| CheckpointError::Damaged),
+            1..=FORMAT_VERSION => {
+                postcard::from_bytes(fields).map_err(|_| CheckpointError::Damaged)
+            }
             other => Err(CheckpointError::Version(other)),
         }
     }

@@ -8,7 +8,7 @@ use qgate_cell::CellId;
 use qgate_chain::Summary;
 use qgate_history::{SignedHead, Snapshot, segment_of};
 
-use super::wire::{Connection, Fault, Offer, Request, Segment, Wish};
+use super::wire::{Connection, Fault, Request, Segment, Wish};
 use super::{Context, Stream};
 use crate::ledger::Ledger;
 
@@ -63,10 +63,10 @@ fn send_segment(
     };
     let (segment, snapshot) = match opened {
         Ok(opened) => opened,
-        Err(reason) => return connection.send(&Offer::Err(reason)),
+        Err(reason) => return connection.refuse_segment(reason),
     };
     let first = segment.start.len();
-    connection.send(&Offer::Ok(segment))?;
+    connection.send_segment(&segment)?;
     // A block that can't be read ends the answer early, and the asker sees that it's short.
     let blocks = snapshot.blocks(from.max(first)).map_while(Result::ok);
     for block in blocks.take_while(|block| segment_of(block.range().start) == first) {

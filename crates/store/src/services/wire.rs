@@ -3,6 +3,9 @@
 //! ```text
 //! version u8 | length u32 | postcard message
 //! ```
+//!
+//! Each message has the lowest version that can hold it, so that an older node is served for as long
+//! as its chain has only records that it knows.
 
 use std::io::{self, Read, Write};
 
@@ -12,15 +15,15 @@ use qgate_history::{Block, FRAME_BYTES_MAX, SignedHead};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const VERSION: u8 = 1;
+const VERSION_MAX: u8 = 2;
 const MESSAGE_BYTES_MAX: usize = FRAME_BYTES_MAX + 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Answered by one `Vec<(CellId, SignedHead)>`.
     Sign(Vec<Wish>),
-    /// For the records from `from` to the end of their segment. Answered by an [`Offer`], then an
-    /// `Option` of a block's bytes for each block, and `None`.
+    /// For the records from `from` to the end of their segment. Answered by a [`Segment`] or a
+    /// refusal, then an `Option` of a block's bytes for each block, and `None`.
     Segment { cell: CellId, from: u64 },
 }
 
@@ -33,10 +36,8 @@ pub(super) struct Wish {
     pub(super) known: u64,
 }
 
-/// The start of the answer to [`Request::Segment`], or why there is none.
-pub(super) type Offer = Result<Segment, String>;
-
-#[derive(Debug, Serialize, Deserialize)]
+/// The start of the answer to [`Request::Segment`].
+#[derive(Debug)]
 pub(super) struct Segment {
     /// The chain before the segment. If that asked for is archived, this is the oldest that isn't.
     pub(super) start: Summary,
@@ -51,7 +52,7 @@ pub(super) struct Segment {
 pub(super) enum Fault {
     #[error("{0}")]
     Connection(#[from] io::Error),
-    #[error("it speaks version {0} of the history protocol, and this node version {VERSION}")]
+    #[error("it speaks version {0} of the history protocol, and this node version {VERSION_MAX}")]
     Version(u8),
     #[error("it sent a malformed message")]
     Malformed,
@@ -69,8 +70,12 @@ pub(super) struct Connection<S>(pub(super) S);
 
 impl<S: Read + Write> Connection<S> {
     pub(super) fn send(&mut self, message: &impl Serialize) -> Result<(), Fault> {
-        let mut bytes = postcard::to_extend(message, vec![VERSION, 0, 0, 0, 0])
-            .expect("a vector takes any message");
+        self.send_with(1, |bytes| put(message, bytes))
+    }
+
+    fn send_with(&mut self, version: u8, fill: impl FnOnce(&mut Vec<u8>)) -> Result<(), Fault> {
+        let mut bytes = vec![version, 0, 0, 0, 0];
+        fill(&mut bytes);
         let (head, body) = bytes.split_at_mut(5);
         head[1..].copy_from_slice(&(body.len() as u32).to_be_bytes());
         self.0.write_all(&bytes)?;
@@ -78,18 +83,23 @@ impl<S: Read + Write> Connection<S> {
     }
 
     pub(super) fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
+        take(&mut &self.receive_bytes()?.1[..])
+    }
+
+    /// The next message's version and bytes.
+    fn receive_bytes(&mut self) -> Result<(u8, Vec<u8>), Fault> {
         let mut head = [0; 5];
         self.0.read_exact(&mut head)?;
         let [version, len @ ..] = head;
         let len = u32::from_be_bytes(len) as usize;
-        if version != VERSION {
+        if !(1..=VERSION_MAX).contains(&version) {
             return Err(Fault::Version(version));
         } else if len > MESSAGE_BYTES_MAX {
             return Err(Fault::Malformed);
         }
         let mut body = vec![0; len];
         self.0.read_exact(&mut body)?;
-        postcard::from_bytes(&body).map_err(|_| Fault::Malformed)
+        Ok((version, body))
     }
 
     /// Asks for signatures, and gives at most one for each wish.
@@ -104,7 +114,24 @@ impl<S: Read + Write> Connection<S> {
     /// Asks for part of a segment. Read [`Self::next_block`] to its end before asking again.
     pub(super) fn segment(&mut self, cell: CellId, from: u64) -> Result<Segment, Fault> {
         self.send(&Request::Segment { cell, from })?;
-        self.receive::<Offer>()?.map_err(Fault::BadCopy)
+        let (version, bytes) = self.receive_bytes()?;
+        let bytes = &mut &bytes[..];
+        take::<Result<(), String>>(bytes)?.map_err(Fault::BadCopy)?;
+        let start = Summary::decode(version.into(), bytes).ok_or(Fault::Malformed)?;
+        let (heads, history_len) = take(bytes)?;
+        Ok(Segment { start, heads, history_len })
+    }
+
+    pub(super) fn send_segment(&mut self, segment: &Segment) -> Result<(), Fault> {
+        self.send_with(segment.start.version() as u8, |bytes| {
+            put(&Ok::<(), String>(()), bytes);
+            segment.start.encode(bytes);
+            put(&(&segment.heads, segment.history_len), bytes);
+        })
+    }
+
+    pub(super) fn refuse_segment(&mut self, reason: String) -> Result<(), Fault> {
+        self.send(&Err::<(), _>(reason))
     }
 
     pub(super) fn send_block(&mut self, block: Option<&Block>) -> Result<(), Fault> {
@@ -115,6 +142,16 @@ impl<S: Read + Write> Connection<S> {
         let bytes: Option<serde_bytes::ByteBuf> = self.receive()?;
         bytes.map(|bytes| Block::from_bytes(bytes.into_vec()).ok_or(Fault::Malformed)).transpose()
     }
+}
+
+fn put(message: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(message, bytes).expect("a vector takes any message");
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Fault> {
+    let (message, rest) = postcard::take_from_bytes(bytes).map_err(|_| Fault::Malformed)?;
+    *bytes = rest;
+    Ok(message)
 }
 
 impl From<qgate_history::Error> for Fault {

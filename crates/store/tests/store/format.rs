@@ -150,9 +150,9 @@ proptest! {
 
 #[test]
 fn a_newer_format_is_not_taken_for_damage() {
-    let mut bytes = b"qgatelog\x02\x00".to_vec();
+    let mut bytes = b"qgatelog\x03\x00".to_vec();
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(2)));
+    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(3)));
 }
 
 #[test]

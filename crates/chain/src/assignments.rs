@@ -1,0 +1,56 @@
+//! Which nodes make up the cell, and which of them holds each floating address.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::Record;
+
+/// Floating addresses whose holder is remembered. This is far more than a cell may have, so only
+/// addresses that have left the plant file are ever forgotten.
+const ADDRESSES_MAX: usize = 4096;
+
+/// The cell's nodes, as the newest [`Record::Members`] names them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Members {
+    /// Their names.
+    pub nodes: [String; 3],
+    /// The index of that record.
+    pub since: u64,
+}
+
+/// The holder of a floating address, as the newest [`Record::Address`] names it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    /// The address.
+    pub address: IpAddr,
+    /// The node's name.
+    pub node: String,
+    /// The index of that record.
+    pub since: u64,
+}
+
+/// The part of a [`Summary`](crate::Summary) that came with record format 2.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Assignments {
+    pub(crate) members: Option<Members>,
+    /// In chain order.
+    pub(crate) holders: Vec<Holder>,
+}
+
+impl Assignments {
+    /// Folds in the record at `index`.
+    pub(crate) fn apply(&mut self, record: &Record<'_>, index: u64) {
+        match *record {
+            Record::Members { nodes, .. } => {
+                self.members = Some(Members { nodes: nodes.map(str::to_owned), since: index });
+            }
+            Record::Address { address, holder, .. } => {
+                self.holders.retain(|earlier| earlier.address != address);
+                self.holders.push(Holder { address, node: holder.to_owned(), since: index });
+                self.holders.drain(..self.holders.len().saturating_sub(ADDRESSES_MAX));
+            }
+            _ => {}
+        }
+    }
+}
