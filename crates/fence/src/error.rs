@@ -57,6 +57,17 @@ pub enum Error {
         /// The interface's name.
         interface: String,
     },
+    /// A tunnel can hold a write where no fence sees it again.
+    #[error(
+        "writes to the controllers may pass through the tunnel {interface}, which can hold them \
+         past their deadline where the fence can't drop them. Give this node a direct interface \
+         on the controllers' network, or use a tunnel that keeps packets' marks, such as VXLAN or \
+         GRE, with both its ends in this network namespace"
+    )]
+    Tunnel {
+        /// The tunnel's name.
+        interface: String,
+    },
     /// The process and the kernel disagree about the time.
     #[error(
         "this process is in a time namespace that shifts the monotonic clock, so the kernel would \

@@ -5,7 +5,7 @@
 
 use std::os::fd::AsRawFd;
 
-use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL};
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::tc::{
     TcAttribute, TcBpfFlags, TcFilterBpf, TcFilterBpfOption, TcHandle, TcMessage, TcOption,
@@ -64,18 +64,18 @@ pub(crate) fn ensure(netlink: &Netlink, interface: u32) -> Result<bool, Error> {
     if !hooks(netlink)?.iter().any(|hook| hook.header.index == interface as i32) {
         return Err(occupied("an `ingress` queueing discipline, where `clsact` would serve both,"));
     }
-    let mut message = filter(interface);
-    let options = [
-        TcFilterBpfOption::ProgFd(program.as_raw_fd() as u32),
-        TcFilterBpfOption::ProgName(NAME.to_owned()),
-        TcFilterBpfOption::Flags(TcBpfFlags::DirectAction),
-    ];
-    message.attributes.push(TcAttribute::Options(options.map(TcOption::Bpf).into()));
-    create(Message::NewFilter(message))?;
+    create(attachment(interface, &program))?;
     match is_fenced(netlink, interface)? {
         true => Ok(true),
         false => Err(occupied("another kind of filter with priority 1")),
     }
+}
+
+/// Swaps the filter on `interface`, which an older release may have left, for this release's.
+pub(crate) fn renew(netlink: &Netlink, interface: u32) -> Result<(), Error> {
+    let program = load()?;
+    let swapped = netlink.request(attachment(interface, &program), NLM_F_REPLACE);
+    swapped.map(drop).map_err(Error::of("renew the fence"))
 }
 
 pub(crate) fn load() -> Result<impl AsRawFd, Error> {
@@ -87,6 +87,17 @@ const HOOK_KIND: &str = "clsact";
 const PRIORITY: u32 = 1;
 const EGRESS: TcHandle = TcHandle::new(u16::MAX, TcHandle::MIN_EGRESS);
 const INGRESS: TcHandle = TcHandle::new(u16::MAX, TcHandle::MIN_INGRESS);
+
+fn attachment(interface: u32, program: &impl AsRawFd) -> Message {
+    let mut message = filter(interface);
+    let options = [
+        TcFilterBpfOption::ProgFd(program.as_raw_fd() as u32),
+        TcFilterBpfOption::ProgName(NAME.to_owned()),
+        TcFilterBpfOption::Flags(TcBpfFlags::DirectAction),
+    ];
+    message.attributes.push(TcAttribute::Options(options.map(TcOption::Bpf).into()));
+    Message::NewFilter(message)
+}
 
 fn find(netlink: &Netlink) -> Result<Vec<(u32, Installed)>, Error> {
     let mut found = Vec::new();

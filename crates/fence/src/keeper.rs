@@ -13,7 +13,7 @@ use std::{fmt, thread};
 
 use crate::check::Stopped;
 use crate::netlink::Netlink;
-use crate::{Error, Mark, check, filter};
+use crate::{Error, Mark, check, filter, tunnel};
 
 /// Which controllers get a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +110,14 @@ impl Fence {
             Cover(Arc::new(route.into()))
         });
         cover.clone()
+    }
+
+    /// Whether every node reaches `controller` by loopback, and this one does so behind the fence.
+    /// Nothing lies in transit there, so an expired write can never arrive.
+    pub fn is_fenced_loopback(&self, controller: IpAddr) -> bool {
+        // An ordinary address of this machine doesn't count: other nodes reach it over a wire.
+        controller.to_canonical().is_loopback()
+            && self.cover(controller).route() == Route::FencedLoopback
     }
 
     /// The state to show in `status`.
@@ -217,13 +225,20 @@ impl Keeper {
         secured.map(|()| route)
     }
 
-    /// Puts the filter on `interface` if it's missing, and tests it if that is due.
+    /// Puts the filter on `interface` and under it where it's missing, and tests it if that is due.
     fn secure(&mut self, interface: u32) -> Result<(), Error> {
         let netlink = &self.netlink;
         let mut last = self.tests.remove(&interface);
         if filter::ensure(netlink, interface)? {
             tracing::info!(interface = netlink.name_of(interface), "raised the fence");
             last = None;
+        } else if last.is_none() {
+            filter::renew(netlink, interface)?;
+        }
+        for underlay in tunnel::underlays(netlink, interface)? {
+            if filter::ensure(netlink, underlay)? {
+                tracing::info!(interface = netlink.name_of(underlay), "raised the fence");
+            }
         }
         if let Some(recent) = last.take_if(|(at, _)| at.elapsed() < TEST_INTERVAL) {
             self.tests.insert(interface, recent);

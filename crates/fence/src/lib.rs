@@ -18,6 +18,7 @@ mod mark;
 mod netlink;
 mod program;
 mod sys;
+mod tunnel;
 
 pub use clock::{now_ns, slew_max};
 pub use error::Error;

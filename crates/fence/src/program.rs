@@ -57,7 +57,10 @@ pub(crate) fn instructions() -> Vec<Instruction> {
         Op::Alu(RIGHT_SHIFT, R0, 4),
         Op::Alu(LEFT_SHIFT, R0, 2),
         Op::Subtract(R7, R0),
-        Op::Jump(EQUAL, R7, 0, Label::Pass),
+        Op::Jump(NOT_EQUAL, R7, 0, Label::Drop),
+        // Once a tunnel has wrapped the segment, the next fence could not tell that it is bare.
+        Op::SetField(SKB_MARK, R7),
+        Op::Jump(ALWAYS, R0, 0, Label::Pass),
         Op::Here(Label::Drop),
         Op::Alu(MOVE, R0, TC_ACT_SHOT as u32),
         Op::Exit,
@@ -77,6 +80,7 @@ enum Op {
     Alu(u8, Register, u32),
     /// Loads a 32-bit field of the kernel's `struct __sk_buff`.
     Field(Register, i16),
+    SetField(i16, Register),
     /// Loads a big-endian number into r0, from an offset in the IP packet.
     Packet(u8, u32),
     /// Jumps forward if the register compares so with the constant.
@@ -109,6 +113,7 @@ fn assemble(ops: &[Op]) -> Vec<Instruction> {
             Op::Subtract(to, from) => (CLASS_ALU64 | SUBTRACT | FROM_REGISTER, to, from, 0, 0),
             Op::Alu(code, to, value) => (CLASS_ALU64 | code, to, R0, 0, value),
             Op::Field(to, offset) => (LOAD_WORD, to, R6, offset, 0),
+            Op::SetField(offset, from) => (STORE_WORD, R6, from, offset, 0),
             Op::Packet(size, at) => (LOAD_PACKET | size, R0, R0, 0, libc::SKF_NET_OFF as u32 + at),
             Op::Jump(test, register, value, label) => {
                 (CLASS_JUMP | test, register, R0, distance(&ops[position + 1..], label), value)
@@ -139,6 +144,7 @@ const CLASS_ALU64: u8 = 0x07;
 const FROM_REGISTER: u8 = 0x08;
 const LOAD_PACKET: u8 = 0x20;
 const LOAD_WORD: u8 = 0x61;
+const STORE_WORD: u8 = 0x63;
 const HALF_WORD: u8 = 0x08;
 const BYTE: u8 = 0x10;
 

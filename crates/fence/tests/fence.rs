@@ -11,6 +11,7 @@ use qgate_netlab::Host;
 use socket2::SockRef;
 
 const CONTROLLER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 2));
+const TUNNELLED: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 1, 0, 2));
 const LOCALHOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const REWRITE_MARKS: &str =
     "nft 'table ip t { chain c { type route hook output priority 0; meta mark set 7; }; }'";
@@ -127,6 +128,52 @@ fn a_write_queued_behind_arp_is_dropped_after_its_sender_has_gone() {
         far.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
         assert_eq!(arrives(&mut far), !fenced);
     }
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_write_that_waits_for_arp_under_a_tunnel_is_dropped() {
+    for (fenced, is_bridged) in [(false, false), (true, false), (true, true)] {
+        let (node, controller) = tunnelled_pair(is_bridged);
+        if fenced {
+            raise(&node, TUNNELLED).unwrap();
+        }
+        let (mut near, mut far) = connect(&node, &controller, TUNNELLED);
+        controller.sh("ip link set wire arp off");
+        node.sh("ip neigh flush dev wire");
+        SockRef::from(&near).set_mark(Mark::until(now_ns() + 200 * MS).bits()).unwrap();
+        near.write_all(b"w").unwrap();
+        sleep(Duration::from_millis(250));
+        controller.sh("ip link set wire arp on");
+        far.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+        assert_eq!(arrives(&mut far), !fenced);
+    }
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn an_expired_socket_still_resets_through_a_tunnel() {
+    let (node, controller) = tunnelled_pair(false);
+    raise(&node, TUNNELLED).unwrap();
+    let (near, mut far) = connect(&node, &controller, TUNNELLED);
+    SockRef::from(&near).set_mark(Mark::until(now_ns()).bits()).unwrap();
+    SockRef::from(&near).set_linger(Some(Duration::ZERO)).unwrap();
+    drop(near);
+    assert_eq!(far.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_tunnel_that_loses_the_mark_is_refused() {
+    let ((host, _controller), container) = (Host::pair(), Host::new());
+    let path = container.path();
+    host.sh(&format!(
+        "ip link add tunnel type vxlan id 1 remote 10.0.0.2 dstport 4789
+         ip link set tunnel netns {path}"
+    ));
+    container.sh("ip addr add 10.1.0.1/24 dev tunnel; ip link set tunnel up");
+    let refusal = raise(&container, TUNNELLED).err();
+    assert!(matches!(refusal, Some(Error::Tunnel { interface }) if interface == "tunnel"));
 }
 
 #[test]
@@ -276,6 +323,22 @@ fn two_capabilities_are_needed_and_enough() {
 
 fn raise(node: &Host, address: IpAddr) -> Result<Fence, Error> {
     node.run(|| Fence::raise(Policy::Auto, [address]))
+}
+
+/// Two hosts that also reach each other by VXLAN, as 10.1.0.1 and 10.1.0.2.
+fn tunnelled_pair(is_bridged: bool) -> (Host, Host) {
+    let (node, controller) = Host::pair();
+    for (host, own, other) in [(&node, 1, 2), (&controller, 2, 1)] {
+        host.sh(&format!(
+            "ip link add tunnel up type vxlan id 1 remote 10.0.0.{other} dstport 4789"
+        ));
+        if is_bridged {
+            host.sh("ip link add name joined up type bridge; ip link set tunnel master joined");
+        }
+        let top = if is_bridged { "joined" } else { "tunnel" };
+        host.sh(&format!("ip addr add 10.1.0.{own}/24 dev {top}"));
+    }
+    (node, controller)
 }
 
 fn all_become(fence: &Fence, addresses: &[IpAddr], wanted: fn(&Route) -> bool) {
