@@ -53,3 +53,20 @@ before the first step. Only overload did.
 
 The price is that a stall longer than the deadline costs a pipelining station all that it sent
 meanwhile. What remains out of reach is a request that the network lost and TCP sent again.
+
+The first and third steps were later removed. They took a timer for each pipelining connection and guessed at the
+inside of the station. The discount on the last stamp of a backlog remains.
+
+## Slews and steps
+The first conversion took the earlier of two results, one counted forward and one back. That survives one step, but
+deadlines now run on `CLOCK_MONOTONIC_RAW`, and a wall clock that is slewed fast and then slow makes both results late.
+The node now counts back only, and stretches the stamp's age by a third, which covers the slowest slew that Linux allows.
+A step shows exactly in the offset between the wall clock and `CLOCK_MONOTONIC`, since those two are slewed alike. No
+stamp is used across one. A request that waited 3 ms in its socket loses 1 ms of its deadline.
+
+## The time in the record
+Three writes sent to a paused node 2 s apart were all logged with the last one's time, so a search missed two. We hoped
+to read them one by one and get a stamp for each. With three segments 0.5 s apart, all three reads gave 1.004 s: the kernel
+had merged them and kept one stamp. Only an eBPF program on each packet could have the others, and not every node may load one.
+So the record states what is known: `time` is the latest that the write can have arrived, and `early_ms` how much earlier it
+may have. A search matches the whole span.

@@ -13,7 +13,7 @@ use qgate_admin::{
 };
 use qgate_fence::Mode;
 
-use crate::command::{Command, Mailbox};
+use crate::command::{Command, LoopHandle};
 use crate::event_loop::Surroundings;
 use crate::{clock, placement};
 
@@ -21,7 +21,7 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct AdminBackend {
     surroundings: Surroundings,
-    loops: Vec<Mailbox>,
+    loops: Vec<LoopHandle>,
     data: PathBuf,
     started_ms: u64,
     /// Until the loops have their cells, the node would look as if none of them were recovering.
@@ -30,7 +30,7 @@ pub(crate) struct AdminBackend {
 }
 
 impl AdminBackend {
-    pub(crate) fn new(surroundings: Surroundings, loops: Vec<Mailbox>, data: PathBuf) -> Self {
+    pub(crate) fn new(surroundings: Surroundings, loops: Vec<LoopHandle>, data: PathBuf) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
         let (is_open, reload_error) = Default::default();
         Self { surroundings, loops, data, started_ms, is_open, reload_error }

@@ -9,9 +9,9 @@ use qgate_cell::Restored;
 use qgate_chain::Topic;
 use qgate_config::Cell;
 
-use crate::peers::Channel;
 use crate::setup::Setup;
 use crate::stations::Listener;
+use crate::transport::Channel;
 
 pub(crate) enum Command {
     /// A connection to a peer is ready.
@@ -58,13 +58,13 @@ pub(crate) struct LoopSnapshot {
 
 /// The way to one event loop.
 #[derive(Clone)]
-pub(crate) struct Mailbox {
+pub(crate) struct LoopHandle {
     loop_number: usize,
     commands: Sender<Command>,
     waker: Arc<Waker>,
 }
 
-impl Mailbox {
+impl LoopHandle {
     pub(crate) fn new(loop_number: usize, waker: Waker) -> (Self, Receiver<Command>) {
         let (commands, inbox) = mpsc::channel();
         (Self { loop_number, commands, waker: Arc::new(waker) }, inbox)

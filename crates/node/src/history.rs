@@ -9,8 +9,8 @@ use qgate_history::SignedHead;
 use qgate_store::{Network, Services, Store, Stream};
 use socket2::SockRef;
 
-use crate::peers::handshake::{self, Inbound, Purpose};
 use crate::setup::SharedSetup;
+use crate::transport::handshake::{self, Inbound, Purpose};
 
 /// Bounds the history that is on its way to a peer, and so what a live packet can queue behind:
 /// with the kernel's doubling, 5 ms of a 100 Mbit/s link.

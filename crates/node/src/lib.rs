@@ -9,16 +9,13 @@
 //! ```
 //!
 //! Each event loop owns its cells' sockets, and never waits for a disk, a name server or a
-//! handshake. Other threads do the waiting, and reach a loop only through its mailbox.
+//! handshake. Other threads do the waiting, and reach a loop only through its handle.
 //!
 //! To follow one write, start at `EventLoop::turn`.
-
-#![forbid(unsafe_code)]
 
 mod backend;
 mod clock;
 mod command;
-mod cores;
 mod crowd;
 mod error;
 mod event_loop;
@@ -27,18 +24,21 @@ mod journal;
 mod lines;
 mod open_files;
 mod pace;
+mod peer_port;
 mod peers;
 mod placement;
+mod probes;
 mod setup;
 mod signals;
 mod source;
 mod stations;
 mod supervisor;
+mod sys;
 mod throttle;
+mod transport;
 
 use std::path::PathBuf;
 
-pub use cores::avoid_disk_interrupts;
 pub use error::Error;
 pub use open_files::make_room_for_files;
 pub use signals::run;

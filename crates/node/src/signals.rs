@@ -24,7 +24,6 @@ enum Happening {
 /// Threads and sockets outlive the call, so the process should exit when it returns.
 pub fn run(options: Options) -> Result<(), Error> {
     let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
-    crate::avoid_disk_interrupts(&options.data);
     let (happen, happenings) = mpsc::channel();
     let (order, orders) = mpsc::channel();
 

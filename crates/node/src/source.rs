@@ -15,6 +15,8 @@ pub(crate) enum Source {
     Peer(usize),
     /// The connection to a controller.
     Line(usize),
+    /// A probe of another machine.
+    Probe(usize),
 }
 
 const KIND_BITS: u32 = 3;
@@ -27,6 +29,7 @@ impl From<Source> for Token {
             Source::Station(slot) => (2, slot),
             Source::Peer(slot) => (3, slot),
             Source::Line(slot) => (4, slot),
+            Source::Probe(slot) => (5, slot),
         };
         Self(slot << KIND_BITS | kind)
     }
@@ -40,6 +43,7 @@ impl From<Token> for Source {
             2 => Self::Station(slot),
             3 => Self::Peer(slot),
             4 => Self::Line(slot),
+            5 => Self::Probe(slot),
             _ => Self::Wakeup,
         }
     }

@@ -17,13 +17,12 @@ use qgate_store::Store;
 
 use crate::backend::AdminBackend;
 use crate::clock::{self, StepWatch};
-use crate::command::{CellPlan, Command, Mailbox, Plan};
+use crate::command::{CellPlan, Command, LoopHandle, Plan};
 use crate::event_loop::{EventLoop, Surroundings};
 use crate::history::History;
-use crate::peers::door;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
-use crate::{Error, Options, placement};
+use crate::{Error, Options, peer_port, placement};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
@@ -47,7 +46,7 @@ pub(crate) struct Supervisor {
 }
 
 struct RunningLoop {
-    mailbox: Mailbox,
+    handle: LoopHandle,
     notices: qgate_store::Mailbox,
     thread: JoinHandle<()>,
 }
@@ -82,16 +81,16 @@ impl Supervisor {
         let mut loops = Vec::new();
         for number in 0..setup.plant.loops {
             let share = connections_max / setup.plant.loops;
-            let (event_loop, mailbox, notices) =
+            let (event_loop, handle, notices) =
                 EventLoop::new(number, surroundings.clone(), share)?;
             let fail = fail.clone();
             let thread = thread::Builder::new().name(format!("qgate-loop-{number}"));
             let thread = thread.spawn(move || event_loop.run().unwrap_or_else(fail))?;
-            loops.push(RunningLoop { mailbox, notices, thread });
+            loops.push(RunningLoop { handle, notices, thread });
         }
-        let mailboxes: Vec<_> = loops.iter().map(|each| each.mailbox.clone()).collect();
+        let handles: Vec<_> = loops.iter().map(|each| each.handle.clone()).collect();
         let data = options.data.clone();
-        let backend = Arc::new(AdminBackend::new(surroundings.clone(), mailboxes.clone(), data));
+        let backend = Arc::new(AdminBackend::new(surroundings.clone(), handles.clone(), data));
         let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
 
         let (listeners, cells) = Default::default();
@@ -100,7 +99,7 @@ impl Supervisor {
         supervisor.apply(&setup)?;
         supervisor.backend.open();
         let Surroundings { setup: shared, history, fence, .. } = supervisor.surroundings.clone();
-        door::open(peer_port, shared, mailboxes, history)?;
+        peer_port::open(peer_port, shared, handles, history)?;
 
         let (version, plant) = (env!("CARGO_PKG_VERSION"), setup.fingerprint);
         supervisor.note(Topic::Started, &format!("qgate {version}, plant file {plant}"));
@@ -164,7 +163,7 @@ impl Supervisor {
         })?;
         self.surroundings.setup.replace(setup.clone());
         let ask =
-            |(each, plan): (&RunningLoop, _)| each.mailbox.ask(|done| Command::Apply(plan, done));
+            |(each, plan): (&RunningLoop, _)| each.handle.ask(|done| Command::Apply(plan, done));
         let answers: Vec<_> = self.loops.iter().zip(plans).map(ask).collect();
         // A loop that hangs up instead has failed, and says so itself.
         answers.iter().for_each(|done| done.recv().unwrap_or_default());
@@ -222,13 +221,13 @@ impl Supervisor {
     }
 
     fn note(&self, topic: Topic, text: &str) {
-        self.loops.iter().for_each(|each| each.mailbox.send(Command::Note(topic, text.into())));
+        self.loops.iter().for_each(|each| each.handle.send(Command::Note(topic, text.into())));
     }
 
     fn stop(self) -> Result<(), Error> {
         tracing::info!("handing over");
         drop(self.listeners);
-        self.loops.iter().for_each(|each| each.mailbox.send(Command::Leave));
+        self.loops.iter().for_each(|each| each.handle.send(Command::Leave));
         for each in self.loops {
             each.thread.join().expect("a panic stops the process");
         }

@@ -15,12 +15,13 @@ use qgate_modbus::Access;
 use qgate_store::{Notice, Store};
 
 use crate::clock::{self, Alarm};
-use crate::command::{Command, Mailbox};
+use crate::command::{Command, LoopHandle};
 use crate::history::History;
 use crate::journal::MeteredLog;
 use crate::lines::Lines;
 use crate::pace::Pace;
 use crate::peers::Peers;
+use crate::probes::Probes;
 use crate::setup::SharedSetup;
 use crate::source::Source;
 use crate::stations::Stations;
@@ -63,6 +64,7 @@ pub(crate) struct EventLoop {
     engine: Engine,
     stations: Stations,
     peers: Peers,
+    probes: Probes,
     lines: Lines,
     history: History,
     inbox: Receiver<Command>,
@@ -85,11 +87,11 @@ impl EventLoop {
         number: usize,
         Surroundings { setup, store, fence, history }: Surroundings,
         connections_max: usize,
-    ) -> io::Result<(Self, Mailbox, qgate_store::Mailbox)> {
+    ) -> io::Result<(Self, LoopHandle, qgate_store::Mailbox)> {
         let (poll, now) = (Poll::new()?, clock::now());
         let registry = poll.registry();
-        let (mailbox, inbox) = Mailbox::new(number, Waker::new(registry, Source::Wakeup.into())?);
-        let waker = mailbox.clone();
+        let (handle, inbox) = LoopHandle::new(number, Waker::new(registry, Source::Wakeup.into())?);
+        let waker = handle.clone();
         let log = store.log(move || waker.wake());
         let notices = log.mailbox();
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
@@ -104,7 +106,8 @@ impl EventLoop {
             sweep_at: now.instant,
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
             stations: Stations::new(registry.try_clone()?, connections_max),
-            peers: Peers::new(registry.try_clone()?, mailbox.clone(), setup),
+            peers: Peers::new(registry.try_clone()?, handle.clone(), setup),
+            probes: Probes::new(registry.try_clone()?),
             lines: Lines::new(registry.try_clone()?, fence),
             history,
             inbox,
@@ -112,7 +115,7 @@ impl EventLoop {
             leave_by: None,
             poll,
         };
-        Ok((event_loop, mailbox, notices))
+        Ok((event_loop, handle, notices))
     }
 
     /// Runs until the loop has left its cells, or the disk has failed.
@@ -153,10 +156,9 @@ impl EventLoop {
         self.glance()?;
         self.lines.drive(&mut self.engine, LAST_SPELL);
         self.handle_events();
-        self.stations.write(now.instant);
-        self.stations.handle_time(now.instant);
-        while let Some((write, delivery)) = self.stations.poll_undelivered() {
-            self.engine.handle_undelivered(now, write, delivery);
+        self.stations.write();
+        if let Some(stations) = self.stations.poll_probes(now.instant) {
+            self.peers.probe_all(&mut self.probes, now.instant, &stations);
         }
         if now.instant >= self.sweep_at {
             self.sweep(now.instant);
@@ -236,6 +238,11 @@ impl EventLoop {
                 Source::Station(slot) => self.stations.handle_event(slot, event, self.quiet_at),
                 Source::Peer(slot) => self.peers.handle_event(slot, event),
                 Source::Line(slot) => self.lines.handle_event(slot, event, &mut self.pace),
+                Source::Probe(slot) => {
+                    if self.probes.handle_event(slot).is_some() {
+                        self.stations.handle_probe_answered(clock::instant());
+                    }
+                }
             }
         }
         self.events.iter().count()
@@ -250,7 +257,9 @@ impl EventLoop {
         while let Ok(command) = self.inbox.try_recv() {
             self.handle_command(command)?;
         }
-        self.peers.read(&mut self.engine);
+        if self.peers.read(&mut self.engine) {
+            self.stations.handle_peer_heard(clock::instant());
+        }
         self.glance()?;
         self.lines.drive(&mut self.engine, SPELL);
         // A node that is leaving takes no more requests, or it would never be rid of them.
@@ -282,7 +291,7 @@ impl EventLoop {
     fn handle_events(&mut self) {
         while let Some(event) = self.engine.poll_event() {
             match event {
-                Event::Reply { ticket, reply, write } => self.stations.reply(ticket, &reply, write),
+                Event::Reply { ticket, reply, .. } => self.stations.reply(ticket, &reply),
                 Event::Attend(controller) => self.lines.attend(controller),
                 Event::FetchHistory { cell, from } => {
                     self.history.fetch(cell, self.peers.name_of(from));
@@ -303,6 +312,7 @@ impl EventLoop {
     fn sweep(&mut self, now: Instant) {
         self.sweep_at = now + SWEEP_GAP;
         self.stations.sweep(now);
+        self.probes.forget_before(now - SWEEP_GAP);
         // Changes are logged here and not as they happen, when a failover is racing the deadline.
         for (&id, guarded) in self.cells.iter_mut().filter(|(_, guarded)| guarded.changed) {
             if guarded.change_log.admit(now).is_some()

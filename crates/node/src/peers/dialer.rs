@@ -4,10 +4,10 @@ use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-use super::Channel;
-use super::handshake::{self, HandshakeError, Purpose};
-use crate::command::{Command, Mailbox};
+use crate::command::{Command, LoopHandle};
 use crate::setup::SharedSetup;
+use crate::transport::Channel;
+use crate::transport::handshake::{self, HandshakeError, Purpose};
 
 /// The pause between attempts is a twentieth of the outage so far, within these bounds.
 const RETRY_GAP_MIN: Duration = Duration::from_millis(5);
@@ -22,11 +22,11 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub(super) fn spawn(setup: SharedSetup, peer: String, mailbox: Mailbox) -> io::Result<Self> {
+    pub(super) fn spawn(setup: SharedSetup, peer: String, handle: LoopHandle) -> io::Result<Self> {
         let (requests, inbox) = mpsc::channel();
         std::thread::Builder::new().name("qgate-dial".into()).spawn(move || {
             while inbox.recv().is_ok() {
-                dial_until_connected(&setup, &peer, &mailbox, &inbox);
+                dial_until_connected(&setup, &peer, &handle, &inbox);
                 std::thread::sleep(CONNECTION_GAP_MIN);
             }
         })?;
@@ -45,17 +45,22 @@ impl Dialer {
     }
 }
 
-fn dial_until_connected(setup: &SharedSetup, peer: &str, mailbox: &Mailbox, inbox: &Receiver<()>) {
+fn dial_until_connected(
+    setup: &SharedSetup,
+    peer: &str,
+    handle: &LoopHandle,
+    inbox: &Receiver<()>,
+) {
     let started = Instant::now();
     let mut reported = String::new();
     loop {
-        let error = match dial(setup, peer, mailbox.loop_number()) {
-            Ok(channel) => return mailbox.send(Command::Connected { peer: peer.into(), channel }),
+        let error = match dial(setup, peer, handle.loop_number()) {
+            Ok(channel) => return handle.send(Command::Connected { peer: peer.into(), channel }),
             Err(error) => error.to_string(),
         };
         if error != reported {
             reported.clone_from(&error);
-            mailbox.send(Command::Unreachable { peer: peer.into(), error });
+            handle.send(Command::Unreachable { peer: peer.into(), error });
         }
         let gap = (started.elapsed() / 20).clamp(RETRY_GAP_MIN, RETRY_GAP_MAX);
         if inbox.recv_timeout(gap) == Err(RecvTimeoutError::Disconnected) {

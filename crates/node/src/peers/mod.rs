@@ -1,14 +1,11 @@
 //! The peers' side of an event loop, and the threads that make its connections.
 
-mod channel;
 mod dialer;
-pub(crate) mod door;
-pub(crate) mod handshake;
-mod link;
-mod wire;
+mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use mio::Registry;
@@ -16,12 +13,13 @@ use mio::event::Event;
 use qgate_admin::PeerSnapshot;
 use qgate_cell::{Instant, Now, PeerId};
 
-pub(crate) use self::channel::Channel;
 use self::dialer::Dialer;
-use self::link::Link;
-use crate::command::Mailbox;
+use self::peer::Peer;
+use crate::command::LoopHandle;
+use crate::probes::{Probe, Probes};
 use crate::setup::{Setup, SharedSetup};
 use crate::source::Source;
+use crate::transport::Channel;
 use crate::{Engine, clock};
 
 const READ_BYTES_MAX: usize = 64 << 10;
@@ -29,20 +27,20 @@ const READ_BYTES_MAX: usize = 64 << 10;
 /// One event loop's links to the nodes that share its cells.
 pub(crate) struct Peers {
     registry: Registry,
-    mailbox: Mailbox,
+    handle: LoopHandle,
     /// For the dialers. The loop itself takes no lock, and uses `setup`.
     shared_setup: SharedSetup,
     setup: Arc<Setup>,
-    links: BTreeMap<PeerId, Link>,
+    links: BTreeMap<PeerId, Peer>,
     scratch: Vec<u8>,
     outgoing: Vec<u8>,
 }
 
 impl Peers {
-    pub(crate) fn new(registry: Registry, mailbox: Mailbox, shared_setup: SharedSetup) -> Self {
+    pub(crate) fn new(registry: Registry, handle: LoopHandle, shared_setup: SharedSetup) -> Self {
         Self {
             registry,
-            mailbox,
+            handle,
             setup: shared_setup.current(),
             shared_setup,
             links: BTreeMap::new(),
@@ -69,9 +67,9 @@ impl Peers {
                 continue;
             }
             let spawn =
-                || Dialer::spawn(self.shared_setup.clone(), name.into(), self.mailbox.clone());
+                || Dialer::spawn(self.shared_setup.clone(), name.into(), self.handle.clone());
             let dialer = (setup.name.as_str() < name).then(spawn).transpose()?;
-            self.links.insert(id, Link::new(name.into(), id, dialer));
+            self.links.insert(id, Peer::new(name.into(), id, dialer));
         }
         self.setup = setup;
         Ok(())
@@ -81,7 +79,7 @@ impl Peers {
         self.links.get(&peer).map_or("a former peer", |link| &link.name)
     }
 
-    /// Takes a connection from the dialer or the door. It's closed if this loop has no such peer.
+    /// Takes a connection from the dialer or the peer port. It's closed if this loop has no such peer.
     pub(crate) fn handle_connected(
         &mut self,
         engine: &mut Engine,
@@ -108,9 +106,25 @@ impl Peers {
         }
     }
 
-    /// Hands the engine what the peers have sent.
-    pub(crate) fn read(&mut self, engine: &mut Engine) {
-        self.links.values_mut().for_each(|link| link.read(engine, &self.setup, &mut self.scratch));
+    /// Hands the engine what the peers have sent, and says whether there was anything.
+    pub(crate) fn read(&mut self, engine: &mut Engine) -> bool {
+        let read = |peer: &mut Peer| peer.read(engine, &self.setup, &mut self.scratch);
+        self.links.values_mut().map(read).fold(false, std::ops::BitOr::bitor)
+    }
+
+    /// Probes a peer's machine.
+    pub(crate) fn probe(&self, probes: &mut Probes, now: Instant, peer: PeerId) {
+        if let Some(address) = self.links.get(&peer).and_then(|link| link.address(&self.setup)) {
+            probes.send(self.setup.node().bind, address, Probe { peer: Some(peer), sent_at: now });
+        }
+    }
+
+    /// Probes all the peers' machines, and these `others`.
+    pub(crate) fn probe_all(&self, probes: &mut Probes, now: Instant, others: &[SocketAddr]) {
+        self.links.keys().for_each(|&peer| self.probe(probes, now, peer));
+        for &address in others {
+            probes.send(self.setup.node().bind, address, Probe { peer: None, sent_at: now });
+        }
     }
 
     /// Sends the packets that are due, and dials where a connection is missing or silent.

@@ -11,8 +11,8 @@ use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
 
 use super::{Connection, Port, PortPlan, Readable, SLOT_BITS, Stations};
-use crate::crowd;
 use crate::source::Source;
+use crate::{clock, crowd};
 
 /// Connections on one port. One more displaces another: see [`crowd::most_expendable`].
 const PORT_CONNECTIONS_MAX: usize = 1024;
@@ -99,7 +99,11 @@ impl Stations {
         self.registry.register(&mut socket, Source::Station(slot).into(), interest)?;
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
-        self.connections.insert(Connection::new(id, port, (socket, station), empty_at));
+        let connection = Connection::new(id, port, (socket, station), empty_at)?;
+        if !connection.is_local {
+            self.reach.handle_heard(clock::instant());
+        }
+        self.connections.insert(connection);
         self.ports[port].connections += 1;
         self.schedule_read(slot);
         Ok(())

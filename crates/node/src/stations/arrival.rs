@@ -28,12 +28,13 @@ pub(super) struct Receipt {
     pub(super) len: usize,
     /// The last of those bytes arrived no earlier than this.
     pub(super) last_byte: Instant,
-    /// The best estimate of when they did, for the record.
+    /// When they did, for the record: all of them had come by then.
     pub(super) time: WallTime,
 }
 
 /// Reads from a socket that was empty at `empty_at`.
 pub(super) fn receive(
+    stamps: &mut Stamps,
     mut socket: &TcpStream,
     buffer: &mut [u8],
     empty_at: Now,
@@ -47,9 +48,15 @@ pub(super) fn receive(
         });
     }
     let (len, stamp) = read_stamped(socket, buffer)?;
-    let exact = stamp.filter(|_| len < buffer.len() && is_open(socket));
-    let last_byte = exact.map_or(empty_at.instant, |stamp| place(stamp, empty_at, clock::now()));
-    Ok(Receipt { len, last_byte, time: stamp.unwrap_or(now.wall) })
+    let after = clock::now();
+    let placed =
+        stamp.and_then(|stamp| stamps.place(stamp, empty_at.instant, after, wall_offset()));
+    let exact = placed.filter(|_| len < buffer.len() && is_open(socket));
+    Ok(Receipt {
+        len,
+        last_byte: exact.unwrap_or(empty_at.instant),
+        time: placed.and(stamp).unwrap_or(after.wall),
+    })
 }
 
 fn read_stamped(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Option<WallTime>)> {
@@ -74,18 +81,52 @@ fn is_open(socket: &TcpStream) -> bool {
     }
 }
 
-/// Puts a wall-clock `stamp` on the monotonic clock, given a reading of both from either side of
-/// it. If the wall clock was stepped in between, the two disagree, and the earlier is safe.
-fn place(stamp: WallTime, before: Now, after: Now) -> Instant {
-    let micros = |from: WallTime, to: WallTime| u64::try_from(to.0 - from.0).ok();
-    let (Some(since), Some(age)) = (micros(before.wall, stamp), micros(stamp, after.wall)) else {
-        return before.instant;
-    };
-    let counted_forward = before.instant + Duration::from_micros(since);
-    let counted_back = after.instant - Duration::from_micros(age);
-    // Wall-clock times are rounded down to microseconds.
-    let instant = counted_forward.min(counted_back) - Duration::from_micros(1);
-    instant.max(before.instant)
+/// Moves the kernel's timestamps, which are on the wall clock, to the clock of deadlines.
+#[derive(Debug, Default)]
+pub(super) struct Stamps {
+    /// The bounds within which [`wall_offset`] has stayed since the wall clock last stepped.
+    offset_us: (i64, i64),
+    /// That step came before this.
+    stepped_by: Instant,
+}
+
+impl Stamps {
+    /// Looks for a step of the wall clock, so that an old one doesn't discredit later stamps.
+    pub(super) fn watch(&mut self) {
+        let offset_us = wall_offset();
+        self.note_offset(clock::instant(), offset_us);
+    }
+
+    /// The earliest moment, between `empty_at` and `now`, at which the wall clock can have read
+    /// `stamp`. After a step in that time there is no telling.
+    fn place(
+        &mut self,
+        stamp: WallTime,
+        empty_at: Instant,
+        now: Now,
+        offset_us: (i64, i64),
+    ) -> Option<Instant> {
+        self.note_offset(now.instant, offset_us);
+        // A slew slows the wall clock by a quarter at most, and stamps are rounded.
+        let age = (now.wall.since(stamp) + Duration::from_micros(1)) * 4 / 3;
+        let is_sound = self.stepped_by < empty_at && stamp <= now.wall;
+        is_sound.then(|| (now.instant - age).max(empty_at))
+    }
+
+    fn note_offset(&mut self, now: Instant, (least, most): (i64, i64)) {
+        self.offset_us = (self.offset_us.0.max(least), self.offset_us.1.min(most));
+        if self.offset_us.0 > self.offset_us.1 {
+            (self.offset_us, self.stepped_by) = ((least, most), now);
+        }
+    }
+}
+
+/// Bounds on how many microseconds the wall clock is ahead of `CLOCK_MONOTONIC`. The two are slewed
+/// alike, so only a step changes that.
+fn wall_offset() -> (i64, i64) {
+    let (first, second) = (clock::slewed_now(), clock::slewed_now());
+    let offset_from = |instant: Instant| first.wall.0 - (instant.0 / 1000) as i64;
+    (offset_from(second.instant) - 1, offset_from(first.instant) + 1)
 }
 
 #[cfg(test)]
@@ -112,7 +153,8 @@ mod tests {
     }
 
     fn last_byte(node: &TcpStream, empty_at: Now) -> Instant {
-        receive(node, &mut [0; 64], empty_at, clock::now()).unwrap().last_byte
+        let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
+        receive(&mut stamps, node, &mut [0; 64], empty_at, clock::now()).unwrap().last_byte
     }
 
     #[test]
@@ -124,7 +166,7 @@ mod tests {
         let received_by = clock::instant();
         sleep(PAUSE);
         let arrival = last_byte(&node, empty_at);
-        assert!(before - PAUSE / 2 < arrival && arrival <= received_by);
+        assert!(before - clock::instant().since(before) / 2 < arrival && arrival <= received_by);
     }
 
     #[test]
@@ -140,16 +182,20 @@ mod tests {
 
     proptest! {
         #[test]
-        fn no_step_of_the_wall_clock_makes_an_arrival_later(
-            arrival_us in 0..1_000_000u64,
-            waited_us in 0..1_000_000u64,
-            step_us in -2_000_000..2_000_000i64,
+        fn no_slew_or_step_of_the_wall_clock_makes_an_arrival_later(
+            (idle_us, waited_us) in (1..1_000_000i64, 0..1_000_000i64),
+            (rate_before, rate_after) in (750..=1250i64, 750..=1250i64),
+            step_us in prop_oneof![Just(0), -2_000_000..2_000_000i64],
             stepped_before_arrival: bool,
         ) {
-            let at = |us: u64, step| Now { instant: Instant(us * 1000), wall: WallTime(us as i64 + step) };
-            let arrival = at(arrival_us, if stepped_before_arrival { step_us } else { 0 });
-            let placed = place(arrival.wall, at(0, 0), at(arrival_us + waited_us, step_us));
-            prop_assert!(placed <= arrival.instant);
+            let slewed_us = idle_us * rate_before / 1000;
+            let stamp = WallTime(slewed_us + if stepped_before_arrival { step_us } else { 0 });
+            let at = |us: i64| Instant((1 + us as u64) * 1000);
+            let wall = WallTime(slewed_us + waited_us * rate_after / 1000 + step_us);
+            let now = Now { instant: at(idle_us + waited_us), wall };
+            let placed = Stamps::default().place(stamp, at(0), now, (step_us, step_us));
+            prop_assert_eq!(placed.is_some(), step_us == 0);
+            prop_assert!(placed.is_none_or(|placed| placed <= at(idle_us)));
         }
     }
 }

@@ -5,18 +5,23 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::net::TcpStream;
-use qgate_cell::{Delivery, Instant, Now, RequestId};
+use qgate_backlog::STATION_SILENCE_MAX;
+use qgate_cell::{Instant, Now};
 use qgate_modbus::{Frame, FramingError};
 
-use super::acknowledgements::{Acknowledgements, KERNEL_DELAY_MAX};
-use super::arrival::{self, Receipt};
-use super::delivery::Answers;
-use crate::clock;
+use super::arrival::{self, Receipt, Stamps};
+use super::framing::{self, Framing};
+use crate::{clock, sys};
 
 /// A connection isn't read while this many of its requests are open.
 const OUTSTANDING_MAX: usize = 256;
 /// How long the rest of a frame may take to follow its start.
 pub(super) const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Well over what Linux delays an acknowledgement by on a local network.
+const ACK_DELAY_MAX: Duration = Duration::from_millis(100);
+/// A record states how uncertain its time is from this much on.
+const UNCERTAINTY_MIN: Duration = Duration::from_millis(50);
 
 pub(super) struct Connection {
     /// Never used for another connection.
@@ -24,7 +29,14 @@ pub(super) struct Connection {
     /// The slot of the port that it came in on.
     pub(super) port: usize,
     pub(super) station: SocketAddr,
+    /// The station is on this machine, so no cable lies between the two.
+    pub(super) is_local: bool,
+    /// When the handshake began.
+    pub(super) opened_at: Instant,
+    /// When a request last came.
     pub(super) active_at: Instant,
+    /// Some packet, if only the answer to a keepalive probe, came no earlier than this.
+    heard_at: Instant,
     /// Requests that await their end.
     pub(super) outstanding: usize,
     /// It has a place in the queue of sockets to read.
@@ -40,11 +52,11 @@ pub(super) struct Connection {
     /// The start of a frame, and when it was read.
     partial: Vec<u8>,
     partial_since: Instant,
-    last_transaction: Option<u16>,
-    /// Kept once the station has sent a request without waiting for the one before.
-    acknowledgements: Option<Acknowledgements>,
+    framing: Option<Framing>,
+    /// How many frames have come, and the transaction id of the first.
+    frames: u32,
+    first_transaction: u16,
     unsent: Vec<u8>,
-    answers: Answers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,9 +70,14 @@ enum Input {
 /// A whole frame, not yet checked.
 pub(super) struct Arrived<'a> {
     pub(super) frame: Frame<'a>,
-    /// A time no later than its arrival for the deadline, and the likeliest for the record.
+    /// A time no later than its arrival for the deadline, and one no earlier for the record.
     pub(super) at: Now,
-    pub(super) ids_advance: bool,
+    /// By how much the record's time may be too late, if that is enough to mislead a search.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub(super) early_ms: u32,
+    /// How many frames came before it on its connection.
+    pub(super) earlier: u32,
+    pub(super) first_transaction: u16,
 }
 
 /// Why a connection's input ended early.
@@ -72,22 +89,35 @@ pub(super) enum ReadError {
     Framing(#[from] FramingError),
     #[error("the rest of a frame never came")]
     Unfinished,
+    #[error("the station sends RTU frames; set it to Modbus TCP")]
+    Rtu,
 }
 
 impl Connection {
     /// Wraps a socket that can have received nothing before `empty_at`.
+    ///
+    /// It resets one whose handshake was cut short: the station may have taken the connection for
+    /// open all the while, and have a backlog for it.
     pub(super) fn new(
         id: u64,
         port: usize,
         (socket, station): (TcpStream, SocketAddr),
         empty_at: Now,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        let (info, now) = (sys::tcp_info(&socket), clock::instant());
+        if info.tcpi_total_retrans > 0 {
+            reset_on_close(&socket);
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        Ok(Self {
             id,
             port,
             // A listener on `::` sees IPv4 stations under mapped addresses.
             station: SocketAddr::new(station.ip().to_canonical(), station.port()),
+            is_local: socket.local_addr()?.ip() == station.ip(),
+            opened_at: now - Duration::from_micros(info.tcpi_rtt.into()),
             active_at: empty_at.instant,
+            heard_at: empty_at.instant,
             outstanding: 0,
             queued_to_read: false,
             queued_to_write: false,
@@ -97,11 +127,11 @@ impl Connection {
             empty_at,
             partial: Vec::new(),
             partial_since: Instant::NEVER,
-            last_transaction: None,
-            acknowledgements: None,
+            framing: None,
+            frames: 0,
+            first_transaction: 0,
             unsent: Vec::new(),
-            answers: Answers::new(),
-        }
+        })
     }
 
     /// Notes that something has come since `quiet_at`, when `epoll` had nothing to report.
@@ -124,10 +154,11 @@ impl Connection {
     pub(super) fn read(
         &mut self,
         now: Now,
+        stamps: &mut Stamps,
         scratch: &mut [u8],
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
-        let result = self.read_frames(now, scratch, take);
+        let result = self.read_frames(now, stamps, scratch, take);
         if result.is_err() {
             self.end_input();
         }
@@ -143,19 +174,28 @@ impl Connection {
         Ok(())
     }
 
-    /// Whether the station has closed its side, and so has probably stopped listening.
-    pub(super) fn has_hung_up(&self) -> bool {
-        self.hung_up
+    /// Whether the station's machine has missed its keepalive probes.
+    pub(super) fn is_out_of_reach(&mut self, now: Instant) -> bool {
+        if now.since(self.heard_at) >= STATION_SILENCE_MAX {
+            let info = sys::tcp_info(&self.socket);
+            let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+            self.heard_at = now - Duration::from_millis(silence_ms.into());
+        }
+        now.since(self.heard_at) >= STATION_SILENCE_MAX
+    }
+
+    /// Has the connection end with a reset, which empties the station's side too.
+    pub(super) fn reset_on_close(&self) {
+        reset_on_close(&self.socket);
     }
 
     /// Adds a reply to what the next [`Self::write`] sends.
-    pub(super) fn push_reply(&mut self, frame: Frame<'_>, answers: Option<RequestId>) {
+    pub(super) fn push_reply(&mut self, frame: Frame<'_>) {
         frame.encode(&mut self.unsent);
-        answers.into_iter().for_each(|write| self.answers.push(write, self.unsent.len()));
     }
 
     /// Sends as much as the socket takes, in one call.
-    pub(super) fn write(&mut self, now: Instant) -> io::Result<()> {
+    pub(super) fn write(&mut self) -> io::Result<()> {
         if self.unsent.is_empty() {
             return Ok(());
         }
@@ -163,33 +203,9 @@ impl Connection {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
             result => result?,
         };
-        self.acknowledgements.iter_mut().for_each(|owed| owed.handle_sent(clock::instant));
         self.unsent.drain(..sent);
         self.unsent.shrink_to(4096);
-        self.answers.handle_sent(now, sent);
         Ok(())
-    }
-
-    /// When to call [`Self::acknowledge`], unless a reply leaves first.
-    pub(super) fn acknowledge_at(&self) -> Option<Instant> {
-        self.acknowledgements.as_ref()?.due_at()
-    }
-
-    /// Has the kernel send the acknowledgement that it's delaying.
-    pub(super) fn acknowledge(&mut self) {
-        // If the connection has broken, the next read says so.
-        let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(true);
-        self.acknowledgements.iter_mut().for_each(|owed| owed.handle_sent(clock::instant));
-    }
-
-    /// When to call [`Self::check_delivery`].
-    pub(super) fn check_delivery_at(&self) -> Option<Instant> {
-        self.answers.due_at()
-    }
-
-    /// Reports the answers to writes that the station's machine is slow to acknowledge.
-    pub(super) fn check_delivery(&mut self, now: Instant, report: impl FnMut(RequestId, Delivery)) {
-        self.answers.check(now, qgate_device::unacknowledged_bytes(&self.socket), report);
     }
 
     pub(super) fn unsent_bytes(&self) -> usize {
@@ -201,24 +217,17 @@ impl Connection {
         self.input == Input::Ended && self.outstanding == 0 && self.unsent.is_empty()
     }
 
-    /// Closes the connection, and names the writes whose answers never left.
-    pub(super) fn close(self) -> impl Iterator<Item = RequestId> {
-        self.answers.into_unsent()
-    }
-
     fn read_frames(
         &mut self,
         now: Now,
+        stamps: &mut Stamps,
         scratch: &mut [u8],
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
-        if self.acknowledge_at().is_some_and(|due_at| due_at <= now.instant) {
-            self.acknowledge();
-        }
         let (kept, room) = scratch.split_at_mut(self.partial.len());
         kept.copy_from_slice(&self.partial);
         let empty_at = self.empty_at;
-        let receipt = match arrival::receive(&self.socket, room, empty_at, now) {
+        let receipt = match arrival::receive(stamps, &self.socket, room, empty_at, now) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 (self.input, self.empty_at) = (Input::Empty, now);
                 return Ok(());
@@ -237,48 +246,57 @@ impl Connection {
             (self.input, self.empty_at) = (Input::Empty, now);
         }
         self.active_at = now.instant;
+        self.heard_at = self.heard_at.max(receipt.last_byte);
 
         let stream = &scratch[..self.partial.len() + receipt.len];
-        let last_sent = self.take_frames(stream, empty_at.instant, receipt, take)?;
-        self.acknowledgements.iter_mut().for_each(|owed| owed.handle_read(last_sent, is_drained));
-        if !self.partial.is_empty() {
+        self.framing = self.framing.or_else(|| framing::detect(stream));
+        let rest = match self.framing {
+            Some(Framing::Mbap) => self.take_frames(stream, empty_at, receipt, take)?,
+            Some(Framing::Rtu) => return Err(ReadError::Rtu),
+            None => stream,
+        };
+        rest.clone_into(&mut self.partial);
+        if !rest.is_empty() {
             self.partial_since = self.partial_since.min(now.instant);
             // Nagle's algorithm may be holding the rest back until this part is acknowledged.
-            self.acknowledge();
+            socket2::SockRef::from(&self.socket).set_tcp_quickack(true)?;
         }
         Ok(())
     }
 
-    /// Hands on the whole frames in `stream`, which came after `empty_at`.
-    /// Returns the earliest that the station can have sent the last of them.
-    fn take_frames(
+    /// Hands on the whole frames in `stream`, which came after `empty_at`, and returns the rest.
+    fn take_frames<'a>(
         &mut self,
-        mut stream: &[u8],
-        empty_at: Instant,
+        mut stream: &'a [u8],
+        empty_at: Now,
         Receipt { last_byte, time, .. }: Receipt,
         mut take: impl FnMut(Arrived<'_>) -> bool,
-    ) -> Result<Instant, FramingError> {
-        let (mut is_first, mut sent) = (true, empty_at);
+    ) -> Result<&'a [u8], FramingError> {
+        let mut is_first = true;
         while let Some(frame) = Frame::parse(stream)? {
             stream = &stream[frame.wire_len()..];
-            sent = match (stream.is_empty(), std::mem::take(&mut is_first)) {
-                (true, true) => last_byte,
-                // The frames before it lay unacknowledged, which may have held it up in the station.
-                (true, false) => empty_at.max(last_byte - KERNEL_DELAY_MAX),
-                (false, _) => empty_at,
+            let is_dated = stream.is_empty() && last_byte > empty_at.instant;
+            // The frames before it lay unacknowledged, which may have held it up in the station.
+            let held = if std::mem::take(&mut is_first) { Duration::ZERO } else { ACK_DELAY_MAX };
+            let (instant, early) = match is_dated {
+                true => (empty_at.instant.max(last_byte - held), Duration::ZERO),
+                false => (empty_at.instant, time.since(empty_at.wall)),
             };
-            if self.outstanding > 0 {
-                self.acknowledgements.get_or_insert_default();
-            }
-            let instant = self.acknowledgements.as_ref().map_or(sent, |owed| owed.date(sent));
             let at = Now { instant, wall: time };
-            let previous = self.last_transaction.replace(frame.transaction);
-            let ids_advance = previous.is_some_and(|id| id != frame.transaction);
-            self.outstanding += usize::from(take(Arrived { frame, at, ids_advance }));
+            let early_ms = if early < UNCERTAINTY_MIN { 0 } else { early.as_millis() + 1 };
+            let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
+
+            let earlier = self.frames;
+            if earlier == 0 {
+                self.first_transaction = frame.transaction;
+            }
+            self.frames = earlier.saturating_add(1);
+            let first_transaction = self.first_transaction;
+            let arrived = Arrived { frame, at, early_ms, earlier, first_transaction };
+            self.outstanding += usize::from(take(arrived));
             self.partial_since = Instant::NEVER;
         }
-        stream.clone_into(&mut self.partial);
-        Ok(sent)
+        Ok(stream)
     }
 
     fn end_input(&mut self) {
@@ -287,47 +305,42 @@ impl Connection {
     }
 }
 
+fn reset_on_close(socket: &TcpStream) {
+    let linger = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
+    linger.expect("every TCP socket has this option");
+}
+
 #[cfg(test)]
 mod tests {
     use std::thread::sleep;
 
     use super::*;
 
-    const REQUEST: [u8; 12] = [0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1];
+    /// The kernel merges the three segments, and keeps only the last one's timestamp.
+    #[test]
+    fn the_recorded_span_of_each_request_in_a_backlog_holds_its_arrival() {
+        let listener = crate::stations::listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
+        let (mut stamps, empty_at) = (Stamps::default(), clock::now());
+        stamps.watch();
+        let mut station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let sent = [(); 3].map(|()| {
+            sleep(Duration::from_millis(150));
+            let before = clock::now().wall;
+            station.write_all(&[0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1]).unwrap();
+            (before, clock::now().wall)
+        });
+        let (socket, address) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let accepted = (TcpStream::from_std(socket), address);
+        let mut node = Connection::new(0, 0, accepted, empty_at).unwrap();
 
-    fn arrivals(connection: &mut Connection) -> Vec<Instant> {
-        let mut arrivals = Vec::new();
-        let note = |arrived: Arrived<'_>| {
-            arrivals.push(arrived.at.instant);
+        let mut sent = sent.into_iter();
+        let check = |Arrived { at, early_ms, .. }: Arrived<'_>| {
+            let (before, after) = sent.next().unwrap();
+            assert!(before <= at.wall && at.wall.since(after).as_millis() <= early_ms.into());
             true
         };
-        connection.read(clock::now(), &mut [0; 1024], note).unwrap();
-        arrivals
-    }
-
-    /// The station uses Nagle's algorithm, so each request waits until the last is acknowledged.
-    #[test]
-    fn a_request_held_up_by_a_stalled_node_counts_from_before_it_was_sent() {
-        for (stall, reads_first) in [(20, true), (20, false), (70, true), (70, false)] {
-            let listener = crate::stations::listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
-            let mut station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            sleep(Duration::from_millis(20));
-            let (socket, address) = listener.accept().unwrap();
-            socket.set_nonblocking(true).unwrap();
-            socket2::SockRef::from(&socket).set_tcp_quickack(false).unwrap();
-            let mut node =
-                Connection::new(0, 0, (TcpStream::from_std(socket), address), clock::now());
-            node.outstanding = 1;
-
-            station.write_all(&REQUEST).unwrap();
-            let mut dates = if reads_first { arrivals(&mut node) } else { Vec::new() };
-            station.write_all(&REQUEST).unwrap();
-            let sent_by = clock::instant();
-            sleep(Duration::from_millis(stall));
-            while dates.len() < 2 {
-                dates.extend(arrivals(&mut node));
-            }
-            assert!(dates[1] <= sent_by, "{stall} {reads_first}");
-        }
+        node.read(clock::now(), &mut stamps, &mut [0; 1024], check).unwrap();
+        assert_eq!(node.outstanding, 3);
     }
 }

@@ -3,28 +3,28 @@
 //! Sockets with input wait in one queue. Each gets one bounded read or a few accepts and then goes
 //! to the back, so a station that never stops sending delays the others by one read a round.
 
-mod acknowledgements;
 mod admission;
 mod arrival;
+mod backlogs;
 mod connection;
-mod delivery;
+mod framing;
 mod port;
-mod timers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
-use qgate_cell::{ControllerId, Delivery, Instant, Now, Reply, Request, RequestId, Ticket};
+use qgate_backlog::Reach;
+use qgate_cell::{ControllerId, Instant, Now, Reply, Request, Ticket};
 use qgate_config::OnDrop;
 use qgate_modbus::{Access, Exception, FRAME_LEN_MAX, Frame, Malformed};
 use slab::Slab;
 
+use self::arrival::Stamps;
 use self::connection::{Arrived, Connection, ReadError};
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
-use self::timers::{Timer, Timers};
 use crate::clock;
 use crate::throttle::Throttle;
 
@@ -49,11 +49,12 @@ pub(crate) struct Stations {
     /// When the last spell of reading ended.
     read_at: Instant,
     to_write: Vec<u64>,
-    timers: Timers,
     unsent_bytes: usize,
-    undelivered: Vec<(RequestId, Delivery)>,
+    reach: Reach,
+    stamps: Stamps,
     scratch: Box<[u8; FRAME_LEN_MAX + READ_BYTES_MAX]>,
     crowding_log: Throttle,
+    reset_log: Throttle,
 }
 
 #[derive(Clone, Copy)]
@@ -81,11 +82,12 @@ impl Stations {
             to_read: VecDeque::new(),
             read_at: Instant::default(),
             to_write: Vec::new(),
-            timers: Timers::new(),
             unsent_bytes: 0,
-            undelivered: Vec::new(),
+            reach: Reach::new(clock::instant()),
+            stamps: Stamps::default(),
             scratch: Box::new([0; _]),
             crowding_log: Throttle::default(),
+            reset_log: Throttle::default(),
         }
     }
 
@@ -125,12 +127,8 @@ impl Stations {
     }
 
     /// Takes the end of a request. What the station gets leaves with the next [`Self::write`].
-    pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply, write: Option<RequestId>) {
-        let answers = write.filter(|_| matches!(reply, Reply::Answer(_)));
-        let Some(slot) = self.slot_of(ticket.connection) else {
-            self.undelivered.extend(answers.map(missed));
-            return;
-        };
+    pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply) {
+        let Some(slot) = self.slot_of(ticket.connection) else { return };
         let connection = &mut self.connections[slot];
         connection.outstanding -= 1;
         let refusal = Exception::GATEWAY_NO_PATH.reply_to(ticket.function);
@@ -141,26 +139,22 @@ impl Stations {
         };
         if let Some(pdu) = pdu {
             // A station that has sent its FIN still gets the answer, in case it only half closed.
-            let hung_up = connection.has_hung_up();
-            self.undelivered.extend(answers.filter(|_| hung_up).map(missed));
             let frame = Frame { transaction: ticket.transaction, unit: ticket.unit, pdu };
             self.unsent_bytes += frame.wire_len();
-            connection.push_reply(frame, answers.filter(|_| !hung_up));
+            connection.push_reply(frame);
         }
         self.schedule(slot);
     }
 
     /// Sends each connection's replies in one call, and closes the connections that are over.
-    pub(crate) fn write(&mut self, now: Instant) {
+    pub(crate) fn write(&mut self) {
         let mut to_write = std::mem::take(&mut self.to_write);
         for id in to_write.drain(..) {
             let Some(slot) = self.slot_of(id) else { continue };
             let connection = &mut self.connections[slot];
             connection.queued_to_write = false;
             self.unsent_bytes -= connection.unsent_bytes();
-            let was_due_at = Timer::CheckDelivery.due_at(connection);
-            let result = connection.write(now);
-            Timer::CheckDelivery.reset(&mut self.timers, connection, was_due_at);
+            let result = connection.write();
             self.unsent_bytes += connection.unsent_bytes();
             let hoards = connection.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
             if result.is_err() || hoards || connection.is_finished() {
@@ -172,14 +166,11 @@ impl Stations {
         self.to_write = to_write;
     }
 
-    /// The next write whose answer may not have reached its station.
-    pub(crate) fn poll_undelivered(&mut self) -> Option<(RequestId, Delivery)> {
-        self.undelivered.pop()
-    }
-
-    /// Gives up on frames that never finish, and retries ports that failed to accept. Call it a
-    /// few times a second.
+    /// Gives up on silent stations and on frames that never finish, and retries ports that failed
+    /// to accept. Call it a few times a second.
     pub(crate) fn sweep(&mut self, now: Instant) {
+        self.stamps.watch();
+        self.reset_where(now, |connection| connection.is_out_of_reach(now));
         let mut ended = Vec::new();
         for (slot, connection) in &mut self.connections {
             if let Err(error) = connection.check_partial_frame(now) {
@@ -213,13 +204,20 @@ impl Stations {
         connection.queued_to_read = false;
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let mut refusals = Vec::new();
-        let take = |Arrived { frame, at, ids_advance }: Arrived<'_>| {
+        let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
+        let mut has_backlog = false;
+        if !connection.is_local {
+            self.reach.handle_heard(now.instant);
+        }
+        let take = |Arrived { frame, at, early_ms: _, earlier, first_transaction }: Arrived<'_>| {
+            let ids_advance = earlier > 0 && frame.transaction != first_transaction;
             let Frame { transaction, unit, pdu } = frame;
             let ticket = Ticket { connection: id, transaction, unit, function: pdu[0] };
             let controller = port.plan.controller;
             let request = Request { ticket, controller, station, arrival: at, ids_advance, pdu };
             let access = port.plan.settings.classify(pdu);
             match access {
+                Ok(Access::Write) if is_suspect => has_backlog = true,
                 // The request may have arrived after `now` was read.
                 Ok(access) => submit(clock::later(now, at), access, request),
                 Err(why) => {
@@ -229,18 +227,17 @@ impl Stations {
             }
             access.is_ok()
         };
-        let was_due_at = Timer::Acknowledge.due_at(connection);
-        match connection.read(now, &mut self.scratch[..], take) {
+        match connection.read(now, &mut self.stamps, &mut self.scratch[..], take) {
+            _ if has_backlog => return self.reset(now.instant, slot),
             Ok(()) => {}
             Err(ReadError::Io(_)) => return self.close(slot),
             Err(error) => port.count_malformed(now.instant, station, error),
         }
-        Timer::Acknowledge.reset(&mut self.timers, connection, was_due_at);
         if port.plan.settings.on_drop == OnDrop::Exception {
             for (Ticket { transaction, unit, .. }, pdu) in refusals {
                 let frame = Frame { transaction, unit, pdu: &pdu };
                 self.unsent_bytes += frame.wire_len();
-                connection.push_reply(frame, None);
+                connection.push_reply(frame);
             }
         }
         self.schedule(slot);
@@ -267,7 +264,6 @@ impl Stations {
         let connection = self.connections.remove(slot);
         self.ports[connection.port].connections -= 1;
         self.unsent_bytes -= connection.unsent_bytes();
-        self.undelivered.extend(connection.close().map(missed));
     }
 
     /// Where a connection is, unless it has been closed.
@@ -275,10 +271,6 @@ impl Stations {
         let slot = (id % (1 << SLOT_BITS)) as usize;
         self.connections.get(slot).filter(|connection| connection.id == id).map(|_| slot)
     }
-}
-
-fn missed(write: RequestId) -> (RequestId, Delivery) {
-    (write, Delivery::Missed)
 }
 
 /// What a device would answer to a request that is malformed in this way.

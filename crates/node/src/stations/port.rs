@@ -4,9 +4,9 @@ use std::fmt::Display;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
+use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{ControllerId, Instant, Now};
 use qgate_config::Controller;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -14,8 +14,6 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use crate::throttle::Throttle;
 
 const BACKLOG: i32 = 1024;
-/// A station that has vanished, or has stopped taking its replies, is hung up on after this.
-const UNRESPONSIVE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Opens a socket for stations. Their connections inherit its options.
 ///
@@ -29,11 +27,11 @@ pub(crate) fn listen(address: SocketAddr, floating: bool) -> io::Result<TcpListe
         socket.set_only_v6(false)?;
     }
     socket.set_tcp_nodelay(true)?;
-    let probes = TcpKeepalive::new()
-        .with_time(UNRESPONSIVE_TIME_MAX / 2)
-        .with_interval(UNRESPONSIVE_TIME_MAX / 6);
+    let probes =
+        TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
     socket.set_tcp_keepalive(&probes)?;
-    socket.set_tcp_user_timeout(Some(UNRESPONSIVE_TIME_MAX))?;
+    // With this the kernel resets a silent connection even while the node is paused.
+    socket.set_tcp_user_timeout(Some(STATION_SILENCE_MAX))?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;

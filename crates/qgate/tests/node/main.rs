@@ -1,6 +1,7 @@
-//! Real nodes, driven as stations, strangers and operators would drive them.
+//! Real nodes, driven as stations, intruders and operators would drive them.
 
 mod audit;
+mod backlogs;
 mod lifecycle;
 mod peers;
 mod rig;

@@ -1,4 +1,4 @@
-//! Who can open a link, and what strangers can't do to one.
+//! Who can open a link, and what unauthenticated connections can't do to one.
 
 use std::fs;
 use std::io::Write;
@@ -14,13 +14,13 @@ fn is_linked(node: &Snapshot) -> bool {
 }
 
 #[test]
-fn strangers_on_the_peer_port_keep_no_node_out() {
+fn unauthenticated_connections_on_the_peer_port_keep_no_node_out() {
     let mut rig = Rig::start();
-    let door = rig.address(2, rig.plant.nodes[2].peer_port);
-    let mut strangers = Vec::from_iter((0..200).map(|_| TcpStream::connect(door).unwrap()));
-    for (stranger, byte) in strangers.iter_mut().step_by(2).zip(0u8..) {
+    let port = rig.address(2, rig.plant.nodes[2].peer_port);
+    let mut sockets = Vec::from_iter((0..200).map(|_| TcpStream::connect(port).unwrap()));
+    for (socket, byte) in sockets.iter_mut().step_by(2).zip(0u8..) {
         // The node may have hung up already.
-        let _ = stranger.write_all(&[byte; 300]);
+        let _ = socket.write_all(&[byte; 300]);
     }
     rig.cluster.nodes[0].kill();
     rig.cluster.nodes[0].start().unwrap();

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use qgate_config::OnDrop;
 use qgate_modbus::{Span, Table};
-use socket2::{SockFilter, SockRef};
 
-use crate::rig::{DEADLINE, Rig, eventually, frame, read, write};
+use crate::rig::{DEADLINE, Rig, frame, read, write};
 
 #[test]
 fn frames_pass_through_every_node_however_they_are_split() {
@@ -51,21 +50,14 @@ fn a_long_pipeline_takes_effect_in_order_even_after_a_half_close() {
 }
 
 #[test]
-#[ignore = "needs root, to filter a TCP socket on newer kernels"]
-fn a_write_whose_answer_was_lost_on_the_cable_is_not_carried_out_again() {
-    const DROP_EVERY_PACKET: SockFilter = SockFilter::new(6, 0, 0, 0);
+fn an_rtu_request_never_becomes_a_command() {
     let rig = Rig::start();
-    let mut cut_off = rig.station(0, 0);
-    cut_off.set(1);
-    SockRef::from(&cut_off.socket).attach_filter(&[DROP_EVERY_PACKET]).unwrap();
-    let id = cut_off.send(&write(2));
-    eventually(|| (rig.devices[0].values() == [1, 2]).then_some(()).ok_or("not forwarded".into()));
-    sleep(Duration::from_secs(2));
-
-    let mut moved = rig.station(1, 0);
-    moved.socket.write_all(&frame(id, &write(2))).unwrap();
-    assert_eq!(moved.receive(), (id, write(2)));
-    assert_eq!(rig.devices[0].values(), [1, 2]);
+    let mut station = rig.station(0, 0);
+    // As Modbus TCP, this read would be function 56 to unit 196.
+    station.socket.write_all(&[0x02, 0x03, 0, 0, 0, 2, 0xc4, 0x38]).unwrap();
+    station.assert_closed();
+    rig.station(0, 0).set(1);
+    assert_eq!(rig.devices[0].received(), [write(1)]);
 }
 
 #[test]

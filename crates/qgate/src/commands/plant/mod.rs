@@ -112,8 +112,6 @@ impl Run {
         let temporary = qgate_plant::temporary_dir()?;
         let dir = self.dir.as_deref().unwrap_or(temporary.path());
         let setup = self.gate.setup(dir, self.data)?;
-        // The simulators, and any other gate, would be slowed there just as a node is.
-        qgate_node::avoid_disk_interrupts(&setup.data);
         let scenario = Scenario::generate(dir, self.spec, Hosts::default())?;
         if setup.gate == Gate::Qgate {
             scenario.init(&setup.qgate)?;

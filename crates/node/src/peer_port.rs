@@ -1,4 +1,4 @@
-//! The peer port. Each visitor's handshake runs on a thread of its own, and only a connection that
+//! The peer port. Each connection's handshake runs on a thread of its own, and only a connection that
 //! has proved a node's key gets any further.
 
 use std::io;
@@ -11,31 +11,32 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qgate_cell::Instant;
 
-use super::Channel;
-use super::handshake::{self, HandshakeError, Inbound, Purpose};
-use crate::command::{Command, Mailbox};
+use crate::command::{Command, LoopHandle};
 use crate::history::History;
 use crate::setup::SharedSetup;
 use crate::throttle::Throttle;
+use crate::transport::Channel;
+use crate::transport::handshake::{self, HandshakeError, Inbound, Purpose};
 use crate::{clock, crowd};
 
 /// Handshakes at once. One more displaces another: see [`crowd::most_expendable`].
-const STRANGERS_MAX: usize = 64;
+const HANDSHAKES_MAX: usize = 64;
 /// History connections at once, from all peers.
 const HISTORIES_MAX: usize = 256;
-/// The pause after each visitor while the door is crowded, which bounds what strangers can cost.
+/// The pause after each connection while the port is crowded. It bounds what a flood can cost.
 const CROWDED_PAUSE: Duration = Duration::from_millis(1);
 
-struct Door {
+struct PeerPort {
     setup: SharedSetup,
-    loops: Vec<Mailbox>,
+    loops: Vec<LoopHandle>,
     history: History,
     histories: AtomicUsize,
-    strangers: Mutex<Vec<Stranger>>,
+    unauthenticated: Mutex<Vec<Unauthenticated>>,
     refusal_log: Mutex<Throttle>,
 }
 
-struct Stranger {
+/// A connection that has yet to prove a key.
+struct Unauthenticated {
     from: SocketAddr,
     arrived: Instant,
     socket: TcpStream,
@@ -45,58 +46,65 @@ struct Stranger {
 pub(crate) fn open(
     listener: TcpListener,
     setup: SharedSetup,
-    loops: Vec<Mailbox>,
+    loops: Vec<LoopHandle>,
     history: History,
 ) -> io::Result<()> {
-    let (histories, strangers, refusal_log) = Default::default();
-    let door = Arc::new(Door { setup, loops, history, histories, strangers, refusal_log });
+    let (histories, unauthenticated, refusal_log) = Default::default();
+    let port =
+        Arc::new(PeerPort { setup, loops, history, histories, unauthenticated, refusal_log });
     let receive_all = move || {
         loop {
-            if let Err(error) = listener.accept().and_then(|visitor| door.receive(visitor)) {
-                door.log_refusal(None, &error.into());
+            if let Err(error) = listener.accept().and_then(|accepted| port.receive(accepted)) {
+                port.log_refusal(None, &error.into());
                 thread::sleep(CROWDED_PAUSE);
             }
         }
     };
-    thread::Builder::new().name("qgate-door".into()).spawn(receive_all).map(drop)
+    thread::Builder::new().name("qgate-peer-port".into()).spawn(receive_all).map(drop)
 }
 
-impl Door {
+impl PeerPort {
     fn receive(self: &Arc<Self>, (socket, from): (TcpStream, SocketAddr)) -> io::Result<()> {
         let arrived = clock::instant();
         self.make_room();
-        self.strangers.lock().push(Stranger { from, arrived, socket: socket.try_clone()? });
-        let door = self.clone();
+        self.unauthenticated.lock().push(Unauthenticated {
+            from,
+            arrived,
+            socket: socket.try_clone()?,
+        });
+        let port = self.clone();
         let greet = move || {
-            let result = handshake::accept(&door.setup.current(), socket);
-            door.strangers.lock().retain(|other| (other.from, other.arrived) != (from, arrived));
-            if let Err(error) = result.and_then(|visitor| door.admit(visitor)) {
-                door.log_refusal(Some(from.ip()), &error);
+            let result = handshake::accept(&port.setup.current(), socket);
+            port.unauthenticated
+                .lock()
+                .retain(|other| (other.from, other.arrived) != (from, arrived));
+            if let Err(error) = result.and_then(|accepted| port.admit(accepted)) {
+                port.log_refusal(Some(from.ip()), &error);
             }
         };
-        thread::Builder::new().name("qgate-visitor".into()).spawn(greet).map(drop)
+        thread::Builder::new().name("qgate-handshake".into()).spawn(greet).map(drop)
     }
 
     fn make_room(&self) {
-        let mut strangers = self.strangers.lock();
-        if strangers.len() < STRANGERS_MAX {
+        let mut unauthenticated = self.unauthenticated.lock();
+        if unauthenticated.len() < HANDSHAKES_MAX {
             return;
         }
-        let all = strangers.iter().enumerate().map(|(i, s)| (i, s.from.ip(), s.arrived));
+        let all = unauthenticated.iter().enumerate().map(|(i, s)| (i, s.from.ip(), s.arrived));
         let index = crowd::most_expendable(all).expect("the list is not empty");
-        // This wakes the stranger's thread. It fails only if the connection has already ended.
-        let _ = strangers.swap_remove(index).socket.shutdown(Shutdown::Both);
-        drop(strangers);
+        // This wakes the connection's thread. It fails only if the connection has already ended.
+        let _ = unauthenticated.swap_remove(index).socket.shutdown(Shutdown::Both);
+        drop(unauthenticated);
         thread::sleep(CROWDED_PAUSE);
     }
 
-    fn admit(&self, visitor: (String, Purpose, Inbound)) -> Result<(), HandshakeError> {
-        let (peer, purpose, stream) = visitor;
+    fn admit(&self, accepted: (String, Purpose, Inbound)) -> Result<(), HandshakeError> {
+        let (peer, purpose, stream) = accepted;
         match purpose {
             Purpose::Link(number) => {
-                let mailbox = self.loops.get(number).ok_or(io::Error::other("no such loop"))?;
+                let handle = self.loops.get(number).ok_or(io::Error::other("no such loop"))?;
                 let channel = Box::new(Channel::new(stream.conn.into(), stream.sock)?);
-                mailbox.send(Command::Connected { peer, channel });
+                handle.send(Command::Connected { peer, channel });
             }
             Purpose::History => {
                 if self.histories.fetch_add(1, Ordering::Relaxed) < HISTORIES_MAX {

@@ -1,13 +1,17 @@
 //! Opens connections between nodes: TCP, mutual TLS, then a greeting each way.
 //!
+//! TLS settles the protocol version: each side lists the versions after the first that it speaks
+//! (ALPN), and with none in common it is version 1.
+//!
 //! All of this blocks, so it never runs on an event loop.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_cell::PROTOCOL_VERSION;
-use rustls::{CertificateError, ClientConnection, ServerConnection, StreamOwned};
+use rustls::{CertificateError, ClientConnection, CommonState, ServerConnection, StreamOwned};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::setup::Setup;
@@ -60,19 +64,18 @@ pub(crate) fn connect(
 ) -> Result<Outbound, HandshakeError> {
     let node = setup.plant.node(peer).ok_or(HandshakeError::UnknownNode)?;
     let address = node.address(node.peer_port).resolve()?;
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    let own = setup.node().bind;
-    if !own.is_unspecified() && own.is_ipv4() == address.is_ipv4() {
-        socket.bind(&SocketAddr::new(own, 0).into())?;
-    }
+    let socket = socket(setup.node().bind, address)?;
     // The kernel would wait a second to repeat a lost SYN. A fresh attempt is quicker.
     socket.connect_timeout(&address.into(), setup.patience())?;
     let socket = TcpStream::from(socket);
     set_options(&socket, STEP_TIME_MAX)?;
 
-    let tls = setup.tls.connect(peer).map_err(io::Error::other)?;
-    let mut stream = StreamOwned::new(tls, socket);
-    let ours = Greeting::new(setup, purpose);
+    let mut config = Arc::unwrap_or_clone(setup.tls.client_config(peer));
+    config.alpn_protocols = later_protocols();
+    let tls = ClientConnection::new(config.into(), address.ip().into());
+    let mut stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
+    stream.conn.complete_io(&mut stream.sock)?;
+    let ours = Greeting::new(setup, &stream.conn, purpose);
     ours.write(&mut stream)?;
     ours.agree(Greeting::read(&mut stream)?)?;
     set_options(&stream.sock, STALL_TIME_MAX)?;
@@ -80,12 +83,15 @@ pub(crate) fn connect(
 }
 
 /// Finds out who has connected, and what for.
-pub(super) fn accept(
+pub(crate) fn accept(
     setup: &Setup,
     socket: TcpStream,
 ) -> Result<(String, Purpose, Inbound), HandshakeError> {
     set_options(&socket, STEP_TIME_MAX)?;
-    let mut stream = StreamOwned::new(setup.tls.accept().map_err(io::Error::other)?, socket);
+    let mut config = Arc::unwrap_or_clone(setup.tls.server_config());
+    config.alpn_protocols = later_protocols();
+    let tls = ServerConnection::new(config.into()).map_err(io::Error::other)?;
+    let mut stream = StreamOwned::new(tls, socket);
     let theirs = Greeting::read(&mut stream)?;
     let peer = setup.tls.peer_name(&stream.conn).ok_or(HandshakeError::UnknownKey)?.to_owned();
     let purpose = match theirs.purpose {
@@ -93,11 +99,35 @@ pub(super) fn accept(
         number => Purpose::Link(number.into()),
     };
     // The peer gets a greeting even if the two disagree, so that it can say why.
-    let ours = Greeting::new(setup, purpose);
+    let ours = Greeting::new(setup, &stream.conn, purpose);
     ours.write(&mut stream)?;
     ours.agree(theirs)?;
     set_options(&stream.sock, STALL_TIME_MAX)?;
     Ok((peer, purpose, stream))
+}
+
+/// A socket from which the node can connect to `address`, given the address that it binds.
+pub(crate) fn socket(own: IpAddr, address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    if !own.is_unspecified() && own.is_ipv4() == address.is_ipv4() {
+        socket.bind(&SocketAddr::new(own, 0).into())?;
+    }
+    Ok(socket)
+}
+
+/// The protocol version that a finished TLS handshake has settled on.
+pub(crate) fn version(tls: &CommonState) -> u16 {
+    let is_chosen = |&version: &u16| tls.alpn_protocol() == Some(&protocol_name(version));
+    (1..=PROTOCOL_VERSION).find(is_chosen).unwrap_or(1)
+}
+
+/// Newest first, which is the order of preference.
+fn later_protocols() -> Vec<Vec<u8>> {
+    (1..=PROTOCOL_VERSION).skip(1).rev().map(protocol_name).collect()
+}
+
+fn protocol_name(version: u16) -> Vec<u8> {
+    format!("qgate/{version}").into()
 }
 
 fn set_options(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
@@ -116,12 +146,12 @@ struct Greeting {
 }
 
 impl Greeting {
-    fn new(setup: &Setup, purpose: Purpose) -> Self {
+    fn new(setup: &Setup, tls: &CommonState, purpose: Purpose) -> Self {
         let purpose = match purpose {
             Purpose::Link(number) => number as u16,
             Purpose::History => HISTORY,
         };
-        Self { version: PROTOCOL_VERSION, loops: setup.plant.loops as u16, purpose }
+        Self { version: version(tls), loops: setup.plant.loops as u16, purpose }
     }
 
     fn write(self, stream: &mut impl Write) -> io::Result<()> {

@@ -6,6 +6,7 @@
 //! carries on at once.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -13,11 +14,11 @@ use qgate_admin::PeerSnapshot;
 use qgate_cell::{Instant, Now, PeerId};
 use qgate_config::Fingerprint;
 
-use super::Channel;
 use super::dialer::Dialer;
-use super::wire::{self, Message};
 use crate::setup::Setup;
 use crate::throttle::Throttle;
+use crate::transport::Channel;
+use crate::transport::wire::{self, Message};
 use crate::{Engine, clock};
 
 /// How long a replaced connection is still read. The peer uses it until it has the new one too.
@@ -25,7 +26,7 @@ const RETIREMENT: Duration = Duration::from_secs(1);
 /// No more packets are added to one send once it is this long.
 const SEND_BYTES_MAX: usize = 256 << 10;
 
-pub(super) struct Link {
+pub(super) struct Peer {
     pub(super) name: String,
     id: PeerId,
     dialer: Option<Dialer>,
@@ -33,6 +34,8 @@ pub(super) struct Link {
     /// The connection before `current`, and when to close it.
     retired: Option<(Box<Channel>, Instant)>,
     heard_at: Instant,
+    /// The far end of the latest connection, which spares the loop a name lookup.
+    remote: Option<SocketAddr>,
     /// The plant file that the peer runs on.
     plant: Option<Fingerprint>,
     error: Option<String>,
@@ -41,7 +44,7 @@ pub(super) struct Link {
     logged_down: bool,
 }
 
-impl Link {
+impl Peer {
     pub(super) fn new(name: String, id: PeerId, dialer: Option<Dialer>) -> Self {
         Self {
             name,
@@ -50,6 +53,7 @@ impl Link {
             current: None,
             retired: None,
             heard_at: Instant::default(),
+            remote: None,
             plant: None,
             error: None,
             down_log: Throttle::default(),
@@ -64,6 +68,7 @@ impl Link {
             Ok(channel) => channel,
             Err(error) => return self.handle_unreachable(now, error.to_string()),
         };
+        self.remote = channel.remote().ok().or(self.remote);
         self.retired = self.current.replace(channel).map(|old| (old, now + RETIREMENT));
         (self.heard_at, self.error) = (now, None);
         if std::mem::take(&mut self.logged_down) {
@@ -110,8 +115,16 @@ impl Link {
         }
     }
 
-    /// Hands the engine what the peer has sent.
-    pub(super) fn read(&mut self, engine: &mut Engine, setup: &Setup, scratch: &mut [u8]) {
+    /// Where the peer listens, if it has ever been connected.
+    pub(super) fn address(&self, setup: &Setup) -> Option<SocketAddr> {
+        let mut address = self.remote?;
+        address.set_port(setup.plant.node(&self.name)?.peer_port);
+        Some(address)
+    }
+
+    /// Hands the engine what the peer has sent, and says whether there was anything.
+    pub(super) fn read(&mut self, engine: &mut Engine, setup: &Setup, scratch: &mut [u8]) -> bool {
+        let heard_at = self.heard_at;
         let mut take = |message: Message<'_>| {
             // The peer's stamp is paired with this time, so it mustn't precede the read.
             let now = clock::now();
@@ -135,6 +148,7 @@ impl Link {
             let result = channel.read(scratch, take);
             self.check(engine, result);
         }
+        self.heard_at != heard_at
     }
 
     /// Sends the engine's packets, if the connection has room for them.

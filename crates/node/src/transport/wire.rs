@@ -10,7 +10,7 @@ const REDIAL: u8 = 2;
 
 /// One message from a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Message<'a> {
+pub(crate) enum Message<'a> {
     /// A packet for the engine.
     Packet(&'a [u8]),
     /// The plant file that the peer runs on. It opens each link, and follows each reload.
@@ -24,13 +24,13 @@ pub(super) enum Message<'a> {
 /// Why a stream is not made of messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the peer sent a message of kind {kind} that can't be {len} bytes long")]
-pub(super) struct WireError {
+pub(crate) struct WireError {
     kind: u8,
     len: usize,
 }
 
 /// Takes the first message off `stream`, unless more bytes are needed.
-pub(super) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<Message<'a>>, WireError> {
+pub(crate) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<Message<'a>>, WireError> {
     let Some((&[len @ .., kind], rest)) = stream.split_first_chunk::<HEADER_LEN>() else {
         return Ok(None);
     };
@@ -50,18 +50,18 @@ pub(super) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<Message<'a>>, Wir
 }
 
 /// Appends the packet that `write` appends, if it says that it had one.
-pub(super) fn put_packet(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> bool) -> bool {
+pub(crate) fn put_packet(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> bool) -> bool {
     put(out, PACKET, write)
 }
 
-pub(super) fn put_plant(out: &mut Vec<u8>, plant: Fingerprint) {
+pub(crate) fn put_plant(out: &mut Vec<u8>, plant: Fingerprint) {
     put(out, PLANT, |out| {
         out.extend(plant.0);
         true
     });
 }
 
-pub(super) fn put_redial(out: &mut Vec<u8>) {
+pub(crate) fn put_redial(out: &mut Vec<u8>) {
     put(out, REDIAL, |_| true);
 }
 

@@ -6,6 +6,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use qgate_config::Tls;
 
+use super::handshake;
 use super::wire::{self, Message};
 
 /// How often one turn reads one connection.
@@ -23,7 +24,7 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
-    pub(super) fn new(
+    pub(crate) fn new(
         mut tls: rustls::Connection,
         socket: std::net::TcpStream,
     ) -> io::Result<Self> {
@@ -35,27 +36,38 @@ impl Channel {
         Ok(Self { socket, tls, incoming, readable: true, writable: true, hung_up: false })
     }
 
-    pub(super) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+    pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
+    /// The protocol version that both ends speak.
+    #[expect(dead_code)]
+    pub(crate) fn version(&self) -> u16 {
+        handshake::version(&self.tls)
+    }
+
+    /// The address of the far end.
+    pub(crate) fn remote(&self) -> io::Result<std::net::SocketAddr> {
+        self.socket.peer_addr()
+    }
+
     /// Whether the key that the far end proved is still `peer`'s.
-    pub(super) fn is_trusted(&self, tls: &Tls, peer: &str) -> bool {
+    pub(crate) fn is_trusted(&self, tls: &Tls, peer: &str) -> bool {
         tls.peer_name(&self.tls) == Some(peer)
     }
 
-    pub(super) fn handle_event(&mut self, event: &mio::event::Event) {
+    pub(crate) fn handle_event(&mut self, event: &mio::event::Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
         self.writable |= event.is_writable();
     }
 
-    pub(super) fn has_input(&self) -> bool {
+    pub(crate) fn has_input(&self) -> bool {
         self.readable
     }
 
     /// Reads what has come, and hands each whole message to `take`. Any error ends the connection.
-    pub(super) fn read(
+    pub(crate) fn read(
         &mut self,
         scratch: &mut [u8],
         mut take: impl FnMut(Message<'_>) -> io::Result<()>,
@@ -82,18 +94,18 @@ impl Channel {
     }
 
     /// Whether all that it was given has gone to the kernel.
-    pub(super) fn has_room(&self) -> bool {
+    pub(crate) fn has_room(&self) -> bool {
         !self.tls.wants_write()
     }
 
     /// Takes whole messages, and sends as much as the socket takes.
-    pub(super) fn send(&mut self, messages: &[u8]) -> io::Result<()> {
+    pub(crate) fn send(&mut self, messages: &[u8]) -> io::Result<()> {
         self.tls.writer().write_all(messages)?;
         self.flush()
     }
 
     /// Sends more of what the socket didn't take.
-    pub(super) fn flush(&mut self) -> io::Result<()> {
+    pub(crate) fn flush(&mut self) -> io::Result<()> {
         while self.writable && self.tls.wants_write() {
             match self.tls.write_tls(&mut self.socket) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.writable = false,

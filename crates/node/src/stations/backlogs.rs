@@ -1,0 +1,64 @@
+//! Resets the connections that may hold abandoned commands. The rules are in [`qgate_backlog`].
+
+use std::cmp::Reverse;
+use std::net::SocketAddr;
+
+use qgate_cell::Instant;
+
+use super::Stations;
+use super::connection::Connection;
+
+/// How many stations' machines one round of probes goes to.
+const PROBED_HOSTS_MAX: usize = 3;
+
+impl Stations {
+    /// Notes a packet from a peer.
+    pub(crate) fn handle_peer_heard(&mut self, now: Instant) {
+        if self.reach.handle_peer_heard(now) {
+            let reach = self.reach.clone();
+            self.reset_where(now, |each| !each.is_local && reach.is_suspect(each.opened_at));
+        }
+    }
+
+    /// Notes that some machine has answered a probe.
+    pub(crate) fn handle_probe_answered(&mut self, now: Instant) {
+        self.reach.handle_heard(now);
+    }
+
+    /// If nobody has been heard of late, returns the stations to probe along with the peers.
+    pub(crate) fn poll_probes(&mut self, now: Instant) -> Option<Vec<SocketAddr>> {
+        if !self.reach.poll_probe(now) {
+            return None;
+        }
+        let remote = self.connections.iter().filter(|(_, each)| !each.is_local);
+        let mut stations = Vec::from_iter(remote.map(|(_, each)| (each.active_at, each.station)));
+        stations.sort_by_key(|&(active_at, station)| (station.ip(), Reverse(active_at)));
+        stations.dedup_by_key(|(_, station)| station.ip());
+        stations.sort_by_key(|&(active_at, _)| Reverse(active_at));
+        Some(stations.into_iter().map(|(_, station)| station).take(PROBED_HOSTS_MAX).collect())
+    }
+
+    /// When to call [`Self::poll_probes`] next.
+    pub(crate) fn wake_at(&self) -> Instant {
+        self.reach.wake_at()
+    }
+
+    pub(super) fn reset_where(
+        &mut self,
+        now: Instant,
+        mut was_cut_off: impl FnMut(&mut Connection) -> bool,
+    ) {
+        let all = self.connections.iter_mut();
+        let slots = all.filter_map(|(slot, each)| was_cut_off(each).then_some(slot));
+        Vec::from_iter(slots).into_iter().for_each(|slot| self.reset(now, slot));
+    }
+
+    pub(super) fn reset(&mut self, now: Instant, slot: usize) {
+        if let Some(count) = self.reset_log.admit(now) {
+            let station = self.connections[slot].station;
+            tracing::warn!(%station, count, "reset a connection whose station was out of reach");
+        }
+        self.connections[slot].reset_on_close();
+        self.close(slot);
+    }
+}

@@ -1,0 +1,87 @@
+//! Tells from a connection's first bytes how its requests are framed.
+//!
+//! An RTU request for address 0 also reads as a Modbus TCP frame, and then as a command that nobody
+//! sent. Only the first frame is examined, because on a long-lived connection some transaction id
+//! would sooner or later give a true Modbus TCP frame a valid RTU checksum.
+
+use qgate_modbus::function::{
+    MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
+};
+use qgate_modbus::rtu;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Framing {
+    /// Modbus TCP, or something that its parser will refuse.
+    Mbap,
+    Rtu,
+}
+
+/// The framing of a stream that starts with these bytes, or `None` if more are needed.
+pub(super) fn detect(start: &[u8]) -> Option<Framing> {
+    match rtu::Frame::parse_request(start) {
+        // No read goes to unit 0, which is where a first transaction id of 1 would send it.
+        Ok(Some(rtu::Frame { unit: 0, pdu: [0..=4, ..] })) => Some(Framing::Mbap),
+        Ok(Some(_)) => Some(Framing::Rtu),
+        Ok(None) if may_begin_an_rtu_write(start) => None,
+        Ok(None) | Err(_) => Some(Framing::Mbap),
+    }
+}
+
+fn may_begin_an_rtu_write(start: &[u8]) -> bool {
+    let [_unit, function, _, _, high, low, byte_count, _, ..] = *start else { return true };
+    let (quantity, bytes) = (u32::from(u16::from_be_bytes([high, low])), u32::from(byte_count));
+    match function {
+        WRITE_COILS => bytes == quantity.div_ceil(8),
+        WRITE_REGISTERS => bytes == 2 * quantity || bytes == 4 * quantity,
+        MASK_WRITE_REGISTER => true,
+        WRITE_READ_REGISTERS => match *start {
+            [_, _, _, _, _, _, _, _, high, low, bytes, ..] => high == 0 && bytes / 2 == low,
+            _ => true,
+        },
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qgate_modbus::Frame;
+
+    use super::*;
+
+    fn rtu_requests() -> impl Iterator<Item = Vec<u8>> {
+        (1..=100u8).flat_map(|n| {
+            let data = |bytes: u8| [vec![bytes], vec![7; bytes.into()]].concat();
+            [
+                vec![3, 0, 0, 0, n],
+                vec![6, 0, 0, 0, n],
+                [vec![15, 0, 0, 0, n], data(n.div_ceil(8))].concat(),
+                [vec![16, 0, 0, 0, n], data(2 * n)].concat(),
+                vec![22, 0, 0, 0, n, 0, 1],
+                [vec![23, 0, 0, 0, n, 0, 9, 0, 2], data(4)].concat(),
+            ]
+        })
+    }
+
+    #[test]
+    fn no_part_of_an_rtu_request_is_taken_for_a_modbus_tcp_frame() {
+        for pdu in rtu_requests() {
+            let mut bytes = Vec::new();
+            rtu::Frame { unit: 2, pdu: &pdu }.encode(&mut bytes);
+            assert_eq!(detect(&bytes), Some(Framing::Rtu));
+            for part in (0..bytes.len()).map(|len| &bytes[..len]) {
+                assert_eq!(detect(part), None, "{part:02x?}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_usual_first_frames_of_modbus_tcp_pass_at_once() {
+        for (transaction, unit) in (0..=4).flat_map(|id| (0..=255).map(move |unit| (id, unit))) {
+            for pdu in rtu_requests().chain([vec![7], vec![17], vec![43, 14, 1, 0]]) {
+                let mut bytes = Vec::new();
+                Frame { transaction, unit, pdu: &pdu }.encode(&mut bytes);
+                assert_eq!(detect(&bytes), Some(Framing::Mbap), "{bytes:02x?}");
+            }
+        }
+    }
+}

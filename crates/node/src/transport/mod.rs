@@ -1,0 +1,7 @@
+//! Authenticated connections between nodes, and the messages on them.
+
+mod channel;
+pub(crate) mod handshake;
+pub(crate) mod wire;
+
+pub(crate) use self::channel::Channel;
