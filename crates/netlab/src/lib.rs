@@ -1,17 +1,21 @@
-//! Throwaway hosts for tests that cross a network. They need root, `ip` and `nft`.
+//! Throwaway hosts and switches, for tests and the simulated plant. They need root, `ip` and `nft`.
 //!
 //! A [`Host`] is a network namespace with no name, so it vanishes with the test, however that ends,
 //! and nothing is ever changed on the machine's own interfaces.
 
 mod long_way;
+mod switch;
+mod tunnel;
 
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::process::{self, Command};
 use std::time::Duration;
-use std::{panic, thread};
+use std::{io, panic, thread};
 
 use rustix::thread::{LinkNameSpaceType, UnshareFlags};
+
+pub use self::switch::{Paths, Port, Switch};
 
 /// A network namespace whose loopback interface is up.
 pub struct Host {
@@ -20,16 +24,22 @@ pub struct Host {
 
 impl Host {
     /// Makes a host with no cables.
-    #[allow(unsafe_code, clippy::new_without_default)]
+    #[allow(clippy::new_without_default)]
     pub fn new() -> Self {
+        Self::try_new().expect("needs root")
+    }
+
+    /// Like [`Self::new`], for callers that report a failure.
+    #[allow(unsafe_code)]
+    pub fn try_new() -> io::Result<Self> {
         let create = || {
             // SAFETY: only `UnshareFlags::FILES` can break the ownership of descriptors.
-            unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET) }.expect("needs root");
-            File::open("/proc/thread-self/ns/net").expect("/proc is mounted")
+            unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET) }?;
+            File::open("/proc/thread-self/ns/net")
         };
-        let host = Self { namespace: on_new_thread(create) };
-        host.sh("ip link set lo up");
-        host
+        let host = Self { namespace: on_new_thread(create)? };
+        host.try_sh("ip link set lo up")?;
+        Ok(host)
     }
 
     /// Makes two hosts joined by their `wire` interfaces: 10.0.0.1 and fd00::1, then .2 and ::2.
@@ -66,22 +76,33 @@ impl Host {
         format!("/proc/{}/fd/{}", process::id(), self.namespace.as_raw_fd())
     }
 
+    /// Moves the calling thread to this host, with the threads and processes that it then starts.
+    pub fn enter(&self) -> io::Result<()> {
+        let kind = Some(LinkNameSpaceType::Network);
+        Ok(rustix::thread::move_into_link_name_space(self.namespace.as_fd(), kind)?)
+    }
+
     /// Runs `work` on this host. The sockets, threads and processes that it makes stay there.
     pub fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         on_new_thread(|| {
-            let kind = Some(LinkNameSpaceType::Network);
-            rustix::thread::move_into_link_name_space(self.namespace.as_fd(), kind)
-                .expect("needs root");
+            self.enter().expect("whoever made a host may enter it");
             work()
         })
     }
 
     /// Runs a shell script on this host, which must succeed, and returns what it printed.
     pub fn sh(&self, script: &str) -> String {
-        let output = self.run(|| Command::new("sh").args(["-ec", script]).output());
-        let output = output.expect("sh starts");
-        assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8_lossy(&output.stdout).into_owned()
+        self.try_sh(script).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// Like [`Self::sh`], for callers that report a failure.
+    pub fn try_sh(&self, script: &str) -> io::Result<String> {
+        let output = self.run(|| Command::new("sh").args(["-ec", script]).output())?;
+        if !output.status.success() {
+            let complaint = String::from_utf8_lossy(&output.stderr);
+            return Err(io::Error::other(format!("{script}: {complaint}")));
+        }
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
     /// Silently loses the arriving packets that an nftables expression picks, until [`Self::heal`].

@@ -1,27 +1,18 @@
 //! A slow path, for kernels without `netem`: a tunnel that hands each packet back after a while.
 
-use std::fs::File;
 use std::io::{Read, Write};
-use std::os::fd::AsRawFd;
 use std::sync::mpsc::channel;
 use std::thread;
 use std::time::{Duration, Instant};
+
+use crate::tunnel;
 
 /// Where an IPv4 header has its source address, and after that its destination.
 const ADDRESSES: std::ops::Range<usize> = 12..20;
 
 /// Makes `tun0` in the caller's namespace, and serves it until the process ends.
-#[allow(unsafe_code)]
 pub(crate) fn open(delay: Duration) {
-    let mut tunnel = File::options().read(true).write(true).open("/dev/net/tun").expect("has TUN");
-    // SAFETY: zeros are a valid request, which leaves the name to the kernel, and it outlives the call.
-    let result = unsafe {
-        let mut request: libc::ifreq = std::mem::zeroed();
-        request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI) as libc::c_short;
-        libc::ioctl(tunnel.as_raw_fd(), libc::TUNSETIFF, &raw mut request)
-    };
-    assert_eq!(result, 0, "needs root");
-
+    let mut tunnel = tunnel::open(libc::IFF_TUN, 0).expect("needs root and TUN");
     let (mut outlet, (hold, held)) = (tunnel.try_clone().expect("a free descriptor"), channel());
     thread::spawn(move || {
         let mut packet = [0; 1500];
