@@ -68,7 +68,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} doesn't answer, so its cells have no spare"
-          action: Start the node, or start its name on a new machine with an empty folder.
+          action: Start the node on its own data folder. Keep that folder even if the machine is replaced.
 
       - alert: QgatePeerLinkDown
         expr: qgate_peer_connected == 0

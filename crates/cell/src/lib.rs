@@ -45,7 +45,7 @@ pub use dispatch::{Accepts, Dispatch, Permit, Poll, WriteResult};
 pub use engine::Engine;
 pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};
-pub use report::{CellStatus, Counters, DeclareError, Phase};
+pub use report::{CellStatus, Counters, DeclareError, Phase, drop_counts};
 pub use request::{Delivery, Event, Reply, Request, RequestId, Ticket};
 pub use resends::RESEND_WINDOW;
 pub use time::{Instant, Now};

@@ -57,6 +57,7 @@ pub struct Counters {
     /// Writes that this node forwarded.
     pub forwarded: u64,
     /// Writes that this node logged and dropped, in the order of [`DropReason::ALL`].
+    #[serde(deserialize_with = "drop_counts")]
     pub dropped: [u64; DropReason::ALL.len()],
     /// Writes that this node marked as in doubt.
     pub in_doubt: u64,
@@ -66,6 +67,14 @@ pub struct Counters {
     pub terms_led: u64,
     /// Times that it handed the lead over by plan.
     pub handovers: u64,
+}
+
+/// Reads counts by [`DropReason`] from a release that knows fewer reasons, or more.
+pub fn drop_counts<'de, D: serde::Deserializer<'de>>(
+    input: D,
+) -> Result<[u64; DropReason::ALL.len()], D::Error> {
+    let counts = Vec::deserialize(input)?;
+    Ok(std::array::from_fn(|reason| counts.get(reason).copied().unwrap_or(0)))
 }
 
 /// Why a node won't accept that a peer is lost.

@@ -5,12 +5,15 @@
 mod advice;
 mod canonical;
 mod check;
+mod draft;
 mod file;
+mod grant;
 pub mod import;
 pub mod keepalived;
 pub mod keys;
 pub mod limits;
 mod plant;
+mod rule_changes;
 pub mod sheet;
 mod stations;
 mod text;
@@ -18,7 +21,9 @@ mod tls;
 mod values;
 
 pub use canonical::Fingerprint;
+pub use draft::Draft;
 pub use file::PlantError;
+pub use grant::{Grant, Scope};
 pub use keys::{AccessKeys, KeyError, NodeSecret, PlantId, PublicKey, PublicKeys, Role};
 pub use plant::{
     Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX, Node, OnDrop, Plant,

@@ -153,3 +153,32 @@ fn a_large_plant_in_trouble_fits_one_screen() {
     assert!(text.lines().nth(2).unwrap().contains("No node of the cell answers"));
     assert!(!text.contains("\x1b[2J"));
 }
+
+#[test]
+fn no_advice_gives_up_a_disk_that_may_still_exist() {
+    let plant = Rig::start().plant;
+    for (running, phase) in (0..3).flat_map(|n| [(n, Phase::Active), (n, Phase::Recovering)]) {
+        let reports = plant.nodes.iter().take(running).map(|node| {
+            let mut snapshot = healthy(&plant, &node.name);
+            let status = &mut snapshot.cells[0].status;
+            (status.writable, status.phase, status.lost) = (false, phase, Some("c".into()));
+            (node.name.clone(), Ok(qgate_admin::Report { snapshot, ..Default::default() }))
+        });
+        for problem in Overview::new(&plant, &reports.collect()).problems {
+            let advice = problem.advice.replace("empty folder only if its disk is destroyed", "");
+            assert!(!advice.contains("empty"), "{problem:?}");
+        }
+    }
+}
+
+#[test]
+fn a_node_of_an_older_release_knows_fewer_reasons_for_a_drop() {
+    let plant = Rig::start().plant;
+    let mut report = qgate_admin::Report { snapshot: healthy(&plant, "a"), ..Default::default() };
+    report.recent.entry("c1".into()).or_default();
+    let mut json = serde_json::to_value(report).unwrap();
+    json["snapshot"]["cells"][0]["status"]["counters"]["dropped"] = json!([0, 0, 0, 0, 0, 0, 4]);
+    json["recent"]["c1"]["minute"]["dropped"] = json!([0, 0, 0, 0, 0, 0, 4]);
+    let report: qgate_admin::Report = serde_json::from_value(json).unwrap();
+    assert_eq!(report.recent["c1"].minute.lost(), 4);
+}

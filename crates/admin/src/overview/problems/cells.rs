@@ -1,0 +1,102 @@
+//! Trouble with a cell's quorum, its replicas and the links between them.
+
+use qgate_cell::Phase;
+
+use super::{Found, REPLACE_LAST};
+use crate::CellSnapshot;
+use crate::overview::Health::{Critical, Warning};
+use crate::overview::{Reports, Views};
+
+/// Twenty-five seconds of a busy cell's flood.
+const LAG_RECORDS_MAX: u64 = 10_000;
+
+impl Found {
+    pub(super) fn unwritable(&mut self, views: &Views<'_>, reports: &Reports) {
+        let answering = |node: &&String| views.by_node.iter().any(|(name, _)| name == node);
+        let recovering = views.iter().any(|view| view.status.phase == Phase::Recovering);
+        let running = views.cell.nodes.iter().filter(|n| matches!(reports.get(*n), Some(Ok(_))));
+        let (title, advice) = match (views.by_node.len(), recovering) {
+            (guarding, _) if guarding < running.count() => (
+                "Writes are refused: running nodes lack the cell",
+                "Give them the plant file that has it, and have them reload it.".into(),
+            ),
+            (0, _) => (
+                "No node of the cell answers",
+                "Check that the nodes are running, and that this machine reaches their admin ports."
+                    .into(),
+            ),
+            (1, _) => (
+                "Writes are refused: two of three nodes are down",
+                format!(
+                    "Start both on their own data folders, which may hold records that the \
+                     running node lacks. {REPLACE_LAST}"
+                ),
+            ),
+            (2, true) => (
+                "Writes are refused: a node can't recover while another is down",
+                format!(
+                    "Start the missing node on its own data folder. {REPLACE_LAST} If there is no \
+                     machine for it, run `qgate declare-lost PLANT --node NAME`."
+                ),
+            ),
+            (_, true) => (
+                "Writes are refused while nodes recover",
+                "Wait for them to catch up. If that stalls, check the links between the nodes."
+                    .into(),
+            ),
+            (_, false) => (
+                "Writes are refused: the nodes have no leader, or no two can flush",
+                "Check the network between their peer ports, and their disks.".into(),
+            ),
+        };
+        let problem = self.add(Critical, title, &advice).cell(&views.cell.name);
+        problem.nodes.extend(views.cell.nodes.iter().filter(|node| !answering(node)).cloned());
+    }
+
+    pub(super) fn replica(&mut self, node: &str, view: &CellSnapshot) {
+        let (cell, status) = (&*view.name, &view.status);
+        match status.phase {
+            Phase::Active => {}
+            Phase::Recovering => {
+                let advice = "It rejoins by itself once both peers have answered and it has caught \
+                              up. Leave the other two running until then.";
+                self.add(Warning, "Node recovering", advice).node(node).cell(cell);
+            }
+            Phase::Halted => {
+                let advice = "This may be tampering. Copy the three data folders as evidence, and \
+                              run `qgate verify` on them.";
+                self.add(Critical, "Chains contradict each other", advice).node(node).cell(cell);
+            }
+        }
+        for damage in &view.damage {
+            let advice = "The node keeps the evidence and repairs itself from a peer. Check its \
+                          disk, and run `qgate verify` on the cell's three folders.";
+            self.add(Critical, &format!("History at fault: {damage}"), advice)
+                .node(node)
+                .cell(cell);
+        }
+        if let Some(lost) = &status.lost {
+            let advice = format!("Its cells have no spare until it runs again. {REPLACE_LAST}");
+            self.add(Warning, "Node declared lost", &advice).node(lost).cell(cell);
+        }
+        for (peer, lag) in &status.lag {
+            if *lag > LAG_RECORDS_MAX && !status.silent.contains(peer) {
+                let advice = "Unless it is catching up after a stop, check its disk and network.";
+                self.add(Warning, "Node far behind its leader", advice).node(peer).cell(cell);
+            }
+        }
+    }
+
+    /// A peer that doesn't answer us either is already listed. A moment's silence is not trouble,
+    /// so this goes by the connection.
+    pub(super) fn links(&mut self, views: &Views<'_>, node: &str, reports: &Reports) {
+        let answers = |peer: &str| views.by_node.iter().any(|&(name, _)| name == peer);
+        let peers = reports[node].iter().flat_map(|report| &report.snapshot.peers);
+        for peer in peers.filter(|peer| !peer.connected && answers(&peer.name)) {
+            let cause = peer.error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
+            let title = format!("Running nodes have no link{cause}");
+            let advice = "Check the network between their peer ports, and their key folders.";
+            self.add(Warning, &title, advice).node(node).node(&peer.name).cell(&views.cell.name);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! What counts as trouble, and what to do about each kind.
+
+mod cells;
+mod controllers;
+mod nodes;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qgate_config::Plant;
+use serde::Serialize;
+
+use super::{Health, Reports, Views};
+use crate::ClientError;
+
+/// Follows every advice to start a node. A disk may hold the only other copy of a record.
+const REPLACE_LAST: &str = "If the machine is broken, move its disk or a copy of its data folder \
+    to another. Start a node on an empty folder only if its disk is destroyed.";
+
+/// One kind of trouble, with everything that has it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    /// Critical, or a warning.
+    pub severity: Health,
+    /// What is wrong.
+    pub title: String,
+    /// What to do.
+    pub advice: String,
+    /// The nodes at fault.
+    pub nodes: BTreeSet<String>,
+    /// The cells that suffer.
+    pub cells: BTreeSet<String>,
+    /// The controllers at fault, each as `CELL/NAME`.
+    pub controllers: BTreeSet<String>,
+}
+
+/// The plant's problems, worst first.
+pub(super) fn find(plant: &Plant, reports: &Reports, cells: &[Views<'_>]) -> Vec<Problem> {
+    let mut found = Found::default();
+    for views in cells.iter().filter(|views| !views.is_writable()) {
+        found.unwritable(views, reports);
+    }
+    let fingerprint = plant.fingerprint().to_string();
+    for node in plant.nodes.iter().map(|node| &*node.name) {
+        match reports.get(node) {
+            Some(Ok(report)) => found.node(plant, &fingerprint, node, report),
+            Some(Err(error)) => found.unreachable(plant, node, error),
+            None => found.unreachable(plant, node, &ClientError::Silent),
+        }
+    }
+    for views in cells {
+        for &(node, view) in &views.by_node {
+            found.replica(node, view);
+            found.controllers(node, view);
+            found.links(views, node, reports);
+        }
+    }
+    found.losses(cells);
+    found.problems.sort_by_key(|problem| problem.severity);
+    found.problems
+}
+
+#[derive(Default)]
+struct Found {
+    problems: Vec<Problem>,
+    by_title: BTreeMap<String, usize>,
+}
+
+impl Found {
+    fn add(&mut self, severity: Health, title: &str, advice: &str) -> &mut Problem {
+        let index = *self.by_title.entry(title.to_owned()).or_insert(self.problems.len());
+        if index == self.problems.len() {
+            let (title, advice) = (title.to_owned(), advice.to_owned());
+            let (nodes, cells, controllers) = Default::default();
+            self.problems.push(Problem { severity, title, advice, nodes, cells, controllers });
+        }
+        &mut self.problems[index]
+    }
+}
+
+impl Problem {
+    fn node(&mut self, name: &str) -> &mut Self {
+        self.nodes.insert(name.to_owned());
+        self
+    }
+
+    fn cell(&mut self, name: &str) -> &mut Self {
+        self.cells.insert(name.to_owned());
+        self
+    }
+}

@@ -1,0 +1,69 @@
+//! Trouble with a node as a whole: its machine, its disk, its fence and its plant file.
+
+use qgate_config::{FencePolicy, Plant};
+
+use super::{Found, REPLACE_LAST};
+use crate::overview::Health::{Critical, Warning};
+use crate::{ClientError, FenceMode, Report};
+
+impl Found {
+    pub(super) fn unreachable(&mut self, plant: &Plant, node: &str, error: &ClientError) {
+        let advice = match error {
+            ClientError::Distrust(_) => {
+                "Make sure that this machine and the node have the same key folder. If they do, \
+                 something else is answering at the node's address."
+                    .into()
+            }
+            _ => format!(
+                "Start the node or mend its network, since its cells have no spare. \
+                 {REPLACE_LAST}"
+            ),
+        };
+        let problem = self.add(Warning, &format!("Node unreachable: {error}"), &advice).node(node);
+        problem.cells.extend(plant.cells_of(node).map(|cell| cell.name.clone()));
+    }
+
+    pub(super) fn node(&mut self, plant: &Plant, fingerprint: &str, node: &str, report: &Report) {
+        let (snapshot, disk) = (&report.snapshot, &report.snapshot.disk);
+        let mut flag = |severity, title: &str, advice: &str| {
+            self.add(severity, title, advice).node(node);
+        };
+        let free = |parts: u64| disk.free_bytes < disk.total_bytes / parts;
+        let make_room = "Archive old history with `qgate archive`, or enlarge the disk. A node \
+                         whose disk is full stops.";
+        // Nodes are listed together by title, so each title has one severity.
+        match disk.days_left {
+            Some(..2.0) => flag(Critical, "Disk full in under 2 days", make_room),
+            _ if free(100) => flag(Critical, "Disk over 99% full", make_room),
+            Some(days @ ..14.0) => {
+                flag(Warning, &format!("Disk full in {days:.0} days"), make_room)
+            }
+            _ if free(20) => flag(Warning, "Disk over 95% full", make_room),
+            _ => {}
+        }
+        let slow = |us: u64| u128::from(us) > plant.deadline.as_micros() * 2 / 5;
+        if report.recent_flushes.quantile_us(0.99).is_some_and(slow) {
+            let advice = "Find what else is using the disk, or replace it. Writes are safe while \
+                          the other two nodes flush quickly.";
+            flag(Warning, "Flushes take much of the deadline", advice);
+        }
+        let has_this_file = snapshot.plant_digest.starts_with(fingerprint);
+        if snapshot.fence == FenceMode::Off && plant.fence != FencePolicy::Off && has_this_file {
+            let advice = "The node sends nothing to the controllers that it can't fence. Its log \
+                          says what is in the way, and so does `qgate doctor` on its machine.";
+            flag(Critical, "The fence is down", advice);
+        } else if snapshot.fence == FenceMode::Off {
+            let advice = "A paused node could let a late write out. Remove `fence = \"off\"` from \
+                          the plant file, and check the node's privileges with `qgate doctor`.";
+            flag(Warning, "The fence is off", advice);
+        }
+        if let Some(error) = &snapshot.reload_error {
+            let advice = "The node runs on the file that it had before. Correct the new one.";
+            flag(Warning, &format!("A changed plant file was refused: {error}"), advice);
+        }
+        if !has_this_file {
+            let advice = "Give every machine the same file, and have the nodes reload it.";
+            flag(Warning, "The node's plant file differs from this one", advice);
+        }
+    }
+}

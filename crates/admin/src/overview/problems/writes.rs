@@ -1,0 +1,71 @@
+//! What went wrong with the writes of the last minute.
+
+use qgate_chain::DropReason;
+
+use super::Found;
+use crate::Activity;
+use crate::overview::Health::Warning;
+use crate::overview::Views;
+use crate::overview::text::counted;
+
+const ELECTIONS_PER_MINUTE_MAX: u64 = 5;
+
+impl Found {
+    pub(super) fn losses(&mut self, cells: &[Views<'_>]) {
+        let mut tally = |noun: &str, what: &str, advice: &str, count: &dyn Fn(&Activity) -> u64| {
+            let total = cells.iter().map(|views| count(&views.minute)).sum();
+            for views in cells.iter().filter(|views| count(&views.minute) > 0) {
+                let title = format!("{} {what}", counted(total, noun));
+                self.add(Warning, &title, advice).cell(&views.cell.name);
+            }
+        };
+        let advice = "Find them with `qgate log --outcome in_doubt`, and check those registers on \
+                      the controller. They are never sent again.";
+        tally("write", "in doubt in the last minute", advice, &|minute| minute.in_doubt);
+        for reason in DropReason::ALL {
+            let (cause, advice) = explain(reason);
+            let what = format!("dropped in the last minute: {cause}");
+            tally("write", &what, advice, &|minute| minute.dropped[reason as usize]);
+        }
+        let advice = "The cell had no quorum, or its node was overloaded. Stations saw timeouts.";
+        tally("write", "refused in the last minute", advice, &|minute| minute.refused);
+        let advice = "None was forwarded. The nodes' logs name the stations that sent them.";
+        tally("malformed frame", "in the last minute", advice, &|minute| minute.malformed);
+
+        for views in cells.iter().filter(|v| v.minute.elections > ELECTIONS_PER_MINUTE_MAX) {
+            let title = format!("Over {ELECTIONS_PER_MINUTE_MAX} leaders in a minute");
+            let advice = "Look for a lossy link, or a machine that is short of CPU.";
+            self.add(Warning, &title, advice).cell(&views.cell.name);
+        }
+    }
+}
+
+fn explain(reason: DropReason) -> (&'static str, &'static str) {
+    let failover = "This follows the loss of a leader. If it goes on, check the nodes' links.";
+    match reason {
+        DropReason::Late => {
+            ("too late for the leader", "Look for a node that is short of CPU, or a slow link.")
+        }
+        DropReason::NoQuorum => {
+            ("not on two disks in time", "Check the nodes' flush times with `qgate doctor`.")
+        }
+        DropReason::Held => ("held for an earlier leader", failover),
+        DropReason::ControllerBusy => (
+            "the controller was busy",
+            "Poll it less often, or raise its `max_in_flight` if it can take more.",
+        ),
+        DropReason::ControllerDown => {
+            ("the controller was unreachable", "Check the device and its network.")
+        }
+        DropReason::Overload => (
+            "a queue was full",
+            "Find the station that floods, or spread the cells over more nodes.",
+        ),
+        DropReason::LeaderLost => ("the leader was lost", failover),
+        DropReason::Denied => (
+            "the rules forbid the write",
+            "Find the station with `qgate log --outcome dropped`, and check its rules.",
+        ),
+        DropReason::AddressMoved => ("the address had moved to another node", failover),
+    }
+}

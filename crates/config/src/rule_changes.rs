@@ -1,0 +1,49 @@
+//! Says in words how the station rules of one cell have changed.
+
+use std::collections::BTreeSet;
+
+use crate::{Plant, Station};
+
+impl Plant {
+    /// One sentence for each difference from `before` in who may read and write in `cell`.
+    pub fn rule_changes(&self, before: &[Station], cell: &str) -> Vec<String> {
+        let mut changes = match (before.is_empty(), self.stations.is_empty()) {
+            (false, true) => return vec!["every host may now read and write".into()],
+            (true, false) => vec!["only listed stations get through".into()],
+            _ => Vec::new(),
+        };
+        if before == self.stations {
+            return changes;
+        }
+        let (old, new) = (facts(before, cell), facts(&self.stations, cell));
+        for (station, fact) in old.difference(&new) {
+            changes.push(match fact {
+                Fact::Host(host) => format!("{station} loses host {host}"),
+                Fact::Write(rule) => format!("{station} may no longer write {rule}"),
+            });
+        }
+        for (station, fact) in new.difference(&old) {
+            changes.push(match fact {
+                Fact::Host(host) => format!("{station} gains host {host}"),
+                Fact::Write(rule) => format!("{station} may write {rule}"),
+            });
+        }
+        changes
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Fact {
+    Host(crate::Subnet),
+    Write(String),
+}
+
+fn facts<'a>(stations: &'a [Station], cell: &str) -> BTreeSet<(&'a str, Fact)> {
+    let of_station = |station: &'a Station| {
+        let hosts = station.hosts.iter().map(|&host| Fact::Host(host));
+        let rules = station.write.iter().filter(|rule| rule.covers_cell(cell));
+        let rules = rules.map(|rule| Fact::Write(rule.to_string()));
+        hosts.chain(rules).map(|fact| (&*station.name, fact))
+    };
+    stations.iter().flat_map(of_station).collect()
+}

@@ -1,0 +1,150 @@
+//! Who may read, and who may write what.
+
+use qgate_config::{Draft, Plant, PlantError};
+
+const PLANT: &str = include_str!("plant.toml");
+const STATIONS: &str = r#"
+[[station]]
+name = "batch"
+hosts = ["10.0.3.7", "10.0.4.0/24"]
+write = ["paint/oven holding 40-59", "paint/oven holding 65530-65535", "*/mixer unit 3"]
+
+[[station]]
+name = "historian"
+hosts = ["10.0.3.8", "fd00::/64"]
+
+[[station]]
+name = "engineer"
+hosts = ["10.0.4.9"]
+write = ["paint/*"]
+"#;
+const READ: &[u8] = &[3, 0, 0, 0, 1];
+const VENDOR: &[u8] = &[90, 0, 40];
+
+fn parse(stations: &str) -> Result<Plant, PlantError> {
+    Plant::parse(&format!("{PLANT}{stations}"), "plant.toml")
+}
+
+fn admits(plant: &Plant, host: &str, (name, unit): (&str, u8), pdu: &[u8]) -> bool {
+    let controller = plant.cells[0].controller(name).unwrap();
+    let grant = plant.grant(host.parse().unwrap(), "paint", name);
+    grant.admits(controller, controller.classify(pdu).unwrap(), unit, pdu)
+}
+
+/// Function 16, with `width` bytes to a register.
+fn registers(start: u16, count: u8, width: u8) -> Vec<u8> {
+    let ([high, low], bytes) = (start.to_be_bytes(), count * width);
+    [vec![16, high, low, 0, count, bytes], vec![0; bytes.into()]].concat()
+}
+
+#[test]
+fn a_host_gets_what_its_stations_are_given_and_no_more() {
+    let (plant, write) = (parse(STATIONS).unwrap(), registers(40, 1, 2));
+    for (host, expected) in [
+        ("10.0.3.6", [false, false, false]),
+        ("10.0.3.8", [true, false, false]),
+        ("fd00::5", [true, false, false]),
+        ("10.0.4.200", [true, true, false]),
+        ("::ffff:10.0.3.7", [true, true, false]),
+        ("10.0.4.9", [true, true, true]),
+    ] {
+        let admitted = [READ, &write, VENDOR].map(|pdu| admits(&plant, host, ("oven", 1), pdu));
+        assert_eq!(admitted, expected, "{host}");
+    }
+    assert!(admits(&parse("").unwrap(), "10.0.3.6", ("oven", 1), VENDOR));
+    assert!(admits(&plant, "10.0.3.7", ("mixer", 3), VENDOR));
+    assert!(!admits(&plant, "10.0.3.7", ("mixer", 4), &write));
+}
+
+#[test]
+fn a_range_admits_only_what_lies_wholly_inside_it() {
+    let plant = parse(STATIONS).unwrap();
+    for (pdu, expected) in [
+        (registers(40, 20, 2), true),
+        (registers(39, 2, 2), false),
+        (registers(59, 2, 2), false),
+        (registers(58, 1, 4), true),
+        (registers(59, 1, 4), false),
+        (registers(65_535, 1, 2), true),
+        (registers(65_535, 2, 2), false),
+        (vec![22, 0, 59, 0, 0, 0, 0], true),
+        (vec![23, 0, 0, 0, 9, 0, 40, 0, 1, 2, 0, 0], true),
+        (vec![23, 0, 40, 0, 1, 0, 60, 0, 1, 2, 0, 0], false),
+        (vec![5, 0, 40, 0xFF, 0], false),
+        (vec![8, 0, 1, 0, 0], false),
+    ] {
+        assert_eq!(admits(&plant, "10.0.3.7", ("oven", 1), &pdu), expected, "{pdu:?}");
+    }
+}
+
+#[test]
+fn a_read_with_effects_needs_a_rule_like_a_write() {
+    let plant = parse(&STATIONS.replace("*/mixer unit 3", "paint/mixer input 100-109")).unwrap();
+    let reads = |host, count| admits(&plant, host, ("mixer", 1), &[4, 0, 100, 0, count]);
+    assert!(reads("10.0.3.7", 10) && !reads("10.0.3.7", 11) && !reads("10.0.3.8", 1));
+}
+
+#[test]
+fn a_mistake_in_a_rule_is_refused_with_its_line() {
+    for (from, to, line, cure) in [
+        ("10.0.4.0/24", "10.0.4.7/24", 39, "write \"10.0.4.7\" or \"10.0.4.0/24\""),
+        ("10.0.3.7", "10.0.3.07", 39, "not an IP address"),
+        ("10.0.3.7", "batch.example", 39, "not an IP address"),
+        ("paint/oven", "paint/Oven", 40, "no controller there is named \"Oven\""),
+        ("paint/oven", "pain/oven", 40, "no cell is named"),
+        ("paint/oven", "oven", 40, "is not a rule"),
+        ("40-59", "40 59", 40, "not a range"),
+        ("unit 3", "unit 300", 40, "is not a rule"),
+        ("hosts = [\"10.0.4.9\"]", "hosts = []", 48, "missing or empty"),
+        ("engineer", "Batch", 47, "duplicate name"),
+    ] {
+        let message = parse(&STATIONS.replacen(from, to, 1)).expect_err(to).to_string();
+        assert!(message.contains(&format!("line {line}:")) && message.contains(cure), "{message}");
+    }
+}
+
+#[test]
+fn rules_are_written_back_and_fingerprinted() {
+    let plant = parse(STATIONS).unwrap();
+    assert_eq!(Plant::parse(&plant.to_toml(), "plant.toml").unwrap(), plant);
+    assert_ne!(parse(&STATIONS.replace("-59", "-60")).unwrap().fingerprint(), plant.fingerprint());
+}
+
+#[test]
+fn a_change_is_told_to_the_cells_that_it_concerns() {
+    let before = parse(STATIONS).unwrap();
+    let after = parse(&STATIONS.replace("-59", "-60").replace("3.8", "3.9")).unwrap();
+    let hosts = ["historian loses host 10.0.3.8", "historian gains host 10.0.3.9"];
+    let rules = ["no longer write paint/oven holding 40-59", "write paint/oven holding 40-60"]
+        .map(|change| format!("batch may {change}"));
+    assert_eq!(after.rule_changes(&before.stations, "cure"), hosts);
+    assert_eq!(
+        after.rule_changes(&before.stations, "paint"),
+        [&rules[0], hosts[0], &rules[1], hosts[1]]
+    );
+    assert!(after.rule_changes(&after.stations, "paint").is_empty());
+    let lifted = parse("").unwrap().rule_changes(&before.stations, "paint");
+    assert_eq!(lifted, ["every host may now read and write"]);
+}
+
+#[test]
+fn a_draft_allows_what_was_seen_and_nothing_beside_it() {
+    let (open, mut draft) = (parse("").unwrap(), Draft::default());
+    let writes =
+        [registers(40, 10, 2), registers(42, 1, 2), registers(50, 2, 2), registers(53, 1, 2)];
+    for host in ["10.0.3.1", "10.0.3.2"] {
+        for pdu in &writes {
+            draft.add(&open, host.parse().unwrap(), ["paint", "oven"], 1, pdu);
+        }
+    }
+    draft.add(&open, "fd00::1".parse().unwrap(), ["paint", "mixer"], 2, VENDOR);
+    draft.add(&open, "10.0.3.3".parse().unwrap(), ["paint", "removed"], 1, VENDOR);
+
+    let plant = parse(&draft.to_toml()).unwrap();
+    assert_eq!(plant.stations.iter().map(|it| it.hosts.len()).collect::<Vec<_>>(), [2, 1]);
+    assert_eq!(plant.stations[0].write.len(), 2);
+    assert!(writes.iter().all(|pdu| admits(&plant, "10.0.3.2", ("oven", 1), pdu)));
+    assert!(!admits(&plant, "10.0.3.2", ("oven", 1), &registers(52, 1, 2)));
+    assert!(admits(&plant, "fd00::1", ("mixer", 2), VENDOR));
+    assert!(!admits(&plant, "fd00::1", ("mixer", 1), VENDOR));
+}
