@@ -39,6 +39,7 @@ impl World {
             self.gather();
         }
         for mut process in self.machines.into_iter().filter_map(|machine| machine.process) {
+            process.record_counters(&mut self.env);
             *process.engine.journal() = Journal::default();
             let engine = process.engine;
             let freed = allocation_counter::measure(|| drop(engine)).bytes_current.unsigned_abs();
@@ -92,7 +93,8 @@ impl World {
         };
         let at_rest = |running: &Process| running.flushing.is_none() && !running.leaving;
         let replied = |request: &Request| {
-            !request.replies.is_empty() || self.process(request.process).is_none()
+            let is_unread = !request.taken && self.env.connections[request.connection()].is_reset;
+            !request.replies.is_empty() || is_unread || self.process(request.process).is_none()
         };
         processes().all(at_rest)
             && (0..self.env.settings.cells).all(settled)

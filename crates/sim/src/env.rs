@@ -10,9 +10,11 @@ use qgate_chain::WriteRef;
 
 use crate::NodeIndex;
 use crate::clock::{Time, between};
+use crate::connection::Connection;
 use crate::field::{Caller, Field, FieldAction};
 use crate::history::{Cell, History};
 use crate::network::Network;
+use crate::probe::Probe;
 use crate::process::Input;
 use crate::settings::Settings;
 use crate::station::Station;
@@ -36,6 +38,7 @@ pub(crate) struct Env {
     pub(crate) network: Network,
     pub(crate) field: Field,
     pub(crate) stations: Vec<Station>,
+    pub(crate) connections: Vec<Connection>,
     pub(crate) history: History,
     /// The last node to see its phase or leader change.
     pub(crate) changed: Option<NodeIndex>,
@@ -65,6 +68,14 @@ pub(crate) enum Action {
     Declare { lost: NodeIndex, during: Range<Time> },
     /// A station sends its next requests.
     Burst { station: usize },
+    /// A station's TCP sends from its backlog, and would wait this long to try again.
+    Transmit { connection: usize, timeout: Duration },
+    /// A node's stations have answered no keepalive probe for too long, unless the cut has healed.
+    KeepaliveExpires(NodeIndex),
+    /// A probe or its answer reaches a machine.
+    Probe(Probe),
+    /// A node's clock is no longer slewed.
+    EndSlew(NodeIndex),
     /// A station stops waiting for the answer to a write.
     GiveUp { request: usize },
     /// Something happens between the nodes and the controllers.
@@ -79,7 +90,10 @@ impl Env {
             network: Network::default(),
             field: Field::new(settings.controllers()),
             stations: Station::all(&settings, &mut rng),
+            connections: Vec::new(),
             history: History {
+                transit_max: settings.transit_max,
+                controllers_per_cell: settings.controllers_per_cell,
                 deadline: settings.timing.deadline,
                 cells: vec![Cell::default(); settings.cells],
                 ..History::default()

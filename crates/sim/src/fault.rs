@@ -40,12 +40,20 @@ pub enum Fault {
     DeclareLost(NodeIndex),
     /// The wall clock jumps by so many seconds.
     StepWall(NodeIndex, i64),
+    /// The time daemon makes the clock run fast or slow by so many millionths.
+    Slew(NodeIndex, i64),
     /// Packets from the first node to the second vanish.
     CutOneWay(NodeIndex, NodeIndex),
     /// Packets between two nodes vanish.
     CutLink(NodeIndex, NodeIndex),
     /// No packet passes between this node and any node or controller.
     Isolate(NodeIndex),
+    /// The same, and none between it and the stations.
+    Unplug(NodeIndex),
+    /// No packet passes between this node and the stations.
+    CutStations(NodeIndex),
+    /// All packets to and from this node lie in its cable, and arrive in order at the end.
+    StallCable(NodeIndex),
     /// Packets from the first node to the second all arrive at the end.
     HoldLink(NodeIndex, NodeIndex),
     /// Both ends see their connection break, and can't send until it's back.
@@ -58,8 +66,10 @@ pub enum Fault {
     MuteController(usize),
     /// No packet passes between a node and a controller.
     CutController(NodeIndex, usize),
-    /// Packets between a node and a controller lie in the network, and arrive in order at the end.
-    StallPath(NodeIndex, usize),
+    /// The same as [`Self::StallCable`], for the packets between this node and the controllers.
+    StallPath(NodeIndex),
+    /// The same, for all packets to and from a controller.
+    StallSide(usize),
     /// A controller resets its connections.
     HangUp(usize),
     /// A node reloads a plant file that lacks a controller, and the true one at the end.
@@ -91,6 +101,26 @@ pub(crate) enum Interruption {
     Stop(Stop, Duration),
 }
 
+impl Fault {
+    /// Whether it can make one node fall silent to another.
+    pub(crate) fn can_silence_a_node(self) -> bool {
+        !matches!(
+            self,
+            Self::StepWall(..)
+                | Self::Slew(..)
+                | Self::CutStations(_)
+                | Self::StallDisk(_)
+                | Self::StallPath(_)
+                | Self::StallSide(_)
+                | Self::StallController(_)
+                | Self::MuteController(_)
+                | Self::CutController(..)
+                | Self::HangUp(_)
+                | Self::Unlist(..)
+        )
+    }
+}
+
 /// How long a replaced machine goes on after it wakes.
 const REPLACED_RUNS_FOR: Duration = ms(200);
 
@@ -99,6 +129,10 @@ impl World {
     pub fn inject(&mut self, fault: Fault, span: Duration) {
         trace!(self.env, "FAULT {fault:?} for {span:?}");
         let until = self.env.now + span;
+        // Pauses and stops are recorded when they strike.
+        if !matches!(fault, Fault::Pause(..) | Fault::Kill(..) | Fault::PowerCut(..)) {
+            self.env.history.faults.push((fault, self.env.now..until));
+        }
         let stop = |how| Interruption::Stop(how, span);
         match fault {
             Fault::Pause(node, moment) => self.set_trap(node, moment, Interruption::Pause(span)),
@@ -121,9 +155,11 @@ impl World {
             Fault::Replace(node, peer) => self.replace(node, peer, span),
             Fault::DeclareLost(node) => self.declare(node, self.env.now..until),
             Fault::StepWall(node, seconds) => {
-                let machine = &mut self.machines[node];
-                machine.clock.step_wall(seconds);
-                machine.process.iter_mut().for_each(|process| process.caller.clock = machine.clock);
+                self.machines[node].adjust_clock(|clock| clock.step_wall(seconds));
+            }
+            Fault::Slew(node, ppm) => {
+                self.slew(node, ppm);
+                self.env.at(until, Action::EndSlew(node));
             }
             Fault::CutOneWay(from, to) => self.env.network.link(from, to).cut_until = until,
             Fault::CutLink(a, b) => self.both_ways(a, b, |link| link.cut_until = until),
@@ -132,6 +168,20 @@ impl World {
                     self.both_ways(node, peer, |link| link.cut_until = until);
                 }
                 self.env.field.controllers.iter_mut().for_each(|plc| plc.cut_until[node] = until);
+            }
+            Fault::Unplug(node) => {
+                extend(&mut self.env.network.unplugged_until[node], until);
+                self.env.field.controllers.iter_mut().for_each(|plc| plc.cut_until[node] = until);
+                self.start_keepalive_timer(node, until);
+            }
+            Fault::CutStations(node) => {
+                extend(&mut self.env.network.stations_cut_until[node], until);
+                self.start_keepalive_timer(node, until);
+            }
+            Fault::StallCable(node) => {
+                extend(&mut self.env.network.cable_stalled_until[node], until);
+                self.stall_path(node, until);
+                self.start_keepalive_timer(node, until);
             }
             Fault::HoldLink(from, to) => self.env.network.link(from, to).held_until = until,
             Fault::ResetLink(a, b) => {
@@ -145,8 +195,10 @@ impl World {
             Fault::CutController(node, plc) => {
                 self.env.field.controllers[plc].cut_until[node] = until
             }
-            Fault::StallPath(node, plc) => {
-                self.env.field.controllers[plc].stalled_until[node] = until
+            Fault::StallPath(node) => self.stall_path(node, until),
+            Fault::StallSide(plc) => {
+                let paths = &mut self.env.field.controllers[plc].stalled_until;
+                paths.iter_mut().for_each(|end| extend(end, until));
             }
             Fault::HangUp(plc) => self.env.hang_up(plc),
             Fault::Unlist(node, plc) => self.unlist(node, plc, span),
@@ -159,8 +211,13 @@ impl World {
         machine.backups.push(machine.disk.clone());
     }
 
-    /// Ends every fault now, and starts the nodes that are down.
+    /// Waits for stalled links to deliver, ends every other fault, and starts the nodes that are down.
     pub fn heal(&mut self) {
+        let stalls = self.env.field.controllers.iter().flat_map(|plc| plc.stalled_until);
+        self.run_for(stalls.max().unwrap_or_default().saturating_sub(self.env.now));
+        for (_, during) in &mut self.env.history.faults {
+            during.end = during.end.min(self.env.now);
+        }
         trace!(self.env, "ALL FAULTS END");
         self.env.history.healed_at = self.env.now;
         while self.machines.len() > 3 {
@@ -171,7 +228,7 @@ impl World {
         self.env.field.controllers.iter_mut().for_each(Controller::heal);
         for node in NODES {
             let machine = &mut self.machines[node];
-            (machine.stalled_until, machine.down_until) = (Time::ZERO, Time::ZERO);
+            (machine.stalled_until, machine.down_until, machine.off_until) = Default::default();
             if let Some(process) = &mut machine.process {
                 (process.trap, process.paused_until) = (None, Time::ZERO);
                 process.give(&mut self.env, Input::Reload { without: None });
@@ -192,6 +249,17 @@ impl World {
                 .into_iter()
                 .for_each(|node| self.give_to_machine(node, Input::Declare { lost }));
             self.env.after(ms(15), Action::Declare { lost, during });
+        }
+    }
+
+    pub(crate) fn slew(&mut self, node: NodeIndex, ppm: i64) {
+        let (now, raw) = (self.env.now, self.env.settings.raw_clock);
+        self.machines[node].adjust_clock(|clock| clock.slew(now, ppm, raw));
+    }
+
+    fn stall_path(&mut self, node: NodeIndex, until: Time) {
+        for plc in &mut self.env.field.controllers {
+            extend(&mut plc.stalled_until[node], until);
         }
     }
 
@@ -237,4 +305,8 @@ impl World {
         change(self.env.network.link(a, b));
         change(self.env.network.link(b, a));
     }
+}
+
+fn extend(end: &mut Time, until: Time) {
+    *end = until.max(*end);
 }

@@ -6,18 +6,27 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_cell::{Reply, Ticket};
+use qgate_cell::{Counters, Reply, Ticket};
 use qgate_chain::{Hash, WriteRef};
 
 use crate::NodeIndex;
 use crate::clock::Time;
+use crate::fault::Fault;
 
 /// The record of one run.
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// The plant's deadline.
     pub deadline: Duration,
-    /// Every request that reached a node, in order of arrival.
+    /// How long a node assumes that a packet may lie in the network.
+    pub transit_max: Duration,
+    /// How many controllers each cell has.
+    pub controllers_per_cell: usize,
+    /// Every fault, with the span in which it was in force.
+    pub faults: Vec<(Fault, Range<Time>)>,
+    /// Each time that a silent node's kernel answered a peer's probe.
+    pub probes: Vec<(NodeIndex, Time)>,
+    /// Every request, in the order sent.
     pub requests: Vec<Request>,
     /// Everything that reached a controller, in order of arrival.
     pub deliveries: Vec<Delivery>,
@@ -38,7 +47,9 @@ pub struct History {
 /// One request from a station.
 #[derive(Clone, Debug)]
 pub struct Request {
-    /// When it reached the node's machine.
+    /// When the station sent it.
+    pub sent: Time,
+    /// When it reached the node's machine, or `Time::MAX` if it never did.
     pub arrived: Time,
     /// The process that it was sent to.
     pub process: usize,
@@ -46,8 +57,10 @@ pub struct Request {
     pub source: SocketAddr,
     /// Its connection, transaction id, unit and function.
     pub ticket: Ticket,
-    /// Whether the station's transaction ids were advancing.
-    pub ids_advance: bool,
+    /// How many requests came before it on its connection.
+    pub earlier: u32,
+    /// The transaction id of the first request on its connection.
+    pub first_transaction: u16,
     /// The controller that it's for.
     pub controller: usize,
     /// Whether it must be logged.
@@ -60,6 +73,8 @@ pub struct Request {
     pub replies: Vec<(Time, Reply)>,
     /// Whether an answer reached the station.
     pub heard: bool,
+    /// Whether the station stopped waiting for an answer.
+    pub given_up: bool,
 }
 
 /// One request's arrival at a controller.
@@ -119,14 +134,20 @@ pub struct Entry {
 }
 
 /// One run of a node's program.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Process {
     /// The node.
     pub node: NodeIndex,
     /// How it stopped, if it did.
     pub stop: Option<Stop>,
+    /// When it stopped.
+    pub stopped_at: Option<Time>,
     /// The bytes that its engine held at the end of the run, if it ran until then.
     pub heap_bytes: Option<u64>,
+    /// The most bytes of log that ever waited for a flush to start.
+    pub unflushed_bytes_max: usize,
+    /// What it had counted for each cell when it stopped, or when the run ended.
+    pub counters: Vec<Counters>,
 }
 
 /// How a process stopped.
@@ -140,7 +161,30 @@ pub enum Stop {
     PowerCut,
 }
 
+impl History {
+    /// The cell that a request was for.
+    pub fn cell_of(&self, request: usize) -> usize {
+        self.requests[request].controller / self.controllers_per_cell
+    }
+
+    /// The faults that were in force at some time in a span.
+    pub fn faults_in(&self, span: Range<Time>) -> impl Iterator<Item = (Fault, &Range<Time>)> {
+        let faults = self.faults.iter().map(|(fault, during)| (*fault, during));
+        faults.filter(move |(_, during)| during.start <= span.end && span.start <= during.end)
+    }
+
+    /// Whether some node may have been silent to another at some time in a span.
+    pub fn may_have_silence(&self, span: Range<Time>) -> bool {
+        self.faults_in(span).any(|(fault, _)| fault.can_silence_a_node())
+    }
+}
+
 impl Request {
+    /// The number of its connection.
+    pub fn connection(&self) -> usize {
+        self.ticket.connection as usize
+    }
+
     /// The controller's answer, if the engine gave one.
     pub fn answer(&self) -> Option<&[u8]> {
         match self.replies.first() {

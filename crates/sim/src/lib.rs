@@ -14,6 +14,7 @@ pub mod history;
 pub mod model;
 
 mod clock;
+mod connection;
 mod disk;
 mod ending;
 mod env;
@@ -23,6 +24,7 @@ mod line;
 mod machine;
 mod nemesis;
 mod network;
+mod probe;
 mod process;
 mod settings;
 mod station;
@@ -34,6 +36,7 @@ pub use history::History;
 pub use nemesis::{Failure, fuzz_seed, run_seed};
 pub use network::LinkQuality;
 pub use settings::{Load, Settings};
+pub use station::{Ids, Parting};
 pub use world::World;
 
 /// One of the three nodes, from 0 to 2. A node outlives its processes, and even its machine.

@@ -26,7 +26,10 @@ pub(crate) struct Machine {
     /// The boot memo's notes, while no process has them.
     pub(crate) notes: Notes,
     pub(crate) stalled_until: Time,
+    /// Until then, its program isn't started.
     pub(crate) down_until: Time,
+    /// Until then, it has no power.
+    pub(crate) off_until: Time,
     pub(crate) process: Option<Process>,
 }
 
@@ -42,6 +45,7 @@ impl Machine {
             notes: Notes::new(),
             stalled_until: Time::ZERO,
             down_until: Time::ZERO,
+            off_until: Time::ZERO,
             process: None,
         }
     }
@@ -50,9 +54,14 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| process.paused_until <= now)
     }
 
+    pub(crate) fn adjust_clock(&mut self, change: impl FnOnce(&mut Clock)) {
+        change(&mut self.clock);
+        self.process.iter_mut().for_each(|process| process.caller.clock = self.clock);
+    }
+
     pub(crate) fn start(&mut self, env: &mut Env) {
         let (node, number) = (self.node, env.history.processes.len());
-        env.history.processes.push(history::Process { node, stop: None, heap_bytes: None });
+        env.history.processes.push(history::Process { node, ..Default::default() });
         let mut restored = self.disk.open(&env.cell_ids, &mut env.rng);
         for ((cell, write), progress) in &self.notes {
             restored[env.cell_number(*cell)].notes.push((*write, progress.clone()));
@@ -84,7 +93,9 @@ impl Machine {
     pub(crate) fn stop(&mut self, env: &mut Env, how: Stop) {
         if let Some(mut process) = self.process.take() {
             trace!(env, "{} stops: {how:?}", NODE_NAMES[self.node]);
-            env.history.processes[process.caller.process].stop = Some(how);
+            let record = &mut env.history.processes[process.caller.process];
+            (record.stop, record.stopped_at) = (Some(how), Some(env.now));
+            process.record_counters(env);
             self.notes = std::mem::take(&mut process.engine.journal().notes);
             self.disk.tear(&process.flushing.take().unwrap_or_default(), &mut env.rng);
             for socket in process.sockets() {
@@ -131,9 +142,7 @@ impl Machine {
 
 fn describe(body: &[u8]) -> String {
     match Record::decode(body) {
-        Ok(Record::Write(write)) => {
-            format!("write from {} retry_of {:?}", write.station, write.version.retry_of())
-        }
+        Ok(Record::Write(write)) => format!("write from {}", write.station),
         Ok(Record::Outcomes(list)) => format!("{:?}", list.collect::<Vec<_>>()),
         Ok(Record::Term { term, leader, .. }) => format!("term {term} led by {leader}"),
         Ok(Record::Note { node, text, .. }) => format!("note by {node}: {text}"),

@@ -64,10 +64,13 @@ enum Loss {
     Replaced,
 }
 
+/// The fastest that chrony slews a clock, by default.
+const SLEW_PPM_MAX: i64 = 83_333;
+
 /// A family of faults. Each run draws from only a few, which reaches deeper than an even mix.
 type Family = fn(&mut Nemesis, NodeIndex, Duration);
 
-const FAMILIES: [Family; 12] = [
+const FAMILIES: [Family; 14] = [
     Nemesis::pause,
     Nemesis::crash,
     Nemesis::blackout,
@@ -79,7 +82,9 @@ const FAMILIES: [Family; 12] = [
     Nemesis::delay,
     Nemesis::degrade,
     Nemesis::disturb_controller,
-    Nemesis::step_wall,
+    Nemesis::adjust_clock,
+    Nemesis::stall_link,
+    Nemesis::cut_stations,
 ];
 
 impl Nemesis {
@@ -246,9 +251,31 @@ impl Nemesis {
         self.one_of(&faults, span);
     }
 
-    fn step_wall(&mut self, node: NodeIndex, span: Duration) {
+    fn adjust_clock(&mut self, node: NodeIndex, span: Duration) {
         let seconds = pick(&mut self.rng, &[-86_400, -11, -1, 1, 11, 86_400]);
-        self.world.inject(Fault::StepWall(node, seconds), span);
+        let ppm = pick(&mut self.rng, &[-SLEW_PPM_MAX, -500, 500, SLEW_PPM_MAX]);
+        self.one_of(&[Fault::StepWall(node, seconds), Fault::Slew(node, ppm)], span * 10);
+    }
+
+    fn stall_link(&mut self, node: NodeIndex, span: Duration) {
+        if !cfg!(feature = "new-rules") {
+            return;
+        }
+        let settings = &self.world.env.settings;
+        let plc = self.rng.usize(..settings.controllers());
+        let long = between(&mut self.rng, ms(50), settings.transit_max * 6 / 5);
+        let span = pick(&mut self.rng, &[span, long]);
+        let cable = Fault::StallCable(node);
+        self.one_of(&[cable, cable, Fault::StallPath(node), Fault::StallSide(plc)], span);
+    }
+
+    fn cut_stations(&mut self, node: NodeIndex, span: Duration) {
+        let span = pick(&mut self.rng, &[span, span, span + ms(300), span + ms(300), ms(3_000)]);
+        self.one_of(&[Fault::Unplug(node), Fault::CutStations(node)], span);
+        // The end of a run would heal a long cut early.
+        if self.rng.u8(..4) == 0 && self.world.env.settings.load.gap > ms(2) {
+            self.world.run_for(span);
+        }
     }
 }
 

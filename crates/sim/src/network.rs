@@ -1,4 +1,4 @@
-//! The links between the nodes.
+//! The links between the nodes, and those from the stations.
 
 use std::time::Duration;
 
@@ -28,6 +28,12 @@ pub struct LinkQuality {
 #[derive(Default)]
 pub(crate) struct Network {
     links: [[Link; 3]; 3],
+    /// Until then, no packet passes a node's own cable.
+    pub(crate) unplugged_until: [Time; 3],
+    /// Until then, packets wait in a node's own cable.
+    pub(crate) cable_stalled_until: [Time; 3],
+    /// Until then, no packet passes between a node and the stations.
+    pub(crate) stations_cut_until: [Time; 3],
     /// A quality that replaces the usual until some time.
     pub(crate) degraded: Option<(LinkQuality, Time)>,
 }
@@ -57,7 +63,25 @@ impl Network {
     }
 
     pub(crate) fn is_cut(&self, from: NodeIndex, to: NodeIndex, now: Time) -> bool {
-        now < self.links[from][to].cut_until
+        now < self.links[from][to]
+            .cut_until
+            .max(self.unplugged_until[from])
+            .max(self.unplugged_until[to])
+    }
+
+    /// The earliest that a packet on this link can arrive.
+    pub(crate) fn held_until(&self, from: NodeIndex, to: NodeIndex) -> Time {
+        let cables = self.cable_stalled_until[from].max(self.cable_stalled_until[to]);
+        self.links[from][to].held_until.max(cables)
+    }
+
+    pub(crate) fn are_stations_cut(&self, node: NodeIndex, now: Time) -> bool {
+        now < self.stations_cut_until[node].max(self.unplugged_until[node])
+    }
+
+    /// Whether packets pass between a node and the stations, neither cut nor stalled.
+    pub(crate) fn stations_reach(&self, node: NodeIndex, now: Time) -> bool {
+        !self.are_stations_cut(node, now) && self.cable_stalled_until[node] <= now
     }
 }
 
@@ -74,7 +98,8 @@ impl Env {
         if self.chance(links.garbled) {
             garble(&mut bytes, &mut self.rng);
         }
-        let late_at = self.now + between(&mut self.rng, links.latency, ms(300));
+        let held_until = self.network.held_until(from.node, to);
+        let late_at = held_until.max(self.now + between(&mut self.rng, links.latency, ms(300)));
         if self.chance(links.reordered) {
             return self.at(late_at, Action::Packet { from, to, bytes });
         }
@@ -83,7 +108,7 @@ impl Env {
         }
         let arrival = self.now + self.about(links.latency);
         let link = self.network.link(from.node, to);
-        link.last_arrival = arrival.max(link.last_arrival).max(link.held_until);
+        link.last_arrival = arrival.max(link.last_arrival).max(held_until);
         let in_order = link.last_arrival;
         self.at(in_order, Action::Packet { from, to, bytes });
     }

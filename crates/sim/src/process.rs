@@ -4,6 +4,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
+use qgate_backlog::Reach;
 use qgate_cell::{
     CellId, Delivery, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, RequestId,
     Restored, Ticket,
@@ -17,8 +18,8 @@ use crate::fault::{Interruption, Moment, Trap};
 use crate::field::Caller;
 use crate::history::{Commit, History};
 use crate::line::{Line, LineNews, Step};
+use crate::probe::Purpose;
 use crate::settings::{NODE_NAMES, controller_name};
-use crate::station::station_of;
 use crate::{NodeIndex, others};
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
@@ -49,6 +50,7 @@ pub(crate) struct Process {
     /// Read, but not yet handed to the engine.
     read: VecDeque<Input>,
     peers: [(NodeIndex, PeerId); 2],
+    reach: Reach,
     lines: Vec<Line>,
     to_attend: Vec<usize>,
     committed: Vec<u64>,
@@ -59,6 +61,7 @@ pub(crate) struct Process {
 pub(crate) enum Input {
     Request { number: usize, arrival: Now },
     Packet { from: NodeIndex, bytes: Vec<u8> },
+    ProbeAnswered(Purpose),
     LinkDown { peer: NodeIndex },
     Line { controller: usize, socket: usize, news: LineNews },
     Flushed,
@@ -107,6 +110,7 @@ impl Process {
             lines: (0..settings.controllers()).map(line).collect(),
             to_attend: (0..settings.controllers()).collect(),
             committed: vec![0; settings.cells],
+            reach: Reach::new(now.instant),
             tickets: HashMap::new(),
             flushing: None,
             leaving: false,
@@ -140,6 +144,12 @@ impl Process {
 
     pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
         self.lines.iter().filter_map(Line::socket)
+    }
+
+    pub(crate) fn record_counters(&self, env: &mut Env) {
+        let views = env.cell_ids.iter().filter_map(|&cell| self.engine.cell_status(cell));
+        env.history.processes[self.caller.process].counters =
+            views.map(|view| view.counters).collect();
     }
 
     /// Runs to the end of the turn, or until a trap springs.
@@ -183,6 +193,9 @@ impl Process {
                         self.with_line(env, number, Line::time_out);
                     }
                 }
+                if self.reach.poll_probe(self.now.instant) {
+                    env.probe_surroundings(self.caller);
+                }
                 self.engine.handle_time(self.now);
                 self.note_commits(env);
                 Stage::Events
@@ -193,6 +206,8 @@ impl Process {
                 Stage::Events
             }
             Stage::Flush => {
+                let most = &mut env.history.processes[self.caller.process].unflushed_bytes_max;
+                *most = self.engine.journal().batch.len().max(*most);
                 if self.engine.poll_flush(self.now) {
                     let batch = std::mem::take(&mut self.engine.journal().batch);
                     assert!(self.flushing.replace(batch).is_none(), "two flushes at once");
@@ -218,7 +233,11 @@ impl Process {
         let (now, name) = (self.now, self.name());
         match input {
             Input::Request { number, arrival } => self.take_request(env, number, arrival),
+            Input::ProbeAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
             Input::Packet { from, bytes } => {
+                if self.reach.handle_peer_heard(now.instant) {
+                    (0..env.connections.len()).for_each(|open| self.reset_if_suspect(env, open));
+                }
                 let result = self.engine.handle_packet(now, self.peer(from), &bytes);
                 let garbled = env.settings.links.garbled > 0.0;
                 assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
@@ -254,6 +273,14 @@ impl Process {
     }
 
     fn take_request(&mut self, env: &mut Env, number: usize, arrival: Now) {
+        self.reach.handle_heard(self.now.instant);
+        let connection = env.history.requests[number].connection();
+        if env.history.requests[number].is_write {
+            self.reset_if_suspect(env, connection);
+        }
+        if env.connections[connection].is_reset {
+            return;
+        }
         let sent = &mut env.history.requests[number];
         sent.taken = true;
         let request = Request {
@@ -261,7 +288,7 @@ impl Process {
             controller: self.lines[sent.controller].id,
             station: sent.source,
             arrival,
-            ids_advance: sent.ids_advance,
+            ids_advance: sent.first_transaction != sent.ticket.transaction,
             pdu: &sent.pdu,
         };
         if sent.is_write {
@@ -269,6 +296,12 @@ impl Process {
         } else {
             self.engine.handle_poll(self.now, request);
         }
+    }
+
+    fn reset_if_suspect(&self, env: &mut Env, connection: usize) {
+        let open = &mut env.connections[connection];
+        open.is_reset |=
+            open.process == self.caller.process && self.reach.is_suspect(open.opened_at);
     }
 
     fn next_event(&mut self, env: &mut Env) -> Stage {
@@ -308,7 +341,9 @@ impl Process {
         let request = &mut env.history.requests[number];
         assert_eq!(write.is_some(), request.is_write, "only a write's reply has an id");
         if matches!(reply, Reply::Answer(_)) {
-            request.heard = env.stations[station_of(request)].is_on(ticket.connection);
+            let open = &env.connections[request.connection()];
+            let is_cut = env.network.are_stations_cut(self.caller.node, env.now);
+            request.heard = open.is_read && !open.is_reset && !is_cut;
             if let Some(write) = write.filter(|_| !request.heard) {
                 for delivery in [Delivery::Unacknowledged, Delivery::Missed] {
                     self.engine.handle_undelivered(self.now, write, delivery);
@@ -336,7 +371,8 @@ impl Process {
             clock.when(self.engine.packet_due_at(id)).max(room_at)
         });
         let timers = self.lines.iter().map(Line::due).chain(packets);
-        let due = timers.fold(clock.when(self.engine.wake_at()), Time::min);
+        let due =
+            timers.fold(clock.when(self.engine.wake_at().min(self.reach.wake_at())), Time::min);
         self.idle_turns = if due <= env.now { self.idle_turns + 1 } else { 0 };
         assert!(self.idle_turns < IDLE_TURNS_MAX, "{} spins without sleeping", self.name());
         let due = if self.unread.is_empty() { due.max(env.now) } else { env.now };

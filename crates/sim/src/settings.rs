@@ -7,10 +7,15 @@ use qgate_cell::{CellConfig, CellId, ControllerConfig, Timing};
 
 use crate::clock::{between, ms, us};
 use crate::network::LinkQuality;
+use crate::station::{Ids, Parting};
 use crate::{NODES, NodeIndex};
 
 /// The nodes' names, by node.
 pub(crate) const NODE_NAMES: [&str; 3] = ["a", "b", "c"];
+
+const ALL_IDS: [Ids; 3] = [Ids::Continuing, Ids::Afresh, Ids::Constant];
+const ALL_PARTINGS: [Parting; 4] =
+    [Parting::Stays, Parting::Stays, Parting::Closes, Parting::HalfCloses];
 
 /// Everything about a plant that stays the same during a run.
 #[derive(Clone, Debug)]
@@ -37,12 +42,16 @@ pub struct Settings {
     pub service_time: Duration,
     /// How long a node waits for a controller's answer.
     pub controller_timeout: Duration,
+    /// How long a node assumes that a packet may lie in the network.
+    pub transit_max: Duration,
     /// How many requests a connection to a controller carries at once.
     pub window: usize,
     /// Whether controllers refuse a second connection.
     pub one_connection: bool,
     /// Whether the kernel drops a write's packets after its deadline.
     pub fence: bool,
+    /// Whether deadlines are kept on a clock that nothing slews, as the node keeps them.
+    pub raw_clock: bool,
     /// Whether to print each step.
     pub trace: bool,
 }
@@ -58,8 +67,10 @@ pub struct Load {
     pub polls: f64,
     /// The share of unanswered writes that are sent again.
     pub resends: f64,
-    /// The share of stations that use one transaction id for everything.
-    pub fixed_ids: f64,
+    /// The ways of numbering requests from which each station draws its own.
+    pub ids: &'static [Ids],
+    /// Likewise, what a station does after each burst.
+    pub partings: &'static [Parting],
     /// How many bytes pad a write with a vendor's function.
     pub padding: usize,
     /// How long a station waits for an answer.
@@ -78,7 +89,8 @@ impl Default for Settings {
                 burst: 1,
                 polls: 0.5,
                 resends: 0.0,
-                fixed_ids: 0.0,
+                ids: &[Ids::Continuing],
+                partings: &[Parting::Stays],
                 padding: 0,
                 patience: ms(500),
             },
@@ -89,9 +101,11 @@ impl Default for Settings {
             wire_time: us(200),
             service_time: us(250),
             controller_timeout: ms(400),
+            transit_max: ms(1_000),
             window: 1,
             one_connection: false,
             fence: true,
+            raw_clock: true,
             trace: false,
         }
     }
@@ -118,7 +132,8 @@ impl Settings {
                 burst: pick(rng, &[1, 2, 5]),
                 polls: pick(rng, &[0.0, 0.3, 0.6]),
                 resends: pick(rng, &[0.0, 0.5, 0.9]),
-                fixed_ids: pick(rng, &[0.0, 0.5]),
+                ids: pick(rng, &[&ALL_IDS[..1], &ALL_IDS]),
+                partings: pick(rng, &[&ALL_PARTINGS[..1], &ALL_PARTINGS]),
                 padding: pick(rng, &[0, 0, 248]),
                 patience: between(rng, ms(30), ms(150)),
             },
@@ -128,6 +143,7 @@ impl Settings {
             wire_time: pick(rng, &[us(100), ms(1), ms(4)]),
             service_time: pick(rng, &[us(200), ms(2)]),
             controller_timeout: pick(rng, &[ms(60), ms(250)]),
+            transit_max: pick(rng, &[ms(100), ms(300), ms(1_000)]),
             window: pick(rng, &[1, 1, 4]),
             one_connection: rng.u8(..6) == 0,
             ..Self::default()

@@ -1,15 +1,15 @@
-//! Stations: open-loop clients that pipeline, time out, reconnect and resend.
+//! Stations: open-loop clients that pipeline, time out, close, reconnect and resend.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use fastrand::Rng;
 use qgate_cell::Ticket;
 
+use crate::clock::{Time, between, ms, us};
 use crate::env::{Action, trace};
 use crate::history::Request;
-use crate::process::Input;
-use crate::settings::{NODE_NAMES, Settings};
+use crate::settings::{Settings, pick};
 use crate::world::World;
 use crate::{NODES, NodeIndex};
 
@@ -18,22 +18,38 @@ const WRITE_REGISTER: u8 = 6;
 const WRITE_REGISTERS: u8 = 16;
 const VENDOR_FUNCTION: u8 = 0x41;
 
+/// How a station numbers its requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ids {
+    /// It counts on from one connection to the next.
+    Continuing,
+    /// It counts from 1 on each connection.
+    Afresh,
+    /// It uses one transaction id for everything.
+    Constant,
+}
+
+/// What a station does with its connection once it has sent a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parting {
+    /// It keeps the connection for the next.
+    Stays,
+    /// It closes, without waiting for the answer.
+    Closes,
+    /// It shuts down its sending side, and reads on.
+    HalfCloses,
+}
+
 /// A client of one controller.
 pub(crate) struct Station {
     home: NodeIndex,
     controller: usize,
-    fixed_id: bool,
-    connection: Option<Connection>,
+    ids: Ids,
+    parting: Parting,
+    connection: Option<usize>,
     transaction: u16,
     port: u16,
     last_write: Option<Arc<[u8]>>,
-}
-
-#[derive(Clone, Copy)]
-struct Connection {
-    id: u64,
-    process: usize,
-    last_transaction: Option<u16>,
 }
 
 impl Station {
@@ -44,7 +60,8 @@ impl Station {
             .map(|(controller, home)| Self {
                 home,
                 controller,
-                fixed_id: rng.f64() < settings.load.fixed_ids,
+                ids: pick(rng, settings.load.ids),
+                parting: pick(rng, settings.load.partings),
                 connection: None,
                 transaction: 0,
                 port: 0,
@@ -52,16 +69,6 @@ impl Station {
             })
             .collect()
     }
-
-    pub(crate) fn is_on(&self, connection: u64) -> bool {
-        self.connection.is_some_and(|open| open.id == connection)
-    }
-}
-
-/// The station that a request came from.
-pub(crate) fn station_of(request: &Request) -> usize {
-    let SocketAddr::V4(source) = request.source else { unreachable!("stations use IPv4") };
-    source.ip().to_bits() as usize & 0xffff
 }
 
 impl World {
@@ -77,22 +84,30 @@ impl World {
         self.send_at_home(node, controller, self.poll_pdu())
     }
 
-    /// Closes the connection on which a request was sent, so that its answer can't be delivered.
-    pub fn abandon(&mut self, request: usize) {
-        self.env.stations[station_of(&self.env.history.requests[request])].connection = None;
+    /// Has a request's station send a new command with the same bytes.
+    pub fn repeat(&mut self, request: usize) -> Option<usize> {
+        self.send(self.station_of(request), None, self.env.history.requests[request].pdu.clone())
+    }
+
+    /// Has a request's station leave the connection that it was sent on.
+    pub fn part(&mut self, request: usize, parting: Parting) {
+        let connection = self.env.history.requests[request].connection();
+        let state = &mut self.env.connections[connection];
+        state.is_read &= parting != Parting::Closes;
+        let current = &mut self.env.stations[state.station].connection;
+        current.take_if(|current| *current == connection && parting != Parting::Stays);
     }
 
     /// Sends a write again, with the same transaction id and bytes.
     pub fn resend(&mut self, request: usize) -> Option<usize> {
         let first = &self.env.history.requests[request];
-        self.send(station_of(first), first.ticket.transaction, first.pdu.clone())
+        self.send(self.station_of(request), Some(first.ticket.transaction), first.pdu.clone())
     }
 
-    /// The same, over a new connection to the node on `node`.
+    /// The same, over a new connection to `node`.
     pub fn resend_through(&mut self, node: NodeIndex, request: usize) -> Option<usize> {
-        let station = station_of(&self.env.history.requests[request]);
-        let id = self.env.history.requests.len() as u64;
-        self.env.stations[station].connection = Some(self.connect(node, id)?);
+        let station = self.station_of(request);
+        self.env.stations[station].connection = Some(self.connect(station, node)?);
         self.resend(request)
     }
 
@@ -106,22 +121,51 @@ impl World {
         if !self.loaded {
             return;
         }
-        let fixed_id = self.env.stations[station].fixed_id;
-        for _ in 0..if fixed_id { 1 } else { self.env.rng.usize(1..=self.env.settings.load.burst) }
-        {
+        let Station { ids, parting, .. } = self.env.stations[station];
+        let most = if ids == Ids::Constant { 1 } else { self.env.settings.load.burst };
+        let mut last = None;
+        for _ in 0..self.env.rng.usize(1..=most) {
             let pdu = self.draw_pdu(station);
-            self.send_new(station, pdu);
+            last = self.send(station, None, pdu);
+        }
+        last.into_iter().for_each(|request| self.part(request, parting));
+    }
+
+    /// Has the stations of a process that has died see their connections reset.
+    pub(crate) fn notice_resets(&mut self, process: usize) {
+        let current = self.env.stations.iter().filter_map(|station| station.connection);
+        for connection in current.collect::<Vec<_>>() {
+            let state = &self.env.connections[connection];
+            if state.process == process {
+                let noticed = self.env.now + between(&mut self.env.rng, us(100), ms(10));
+                let mut waiting = state.requests.clone();
+                waiting.retain(|&request| self.awaits_answer(request));
+                for request in waiting {
+                    self.env.at(noticed, Action::GiveUp { request });
+                }
+            }
         }
     }
 
     pub(crate) fn give_up(&mut self, request: usize) {
-        let unanswered = !self.env.history.requests[request].heard;
-        if unanswered && self.loaded && self.env.chance(self.env.settings.load.resends) {
-            if self.env.rng.bool() {
-                self.abandon(request);
-            }
+        if !self.awaits_answer(request) || !self.loaded {
+            return;
+        }
+        self.env.history.requests[request].given_up = true;
+        let parting = pick(&mut self.env.rng, &[Parting::Stays, Parting::Closes]);
+        self.part(request, parting);
+        if self.env.chance(self.env.settings.load.resends) {
             self.resend(request);
         }
+    }
+
+    fn awaits_answer(&self, request: usize) -> bool {
+        let sent = &self.env.history.requests[request];
+        sent.is_write && !sent.heard && !sent.given_up
+    }
+
+    fn station_of(&self, request: usize) -> usize {
+        self.env.connections[self.env.history.requests[request].connection()].station
     }
 
     /// Writes fall on a few registers, so that some overlap and some don't, and often repeat.
@@ -157,68 +201,68 @@ impl World {
         controller: usize,
         pdu: Arc<[u8]>,
     ) -> Option<usize> {
-        let station = 3 * controller + node;
-        let at_home = |open: &Connection| self.env.history.processes[open.process].node == node;
-        self.env.stations[station].connection.take_if(|open| !at_home(open));
-        self.send_new(station, pdu)
+        let (station, env) = (3 * controller + node, &mut self.env);
+        let node_of = |open: usize| env.history.processes[env.connections[open].process].node;
+        env.stations[station].connection.take_if(|open| node_of(*open) != node);
+        self.send(station, None, pdu)
     }
 
-    fn send_new(&mut self, station: usize, pdu: Arc<[u8]>) -> Option<usize> {
-        let state = &mut self.env.stations[station];
-        state.transaction += u16::from(!state.fixed_id);
-        let transaction = state.transaction;
-        self.send(station, transaction, pdu)
-    }
-
-    fn send(&mut self, station: usize, transaction: u16, pdu: Arc<[u8]>) -> Option<usize> {
-        let ticket = |connection| Ticket { connection, transaction, unit: 1, function: pdu[0] };
-        let number = self.env.history.requests.len();
-        // A client can't tell apart two answers to one ticket, so it reconnects instead.
-        let usable = self.env.stations[station].connection.filter(|open| {
-            let process = self.process(open.process).filter(|process| !process.leaving);
-            process.is_some_and(|process| !process.owes(ticket(open.id), &self.env.history))
-        });
-        let home = self.env.stations[station].home;
-        let mut connection = usable.or_else(|| self.connect(home, number as u64))?;
-        let previous = connection.last_transaction.replace(transaction);
+    /// Sends a request under the transaction id of the one that it resends, or else the next id.
+    fn send(&mut self, station: usize, resent: Option<u16>, pdu: Arc<[u8]>) -> Option<usize> {
+        let state = &self.env.stations[station];
+        let next = state.transaction + u16::from(state.ids != Ids::Constant);
+        let ticket = |connection: usize, transaction| Ticket {
+            connection: connection as u64,
+            transaction,
+            unit: 1,
+            function: pdu[0],
+        };
+        let usable =
+            state.connection.filter(|&open| self.can_carry(ticket(open, resent.unwrap_or(next))));
+        let (connection, next) = match (usable, state.ids) {
+            (Some(open), _) => (open, next),
+            (None, Ids::Afresh) => (self.connect(station, state.home)?, 1),
+            (None, _) => (self.connect(station, state.home)?, next),
+        };
+        let ticket = ticket(connection, resent.unwrap_or(next));
         let state = &mut self.env.stations[station];
         state.connection = Some(connection);
+        state.transaction = if resent.is_some() { state.transaction } else { next };
         state.port = state.port.checked_add(1).expect("a station sends fewer than 65,536 requests");
+
+        let (open, requests) = (&self.env.connections[connection], &self.env.history.requests);
+        let first = open.requests.first().map_or(ticket, |&first| requests[first].ticket);
+        let (number, process) = (requests.len(), open.process);
         let request = Request {
-            arrived: self.env.now,
-            process: connection.process,
+            sent: self.env.now,
+            arrived: Time::MAX,
+            process,
             source: (Ipv4Addr::from_bits(10 << 24 | station as u32), state.port).into(),
-            ticket: ticket(connection.id),
-            ids_advance: previous.is_some_and(|previous| previous != transaction),
+            ticket,
+            earlier: u32::try_from(open.requests.len()).expect("a bounded run"),
+            first_transaction: first.transaction,
             controller: state.controller,
             is_write: pdu[0] != READ_REGISTERS,
             pdu,
             taken: false,
             replies: Vec::new(),
             heard: false,
+            given_up: false,
         };
-        let name = NODE_NAMES[self.env.history.processes[request.process].node];
-        trace!(
-            self.env,
-            "request {number} from {} reaches {name}: {:02x?}", request.source, request.pdu
-        );
+        trace!(self.env, "request {number} is sent as {ticket:?}");
         if request.is_write {
             self.env.after(self.env.settings.load.patience, Action::GiveUp { request: number });
         }
-        let (now, ticket) = (self.env.now, request.ticket);
         self.env.history.requests.push(request);
-        let process = self.process_mut(connection.process)?;
-        process.tickets.insert(ticket, number);
-        let arrival = process.caller.clock.read(now);
-        self.give(connection.process, Input::Request { number, arrival });
+        self.process_mut(process)?.tickets.insert(ticket, number);
+        self.enqueue(connection, number);
         Some(number)
     }
 
-    /// Connects to the node on `node`, or else to the next that is listening.
-    fn connect(&self, node: NodeIndex, id: u64) -> Option<Connection> {
-        let mut running =
-            (0..3).filter_map(|step| self.machines[(node + step) % 3].process.as_ref());
-        let process = running.find(|process| !process.leaving)?.caller.process;
-        Some(Connection { id, process, last_transaction: None })
+    /// A client can't tell apart two answers to one ticket, so it reconnects instead.
+    fn can_carry(&self, ticket: Ticket) -> bool {
+        let open = &self.env.connections[ticket.connection as usize];
+        let process = self.process(open.process).filter(|process| !process.leaving);
+        !open.is_reset && process.is_some_and(|process| !process.owes(ticket, &self.env.history))
     }
 }

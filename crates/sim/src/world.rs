@@ -7,7 +7,7 @@ use qgate_cell::{CellStatus, Phase};
 
 use crate::clock::{Time, ms, us};
 use crate::env::{Action, Env, trace};
-use crate::fault::Interruption;
+use crate::fault::{Fault, Interruption, Moment};
 use crate::field::Caller;
 use crate::history::{History, Stop};
 use crate::machine::Machine;
@@ -147,16 +147,25 @@ impl World {
     /// power failed or the link is cut.
     pub(crate) fn stop(&mut self, machine: usize, how: Stop, span: Duration) {
         let host = &mut self.machines[machine];
-        let (node, was_running) = (host.node, host.process.is_some());
+        let (node, stopped) = (host.node, host.process.as_ref().map(|running| running.caller));
         host.stop(&mut self.env, how);
         host.down_until = host.down_until.max(self.env.now + span);
         self.env.at(host.down_until, Action::Start(node));
-        for peer in others(node).into_iter().filter(|_| was_running && how != Stop::PowerCut) {
+        let fault = if how == Stop::PowerCut { Fault::PowerCut } else { Fault::Kill };
+        self.env.history.faults.push((fault(node, Moment::Now), self.env.now..host.down_until));
+        if how == Stop::PowerCut {
+            return host.off_until = host.down_until;
+        }
+        let Some(stopped) = stopped else { return };
+        self.notice_resets(stopped.process);
+        for peer in others(node) {
             if let Some(process) = &self.machines[peer].process
                 && !self.env.network.is_cut(node, peer, self.env.now)
             {
                 let (process, input) = (process.caller.process, Input::LinkDown { peer: node });
-                self.env.after(self.env.settings.links.latency, Action::Input { process, input });
+                let arrival = self.env.now + self.env.settings.links.latency;
+                let arrival = arrival.max(self.env.network.held_until(node, peer));
+                self.env.at(arrival, Action::Input { process, input });
             }
         }
     }
@@ -168,6 +177,8 @@ impl World {
                 trace!(self.env, "machine {machine} pauses for {span:?}");
                 if let Some(process) = &mut self.machines[machine].process {
                     process.paused_until = process.paused_until.max(self.env.now + span);
+                    let fault = Fault::Pause(process.caller.node, Moment::Now);
+                    self.env.history.faults.push((fault, self.env.now..process.paused_until));
                 }
             }
         }
@@ -212,6 +223,10 @@ impl World {
             Action::Scrap { process } => self.scrap(process),
             Action::Declare { lost, during } => self.declare(lost, during),
             Action::Burst { station } => self.burst(station),
+            Action::Transmit { connection, timeout } => self.transmit(connection, timeout),
+            Action::KeepaliveExpires(node) => self.expire_keepalive(node),
+            Action::Probe(probe) => self.deliver_probe(probe),
+            Action::EndSlew(node) => self.slew(node, 0),
             Action::GiveUp { request } => self.give_up(request),
             Action::Field(action) => self.env.handle_field(action),
         }
@@ -219,6 +234,10 @@ impl World {
 
     fn deliver(&mut self, sender: Caller, to: NodeIndex, bytes: Vec<u8>) {
         let (from, now) = (sender.node, self.env.now);
+        let stall_end = self.env.network.cable_stalled_until[to];
+        if now < stall_end {
+            return self.env.at(stall_end, Action::Packet { from: sender, to, bytes });
+        }
         let replaced = (3..self.machines.len()).find(|&at| self.machines[at].is_awake(now));
         let mut machine = to;
         if let Some(replaced) = replaced {

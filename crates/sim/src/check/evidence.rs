@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 
 use qgate_chain::{Outcome, Record, Write, WriteRef};
 
+use crate::NodeIndex;
+use crate::fault::Fault;
 use crate::history::{Cell, Delivery, History, Request, Stop};
+use crate::settings::node_named;
 
 pub(super) struct Evidence<'a> {
     pub(super) history: &'a History,
@@ -26,6 +29,10 @@ pub(super) struct Logged<'a> {
     /// Its first arrival at the controller, with its place among all deliveries.
     pub(super) delivery: Option<(usize, &'a Delivery)>,
     pub(super) outcomes: Vec<Outcome<&'a [u8]>>,
+    /// The index of the record that holds its last outcome.
+    pub(super) settled_at: Option<u64>,
+    /// The node that appended it.
+    pub(super) appender: Option<NodeIndex>,
 }
 
 impl<'a> Evidence<'a> {
@@ -66,6 +73,32 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// Whether a request was logged as a resend.
+    pub(super) fn is_absorbed(&self, request: usize) -> bool {
+        let record = |&(cell, index): &(usize, u64)| self.records[cell][index as usize];
+        matches!(self.places[request].first().map(record), Some(Record::Resend { .. }))
+    }
+
+    /// Whether a write met a stall that the promise of order assumes away. That is one beyond
+    /// `transit_max`, or one of the controllers' path alone while the appender falls silent.
+    pub(super) fn defeats_order(&self, logged: &Logged<'_>) -> bool {
+        let (Some((_, request)), Some((_, got))) = (logged.request, logged.delivery) else {
+            return false;
+        };
+        let (history, in_transit) = (self.history, got.sent..got.arrived);
+        let is_on_path = |(fault, _)| matches!(fault, Fault::StallPath(_));
+        let is_probed = |&(node, at): &_| Some(node) == logged.appender && in_transit.contains(&at);
+        let transit_end = request.arrived + history.deadline + history.transit_max;
+        // The engine counts from the last moment at which the write could leave.
+        let is_too_long =
+            got.arrived > transit_end - history.deadline / 5 - history.transit_max / 100;
+        got.stalled
+            && (is_too_long
+                || history.faults_in(in_transit.clone()).any(is_on_path)
+                    && history.may_have_silence(in_transit.clone())
+                    && history.probes.iter().any(is_probed))
+    }
+
     /// Each logged write that reached a controller, with its request.
     pub(super) fn forwarded(&self) -> impl Iterator<Item = (usize, &'a Request, &'a Delivery)> {
         self.writes.values().filter_map(|logged| {
@@ -82,6 +115,7 @@ impl<'a> Evidence<'a> {
 
     fn read_chain(&mut self, cell: usize, sources: &HashMap<SocketAddr, usize>) {
         let chain = self.history.cells[cell].chain();
+        let mut appender = None;
         for ((index, record), entry) in (0..).zip(&self.records[cell]).zip(chain) {
             let mut place = |station| {
                 let number = *sources.get(&station)?;
@@ -92,16 +126,25 @@ impl<'a> Evidence<'a> {
                 Record::Write(write) => {
                     let id = WriteRef { index, tag: entry.hash.tag() };
                     let request = place(write.station);
-                    let logged =
-                        Logged { id, write, request, delivery: None, outcomes: Vec::new() };
+                    let logged = Logged {
+                        id,
+                        write,
+                        request,
+                        delivery: None,
+                        outcomes: Vec::new(),
+                        settled_at: None,
+                        appender,
+                    };
                     self.writes.insert((cell, index), logged);
                 }
                 Record::Resend { station, .. } => drop(place(station)),
-                Record::Outcomes(list) => list.for_each(|(index, outcome)| {
-                    self.writes
-                        .entry((cell, index))
-                        .and_modify(|write| write.outcomes.push(outcome));
+                Record::Outcomes(list) => list.for_each(|(of, outcome)| {
+                    self.writes.entry((cell, of)).and_modify(|write| {
+                        write.outcomes.push(outcome);
+                        write.settled_at = Some(index);
+                    });
                 }),
+                Record::Term { leader, .. } => appender = node_named(leader),
                 _ => {}
             }
         }

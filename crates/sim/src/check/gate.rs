@@ -1,16 +1,24 @@
 //! What reached the controllers, and whether the plant kept going.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Evidence, Finding, ensure};
-use crate::clock::ms;
+use crate::clock::{Time, ms};
+use crate::fault::Fault;
 
 /// How soon after the last fault every node must take writes again. A node that needs a peer's
 /// history asks once a second.
 const RECOVERY_MAX: Duration = ms(2_500);
 /// What an engine at rest may hold for each cell.
 const HEAP_BYTES_PER_CELL_MAX: u64 = 2 << 20;
+/// How much log may wait for a slow disk: the engine's 8 MiB, and what one turn adds.
+const UNFLUSHED_BYTES_MAX: usize = 9 << 20;
+/// No command outlives a cut of its node's own cable that lasts this long,
+const CABLE_CUT: Duration = ms(300);
+/// or a cut anywhere that lasts this long.
+const ANY_CUT: Duration = ms(3_000);
 
 pub(super) fn flushed_first(evidence: &Evidence<'_>) -> Finding {
     for delivery in &evidence.history.deliveries {
@@ -26,17 +34,50 @@ pub(super) fn flushed_first(evidence: &Evidence<'_>) -> Finding {
 
 pub(super) fn never_late(evidence: &Evidence<'_>) -> Finding {
     for (number, request, delivery) in evidence.forwarded() {
-        let took = delivery.arrived - request.arrived;
+        // Nothing can call back a packet that lies in a stalled link.
+        let end = if delivery.stalled { delivery.sent } else { delivery.arrived };
+        let took = end - request.arrived;
         ensure!(took <= evidence.history.deadline, "request {number} arrived after {took:?}");
     }
     Ok(())
 }
 
+pub(super) fn no_stale_backlog(evidence: &Evidence<'_>) -> Finding {
+    let history = evidence.history;
+    for (number, request, _) in evidence.forwarded().filter(|(_, it, _)| it.sent < it.arrived) {
+        let own = history.processes[request.process].node;
+        // A paused process can't watch its cable.
+        let is_watching = |cut: &Range<Time>| {
+            let mut faults = history.faults_in(cut.clone());
+            !faults.any(|(fault, _)| matches!(fault, Fault::Pause(node, _) if node == own))
+        };
+        for (fault, cut) in history.faults_in(request.sent..request.arrived) {
+            let least = match fault {
+                Fault::Unplug(node) | Fault::StallCable(node) if node == own => {
+                    if is_watching(cut) { CABLE_CUT } else { ANY_CUT }
+                }
+                Fault::CutStations(node) if node == own => ANY_CUT,
+                _ => continue,
+            };
+            let is_stale = cut.end - cut.start >= least
+                && request.sent < cut.end
+                && cut.start < request.arrived;
+            ensure!(!is_stale, "request {number} ran after lying through {fault:?} in {cut:?}");
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn chain_order(evidence: &Evidence<'_>) -> Finding {
-    let mut newest = HashMap::new();
+    let (mut newest, mut seen) = (HashMap::new(), HashSet::new());
     for delivery in &evidence.history.deliveries {
         let Some(write) = delivery.write else { continue };
         let (controller, index) = (delivery.controller, write.index);
+        ensure!(seen.insert((controller, index)), "plc{controller} got record {index} twice");
+        let logged = evidence.writes.get(&(delivery.cell, index));
+        if logged.is_some_and(|logged| evidence.defeats_order(logged)) {
+            continue;
+        }
         let before = newest.insert(controller, index);
         ensure!(before < Some(index), "plc{controller} got record {index} after {before:?}");
     }
@@ -58,6 +99,12 @@ pub(super) fn progress(evidence: &Evidence<'_>) -> Finding {
     ensure!(took.is_some(), "writes were never served again");
     ensure!(took <= Some(RECOVERY_MAX), "writes were served again only after {took:?}");
     ensure!(history.agreed_at.is_some(), "the nodes never came to rest");
+    Ok(())
+}
+
+pub(super) fn bounded_log(evidence: &Evidence<'_>) -> Finding {
+    let most = evidence.history.processes.iter().map(|process| process.unflushed_bytes_max).max();
+    ensure!(most <= Some(UNFLUSHED_BYTES_MAX), "{most:?} bytes of log waited for a disk");
     Ok(())
 }
 

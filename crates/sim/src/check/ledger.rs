@@ -49,7 +49,7 @@ pub(super) fn logged_once(evidence: &Evidence<'_>) -> Finding {
 }
 
 pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
-    for Logged { id, write, request, delivery, outcomes } in evidence.writes.values() {
+    for Logged { id, write, request, delivery, outcomes, .. } in evidence.writes.values() {
         let index = id.index;
         let well_ordered = matches!(outcomes[..], [] | [_])
             || matches!(outcomes[..], [Outcome::InDoubt, last] if last.is_final());
@@ -112,6 +112,36 @@ pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {
     let mut owed = unlogged.iter().filter(|(_, request)| evidence.is_owed(request));
     let uncounted = owed.nth(counted).map(|(number, _)| number);
     ensure!(uncounted.is_none(), "request {uncounted:?} is neither logged nor counted");
+    Ok(())
+}
+
+/// A node's counters die with it, so they may fall short of the truth after a crash. They never
+/// exceed it.
+pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
+    let history = evidence.history;
+    let counters = || history.processes.iter().flat_map(|process| &process.counters);
+    let drops = counters().map(|it| it.refused + it.dropped.iter().sum::<u64>()).sum::<u64>();
+    let (mut forwarded, mut resends, mut dropped) = (0, 0, 0);
+    for (number, _) in history.requests.iter().enumerate().filter(|(_, it)| it.is_write && it.taken)
+    {
+        match evidence.write_of(number).and_then(|logged| logged.delivery) {
+            Some(_) => forwarded += 1,
+            None if evidence.is_absorbed(number) => resends += 1,
+            None => dropped += 1,
+        }
+    }
+    let doubts = evidence.writes.values().filter(|it| it.outcomes.contains(&Outcome::InDoubt));
+    let doubts = doubts.count() as u64;
+    let is_exact = history.processes.iter().all(|process| process.stop.is_none());
+    for (name, counted, truth, unsure) in [
+        ("forwarded writes", counters().map(|it| it.forwarded).sum(), forwarded, doubts),
+        ("resends", counters().map(|it| it.resends).sum(), resends, 0),
+        ("drops", drops, dropped, doubts),
+        ("doubts", counters().map(|it| it.in_doubt).sum(), doubts, 0),
+    ] {
+        let least = if is_exact { truth.saturating_sub(unsure) } else { 0 };
+        ensure!((least..=truth).contains(&counted), "{counted} {name} are counted, of {truth}");
+    }
     Ok(())
 }
 

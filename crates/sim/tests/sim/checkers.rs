@@ -3,9 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use qgate_cell::Reply;
-use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record};
+use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, WriteRef};
 use qgate_sim::check::Promise;
-use qgate_sim::history::{Entry, Request};
+use qgate_sim::history::{Delivery, Entry, Request};
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
 use crate::{A, B, logged, passes, plant, write};
@@ -93,6 +93,11 @@ fn forked_cut_or_altered_chain() {
 fn writes_out_of_order_or_twice() {
     breaks(Promise::ChainOrder, |history| history.deliveries.swap(0, 1));
     breaks(Promise::ChainOrder, |history| {
+        history.deliveries[0].stalled = true;
+        history.deliveries[0].arrived += history.transit_max * 9 / 10;
+        history.deliveries.swap(0, 1);
+    });
+    breaks(Promise::ChainOrder, |history| {
         history.deliveries.insert(0, history.deliveries[0].clone())
     });
 }
@@ -161,37 +166,93 @@ fn connection_out_of_order() {
     breaks(Promise::ConnectionOrder, |history| history.requests.swap(0, 1));
 }
 
+/// Has request 1's station send it again on a new connection, and returns the new request.
+fn resend(history: &mut History) -> &mut Request {
+    let mut again = history.requests[1].clone();
+    again.source.set_port(u16::MAX);
+    again.ticket.connection = u64::MAX;
+    (again.earlier, again.arrived) = (0, again.arrived + ms(100));
+    history.requests.push(again);
+    history.requests.last_mut().unwrap()
+}
+
+/// The same after request 1's node has died without replying.
+fn resend_after_a_crash(history: &mut History) -> &mut Request {
+    let first = &mut history.requests[1];
+    first.replies.clear();
+    history.processes[first.process].stopped_at = Some(first.arrived);
+    resend(history)
+}
+
+/// Logs the newest request as a resend of request 1.
+fn absorb(history: &mut History) {
+    let (of, first) = logged(history, 1).unwrap();
+    let station = history.requests.last().unwrap().source;
+    let resend = Record::Resend { origin: first.origin, time: first.time, station, of };
+    append(history, resend.to_body());
+}
+
 #[test]
 fn new_command_taken_for_a_resend() {
-    // The first has another transaction id. The second repeats request 0 after request 1 undid it.
-    for repeated in [1, 0] {
-        breaks(Promise::Resends, |history| {
-            let mut again = Request { ids_advance: true, ..history.requests[repeated].clone() };
-            again.source.set_port(u16::MAX);
-            let (of, first) = logged(history, 0).unwrap();
-            let resend = Record::Resend {
-                origin: first.origin,
-                time: first.time,
-                station: again.source,
-                of,
-            };
-            append(history, resend.to_body());
-            history.requests.push(again);
+    let mut lawful = CLEAN.clone();
+    resend_after_a_crash(&mut lawful);
+    absorb(&mut lawful);
+    Promise::OnlyResendsAbsorbed.check(&lawful).unwrap();
+
+    let flaws: [fn(&mut History); 5] = [
+        |history| _ = resend(history),
+        |history| resend_after_a_crash(history).ticket.transaction += 1,
+        |history| resend_after_a_crash(history).arrived += ms(12_000),
+        |history| {
+            let ticket = history.requests[1].ticket;
+            resend_after_a_crash(history).ticket = ticket;
+        },
+        |history| {
+            history.requests[1].first_transaction = resend_after_a_crash(history).ticket.transaction
+        },
+    ];
+    for flaw in flaws {
+        breaks(Promise::OnlyResendsAbsorbed, |history| {
+            flaw(history);
+            absorb(history);
         });
     }
 }
 
 #[test]
-fn resend_taken_for_a_new_command() {
-    breaks(Promise::LinkedResends, |history| {
-        history.requests[0].ids_advance = true;
-        let mut again = history.requests[0].clone();
-        again.source.set_port(u16::MAX);
-        let (_, first) = logged(history, 0).unwrap();
-        let write = Record::Write(qgate_chain::Write { station: again.source, ..first });
-        append(history, write.to_body());
-        history.requests.push(again);
+fn resend_carried_out_again() {
+    breaks(Promise::ResendsRunOnce, |history| {
+        let station = resend_after_a_crash(history).source;
+        let (_, first) = logged(history, 1).unwrap();
+        append(history, Record::Write(qgate_chain::Write { station, ..first }).to_body());
+        let chain = history.cells[0].chain();
+        let (index, tag) = (chain.len() as u64 - 1, chain.last().unwrap().hash.tag());
+        let write = Some(WriteRef { index, tag });
+        history.deliveries.push(Delivery { write, ..history.deliveries[1].clone() });
     });
+}
+
+#[test]
+fn write_that_lay_through_a_cut() {
+    for (cut, span) in [(Fault::Unplug(B), ms(300)), (Fault::CutStations(B), ms(3_000))] {
+        breaks(Promise::NoStaleBacklog, |history| {
+            let sent = history.requests[0].sent;
+            history.requests[0].arrived = sent + span;
+            history.faults.push((cut, sent..sent + span));
+        });
+    }
+}
+
+#[test]
+fn write_counted_twice_or_never() {
+    breaks(Promise::CountedOnce, |history| history.processes[B].counters[0].refused += 1);
+    breaks(Promise::CountedOnce, |history| history.processes[A].counters[0].forwarded -= 1);
+}
+
+#[test]
+fn log_that_piles_up() {
+    assert!(CLEAN.processes.iter().all(|process| process.unflushed_bytes_max > 0));
+    breaks(Promise::BoundedLog, |history| history.processes[A].unflushed_bytes_max = 10 << 20);
 }
 
 #[test]

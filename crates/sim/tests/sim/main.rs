@@ -1,6 +1,8 @@
 //! Scripted faults, a fixed set of random ones, and proof that each checker can fail.
 
+mod backlogs;
 mod checkers;
+mod clocks;
 mod failover;
 mod health;
 mod model;
@@ -8,6 +10,7 @@ mod outcomes;
 mod recovery;
 mod resends;
 mod seeds;
+mod stalls;
 
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 use qgate_cell::Reply;
 use qgate_chain::{DropReason, Record};
+use qgate_sim::check::Promise;
 use qgate_sim::{Fault, Load, Moment, Settings, ms, us};
 
 use crate::{A, B, C, FOR_GOOD, deliveries, on_one_cell, outcomes, passes, plant, records, write};
@@ -99,6 +100,35 @@ fn long_outage_is_counted_in_bounded_memory() {
     world.set_loaded(true);
     world.run_for(ms(3_000));
     assert!(records(&passes(world)).any(|(_, record)| matches!(record, Record::Refused { .. })));
+}
+
+#[test]
+#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
+fn each_drop_is_counted_once() {
+    let now = Moment::Now;
+    let lost_quorum = [Fault::Pause(A, now), Fault::Pause(B, now)];
+    for faults in [&lost_quorum[..], &[Fault::Pause(C, now)], &[Fault::Isolate(A)]] {
+        on_one_cell(|mut world| {
+            world.set_loaded(true);
+            faults.iter().for_each(|&fault| world.inject(fault, ms(1_000)));
+            world.run_for(ms(1_500));
+            Promise::CountedOnce.check(&passes(world)).unwrap();
+        });
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
+fn log_of_a_leader_whose_disk_stalls_is_bounded() {
+    let usual = Settings::default();
+    let load = Load { gap: us(600), polls: 0.0, padding: 248, ..usual.load };
+    let mut world = plant(Settings { load, service_time: us(20), ..usual }, 0);
+    // Neither follower can take the lead over, and the two can commit without the leader's disk.
+    world.inject(Fault::CutLink(B, C), FOR_GOOD);
+    world.inject(Fault::StallDisk(A), FOR_GOOD);
+    world.set_loaded(true);
+    world.run_for(ms(9_000));
+    Promise::BoundedLog.check(&passes(world)).unwrap();
 }
 
 #[test]

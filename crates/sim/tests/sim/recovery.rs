@@ -153,6 +153,20 @@ fn declaring_a_node_lost_is_refused_while_a_survivor_is_empty() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
+fn two_empty_disks_wait_for_an_operator() {
+    on_one_cell(|mut world| {
+        assert!(forwards(&mut world, A));
+        world.inject(Fault::Kill(A, Moment::Now), ms(300));
+        world.run_for(ms(100));
+        assert!(forwards(&mut world, B));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::Wipe(node), ms(10)));
+        world.run_for(ms(3_000));
+        assert!(NODES.into_iter().all(|node| !forwards(&mut world, node)));
+    });
+}
+
+#[test]
 fn running_node_cannot_be_declared_lost() {
     on_one_cell(|mut world| {
         world.inject(Fault::DeclareLost(A), ms(100));

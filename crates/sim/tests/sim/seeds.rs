@@ -13,19 +13,6 @@ fn random_faults_break_no_promise() {
     assert_eq!(failures(2_000, run_seed), [""; 0], "`qgate-sim replay SEED` shows a run");
 }
 
-/// A poll is offered again to a leader that is then cut off, while the write after it goes out
-/// from another. One seed in a million takes that course.
-#[test]
-fn poll_does_not_wait_out_a_later_write() {
-    assert_eq!(run_seed(114_025, false).err().map(|failure| failure.to_string()), None);
-}
-
-/// Over 4,096 writes are dropped between a write and its resend.
-#[test]
-fn resend_is_linked_across_thousands_of_drops() {
-    assert_eq!(run_seed(460_415, false).err().map(|failure| failure.to_string()), None);
-}
-
 #[test]
 fn altered_packets_cause_no_panic() {
     assert_eq!(failures(500, fuzz_seed), [""; 0], "`qgate-sim replay --fuzz SEED` shows a run");

@@ -1,0 +1,112 @@
+//! The stations' TCP connections to the nodes, with the backlogs that a cut leaves in them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
+use qgate_cell::Instant;
+
+use crate::NodeIndex;
+use crate::clock::{Time, between, ms};
+use crate::env::{Action, trace};
+use crate::process::Input;
+use crate::settings::NODE_NAMES;
+use crate::world::World;
+
+/// Linux's least retransmission timeout. It doubles with each try.
+const RETRANSMIT_AFTER: Duration = ms(200);
+/// Far below Linux's limit of two minutes, to keep runs short.
+const RETRANSMIT_AFTER_MAX: Duration = ms(3_200);
+
+/// A station's connection to one process.
+pub(crate) struct Connection {
+    pub(crate) station: usize,
+    pub(crate) process: usize,
+    /// When it was accepted, on the node's clock.
+    pub(crate) opened_at: Instant,
+    /// Every request that was sent on it.
+    pub(crate) requests: Vec<usize>,
+    /// Whether the station still reads from it.
+    pub(crate) is_read: bool,
+    /// Whether the node has reset it.
+    pub(crate) is_reset: bool,
+    /// What the station's TCP has yet to deliver. Closing the connection doesn't discard it.
+    backlog: VecDeque<usize>,
+}
+
+impl World {
+    /// Connects a station to `node`, or else to the next node that answers.
+    pub(crate) fn connect(&mut self, station: usize, node: NodeIndex) -> Option<usize> {
+        let now = self.env.now;
+        let nodes = (0..3).map(|step| (node + step) % 3);
+        let mut running = nodes
+            .filter(|&node| self.env.network.stations_reach(node, now))
+            .filter_map(|node| self.machines[node].process.as_ref());
+        let caller = running.find(|process| !process.leaving)?.caller;
+        self.env.connections.push(Connection {
+            station,
+            process: caller.process,
+            opened_at: caller.clock.read(now).instant,
+            requests: Vec::new(),
+            is_read: true,
+            is_reset: false,
+            backlog: VecDeque::new(),
+        });
+        Some(self.env.connections.len() - 1)
+    }
+
+    /// Hands a request to the station's TCP.
+    pub(crate) fn enqueue(&mut self, connection: usize, request: usize) {
+        let state = &mut self.env.connections[connection];
+        state.requests.push(request);
+        state.backlog.push_back(request);
+        if state.backlog.len() == 1 {
+            self.transmit(connection, RETRANSMIT_AFTER);
+        }
+    }
+
+    /// Delivers the oldest request in a connection's backlog, or tries again after `timeout`.
+    pub(crate) fn transmit(&mut self, connection: usize, timeout: Duration) {
+        let (now, process) = (self.env.now, self.env.connections[connection].process);
+        let node = self.env.history.processes[process].node;
+        let again = |timeout| Action::Transmit { connection, timeout };
+        if self.env.network.are_stations_cut(node, now) {
+            return self.env.after(timeout, again(RETRANSMIT_AFTER_MAX.min(timeout * 2)));
+        }
+        if !self.env.network.stations_reach(node, now) {
+            return self.env.at(self.env.network.cable_stalled_until[node], again(timeout));
+        }
+        let clock = self.process(process).map(|running| running.caller.clock);
+        let state = &mut self.env.connections[connection];
+        let Some(clock) = clock.filter(|_| !state.is_reset) else { return state.backlog.clear() };
+        let number = state.backlog.pop_front().expect("only a backlog is transmitted");
+        // After a loss, TCP waits for an acknowledgement before it sends more.
+        if !state.backlog.is_empty() {
+            self.env.after(self.env.settings.links.latency, again(RETRANSMIT_AFTER));
+        }
+        let request = &mut self.env.history.requests[number];
+        request.arrived = now;
+        let (name, source, pdu) = (NODE_NAMES[node], request.source, &request.pdu);
+        trace!(self.env, "request {number} from {source} reaches {name}: {pdu:02x?}");
+        self.give(process, Input::Request { number, arrival: clock.read(now) });
+    }
+
+    /// Has the node's keepalive notice a cut from its stations that starts now, if it lasts.
+    pub(crate) fn start_keepalive_timer(&mut self, node: NodeIndex, until: Time) {
+        let silent_for = between(&mut self.env.rng, Duration::ZERO, KEEPALIVE_INTERVAL);
+        let expires = self.env.now + STATION_SILENCE_MAX - silent_for;
+        if expires < until {
+            self.env.at(expires, Action::KeepaliveExpires(node));
+        }
+    }
+
+    /// Resets the connections of a node whose stations are still out of reach.
+    pub(crate) fn expire_keepalive(&mut self, node: NodeIndex) {
+        if !self.env.network.stations_reach(node, self.env.now) {
+            trace!(self.env, "{} resets its silent stations' connections", NODE_NAMES[node]);
+            for connection in &mut self.env.connections {
+                connection.is_reset |= self.env.history.processes[connection.process].node == node;
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Commands that lay in a station's TCP during a cut.
+
+use qgate_sim::{Fault, Moment, NODES, Parting, ms};
+
+use crate::{A, B, C, deliveries, forwards, on_one_cell, passes};
+
+/// Checks whether a command that was sent into a cut of `node` runs after it.
+fn runs_after(cut: Fault, node: usize, span_ms: u64, runs: bool) {
+    for parting in [Parting::Stays, Parting::Closes] {
+        on_one_cell(|mut world| {
+            assert!(forwards(&mut world, node));
+            world.inject(cut, ms(span_ms));
+            let stale = world.write(node, 0).unwrap();
+            world.part(stale, parting);
+            world.run_for(ms(2 * span_ms + 500));
+            assert_eq!(deliveries(&passes(world), stale), usize::from(runs), "{cut:?}");
+        });
+    }
+}
+
+#[test]
+fn backlog_never_runs_after_a_cut_of_the_nodes_cable() {
+    NODES.into_iter().for_each(|node| runs_after(Fault::Unplug(node), node, 300, false));
+}
+
+#[test]
+fn backlog_never_runs_after_a_long_cut_anywhere() {
+    runs_after(Fault::CutStations(B), B, 3_000, false);
+}
+
+#[test]
+fn short_cut_costs_no_command() {
+    runs_after(Fault::CutStations(B), B, 1_000, true);
+    runs_after(Fault::Unplug(B), B, 100, true);
+}
+
+#[test]
+fn connections_outlast_a_lost_quorum() {
+    on_one_cell(|mut world| {
+        let before = world.poll(C, 0).unwrap();
+        [A, B]
+            .into_iter()
+            .for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), ms(4_000)));
+        world.run_for(ms(5_000));
+        let after = world.write(C, 0).unwrap();
+        let requests = passes(world).requests;
+        assert!(requests[after].heard);
+        assert_eq!(requests[before].connection(), requests[after].connection());
+    });
+}

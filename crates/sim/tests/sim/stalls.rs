@@ -1,0 +1,86 @@
+//! Writes that left in time, and then lay in a link or a device.
+
+use qgate_sim::{Fault, Moment, World, ms};
+
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, write};
+
+/// Has `A` send a write into a link that stalls at that very moment.
+fn write_into(world: &mut World, stall: Fault, span_ms: u64) -> usize {
+    assert!(forwards(world, A));
+    world.inject(Fault::Pause(A, Moment::BeforeWrite), ms(1));
+    let request = world.write(A, 0).unwrap();
+    let faults = world.history().faults.len();
+    while world.history().faults.len() == faults {
+        world.run_for(ms(1) / 10);
+    }
+    world.inject(stall, ms(span_ms));
+    request
+}
+
+#[test]
+#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
+fn no_write_overtakes_one_in_a_stalled_link() {
+    for stall in [Fault::StallCable(A), Fault::StallPath(A), Fault::StallSide(0)] {
+        for span_ms in [80, 300, 950] {
+            on_one_cell(|mut world| {
+                let stalled = write_into(&mut world, stall, span_ms);
+                (0..20).for_each(|_| _ = write(&mut world, C));
+                assert!(deliveries(&passes(world), stalled) <= 1);
+            });
+        }
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
+fn stalled_cable_shuts_only_the_controller_with_a_write_in_flight() {
+    on_one_cell(|mut world| {
+        write_into(&mut world, Fault::StallCable(A), 900);
+        world.run_for(ms(200));
+        let (poll, elsewhere) = (world.poll(C, 0).unwrap(), world.write(C, 1).unwrap());
+        assert!(!forwards(&mut world, C));
+        assert!([poll, elsewhere].iter().all(|&request| world.history().requests[request].heard));
+        passes(world);
+    });
+}
+
+#[test]
+#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
+fn controller_opens_at_once_if_the_silent_leaders_kernel_answers() {
+    let after = Moment::AfterWrite;
+    for (fault, answers) in [
+        (Fault::Pause(A, after), true),
+        (Fault::Kill(A, after), true),
+        (Fault::PowerCut(A, after), false),
+    ] {
+        on_one_cell(|mut world| {
+            world.inject(fault, FOR_GOOD);
+            write(&mut world, A);
+            assert_eq!(forwards(&mut world, B), answers, "{fault:?}");
+            world.run_for(ms(1_000));
+            assert!(forwards(&mut world, B));
+            passes(world);
+        });
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
+fn no_write_follows_an_unanswered_one_until_the_device_has_answered_a_read() {
+    // The write times out before its leader stops, or the stall outlasts the successor's timeout.
+    for (fault, after) in [(Fault::Shutdown(A), ms(600)), (Fault::Kill(A, Moment::Now), ms(10))] {
+        on_one_cell(|mut world| {
+            assert!(forwards(&mut world, A));
+            let wakes = world.now() + ms(3_000);
+            world.inject(Fault::StallController(0), ms(3_000));
+            world.write(A, 0);
+            world.run_for(after);
+            world.inject(fault, FOR_GOOD);
+            (0..60).for_each(|_| _ = write(&mut world, B));
+            let history = passes(world);
+            let early =
+                history.deliveries.iter().filter(|got| got.write.is_some() && got.sent < wakes);
+            assert_eq!(early.count(), 2, "{fault:?}");
+        });
+    }
+}
