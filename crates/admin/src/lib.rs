@@ -7,7 +7,7 @@
 //!
 //! | caller | transport | proves itself with | may |
 //! | --- | --- | --- | --- |
-//! | keepalived | plain HTTP | nothing | ask for `/health` and `/ready` |
+//! | health checks | plain HTTP | nothing | ask for `/health` and `/ready` |
 //! | browsers, Prometheus | TLS with the node's web certificate | the read-only key | read |
 //! | `qgate` commands | TLS with the node's pinned key | either key | read, or command |
 //! | other nodes' consoles | mutual TLS with pinned keys | their own key | read |

@@ -1,7 +1,9 @@
 //! How commands reach the admin ports of a plant.
 
+mod connector;
 mod declare;
-mod dialer;
+mod error;
+mod http;
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
@@ -9,14 +11,16 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
-use qgate_config::{KeyError, Plant, PublicKeys, Role};
+use qgate_config::{Plant, PublicKeys, Role};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
 use tokio_util::io::StreamReader;
 
 use crate::{Overview, Report};
+pub(crate) use connector::Credential;
 pub use declare::Objection;
-pub(crate) use dialer::{Credential, Dialer};
+pub use error::ClientError;
+pub(crate) use http::Dialer;
 
 /// A blocking client of every node in a plant, which threads may share. A key is sent only after
 /// the node has proved its own.
@@ -24,29 +28,6 @@ pub struct Client {
     plant: Arc<Plant>,
     dialer: Dialer,
     runtime: Arc<Detached>,
-}
-
-/// Why a node gave no useful answer.
-#[derive(Debug, thiserror::Error)]
-pub enum ClientError {
-    /// A key file on this machine can't be used.
-    #[error(transparent)]
-    Key(#[from] KeyError),
-    /// There was no connection, or it broke.
-    #[error("{0}")]
-    Unreachable(#[from] io::Error),
-    /// The node took too long.
-    #[error("no answer in time")]
-    Silent,
-    /// The node's key isn't the pinned one, or it doesn't accept ours.
-    #[error("the keys don't match: {0}")]
-    Distrust(String),
-    /// The node won't do it.
-    #[error("{0}")]
-    Refused(String),
-    /// The node failed at it.
-    #[error("{0}")]
-    Failed(String),
 }
 
 impl Client {
@@ -134,6 +115,6 @@ struct Download {
 impl Read for Download {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let read = self.body.read(buffer);
-        self.runtime.block_on(async { tokio::time::timeout(dialer::SEARCH_TIME_MAX, read).await? })
+        self.runtime.block_on(async { tokio::time::timeout(http::SEARCH_TIME_MAX, read).await? })
     }
 }

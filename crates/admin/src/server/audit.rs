@@ -10,14 +10,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 
-use super::routes::{Node, Refusal};
-use super::{Shared, lower_priority};
+use super::priority::{NICE_QUERY, lower_priority};
+use super::refusal::Refusal;
+use super::shared::{Node, Shared};
 use crate::BackendError;
 
 /// The most queries that run at once, those that follow a live chain included.
 pub(super) const QUERIES_MAX: usize = 16;
-/// A query can keep a core busy for minutes, so it gets only what nothing else wants.
-const NICE_QUERY: i32 = 19;
 const BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) async fn query(

@@ -14,19 +14,14 @@ use qgate_cell::Phase;
 use qgate_config::Cell;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
-use tokio::time::Instant;
 
-use super::listener::Channel;
-use super::routes::{Node, Refusal};
-use super::{Shared, audit};
-use crate::overview::{Reports, problems_of};
+use super::audit;
+use super::refusal::Refusal;
+use super::shared::{Channel, Node, Shared};
+use super::survey::Surveyed;
+use crate::overview::problems_of;
 use crate::report::SAMPLE_SPAN;
-use crate::{Activity, ClientError, Overview};
-
-const SURVEY_GAP_MIN: Duration = Duration::from_secs(1);
-/// A small machine runs out of packets first, so a large plant is surveyed less often.
-const SURVEY_GAP_PER_NODE: Duration = Duration::from_millis(20);
+use crate::{Activity, Overview};
 
 macro_rules! assets {
     ($($kind:literal: $($name:literal),+;)+) => {
@@ -62,32 +57,6 @@ fn to_https(headers: &HeaderMap) -> Response {
     }
 }
 
-/// The newest look at the whole plant, which all open consoles share.
-#[derive(Default)]
-pub(super) struct Survey(Mutex<Option<Arc<Surveyed>>>);
-
-struct Surveyed {
-    stale_at: Instant,
-    reports: Reports,
-    overview: Overview,
-}
-
-async fn survey(shared: &Arc<Shared>) -> Arc<Surveyed> {
-    let mut newest = shared.survey.0.lock().await;
-    if let Some(fresh) = newest.as_ref().filter(|survey| survey.stale_at > Instant::now()) {
-        return fresh.clone();
-    }
-    let identity = shared.identity();
-    let (plant, me) = (&identity.plant, &identity.node.name);
-    let others = plant.nodes.iter().map(|node| &*node.name).filter(|name| name != me);
-    let (mut reports, mine) =
-        tokio::join!(identity.dialer.get_all(others, "/api/node"), shared.monitor.report());
-    reports.insert(me.clone(), mine.map_err(|error| ClientError::Failed(error.to_string())));
-    let gap = SURVEY_GAP_MIN.max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32);
-    let overview = Overview::new(plant, &reports);
-    newest.insert(Arc::new(Surveyed { stale_at: Instant::now() + gap, reports, overview })).clone()
-}
-
 pub(super) async fn plant(State(shared): Node) -> Response {
     #[derive(Serialize)]
     struct Page<'a> {
@@ -96,7 +65,7 @@ pub(super) async fn plant(State(shared): Node) -> Response {
         #[serde(flatten)]
         overview: &'a Overview,
     }
-    let (survey, identity) = (survey(&shared).await, shared.identity());
+    let (survey, identity) = (shared.survey().await, shared.identity());
     let deadline_ms = identity.plant.deadline.as_millis();
     Json(Page { served_by: &identity.node.name, deadline_ms, overview: &survey.overview })
         .into_response()
@@ -106,7 +75,7 @@ pub(super) async fn cell(
     State(shared): Node,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, Refusal> {
-    let (survey, identity) = (survey(&shared).await, shared.identity());
+    let (survey, identity) = (shared.survey().await, shared.identity());
     let cell = identity.plant.cell(&name).ok_or_else(Refusal::no_such_cell)?;
     let Overview { cells, nodes, .. } = &survey.overview;
     let seats = cell.nodes.each_ref().map(|node| {
@@ -167,7 +136,7 @@ pub(super) async fn log(
     Path(name): Path<String>,
     RawQuery(filter): RawQuery,
 ) -> Result<Response, Refusal> {
-    let (survey, identity) = (survey(&shared).await, shared.identity());
+    let (survey, identity) = (shared.survey().await, shared.identity());
     let cell = identity.plant.cell(&name).ok_or_else(Refusal::no_such_cell)?;
     let node = *answering(cell, &survey).first().ok_or_else(|| {
         Refusal(StatusCode::BAD_GATEWAY, "none of this cell's nodes is answering".into())

@@ -1,11 +1,12 @@
 //! Everything that the admin port derives from the plant file and the key folder.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use qgate_config::{AccessKeys, KeyError, Node, NodeSecret, Plant, Tls};
 use rustls::ServerConfig;
 
-use super::StartError;
 use crate::client::{Credential, Dialer};
 use crate::tls::{alpn, web_server};
 
@@ -43,4 +44,18 @@ impl Identity {
             plant,
         })
     }
+}
+
+/// Why the admin port can't start, or take up a new plant file.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// A key file can't be used.
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    /// The node's host can't be put in a certificate.
+    #[error("can't make the web certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    /// The port is taken, or the machine is out of threads or files.
+    #[error("can't open the admin port on {0}: {1}")]
+    Open(SocketAddr, io::Error),
 }

@@ -15,31 +15,19 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::roster::Roster;
-use super::{Shared, routes};
+use super::connections::Connections;
+use super::routes;
+use super::shared::{Channel, Shared};
 use crate::tls::alpn;
 
 /// How long a caller may take over its handshake, or over its next request.
-const PATIENCE: Duration = Duration::from_secs(30);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 
-/// How a request arrived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Channel {
-    /// Anyone on the network may have read or written it.
-    Plain,
-    /// Encrypted, but a user may have clicked past a warning about the certificate.
-    Web,
-    /// From a command that checked this node's pinned key.
-    Command,
-    /// From another node, which proved its own key.
-    Node,
-}
-
 pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
     let router = routes::router(shared.clone());
-    let mut roster = Roster::default();
+    let mut connections = Connections::default();
     loop {
         match socket.accept().await {
             Ok((stream, caller)) => {
@@ -49,7 +37,7 @@ pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
                         tracing::debug!(%caller, %error, "an admin connection ended");
                     }
                 });
-                roster.admit(caller.ip(), task.abort_handle());
+                connections.admit(caller.ip(), task.abort_handle());
                 // Lets an evicted connection close before the next one is accepted.
                 tokio::task::yield_now().await;
             }
@@ -64,13 +52,13 @@ pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
 async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut first = [0];
-    timeout(PATIENCE, stream.peek(&mut first)).await??;
+    timeout(REQUEST_TIMEOUT, stream.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE_RECORD] {
         return http(stream, Channel::Plain, router).await;
     }
     let mut identity = shared.identity.clone();
     identity.mark_unchanged();
-    let (stream, channel) = timeout(PATIENCE, handshake(stream, shared)).await??;
+    let (stream, channel) = timeout(REQUEST_TIMEOUT, handshake(stream, shared)).await??;
     tokio::select! {
         result = http(stream, channel, router) => result,
         // A node's key is checked once per connection, and may just have been retired.
@@ -104,7 +92,7 @@ async fn http(
     });
     hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(PATIENCE)
+        .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(HEAD_BYTES_MAX)
         .serve_connection(TokioIo::new(stream), service)
         .await

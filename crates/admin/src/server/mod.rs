@@ -2,27 +2,32 @@
 //! only through [`Backend`].
 
 mod audit;
+mod connections;
 mod console;
 mod identity;
 mod listener;
 mod monitor;
-mod roster;
+mod priority;
+mod refusal;
 mod routes;
+mod shared;
+mod survey;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use qgate_config::{KeyError, Plant};
+use qgate_config::Plant;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Backend;
 use identity::Identity;
+pub use identity::StartError;
 use monitor::Monitor;
+use priority::{NICE_HTTP, lower_priority};
+use shared::Shared;
 
-/// A tenth of the event loop's share of a busy core: enough to answer keepalived during a flood.
-const NICE_HTTP: i32 = 10;
 /// For calls into the backend, and for looking up other nodes' names.
 const BLOCKING_THREADS_MAX: usize = 16;
 
@@ -32,20 +37,6 @@ pub struct Server {
     identity: Option<watch::Sender<Arc<Identity>>>,
     thread: Option<JoinHandle<()>>,
     node: String,
-}
-
-/// Why the admin port can't start, or take up a new plant file.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// A key file can't be used.
-    #[error(transparent)]
-    Key(#[from] KeyError),
-    /// The node's host can't be put in a certificate.
-    #[error("can't make the web certificate: {0}")]
-    Certificate(#[from] rcgen::Error),
-    /// The port is taken, or the machine is out of threads or files.
-    #[error("can't open the admin port on {0}: {1}")]
-    Open(SocketAddr, io::Error),
 }
 
 impl Server {
@@ -82,21 +73,6 @@ impl Drop for Server {
     }
 }
 
-/// What every request can reach.
-struct Shared {
-    identity: watch::Receiver<Arc<Identity>>,
-    backend: Arc<dyn Backend>,
-    monitor: Monitor,
-    survey: console::Survey,
-    audit_slots: Arc<Semaphore>,
-}
-
-impl Shared {
-    fn identity(&self) -> Arc<Identity> {
-        self.identity.borrow().clone()
-    }
-}
-
 fn spawn(
     address: SocketAddr,
     mut identity: watch::Receiver<Arc<Identity>>,
@@ -114,7 +90,7 @@ fn spawn(
         identity: identity.clone(),
         monitor: Monitor::start(&runtime, backend.clone()),
         backend,
-        survey: console::Survey::default(),
+        survey: survey::Survey::default(),
         audit_slots: Arc::new(Semaphore::new(audit::QUERIES_MAX)),
     });
     thread::Builder::new().name("admin".into()).spawn(move || {
@@ -129,10 +105,4 @@ fn spawn(
         // A call into a stuck backend must not hold up the node's exit.
         runtime.shutdown_background();
     })
-}
-
-/// Linux keeps a nice value per thread, and new threads inherit it.
-fn lower_priority(nice: i32) {
-    // This fails only if the thread's priority is already lower.
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), nice);
 }

@@ -7,7 +7,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::roster::CONNECTIONS_MAX;
+use super::connections::CONNECTIONS_MAX;
 use crate::report::{SAMPLE_SPAN, Trends};
 use crate::{Activity, Backend, BackendError, Report, Snapshot};
 

@@ -11,9 +11,10 @@ use axum::{Json, Router};
 use qgate_config::Role;
 use serde::Deserialize;
 
-use super::listener::Channel;
-use super::{Shared, audit, console, monitor};
-use crate::{Activity, BackendError, ClientError, Declaration, Report, metrics};
+use super::refusal::Refusal;
+use super::shared::{Channel, Node, Shared};
+use super::{audit, console, monitor};
+use crate::{Activity, Declaration, Report, metrics};
 
 const BODY_BYTES_MAX: usize = 4 << 10;
 
@@ -21,8 +22,6 @@ const BODY_BYTES_MAX: usize = 4 << 10;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
-
-pub(super) type Node = State<Arc<Shared>>;
 
 pub(super) fn router(shared: Arc<Shared>) -> Router {
     let needs = |role| from_fn_with_state((shared.clone(), role), authorise);
@@ -46,43 +45,6 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(harden))
         .with_state(shared)
-}
-
-/// An answer other than success, with a sentence for the user.
-pub(super) struct Refusal(pub(super) StatusCode, pub(super) String);
-
-impl Refusal {
-    pub(super) fn no_such_cell() -> Self {
-        Self(StatusCode::NOT_FOUND, "this node knows no cell of that name".into())
-    }
-}
-
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        let challenge = (self.0 == StatusCode::UNAUTHORIZED)
-            .then_some([(header::WWW_AUTHENTICATE, "Bearer realm=\"qgate\"")]);
-        (self.0, challenge, self.1 + "\n").into_response()
-    }
-}
-
-impl From<BackendError> for Refusal {
-    fn from(error: BackendError) -> Self {
-        let status = match error {
-            BackendError::Refused(_) => StatusCode::BAD_REQUEST,
-            BackendError::Failed(_) => StatusCode::INTERNAL_SERVER_ERROR,
-            BackendError::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        Self(status, error.to_string())
-    }
-}
-
-impl From<ClientError> for Refusal {
-    fn from(error: ClientError) -> Self {
-        match error {
-            ClientError::Refused(reason) => Self(StatusCode::BAD_REQUEST, reason),
-            _ => Self(StatusCode::BAD_GATEWAY, error.to_string()),
-        }
-    }
 }
 
 async fn authorise(

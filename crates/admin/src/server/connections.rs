@@ -10,12 +10,12 @@ pub(super) const CONNECTIONS_MAX: usize = 256;
 
 /// The tasks that serve connections, by the caller's address and oldest first.
 ///
-/// Refusing newcomers when full would let anyone lock keepalived out, and so take the floating
-/// addresses from a healthy node. Instead, whoever holds the most connections loses one.
+/// Refusing newcomers when full would let anyone lock out operators and health checks.
+/// Instead, whoever holds the most connections loses one.
 #[derive(Default)]
-pub(super) struct Roster(HashMap<IpAddr, VecDeque<AbortHandle>>);
+pub(super) struct Connections(HashMap<IpAddr, VecDeque<AbortHandle>>);
 
-impl Roster {
+impl Connections {
     pub(super) fn admit(&mut self, caller: IpAddr, task: AbortHandle) {
         self.0.retain(|_, tasks| {
             tasks.retain(|task| !task.is_finished());
@@ -23,7 +23,7 @@ impl Roster {
         });
         if self.0.values().map(VecDeque::len).sum::<usize>() >= CONNECTIONS_MAX {
             let greediest = self.0.values_mut().max_by_key(|tasks| tasks.len());
-            greediest.and_then(VecDeque::pop_front).expect("the roster is full").abort();
+            greediest.and_then(VecDeque::pop_front).expect("the port is full").abort();
         }
         self.0.entry(caller).or_default().push_back(task);
     }

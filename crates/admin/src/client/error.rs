@@ -1,0 +1,50 @@
+//! How a request to a node can fail.
+
+use std::error::Error;
+use std::io;
+use std::time::Duration;
+
+use qgate_config::KeyError;
+
+/// Why a node gave no useful answer.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// A key file on this machine can't be used.
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    /// There was no connection, or it broke.
+    #[error("{0}")]
+    Unreachable(#[from] io::Error),
+    /// The node took too long.
+    #[error("no answer in time")]
+    Silent,
+    /// The node's key isn't the pinned one, or it doesn't accept ours.
+    #[error("the keys don't match: {0}")]
+    Distrust(String),
+    /// The node won't do it.
+    #[error("{0}")]
+    Refused(String),
+    /// The node failed at it.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl From<hyper_util::client::legacy::Error> for ClientError {
+    /// Recovers what the connector said, which the pool only lends out.
+    fn from(error: hyper_util::client::legacy::Error) -> Self {
+        let cause = error.source().unwrap_or(&error);
+        match cause.downcast_ref() {
+            Some(Self::Silent) => Self::Silent,
+            Some(Self::Distrust(why)) => Self::Distrust(why.clone()),
+            Some(Self::Failed(why)) => Self::Failed(why.clone()),
+            _ => Self::Unreachable(io::Error::other(cause.to_string())),
+        }
+    }
+}
+
+pub(super) async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = Result<T, ClientError>>,
+) -> Result<T, ClientError> {
+    tokio::time::timeout(limit, work).await.unwrap_or(Err(ClientError::Silent))
+}

@@ -1,0 +1,137 @@
+//! HTTP requests to nodes, by their names.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, to_bytes};
+use futures_util::{StreamExt, stream};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use qgate_config::{KeyError, Plant};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::connector::{ANSWER_TIME_MAX, Connector, Credential};
+use super::error::{ClientError, within};
+
+const COMMAND_TIME_MAX: Duration = Duration::from_secs(5);
+/// How long a search may go without finding anything.
+pub(super) const SEARCH_TIME_MAX: Duration = Duration::from_secs(60);
+const ANSWER_BYTES_MAX: usize = 32 << 20;
+/// This stays under the usual limit of 1,024 open files.
+const CONNECTIONS_MAX: usize = 512;
+
+pub(crate) struct Dialer {
+    connector: Connector,
+    /// A handshake costs several times the packets of a request, so this keeps one connection to
+    /// each node.
+    pooled: Client<Connector, Body>,
+    /// A search may be silent for long, so only a new handshake shows that its node is alive.
+    fresh: Client<Connector, Body>,
+}
+
+impl Dialer {
+    pub(crate) fn new(plant: Arc<Plant>, credential: Credential) -> Self {
+        let kept = usize::from(plant.nodes.len() <= CONNECTIONS_MAX);
+        let connector = Connector { plant, credential: Arc::new(credential) };
+        let client = |kept| {
+            let mut builder = Client::builder(TokioExecutor::new());
+            builder.pool_max_idle_per_host(kept).build(connector.clone())
+        };
+        Self { pooled: client(kept), fresh: client(0), connector }
+    }
+
+    pub(crate) async fn get_all<'a, T: DeserializeOwned>(
+        &self,
+        nodes: impl Iterator<Item = &'a str>,
+        path: &str,
+    ) -> BTreeMap<String, Result<T, ClientError>> {
+        let ask = |node: &'a str| async move { (node.to_owned(), self.get(node, path).await) };
+        let questions: Vec<_> = nodes.map(ask).collect();
+        stream::iter(questions).buffer_unordered(CONNECTIONS_MAX).collect().await
+    }
+
+    pub(crate) async fn get<T: DeserializeOwned>(
+        &self,
+        node: &str,
+        path: &str,
+    ) -> Result<T, ClientError> {
+        within(ANSWER_TIME_MAX, self.exchange(node, Method::GET, path, Bytes::new())).await
+    }
+
+    /// The request may be sent twice, so it must be safe to repeat.
+    pub(crate) async fn post<T: DeserializeOwned>(
+        &self,
+        node: &str,
+        path: &str,
+        message: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let body = serde_json::to_vec(message).expect("our messages serialise").into();
+        within(COMMAND_TIME_MAX, self.exchange(node, Method::POST, path, body)).await
+    }
+
+    /// Whether `node` proves its key on a new connection.
+    pub(crate) async fn reaches(&self, node: &str) -> bool {
+        self.connector.connect(node).await.is_ok()
+    }
+
+    /// Gets an answer of any length, on a connection of its own.
+    pub(crate) async fn stream(&self, node: &str, path: &str) -> Result<Body, ClientError> {
+        within(SEARCH_TIME_MAX, self.send(&self.fresh, node, Method::GET, path, Bytes::new())).await
+    }
+
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        node: &str,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, ClientError> {
+        let send = || self.send(&self.pooled, node, method.clone(), path, body.clone());
+        let answer = match send().await {
+            // The node may have closed the pool's connection just now.
+            Err(ClientError::Unreachable(_)) => send().await?,
+            answer => answer?,
+        };
+        serde_json::from_slice(&read(answer).await?).map_err(|error| {
+            ClientError::Failed(format!("its answer is of an unknown form: {error}"))
+        })
+    }
+
+    async fn send(
+        &self,
+        client: &Client<Connector, Body>,
+        node: &str,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Body, ClientError> {
+        self.connector.plant.named_node(node).map_err(KeyError::from)?;
+        let mut request = Request::builder()
+            .method(method)
+            .uri(format!("https://{node}{path}"))
+            .header(header::CONTENT_TYPE, "application/json");
+        if let Credential::Token { token, .. } = &*self.connector.credential {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let request = request.body(body.into()).map_err(|e| ClientError::Refused(e.to_string()))?;
+        let response = client.request(request).await?;
+        let (status, body) = (response.status(), Body::new(response.into_body()));
+        if status.is_success() {
+            return Ok(body);
+        }
+        let reason = String::from_utf8_lossy(&read(body).await?).trim().to_owned();
+        Err(match status {
+            StatusCode::UNAUTHORIZED => ClientError::Distrust("it doesn't accept ours".into()),
+            _ if status.is_client_error() => ClientError::Refused(reason),
+            _ => ClientError::Failed(reason),
+        })
+    }
+}
+
+async fn read(body: Body) -> io::Result<Bytes> {
+    to_bytes(body, ANSWER_BYTES_MAX).await.map_err(io::Error::other)
+}

@@ -1,0 +1,46 @@
+//! What every request can reach.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use tokio::sync::{Semaphore, watch};
+
+use super::identity::Identity;
+use super::monitor::Monitor;
+use super::survey::{Survey, Surveyed};
+use crate::Backend;
+
+/// How a handler takes [`Shared`].
+pub(super) type Node = State<Arc<Shared>>;
+
+pub(super) struct Shared {
+    pub(super) identity: watch::Receiver<Arc<Identity>>,
+    pub(super) backend: Arc<dyn Backend>,
+    pub(super) monitor: Monitor,
+    pub(super) survey: Survey,
+    pub(super) audit_slots: Arc<Semaphore>,
+}
+
+impl Shared {
+    pub(super) fn identity(&self) -> Arc<Identity> {
+        self.identity.borrow().clone()
+    }
+
+    /// A recent look at the whole plant.
+    pub(super) async fn survey(&self) -> Arc<Surveyed> {
+        self.survey.recent(&self.identity(), &self.monitor).await
+    }
+}
+
+/// How a request arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Channel {
+    /// Anyone on the network may have read or written it.
+    Plain,
+    /// Encrypted, but a user may have clicked past a warning about the certificate.
+    Web,
+    /// From a command that checked this node's pinned key.
+    Command,
+    /// From another node, which proved its own key.
+    Node,
+}
