@@ -27,8 +27,15 @@ pub enum Error {
     Listen { address: SocketAddr, what: String, cause: io::Error },
     #[error("a change to {0} takes effect only with a restart")]
     NeedsRestart(&'static str),
-    #[error("the nodes of cell {0} can't change; to replace a machine, give the new one its name")]
-    MembersChanged(String),
+    #[error(transparent)]
+    Roster(#[from] qgate_config::keys::RosterError),
+    #[error(
+        "{signer} has signed the chain of cell {cell}, but the plant file leaves it out; start the \
+         node on the plant file that it last ran"
+    )]
+    SignerMissing { cell: String, signer: String },
+    #[error("this node still runs at {0}, its former address; stop it there first")]
+    RunsElsewhere(qgate_config::Address),
     #[error("the key folder now belongs to another plant")]
     OtherPlant,
     #[error("the node needs {needed} open files but may have {limit}; raise its hard limit")]

@@ -28,6 +28,7 @@ mod peer_port;
 mod peers;
 mod placement;
 mod probes;
+mod roster;
 mod setup;
 mod signals;
 mod source;

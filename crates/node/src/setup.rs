@@ -5,15 +5,20 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use qgate_cell::Timing;
+use qgate_config::keys::{PendingMove, Roster};
 use qgate_config::{Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
 
-use crate::{Error, Options};
+use crate::{Error, Options, roster};
 
 /// One reading of the plant file and the key folder. A reload replaces it whole.
 pub(crate) struct Setup {
     /// This node's name.
     pub(crate) name: String,
+    /// Each of its cells is on the nodes that hold the chain, whichever the file names.
     pub(crate) plant: Arc<Plant>,
+    pub(crate) roster: Roster,
+    /// The cells that the file wants on other nodes.
+    pub(crate) moves: Vec<PendingMove>,
     pub(crate) fingerprint: Fingerprint,
     pub(crate) keys: PublicKeys,
     pub(crate) secret: NodeSecret,
@@ -26,11 +31,14 @@ pub(crate) struct SharedSetup(Arc<RwLock<Arc<Setup>>>);
 
 impl Setup {
     pub(crate) fn load(options: &Options) -> Result<Self, Error> {
-        let (plant, name) = (Plant::load(&options.plant)?, options.node.clone());
+        let (mut plant, name) = (Plant::load(&options.plant)?, options.node.clone());
         plant.node(&name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
         let (keys, tls) = (PublicKeys::load(&plant)?, Tls::load(&plant, &name)?);
         let (secret, fingerprint) = (NodeSecret::load(&plant, &name)?, plant.fingerprint());
-        Ok(Self { name, fingerprint, plant: Arc::new(plant), keys, secret, tls })
+        let mut roster = Roster::for_node(&plant, &name, &options.data)?;
+        let moves = roster.admit(&mut plant, Some(&name))?.moves;
+        roster::check_signers(&plant, &name, &options.data)?;
+        Ok(Self { name, fingerprint, plant: Arc::new(plant), roster, moves, keys, secret, tls })
     }
 
     /// This node's entry in the plant file.
@@ -68,13 +76,6 @@ impl Setup {
         }
         if self.keys.plant_id() != new.keys.plant_id() {
             return Err(Error::OtherPlant);
-        }
-        for cell in &after.cells {
-            let Some(old) = before.cell(&cell.name) else { continue };
-            let concerns_this_node = old.seat_of(&self.name).or(cell.seat_of(&self.name)).is_some();
-            if concerns_this_node && !old.nodes.iter().all(|node| cell.nodes.contains(node)) {
-                return Err(Error::MembersChanged(cell.name.clone()));
-            }
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ use crate::event_loop::{EventLoop, Surroundings};
 use crate::history::History;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
-use crate::{Error, Options, peer_port, placement};
+use crate::{Error, Options, peer_port, placement, roster};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
@@ -61,6 +61,7 @@ impl Supervisor {
     ) -> Result<Self, Error> {
         let setup = Arc::new(Setup::load(&options)?);
         let connections_max = room_for_stations(&setup, crate::make_room_for_files()?)?;
+        roster::check_former_addresses(&setup, &options.data)?;
         let store = Store::open(qgate_store::Options {
             dir: options.data.clone(),
             plant: setup.keys.plant_id().to_string(),
@@ -158,7 +159,11 @@ impl Supervisor {
     fn apply(&mut self, setup: &Arc<Setup>) -> Result<(), Error> {
         let wanted = setup.plant.cells_of(&setup.name).map(|cell| CellId::of(&cell.name)).collect();
         let store = self.surroundings.store.clone();
-        let (plans, listeners) = self.plan(setup).inspect_err(|_| {
+        let pin = |planned| {
+            setup.roster.save_in(&self.options.data, setup.keys.plant_id())?;
+            Ok::<_, Error>(planned)
+        };
+        let (plans, listeners) = self.plan(setup).and_then(pin).inspect_err(|_| {
             HashSet::difference(&wanted, &self.cells).for_each(|&cell| store.release(cell));
         })?;
         self.surroundings.setup.replace(setup.clone());
@@ -170,6 +175,7 @@ impl Supervisor {
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
         (self.cells, self.listeners) = (wanted, listeners);
         setup.plant.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+        setup.moves.iter().for_each(|pending| tracing::warn!("{pending}"));
         Ok(())
     }
 

@@ -140,6 +140,11 @@ impl Folder {
     }
 }
 
+/// Where the data folder `dir` keeps the history of `cell`.
+pub fn history_of(dir: &Path, cell: &str) -> PathBuf {
+    Folder(dir.to_owned()).histories().join(cell)
+}
+
 /// Says whether this process now has `file` to itself.
 pub(crate) fn try_lock(file: &File, path: &Path) -> Result<bool, Error> {
     match file.try_lock() {

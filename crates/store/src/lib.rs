@@ -29,6 +29,7 @@ mod store;
 mod tail;
 
 pub use error::Error;
+pub use folder::history_of;
 pub use format::{Damage, Owner};
 pub use log::{Log, Mailbox, Notice};
 pub use services::{Network, Services, Stream};

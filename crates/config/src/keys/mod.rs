@@ -3,6 +3,7 @@
 //! | file | holds | needed by |
 //! | --- | --- | --- |
 //! | `plant.id` | a random id, which data folders are tied to | everyone |
+//! | `roster` | where each cell's chain is | every node |
 //! | `NODE.pub` | the node's Ed25519 public keys, oldest first | everyone |
 //! | `NODE.key` | its secret key, for TLS and for signing heads | that node alone |
 //! | `admin.token`, `read.token` | the keys to the admin port | people and their tools |
@@ -10,6 +11,7 @@
 
 mod access;
 mod node;
+mod roster;
 
 use std::fmt;
 use std::fs::{self, File, Permissions};
@@ -21,6 +23,7 @@ use std::time::Duration;
 pub use access::{AccessKeys, Role, replace_access_key};
 pub use node::{NodeSecret, PublicKey, PublicKeys, replace_node_key, retire_node_keys};
 use qgate_durable as durable;
+pub use roster::{Admitted, Device, PendingMove, Roster, RosterError};
 use serde::{Deserialize, Serialize};
 
 use crate::{Plant, UnknownNode};
@@ -31,7 +34,8 @@ use crate::{Plant, UnknownNode};
 pub fn init(plant: &Plant) -> Result<Vec<PathBuf>, KeyError> {
     fs::create_dir_all(&plant.keys).map_err(KeyError::io(&plant.keys))?;
     let mut folder = Folder::lock(plant)?;
-    if !folder.has(PlantId::FILE) {
+    let is_new_plant = !folder.has(PlantId::FILE);
+    if is_new_plant {
         // A new id would disown the data folders of a plant that is already running.
         if plant.nodes.iter().any(|node| folder.has(&node::public_file(&node.name))) {
             return Err(KeyError::LostPlantId(plant.keys.join(PlantId::FILE)));
@@ -40,12 +44,17 @@ pub fn init(plant: &Plant) -> Result<Vec<PathBuf>, KeyError> {
     }
     PlantId::load(plant)?;
     for node in &plant.nodes {
-        node::init(plant, &mut folder, &node.name)?;
+        node::init(plant, &mut folder, &node.name, is_new_plant)?;
     }
     for role in [Role::Admin, Role::Read] {
         access::init(plant, &mut folder, role)?;
     }
     Ok(folder.written)
+}
+
+/// Whether the key folder has a public key of `node`.
+pub fn has_key(plant: &Plant, node: &str) -> bool {
+    plant.keys.join(node::public_file(node)).exists()
 }
 
 /// Tells one plant's data and nodes from another's.

@@ -14,6 +14,9 @@ use ed25519_dalek::{SigningKey, VerifyingKey};
 use super::{Folder, KeyError, PUBLIC, PlantId, SECRET, from_hex, random, read};
 use crate::Plant;
 
+/// Comes before the PEM text of an added node's secret, which RFC 7468 allows.
+const ADDED: &str = "This node needs the key folder's roster.\n";
+
 /// One line of a `NODE.pub` file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PublicKey {
@@ -103,7 +106,7 @@ pub fn replace_node_key(plant: &Plant, node: &str) -> Result<Vec<PathBuf>, KeyEr
     keys.push(PublicKey { key: secret.verifying_key(), retired: false });
     // In this order, a crash in between leaves the old secret working.
     write_public(&mut folder, node, &keys)?;
-    write_secret(&mut folder, node, &secret)?;
+    write_secret(&mut folder, node, "", &secret)?;
     Ok(folder.written)
 }
 
@@ -125,15 +128,27 @@ pub fn retire_node_keys(plant: &Plant, node: &str) -> Result<Vec<PathBuf>, KeyEr
     Ok(folder.written)
 }
 
-pub(super) fn init(plant: &Plant, folder: &mut Folder, node: &str) -> Result<(), KeyError> {
+pub(super) fn init(
+    plant: &Plant,
+    folder: &mut Folder,
+    node: &str,
+    is_new_plant: bool,
+) -> Result<(), KeyError> {
+    let preamble = if is_new_plant { "" } else { ADDED };
     match (folder.has(&public_file(node)), folder.has(&secret_file(node))) {
         (true, true) => return NodeSecret::load(plant, node).map(drop),
         (true, false) => return read_public(plant, node).map(drop),
         (false, true) => {}
-        (false, false) => write_secret(folder, node, &SigningKey::from_bytes(&random()))?,
+        (false, false) => write_secret(folder, node, preamble, &SigningKey::from_bytes(&random()))?,
     }
     let key = read_secret(plant, node)?.verifying_key();
     write_public(folder, node, &[PublicKey { key, retired: false }])
+}
+
+/// Whether `node` was added to a plant that may have been running. Only a roster can tell such a
+/// node which of its cells have a chain elsewhere, and its secret is the one file sure to reach it.
+pub(super) fn was_added(plant: &Plant, node: &str) -> Result<bool, KeyError> {
+    read(plant, &secret_file(node), |text| Some(text.starts_with(ADDED.trim_end())))
 }
 
 pub(super) fn public_file(node: &str) -> String {
@@ -148,9 +163,14 @@ fn read_secret(plant: &Plant, node: &str) -> Result<SigningKey, KeyError> {
     read(plant, &secret_file(node), |pem| SigningKey::from_pkcs8_pem(pem).ok())
 }
 
-fn write_secret(folder: &mut Folder, node: &str, secret: &SigningKey) -> Result<(), KeyError> {
+fn write_secret(
+    folder: &mut Folder,
+    node: &str,
+    preamble: &str,
+    secret: &SigningKey,
+) -> Result<(), KeyError> {
     let pem = secret.to_pkcs8_pem(LineEnding::LF).expect("an Ed25519 key has a PKCS #8 form");
-    folder.write(&secret_file(node), &pem, SECRET)
+    folder.write(&secret_file(node), &format!("{preamble}{}", *pem), SECRET)
 }
 
 /// Reads at least one line of `ed25519 HEX`, each perhaps followed by `retired`.

@@ -3,7 +3,10 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use qgate_config::{AccessKeys, Plant, PublicKeys, keys};
+use anyhow::ensure;
+use qgate_admin::{Client, Snapshot};
+use qgate_config::keys::{self, Admitted, Roster};
+use qgate_config::{AccessKeys, Plant, PublicKeys};
 
 /// Check a plant file and make the keys that are missing
 #[derive(clap::Args)]
@@ -13,12 +16,17 @@ pub(crate) struct Args {
     /// Make no keys, and fail if a public one is missing
     #[arg(long)]
     check: bool,
+    /// Let a cell that has never run start afresh, on whichever nodes the file names
+    #[arg(long, value_name = "CELL", conflicts_with = "check")]
+    forget: Vec<String>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     warn_about(&plant);
+    let roster = next_roster(&plant, &args.forget)?;
     let written = if args.check { Vec::new() } else { keys::init(&plant)? };
+    let roster_changed = !args.check && roster.publish(&plant)?;
     PublicKeys::load(&plant)?;
     AccessKeys::load(&plant)?;
 
@@ -33,12 +41,88 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     match written.len() {
         0 => println!("No key was missing from {}.", plant.keys.display()),
         files => println!(
-            "Wrote {files} key files in {}. Give each node the plant file, plant.id, *.pub, \
-             *.sha256 and only its own NAME.key.",
+            "Wrote {files} key files in {}. Give each node the plant file, plant.id, roster, \
+             *.pub, *.sha256 and only its own NAME.key.",
             plant.keys.display()
         ),
     }
+    if roster_changed && written.is_empty() {
+        println!("The roster there has changed. Give it to each node with the plant file.");
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The key folder's roster with what is new in `plant`, unless that could start a second chain.
+fn next_roster(plant: &Plant, forgotten: &[String]) -> anyhow::Result<Roster> {
+    let stored = Roster::load(&plant.keys)?;
+    if stored.is_none() {
+        check_first_roster(plant)?;
+    }
+    let mut roster = stored.unwrap_or_default();
+    for cell in forgotten {
+        ensure!(roster.members(cell).is_some(), "the roster has no cell named {cell:?}");
+        roster.forget(cell);
+    }
+    let Admitted { moves, passed_on } = roster.admit(&mut plant.clone(), None)?;
+    moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
+    if forgotten.is_empty() && passed_on.is_empty() {
+        return Ok(roster);
+    }
+    for Snapshot { name: node, cells, .. } in running_nodes(plant) {
+        for cell in cells {
+            let name = &cell.name;
+            ensure!(!forgotten.contains(name), "{node} runs cell {name}, so it can't be forgotten");
+            for device in passed_on.iter().filter(|device| device.cell == *name) {
+                ensure!(
+                    cell.controllers.iter().all(|controller| controller.name != device.name),
+                    "{node} still guards the device at {} in cell {name}; reload it with a plant \
+                     file that lacks the device before giving that to another cell",
+                    device.address
+                );
+            }
+        }
+    }
+    Ok(roster)
+}
+
+/// A key folder from a release without rosters can't say where the cells are. So this looks for
+/// signs that the plant file isn't the one that the nodes run.
+fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
+    const CURE: &str = "run `qgate init` once on the plant file that the nodes run now, so that \
+                        it records where the cells are, and then make the change";
+    let keyed = with_keyed_nodes(plant);
+    let Ok(known) = PublicKeys::load(&keyed) else { return Ok(()) };
+    if let Some((idle, _)) = known.iter().find(|(node, _)| plant.cells_of(node).next().is_none()) {
+        let adds_nodes = keyed.nodes.len() < plant.nodes.len();
+        ensure!(!adds_nodes, "the file adds nodes and gives {idle} no cell; {CURE}");
+    }
+    let running = running_nodes(plant);
+    let is_running = |cell: &str| running.iter().any(|node| node.cell(cell).is_some());
+    let adds_cells = plant.cells.iter().any(|cell| !is_running(&cell.name));
+    for Snapshot { name: node, cells, .. } in &running {
+        for name in cells.iter().map(|cell| &cell.name) {
+            let agrees = plant.cell(name).map_or(!adds_cells, |cell| cell.nodes.contains(node));
+            ensure!(agrees, "{node} runs cell {name}, which the file takes from it; {CURE}");
+        }
+    }
+    Ok(())
+}
+
+/// What the nodes that answer say about themselves.
+fn running_nodes(plant: &Plant) -> Vec<Snapshot> {
+    let plant = with_keyed_nodes(plant);
+    let Ok(client) = Client::new(&plant) else { return Vec::new() };
+    std::thread::scope(|scope| {
+        let ask = |node| scope.spawn(|| client.report(node));
+        let asked: Vec<_> = plant.nodes.iter().map(|node| &*node.name).map(ask).collect();
+        asked.into_iter().filter_map(|asked| Some(asked.join().ok()?.ok()?.snapshot)).collect()
+    })
+}
+
+fn with_keyed_nodes(plant: &Plant) -> Plant {
+    let mut keyed = plant.clone();
+    keyed.nodes.retain(|node| keys::has_key(plant, &node.name));
+    keyed
 }
 
 pub(super) fn warn_about(plant: &Plant) {

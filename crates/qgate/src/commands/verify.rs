@@ -12,6 +12,7 @@ use qgate_audit::Location;
 use qgate_audit::verify::{self, Options, Progress, Report};
 use qgate_audit::witness::Testimony;
 use qgate_config::Plant;
+use qgate_config::keys::Roster;
 
 /// Check every chain in some folders, and the folders against each other
 ///
@@ -39,7 +40,10 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { plant, places, archive, skip_archived, witness, cells } = args;
-    let plant = Plant::load(&plant)?;
+    let mut plant = Plant::load(&plant)?;
+    // Only the nodes that hold a cell's chain vouch for it, whichever the plant file names.
+    let moves = Roster::load(&plant.keys)?.unwrap_or_default().place_cells(&mut plant, None)?;
+    moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
     let witness = witness.as_deref().map(Testimony::read).transpose()?.unwrap_or_default();
     let options = Options { archive, skip_archived, witness, cells };
     let progress = &Progress::default();

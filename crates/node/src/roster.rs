@@ -1,0 +1,60 @@
+//! The evidence against a second chain that a roster can't give.
+
+use std::io;
+use std::net::TcpStream;
+use std::path::Path;
+use std::time::Duration;
+
+use qgate_config::keys::Roster;
+use qgate_config::{Address, Plant};
+use qgate_history::Snapshot;
+
+use crate::Error;
+use crate::setup::Setup;
+
+/// How long each step of a look at a former address may take.
+const STEP_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// A folder from a release without rosters knows its cells' nodes by their signatures.
+pub(crate) fn check_signers(plant: &Plant, node: &str, data: &Path) -> Result<(), Error> {
+    if Roster::load(data)?.is_some() {
+        return Ok(());
+    }
+    for cell in plant.cells_of(node) {
+        // The store reports a history that can't be read.
+        let Ok(history) = Snapshot::open(&qgate_store::history_of(data, &cell.name)) else {
+            continue;
+        };
+        let mut heads = history.newest_heads().to_vec();
+        heads.sort_by_key(|head| head.len);
+        let newest = heads.into_iter().rev().take(cell.nodes.len());
+        if let Some(signer) = newest.map(|head| head.node).find(|node| !cell.nodes.contains(node)) {
+            return Err(Error::SignerMissing { cell: cell.name.clone(), signer });
+        }
+    }
+    Ok(())
+}
+
+/// Three new machines under the old names would begin a chain of their own. So a node on a new
+/// folder first makes sure that its key isn't in use where it used to be.
+pub(crate) fn check_former_addresses(setup: &Setup, data: &Path) -> Result<(), Error> {
+    if Roster::load(data)?.is_some() {
+        return Ok(());
+    }
+    let mut former = setup.roster.addresses_of(&setup.name).iter().rev().skip(1);
+    match former.find(|address| meet_self(setup, address).is_ok()) {
+        Some(address) => Err(Error::RunsElsewhere(address.clone())),
+        None => Ok(()),
+    }
+}
+
+/// Succeeds if something at `address` proves that it has this node's key.
+fn meet_self(setup: &Setup, address: &Address) -> io::Result<()> {
+    let mut socket = TcpStream::connect_timeout(&address.resolve()?, STEP_TIME_MAX)?;
+    socket.set_read_timeout(Some(STEP_TIME_MAX))?;
+    let mut tls = setup.tls.connect(&setup.name).map_err(io::Error::other)?;
+    while tls.is_handshaking() {
+        tls.complete_io(&mut socket)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,182 @@
+//! No edit of the plant file starts a second chain, or mixes two sets of nodes.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use qgate_config::{Node, Plant};
+
+use crate::rig::{QGATE, Rig, await_snapshot, eventually};
+
+#[test]
+fn new_node_names_get_no_keys() {
+    let rig = Rig::start();
+    for renamed in [1, 3] {
+        let mut plant = rig.plant.clone();
+        for (node, member) in plant.nodes.iter_mut().zip(&mut plant.cells[0].nodes).take(renamed) {
+            node.name.push_str("-new");
+            member.push_str("-new");
+        }
+        let file = write(&rig, &plant);
+        assert_refused(qgate("init", &file), "has its chain on");
+        assert_refused(qgate("verify", &file).arg(&rig.cluster.nodes[0].data), "has its chain on");
+        without_roster(&plant, || assert_refused(qgate("init", &file), "adds nodes"));
+    }
+}
+
+#[test]
+fn new_nodes_beside_the_old_leave_the_cell_where_it_is() {
+    let mut rig = Rig::start();
+    let (old, mut plant) = (rig.plant.clone(), rig.plant.clone());
+    for (place, node) in old.nodes.iter().enumerate() {
+        let name = format!("{}-new", node.name);
+        plant.cells[0].nodes[place].clone_from(&name);
+        plant.nodes.push(Node { name, ..moved(node) });
+    }
+    let file = write(&rig, &plant);
+    without_roster(&plant, || assert_refused(qgate("init", &file), "adds nodes"));
+    let output = qgate("init", &file).output().unwrap();
+    assert!(output.status.success() && says(&output, "qgate move"));
+
+    let start = |node: &Node| run(&file, &node.name, &file.with_file_name(&node.name));
+    without_roster(&plant, || assert_refused(start(&plant.nodes[3]), "roster is missing"));
+    let spawn = |node| Running(start(node).stderr(Stdio::null()).spawn().unwrap());
+    let _running: Vec<_> = plant.nodes[3..].iter().map(spawn).collect();
+    for node in 3..6 {
+        await_snapshot(&plant, node, |it| it.cells.is_empty() && !it.plant_digest.is_empty());
+    }
+    assert_eq!(qgate("status", &file).output().unwrap().status.code(), Some(1));
+
+    // An old node keeps the cell too, through a restart on the new file.
+    rig.plant = plant;
+    rig.save();
+    rig.cluster.nodes[0].kill();
+    rig.cluster.nodes[0].start().unwrap();
+    rig.await_snapshot(0, |it| it.cells.first().is_some_and(|cell| cell.status.writable));
+    rig.station(0, 0).set(7);
+    assert_eq!(rig.devices[0].values(), [7]);
+}
+
+#[test]
+fn a_restart_refuses_one_changed_name_whatever_the_folders_remember() {
+    let mut rig = Rig::start();
+    rig.station(0, 0).set(1);
+    let (data, cell) = (rig.cluster.nodes[0].data.clone(), rig.plant.cells[0].name.clone());
+    eventually(|| {
+        let history = qgate_history::Snapshot::open(&qgate_store::history_of(&data, &cell));
+        let signers = history.unwrap().newest_heads().len();
+        if signers == 3 { Ok(()) } else { Err(format!("{signers} nodes have signed")) }
+    });
+    rig.cluster.nodes[0].stop().unwrap();
+
+    let mut plant = rig.plant.clone();
+    (plant.nodes[2].name, plant.cells[0].nodes[2]) = ("other".into(), "other".into());
+    qgate_config::keys::init(&plant).unwrap();
+    let file = write(&rig, &plant);
+    let restart = || run(&file, &plant.nodes[0].name, &data);
+    fs::remove_file(plant.keys.join("roster")).unwrap();
+    assert_refused(restart(), "has its chain on");
+    fs::remove_file(data.join("roster")).unwrap();
+    assert_refused(restart(), "has signed the chain");
+}
+
+#[test]
+fn a_device_changes_cells_only_after_its_old_cell_has_let_go() {
+    let mut rig = Rig::start();
+    let mut renamed = rig.plant.clone();
+    renamed.cells[0].name = "renamed".into();
+    let file = write(&rig, &renamed);
+    assert_refused(qgate("init", &file), "two chains");
+    let forget = ["--forget", &rig.plant.cells[0].name];
+    assert_refused(qgate("init", &file).args(forget), "can't be forgotten");
+    without_roster(&renamed, || assert_refused(qgate("init", &file), "takes from it"));
+
+    let mut removed = rig.plant.clone();
+    let controller = removed.cells[0].controllers.pop().unwrap();
+    let mut passed_on = removed.clone();
+    passed_on.cells.extend(renamed.cells);
+    passed_on.cells[1].controllers = vec![controller];
+    let mut reload = |plant: &Plant, wanted: &dyn Fn(&qgate_admin::Snapshot) -> bool| {
+        rig.plant = plant.clone();
+        rig.save();
+        rig.signal_reload();
+        (0..3).for_each(|node| rig.await_snapshot(node, wanted));
+    };
+    let init = |plant: &Plant| {
+        fs::write(&file, plant.to_toml()).unwrap();
+        qgate("init", &file)
+    };
+    reload(&passed_on, &|it| {
+        it.reload_error.as_ref().is_some_and(|why| why.contains("two chains"))
+    });
+    assert!(init(&removed).output().unwrap().status.success());
+    assert_refused(init(&passed_on), "still guards");
+    reload(&removed, &|it| it.cells[0].controllers.len() == 1);
+    assert!(init(&passed_on).output().unwrap().status.success());
+    reload(&passed_on, &|it| it.cells.len() == 2);
+}
+
+#[test]
+fn a_name_starts_on_a_new_machine_only_once_the_old_one_has_stopped() {
+    let mut rig = Rig::start();
+    let mut plant = rig.plant.clone();
+    plant.nodes = plant.nodes.iter().map(moved).collect();
+    let file = write(&rig, &plant);
+    assert!(qgate("init", &file).output().unwrap().status.success());
+    let start = || run(&file, &plant.nodes[0].name, &file.with_file_name("new machine"));
+    assert_refused(start(), "still runs at");
+
+    rig.cluster.nodes[0].kill();
+    let _running = Running(start().stderr(Stdio::null()).spawn().unwrap());
+    await_snapshot(&plant, 0, |it| it.cells.len() == 1);
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+/// The same node, on other ports.
+fn moved(node: &Node) -> Node {
+    Node { peer_port: node.peer_port + 10, admin_port: node.admin_port + 10, ..node.clone() }
+}
+
+/// Saves `plant` beside the file that the nodes run.
+fn write(rig: &Rig, plant: &Plant) -> std::path::PathBuf {
+    let file = rig.plant_file().with_file_name("edited.toml");
+    fs::write(&file, plant.to_toml()).unwrap();
+    file
+}
+
+/// Runs `check` on the key folder as an older release would have left it.
+fn without_roster(plant: &Plant, check: impl FnOnce()) {
+    let (roster, aside) = (plant.keys.join("roster"), plant.keys.join("aside"));
+    fs::rename(&roster, &aside).unwrap();
+    check();
+    fs::rename(&aside, &roster).unwrap();
+}
+
+fn qgate(command: &str, file: &Path) -> Command {
+    let mut qgate = Command::new(QGATE);
+    qgate.arg(command).arg(file).env("QGATE_MEMO_DIR", file.with_file_name("memos of edits"));
+    qgate
+}
+
+fn run(file: &Path, node: &str, data: &Path) -> Command {
+    let mut run = qgate("run", file);
+    run.args(["--node", node, "--data"]).arg(data);
+    run
+}
+
+fn says(output: &std::process::Output, words: &str) -> bool {
+    String::from_utf8_lossy(&output.stderr).contains(words)
+}
+
+#[track_caller]
+fn assert_refused(mut command: impl std::borrow::BorrowMut<Command>, cause: &str) {
+    let output = command.borrow_mut().output().unwrap();
+    assert!(!output.status.success() && says(&output, cause), "{output:?}");
+}
