@@ -6,8 +6,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use qgate_config::keys::Roster;
-use qgate_config::{Address, Plant};
+use qgate_config::{Address, Plant, Tls};
 use qgate_history::Snapshot;
+use rustls::ClientConnection;
 
 use crate::Error;
 use crate::setup::Setup;
@@ -52,7 +53,12 @@ pub(crate) fn check_former_addresses(setup: &Setup, data: &Path) -> Result<(), E
 fn meet_self(setup: &Setup, address: &Address) -> io::Result<()> {
     let mut socket = TcpStream::connect_timeout(&address.resolve()?, STEP_TIME_MAX)?;
     socket.set_read_timeout(Some(STEP_TIME_MAX))?;
-    let mut tls = setup.tls.connect(&setup.name).map_err(io::Error::other)?;
+    // The far end will refuse its own key, but only after it has proved it.
+    let mut config = Tls::anonymous_client_config(&setup.keys, &setup.name);
+    let identity = &setup.tls.client_config(&setup.name).client_auth_cert_resolver;
+    config.client_auth_cert_resolver = identity.clone();
+    let name = socket.peer_addr()?.ip().into();
+    let mut tls = ClientConnection::new(config.into(), name).map_err(io::Error::other)?;
     while tls.is_handshaking() {
         tls.complete_io(&mut socket)?;
     }

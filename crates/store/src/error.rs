@@ -23,6 +23,10 @@ pub enum Error {
     MemoExposed(PathBuf),
     #[error("{}: {damage}; check the disk, then restart the node, which recovers from its peers", dir.display())]
     Damaged { dir: PathBuf, damage: Damage },
+    #[error(
+        "record {index} of cell {cell} doesn't follow from the cell's history; restart the node, which recovers from its peers, and run `qgate verify`"
+    )]
+    Unsealable { cell: String, index: u64 },
     #[error("the disk is full: can't {action} {}; free some space, then restart the node", path.display())]
     Full { action: &'static str, path: PathBuf },
     #[error("can't {action} {}: {cause}; check the disk and the folder's permissions, then restart the node", path.display())]

@@ -41,8 +41,6 @@ pub(crate) enum Concern {
     Fork(String),
     /// This peer offered a history that no other node has signed.
     Unvouched(String),
-    /// The log doesn't continue the history.
-    Joint,
     /// The segment that starts at this index is damaged.
     Segment(u64),
 }
@@ -121,10 +119,8 @@ impl Ledger {
         let (start, head) = (history.summary().len(), history.summary().head());
         if start < log.committed {
             if log.run.get(start).is_none_or(|(hash, body)| head.link(body) != hash) {
-                self.set_trouble(Concern::Joint, Some(format!(
-                    "the log's record {start} doesn't follow from the history; run `qgate verify`"
-                )));
-                return Ok(());
+                // The log could only grow. A restart keeps the evidence, and recovers the cell.
+                return Err(Error::Unsealable { cell: self.name.clone(), index: start });
             }
             history.append(log.committed_from(start).map(|(_, body)| body))?;
         }

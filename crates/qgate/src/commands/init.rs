@@ -113,7 +113,8 @@ fn running_nodes(plant: &Plant) -> Vec<Snapshot> {
     let plant = with_keyed_nodes(plant);
     let Ok(client) = Client::new(&plant) else { return Vec::new() };
     std::thread::scope(|scope| {
-        let ask = |node| scope.spawn(|| client.report(node));
+        let client = &client;
+        let ask = |node| scope.spawn(move || client.report(node));
         let asked: Vec<_> = plant.nodes.iter().map(|node| &*node.name).map(ask).collect();
         asked.into_iter().filter_map(|asked| Some(asked.join().ok()?.ok()?.snapshot)).collect()
     })

@@ -101,6 +101,30 @@ fn a_released_cell_comes_back_as_it_left() {
 }
 
 #[test]
+fn a_cell_that_cannot_be_sealed_stops_the_node_and_recovers_at_the_restart() {
+    let (machine, ours, rival) = (Machine::new("a"), chain("c", 10, 1), chain("c", 300_000, 2));
+    let mut node = machine.start();
+    node.restore("c");
+    node.commit("c", &ours, 0);
+    node.store.close().unwrap();
+    drop(node);
+
+    let mut node = machine.start();
+    node.restore("c");
+    node.commit("c", &rival, ours.len());
+    let failure = node.wait_for(|notice| match notice {
+        Notice::Failed(error) => Some(error.to_string()),
+        _ => None,
+    });
+    assert!(failure.starts_with("record 10 of cell c"), "{failure}");
+    drop(node);
+
+    let restored = machine.start().restore("c");
+    assert!(restored.damaged && machine.data().join("evidence").exists());
+    assert_holds(&restored, &ours);
+}
+
+#[test]
 fn the_log_waits_for_a_sealer_that_is_hopelessly_behind() {
     const STEP: usize = 10_000;
     let (machine, chain) = (Machine::new("a"), chain("c", 900_000, 1));
