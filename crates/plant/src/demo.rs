@@ -2,10 +2,12 @@
 
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
-use crate::clock::{self, MILLISECOND, now_ns};
+use crate::clock::{self, now_ns};
 use crate::cluster::Cluster;
 use crate::error::{Context, Result};
+use crate::kind::Kind;
 use crate::logs::Folder;
 use crate::process;
 use crate::report::{Fault, Report};
@@ -35,12 +37,11 @@ pub fn demo(qgate: &Path, seconds: u32, out: &mut impl Write) -> Result<Report> 
     let leader = &cluster.nodes[cluster.leader(0)?];
     let (name, cell) = (leader.name.clone(), &cluster.scenario.layout.cells[0].name);
     say(&format!("        Pausing {name}, the leader of {cell}, for {PAUSE_MS} ms."));
-    let start_ns = now_ns();
+    let fault = Fault::begin(Kind::Pause, vec![name]);
     leader.pause();
-    clock::sleep_until(start_ns + PAUSE_MS * MILLISECOND)?;
+    clock::sleep(Duration::from_millis(PAUSE_MS))?;
     leader.resume();
-    let (start, end) = (clock::to_seconds(start_ns), clock::to_seconds(now_ns()) + 0.5);
-    load.faults.push(Fault { kind: "pause".into(), nodes: vec![name], start, end, disabled: None });
+    load.faults.push(Fault { end: clock::to_seconds(now_ns()) + 0.5, ..fault });
     say("        Resumed. Writes that waited in its sockets are too old, and must be dropped.");
     load.watch(load.end_ns, |progress| say(&describe(progress)))?;
 

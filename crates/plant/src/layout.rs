@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 use std::fmt::Write;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 
 use clap::Args;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Error, Result};
-use crate::spec::Spec;
+use crate::spec::{Spec, Spread};
 
 // All ports lie below Linux's ephemeral range, so no outgoing connection can take one.
 const PEER_PORT: u16 = 5400;
@@ -17,6 +17,10 @@ pub(crate) const LOG_PORT: u16 = 5402;
 const STATION_PORTS: u16 = 6001;
 const CONTROLLER_PORTS: u16 = 11001;
 const PORTS_MAX: usize = 5000;
+/// The cells' own addresses count up from these, in the subnet of a plant in namespaces.
+const SOURCE_ADDRESSES: Ipv4Addr = Ipv4Addr::new(10, 0, 1, 1);
+const FLOATING_ADDRESSES: Ipv4Addr = Ipv4Addr::new(10, 0, 64, 1);
+const FLOATING_PORT: u16 = 502;
 
 /// The machines of a plant.
 #[derive(Clone, Debug, Default, PartialEq, Args, Serialize, Deserialize)]
@@ -61,6 +65,10 @@ pub struct Cell {
     pub nodes: [usize; 3],
     /// The host of its stations and controllers, which so share a clock.
     pub load_host: String,
+    /// The address from which its leader talks to its controllers.
+    pub source_address: Option<Ipv4Addr>,
+    /// Which of its nodes its stations use.
+    pub spread: Spread,
     /// Its controllers.
     pub controllers: Vec<Controller>,
 }
@@ -76,6 +84,8 @@ pub struct Controller {
     pub gate_port: u16,
     /// The port that it listens on.
     pub port: u16,
+    /// Where stations reach it on whichever node holds the address.
+    pub floating_address: Option<SocketAddrV4>,
 }
 
 impl Hosts {
@@ -114,9 +124,12 @@ impl Layout {
             };
             let mut controllers = Vec::new();
             for position in 0..usize::from(shape.controllers) {
+                let number = index * usize::from(shape.controllers) + position;
+                let floating = SocketAddrV4::new(nth(FLOATING_ADDRESSES, number), FLOATING_PORT);
                 controllers.push(Controller {
                     name: format!("plc{}", position + 1),
-                    number: index * usize::from(shape.controllers) + position,
+                    number,
+                    floating_address: shape.addresses.has_floating().then_some(floating),
                     gate_port: take_port(STATION_PORTS, &mut gate_ports[group])?,
                     port: take_port(CONTROLLER_PORTS, ports.entry(load_host).or_default())?,
                 });
@@ -127,6 +140,8 @@ impl Layout {
                 hall,
                 nodes: [0, 1, 2].map(|member| 3 * group + member),
                 load_host: load_host.clone(),
+                source_address: shape.addresses.has_source().then(|| nth(SOURCE_ADDRESSES, index)),
+                spread: shape.layout,
                 controllers,
             });
         }
@@ -156,9 +171,15 @@ impl Layout {
         for cell in &self.cells {
             writeln!(text, "\n[[cell]]\nname = {:?}\nhall = \"h{}\"", cell.name, cell.hall + 1)?;
             writeln!(text, "nodes = {:?}", cell.nodes.map(|node| &self.nodes[node].name))?;
-            for Controller { name, gate_port, port, .. } in &cell.controllers {
+            if let Some(address) = cell.source_address {
+                writeln!(text, "source_address = \"{address}\"")?;
+            }
+            for Controller { name, gate_port, port, floating_address, .. } in &cell.controllers {
                 writeln!(text, "\n[[cell.controller]]\nname = {name:?}")?;
                 writeln!(text, "address = \"{}:{port}\"\nport = {gate_port}", cell.load_host)?;
+                if let Some(address) = floating_address {
+                    writeln!(text, "floating_address = \"{}\"", address.ip())?;
+                }
                 writeln!(text, "max_in_flight = {}", spec.devices.pipeline)?;
                 if let Some(limit) = spec.devices.max_connections {
                     writeln!(text, "max_connections = {limit}")?;
@@ -173,10 +194,19 @@ impl Layout {
 }
 
 impl Cell {
-    /// The node that a station connects to. Stations are spread evenly over the three.
+    /// The node that a station connects to.
     pub fn node_of_station(&self, station: u8) -> usize {
-        self.nodes[(self.index + usize::from(station)) % 3]
+        let offset = if self.spread == Spread::Spread { station.into() } else { 0 };
+        self.nodes[(self.index + offset) % 3]
     }
+
+    pub(crate) fn position_of(&self, controller: &Controller) -> u8 {
+        (controller.number - self.controllers[0].number) as u8
+    }
+}
+
+fn nth(first: Ipv4Addr, number: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(first.to_bits() + number as u32)
 }
 
 /// A host given as an address listens on just that; one given by name listens on all.

@@ -59,6 +59,29 @@ pub(crate) struct StationTotals {
     pub(crate) disconnections: u64,
 }
 
+/// One frame of a client's. Its `sequence` is its command's, and it is scheduled when it is sent.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+pub(crate) struct Attempt {
+    pub(crate) sent: Sent,
+    /// 1 if it was sent because the command's last frame went unanswered.
+    pub(crate) is_resend: u8,
+    /// 1 if it was the first request on its connection.
+    pub(crate) opens_connection: u8,
+    /// 1 if its transaction id differed from that of the first request on its connection.
+    pub(crate) has_own_id: u8,
+    pub(crate) padding: [u8; 5],
+}
+
+/// What a cell's screens and clients counted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClientTotals {
+    pub(crate) tag: u32,
+    pub(crate) screen_round_trip: Distribution,
+    pub(crate) stale_answers: u64,
+    pub(crate) wrong_answers: u64,
+}
+
 /// One write, as its controller's machine received it.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
@@ -75,6 +98,9 @@ pub(crate) struct ControllerTotals {
     /// The most writes and polls that one of them served. Records of 0.1.0 lack it.
     #[serde(default)]
     pub(crate) busiest_requests: u64,
+    /// The writes and polls that they all served.
+    #[serde(default)]
+    pub(crate) requests: u64,
     pub(crate) malformed: u64,
     pub(crate) connections_peak: usize,
 }
@@ -104,6 +130,19 @@ impl Sent {
 impl Record for Sent {
     const EXTENSION: &str = "sent";
     type Totals = StationTotals;
+}
+
+impl ClientTotals {
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.screen_round_trip.merge(&other.screen_round_trip);
+        self.stale_answers += other.stale_answers;
+        self.wrong_answers += other.wrong_answers;
+    }
+}
+
+impl Record for Attempt {
+    const EXTENSION: &str = "attempts";
+    type Totals = ClientTotals;
 }
 
 impl Record for Arrival {

@@ -12,7 +12,8 @@ use crate::layout::{Cell, Hosts, Layout};
 use crate::process;
 use crate::spec::Spec;
 
-const VERSION: u32 = 1;
+/// Version 2 added options, whose defaults give the plant of version 1.
+const VERSION: u32 = 2;
 const FILE_NAME: &str = "scenario.json";
 /// What one thread of stations or controllers handles with time to spare.
 const REQUESTS_A_THREAD: f64 = 45_000.0;
@@ -59,7 +60,7 @@ impl Scenario {
     /// Reads what [`Scenario::generate`] wrote.
     pub fn open(dir: &Path) -> Result<Self> {
         let Stored { version, spec, hosts } = read_json(&dir.join(FILE_NAME))?;
-        if version != VERSION {
+        if !(1..=VERSION).contains(&version) {
             return Err(Error::Invalid(format!("{FILE_NAME} is version {version}, not {VERSION}")));
         }
         spec.validate()?;

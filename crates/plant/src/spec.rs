@@ -7,7 +7,7 @@ use clap::{Args, Parser, ValueEnum};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
-use crate::traffic::{REGISTERS_MAX, REGISTERS_MIN};
+use crate::traffic::{BLOCKS_MAX, REGISTERS_MAX, REGISTERS_MIN};
 
 /// A plant and its load. The preset gives the defaults, and each option overrides one.
 #[derive(Clone, Debug, PartialEq, Parser, Serialize, Deserialize)]
@@ -24,6 +24,10 @@ pub struct Spec {
     /// What the stations send.
     #[command(flatten)]
     pub load: Load,
+    /// The stations that wait for each answer.
+    #[command(flatten)]
+    #[serde(default)]
+    pub clients: Clients,
 }
 
 /// A named plant and load.
@@ -59,6 +63,14 @@ pub struct Shape {
     /// Stations in each cell; each connects to every controller through one node
     #[arg(long, default_value_t = 3)]
     pub stations: u8,
+    /// Which nodes a cell's stations connect to
+    #[arg(long, value_enum, default_value_t)]
+    #[serde(default)]
+    pub layout: Spread,
+    /// Give each cell addresses of its own. The plant then runs in network namespaces, as root
+    #[arg(long, value_enum, default_value_t)]
+    #[serde(default)]
+    pub addresses: Addresses,
     /// The gate's deadline
     #[arg(long, default_value_t = 50)]
     pub deadline_ms: u32,
@@ -70,6 +82,32 @@ pub struct Shape {
     pub controller_settings: Vec<String>,
 }
 
+/// Which nodes a cell's stations connect to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Spread {
+    /// The three nodes in turn
+    #[default]
+    Spread,
+    /// One node, which differs from cell to cell
+    Together,
+}
+
+/// The addresses that a cell's nodes move between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Addresses {
+    /// Stations and controllers see the nodes' own addresses
+    #[default]
+    None,
+    /// Each cell has a `source_address`
+    Source,
+    /// Each controller has a `floating_address`, and its stations know no other
+    Floating,
+    /// Both of those
+    Both,
+}
+
 /// How the simulated controllers behave.
 #[derive(Clone, Debug, PartialEq, Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Controllers")]
@@ -77,6 +115,10 @@ pub struct Devices {
     /// Time to serve one request, drawn evenly from this range
     #[arg(long, default_value = "50-150", value_name = "MIN-MAX")]
     pub service_us: Between,
+    /// Serve one request on each connection at the end of each scan, in place of --service-us
+    #[arg(long, value_name = "MS")]
+    #[serde(default)]
+    pub scan_ms: Option<u32>,
     /// Requests that a controller serves at once; also its `max_in_flight`. It gets at most this
     /// many in each round trip from its leader, however quickly it serves them
     #[arg(long, default_value_t = 1)]
@@ -144,6 +186,38 @@ pub struct Load {
     pub threads: Option<usize>,
 }
 
+/// The stations that wait for each answer. They come on top of the scheduled load.
+#[derive(Clone, Debug, PartialEq, Args, Serialize, Deserialize)]
+#[command(next_help_heading = "Screens and clients")]
+pub struct Clients {
+    /// Screens on each controller. Each polls again as soon as it has an answer
+    #[arg(long, default_value_t = Self::default().screens)]
+    pub screens: u8,
+    /// Whether a controller's screens poll the same blocks of registers
+    #[arg(long, value_enum, default_value_t = Self::default().blocks)]
+    pub blocks: Blocks,
+    /// Blocks that a screen polls in turn
+    #[arg(long, default_value_t = Self::default().blocks_per_screen)]
+    pub blocks_per_screen: u8,
+    /// Clients in each cell that write, and resend, close or half-close; five have all the habits
+    /// [default: 5 for `faults`, and otherwise 0]
+    #[arg(long)]
+    pub clients: Option<u8>,
+    /// How long a client waits before each command
+    #[arg(long, default_value_t = Self::default().pause_ms, value_name = "MIN-MAX")]
+    pub pause_ms: Between,
+}
+
+/// Whether a controller's screens poll the same blocks of registers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Blocks {
+    /// They all poll the same
+    Same,
+    /// No two poll the same
+    Different,
+}
+
 /// A range that includes both ends, written `MIN-MAX` or as one number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Between {
@@ -172,7 +246,10 @@ impl Spec {
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
-        let Self { shape, devices, load, .. } = self;
+        let Self { shape, devices, load, clients, .. } = self;
+        let blocks = u16::from(clients.screens) * u16::from(clients.blocks_per_screen);
+        let screens = usize::from(clients.screens) * usize::from(shape.controllers);
+        let threads = shape.cells.saturating_mul(screens + usize::from(clients.writers()));
         let registers = u32::from(REGISTERS_MIN)..=u32::from(REGISTERS_MAX);
         let writes_a_cell = f64::from(load.writes) * load.seconds / shape.cells as f64;
         let rules = [
@@ -192,12 +269,43 @@ impl Spec {
             (load.burst.is_none_or(|b| b.seconds < b.at), "a burst must end before the next"),
             (load.recipe_every_ms != Some(0), "--recipe-every-ms must be at least 1"),
             (load.timeout_ms > 0, "--timeout-ms must be at least 1"),
+            (devices.scan_ms != Some(0), "--scan-ms must be at least 1"),
+            (clients.blocks_per_screen > 0, "--blocks-per-screen must be at least 1"),
+            (blocks <= BLOCKS_MAX, "a controller's screens can poll 2048 blocks"),
+            (threads <= 20_000, "a plant can have 20000 screens and clients"),
             (load.threads != Some(0), "--threads must be at least 1"),
         ];
         match rules.iter().find(|(holds, _)| !holds) {
             Some((_, message)) => Err(Error::Invalid((*message).to_owned())),
             None => Ok(()),
         }
+    }
+}
+
+impl Addresses {
+    pub(crate) fn has_source(self) -> bool {
+        matches!(self, Self::Source | Self::Both)
+    }
+
+    pub(crate) fn has_floating(self) -> bool {
+        matches!(self, Self::Floating | Self::Both)
+    }
+}
+
+impl Clients {
+    pub(crate) fn writers(&self) -> u8 {
+        self.clients.unwrap_or(0)
+    }
+
+    pub(crate) fn any(&self) -> bool {
+        self.screens > 0 || self.writers() > 0
+    }
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        let (blocks, pause_ms) = (Blocks::Different, Between { min: 0, max: 100 });
+        Self { screens: 0, blocks, blocks_per_screen: 1, clients: None, pause_ms }
     }
 }
 

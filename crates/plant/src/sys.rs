@@ -7,9 +7,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use rustix::thread::UnshareFlags;
 
 /// Has the kernel kill the command's process when the thread that started it ends.
 pub(crate) fn die_with_parent(command: &mut Command) {
@@ -17,11 +15,12 @@ pub(crate) fn die_with_parent(command: &mut Command) {
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
 }
 
-/// Moves this thread into new namespaces, one of them for mounts, which no other then sees.
-pub(crate) fn enter_new_namespaces(kinds: UnshareFlags) -> io::Result<()> {
-    assert!(kinds.contains(UnshareFlags::NEWNS) && !kinds.contains(UnshareFlags::FILES));
+/// Moves this thread into a new mount namespace, whose mounts no other sees.
+#[cfg(feature = "lab")]
+pub(crate) fn make_mounts_private() -> io::Result<()> {
+    use rustix::mount::{MountPropagationFlags, mount_change};
     // SAFETY: only unsharing the table of open files could invalidate what other threads hold.
-    unsafe { rustix::thread::unshare_unsafe(kinds) }?;
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
     Ok(mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?)
 }
 

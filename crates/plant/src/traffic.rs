@@ -2,6 +2,8 @@
 
 use qgate_modbus::PDU_LEN_MAX;
 
+use crate::records::Sent;
+
 /// A write's first four registers hold its id.
 pub(crate) const REGISTERS_MIN: u16 = 4;
 pub(crate) const REGISTERS_MAX: u16 = 123;
@@ -9,6 +11,12 @@ pub(crate) const REGISTERS_MAX: u16 = 123;
 pub(crate) const REGISTER_COUNT: u16 = 4096;
 pub(crate) const UNIT: u8 = 1;
 
+/// Screens poll blocks from here on. Their first four registers hold the time of the request's
+/// arrival at the controller, so that an answer which was fetched for an earlier poll shows.
+pub(crate) const BLOCKS_FROM: u16 = 10_000;
+pub(crate) const BLOCKS_MAX: u16 = 2048;
+
+const BLOCK_REGISTERS: u16 = 20;
 const POLLED_FROM: u16 = REGISTER_COUNT / 2;
 const READ_REGISTERS: u8 = 3;
 const WRITE_REGISTERS: u8 = 16;
@@ -82,6 +90,29 @@ impl Request {
         Self { function: READ_REGISTERS, address, count }
     }
 
+    /// A screen's poll.
+    pub(crate) fn block(number: u16) -> Self {
+        let address = BLOCKS_FROM + number * BLOCK_REGISTERS;
+        Self { function: READ_REGISTERS, address, count: BLOCK_REGISTERS }
+    }
+
+    /// When the controller got the request behind this answer to a screen, if the answer is right.
+    pub(crate) fn read_ns(self, answer: &[u8], controller: usize) -> Option<u64> {
+        let read_ns = u64::from_be_bytes(answer.get(2..10)?.try_into().ok()?);
+        let values = block_values(controller, self.address, self.count, read_ns);
+        let expected = [self.function, 2 * self.count as u8].into_iter().chain(values);
+        answer.iter().copied().eq(expected).then_some(read_ns)
+    }
+
+    /// What an answer makes of this request, as a constant of [`Sent`]. A wrong answer has none.
+    pub(crate) fn fate(self, answer: &[u8], controller: usize) -> Option<u16> {
+        if self.is_answered_by(answer, controller) {
+            Some(Sent::ANSWERED)
+        } else {
+            self.is_refused_by(answer).then_some(Sent::REFUSED)
+        }
+    }
+
     /// The whole of a poll, and the whole answer to a write.
     pub(crate) fn head(self) -> [u8; 5] {
         let ([a, b], [c, d]) = (self.address.to_be_bytes(), self.count.to_be_bytes());
@@ -92,7 +123,7 @@ impl Request {
         matches!(answer, &[function, _] if function == self.function | 0x80)
     }
 
-    pub(crate) fn is_answered_by(self, answer: &[u8], controller: usize) -> bool {
+    fn is_answered_by(self, answer: &[u8], controller: usize) -> bool {
         match answer {
             [READ_REGISTERS, len, values @ ..] if self.function == READ_REGISTERS => {
                 let expected = (self.address..self.address + self.count)
@@ -107,6 +138,18 @@ impl Request {
 /// Differs between controllers, so that a poll answered by the wrong one shows.
 pub(crate) fn initial_value(controller: usize, address: u16) -> u16 {
     (controller as u16).wrapping_mul(40_503).wrapping_add(address.wrapping_mul(257))
+}
+
+/// The bytes of the screens' registers from `address` on, for a request that came at `read_ns`.
+pub(crate) fn block_values(
+    controller: usize,
+    address: u16,
+    count: u16,
+    read_ns: u64,
+) -> impl Iterator<Item = u8> {
+    let rest =
+        (REGISTERS_MIN..count).map(move |n| initial_value(controller, address.wrapping_add(n)));
+    read_ns.to_be_bytes().into_iter().chain(rest.flat_map(u16::to_be_bytes))
 }
 
 #[cfg(test)]
@@ -125,6 +168,16 @@ mod tests {
                 assert_ne!(WriteId::of(&damaged[..len]), id, "byte {position} of {len}");
             }
         }
+    }
+
+    #[test]
+    fn a_screens_answer_names_its_time_and_fits_only_its_own_block() {
+        let poll = Request::block(1);
+        let values = block_values(5, poll.address, poll.count, 77);
+        let answer: Vec<u8> = [3, 2 * poll.count as u8].into_iter().chain(values).collect();
+        assert_eq!(poll.read_ns(&answer, 5), Some(77));
+        assert_eq!(poll.read_ns(&answer, 6), None);
+        assert_eq!(Request::block(2).read_ns(&answer, 5), None);
     }
 
     #[test]

@@ -58,6 +58,17 @@ fn with_no_gate_every_write_arrives_and_every_answer_is_right() {
 }
 
 #[test]
+fn screens_and_clients_are_served_by_a_scan_bound_controller_once_a_scan() {
+    let dir = temporary_dir().unwrap();
+    let options = "plant run --no-gate --seconds 1 --cells 1 --controllers 1 --writes 0 --polls 0";
+    let options = format!("{options} --scan-ms 50 --screens 3 --clients 5");
+    let report = report(&mut qgate(dir.path(), &options));
+    let polls = report["summary"]["screen_polls_per_second"].as_f64().unwrap();
+    assert!(polls > 0.0 && polls <= 3.0 * 21.0, "{polls}");
+    assert!(report["counts"]["commands"].as_u64() >= Some(5));
+}
+
+#[test]
 fn a_full_controller_refuses_the_new_connection_or_evicts_the_old() {
     let is_served = |mut stream: &TcpStream| {
         let poll = [0, 1, 0, 0, 0, 6, 1, 3, 0, 0, 0, 1];
@@ -128,7 +139,7 @@ fn cells_go_on_after_a_leader_is_paused_and_after_one_is_killed() {
 #[ignore = "needs root, FUSE, loop devices, nft and cc"]
 fn no_kind_of_fault_breaks_a_promise() {
     let dir = temporary_dir().unwrap();
-    for (aims, faults) in [("leader", 18), ("two,all", 21)] {
+    for (aims, faults) in [("leader", 24), ("two,all", 29)] {
         let report =
             report(&mut qgate(dir.path(), &format!("plant faults --aims {aims} --calm-ms 100")));
         assert_eq!(report["faults"].as_array().unwrap().len(), faults);

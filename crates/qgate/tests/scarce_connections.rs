@@ -42,7 +42,14 @@ fn fail_over(devices: &str) {
             node.kill();
         }
         let (nodes, end) = (vec![node.name.clone()], start + 1.0);
-        load.faults.push(Fault { kind: kind.into(), nodes, start, end, disabled: None });
+        load.faults.push(Fault {
+            kind: kind.into(),
+            nodes,
+            start,
+            end,
+            disabled: None,
+            lasted: None,
+        });
     }
     let report = cluster.finish(load).unwrap();
     println!("{report}");

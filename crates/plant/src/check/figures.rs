@@ -43,6 +43,8 @@ impl Inquiry<'_> {
             (times.from_schedule.count(), times.from_schedule.never());
         counts.received = counts.scheduled - counts.lost;
         counts.disconnections = stations.disconnections;
+        counts.requests_served = controllers.requests;
+        times.screen_round_trip.merge(&self.evidence.clients.screen_round_trip);
         times.poll_round_trip.merge(&stations.poll_round_trip);
         if let Some((_, chain)) = self.evidence.logs.as_ref().and_then(|logs| logs.longest()) {
             let indexes = self.traces.iter().filter_map(|trace| Some(trace.logged?.index));

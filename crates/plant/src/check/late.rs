@@ -8,8 +8,8 @@
 use std::ops::Range;
 
 use super::{Inquiry, Trace};
-use crate::clock::{MICROSECOND, SECOND, from_seconds};
-use crate::faults::Kind;
+use crate::clock::{MICROSECOND, SECOND};
+use crate::kind::Kind;
 use crate::report::Fault;
 
 /// A node's clock is judged by the writes this close to a late one, on either side.
@@ -60,14 +60,13 @@ impl Inquiry<'_> {
     /// No write arrives before it's sent, so each one nearby bounds the lead. The clock may drift
     /// or step, so the writes before and after are asked apart, and the weaker bound holds.
     fn clock_lead_us(&self, trace: &Trace, dating: Dating) -> Option<i64> {
-        let node = self.cell.node_of_station(trace.sent.station);
+        let node = self.node_of(trace)?;
         let (sent_ns, received_ns) = (trace.sent.scheduled_ns, trace.arrived_ns?);
         let (from_ns, until_ns) = (sent_ns.saturating_sub(NEARBY_NS), received_ns + NEARBY_NS);
         // A step there and back would show on neither side.
         let steps_clock = |fault: &Fault| {
-            fault.kind == Kind::ClockStep.to_string()
-                && from_seconds(fault.start) < until_ns
-                && from_ns < from_seconds(fault.end)
+            fault.known_kind() == Some(Kind::ClockStep)
+                && fault.overlaps(from_ns, until_ns)
                 && self.nodes_hit_by(fault).contains(&node)
         };
         if self.checker.faults.iter().any(steps_clock) {
@@ -75,7 +74,7 @@ impl Inquiry<'_> {
         }
         let least = |nearest_first: &mut dyn Iterator<Item = &Trace>| {
             nearest_first
-                .filter(|other| self.cell.node_of_station(other.sent.station) == node)
+                .filter(|other| self.node_of(other) == Some(node))
                 .filter_map(|other| Some(other.apparent_way_in_us(dating)?.end))
                 .take(NEARBY_WRITES_MAX)
                 .min()

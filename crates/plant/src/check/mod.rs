@@ -3,6 +3,8 @@
 //! Cells share nothing, so each is checked alone: in parallel, and on whichever machine has its
 //! records.
 
+mod commands;
+mod deadline;
 mod figures;
 mod late;
 mod promises;
@@ -21,7 +23,7 @@ use crate::clock::{self, MICROSECOND};
 use crate::error::{Context, Error, Result};
 use crate::layout::Cell;
 use crate::logs::{Chain, Client, Folder, Logged, Unread};
-use crate::records::{self, Arrival, ControllerTotals, Sent, StationTotals};
+use crate::records::{self, Arrival, Attempt, ClientTotals, ControllerTotals, Sent, StationTotals};
 use crate::report::{Fault, Report};
 use crate::scenario::Scenario;
 
@@ -57,6 +59,9 @@ pub struct LogSource<'a> {
 struct Evidence {
     sent: Vec<Sent>,
     stations: StationTotals,
+    /// In the order sent, for each command.
+    attempts: Vec<Attempt>,
+    clients: ClientTotals,
     arrivals: Vec<Arrival>,
     controllers: ControllerTotals,
     logs: Option<CellLogs>,
@@ -85,6 +90,8 @@ struct Inquiry<'a> {
     evidence: &'a Evidence,
     /// By sequence, which is also by scheduled time.
     traces: Vec<Trace>,
+    /// The writes and commands that controllers received, each with its arrival's position.
+    received: Vec<(usize, Trace)>,
     report: Report,
 }
 
@@ -105,12 +112,16 @@ impl Checker<'_> {
     fn gather(&self, client: &Client, cell: &Cell) -> Result<Evidence> {
         let (mut sent, stations) = records::read::<Sent>(self.records, &cell.name)?;
         let (mut arrivals, controllers) = records::read::<Arrival>(self.records, &cell.name)?;
+        let (attempts, clients) = match self.scenario.spec.clients.any() {
+            true => records::read::<Attempt>(self.records, &cell.name)?,
+            false => Default::default(),
+        };
         sent.sort_unstable_by_key(|sent| sent.sequence);
         // Stable, because the frames of one `read` share a time.
         arrivals.sort_by_key(|arrival| arrival.at_ns);
         let logs =
             self.logs.as_ref().map(|source| self.read_logs(source, client, cell)).transpose()?;
-        Ok(Evidence { sent, stations, arrivals, controllers, logs })
+        Ok(Evidence { sent, stations, attempts, clients, arrivals, controllers, logs })
     }
 
     fn read_logs(&self, source: &LogSource<'_>, client: &Client, cell: &Cell) -> Result<CellLogs> {
@@ -150,11 +161,9 @@ impl Checker<'_> {
                 cell.name
             )));
         }
-        let traces =
-            evidence.sent.iter().map(|&sent| Trace { sent, arrived_ns: None, logged: None });
-        let report = Report::new(&self.scenario.spec);
-        let mut inquiry =
-            Inquiry { checker: self, cell, evidence, traces: traces.collect(), report };
+        let traces = evidence.sent.iter().copied().map(Trace::new).collect();
+        let (received, report) = (Vec::new(), Report::new(&self.scenario.spec));
+        let mut inquiry = Inquiry { checker: self, cell, evidence, traces, received, report };
         inquiry.check_promises();
         inquiry.measure();
         inquiry.score_faults();
@@ -170,9 +179,28 @@ impl CellLogs {
     fn longest(&self) -> Option<(usize, &Chain)> {
         self.readable().max_by_key(|(_, chain)| chain.hashes.len())
     }
+
+    /// How many records two nodes hold.
+    fn copied_len(&self) -> u64 {
+        let mut lens = self.chains.each_ref().map(|c| c.as_ref().map_or(0, |c| c.hashes.len()));
+        lens.sort_unstable();
+        lens[1] as u64
+    }
+}
+
+impl Inquiry<'_> {
+    /// The node that a write was sent to, unless it went to an address that moves.
+    fn node_of(&self, trace: &Trace) -> Option<usize> {
+        let has_floating = self.checker.scenario.spec.shape.addresses.has_floating();
+        (!has_floating).then(|| self.cell.node_of_station(trace.sent.station))
+    }
 }
 
 impl Trace {
+    fn new(sent: Sent) -> Self {
+        Self { sent, arrived_ns: None, logged: None }
+    }
+
     /// A time in its station's record, as nanoseconds since 1970.
     fn at(&self, offset_us: u32) -> u64 {
         self.sent.scheduled_ns + u64::from(offset_us) * MICROSECOND

@@ -13,12 +13,9 @@ impl Inquiry<'_> {
             self.match_log(logs);
         }
         self.match_arrivals();
-        // How far the second-longest chain reaches.
-        let copied_len = evidence.logs.as_ref().map(|logs| {
-            let mut lens = logs.chains.each_ref().map(|c| c.as_ref().map_or(0, |c| c.hashes.len()));
-            lens.sort_unstable();
-            lens[1] as u64
-        });
+        self.check_commands();
+        self.check_chain_order();
+        let copied_len = evidence.logs.as_ref().map(CellLogs::copied_len);
         for sequence in 0..self.traces.len() {
             let trace = self.traces[sequence];
             self.check_deadline(&trace);
@@ -30,11 +27,13 @@ impl Inquiry<'_> {
             }
         }
         self.check_quorum();
-        for _ in 0..evidence.stations.wrong_answers {
-            self.find(Rule::WrongAnswer, || "a wrong answer".to_owned());
-        }
-        for _ in 0..evidence.controllers.malformed {
-            self.find(Rule::Stray, || "a malformed frame".to_owned());
+        let wrong_answers = evidence.stations.wrong_answers + evidence.clients.wrong_answers;
+        for (rule, count, what) in [
+            (Rule::WrongAnswer, wrong_answers, "a wrong answer"),
+            (Rule::StaleAnswer, evidence.clients.stale_answers, "a stale answer"),
+            (Rule::Stray, evidence.controllers.malformed, "a malformed frame"),
+        ] {
+            (0..count).for_each(|_| self.find(rule, || what.to_owned()));
         }
     }
 
@@ -85,9 +84,11 @@ impl Inquiry<'_> {
 
     fn match_arrivals(&mut self) {
         let (evidence, controllers) = (self.evidence, self.cell.controllers.len());
-        let mut last_index = vec![None; controllers];
         let mut last_sequence = vec![[None; 256]; controllers];
-        for arrival in &evidence.arrivals {
+        for (position, arrival) in evidence.arrivals.iter().enumerate() {
+            if self.is_from_client(arrival) {
+                continue;
+            }
             let as_sent = |trace: &&mut Trace| {
                 arrival.id.tag == evidence.stations.tag
                     && trace.sent.fate != Sent::UNSENT
@@ -107,11 +108,7 @@ impl Inquiry<'_> {
                 continue;
             }
             let controller = usize::from(trace.sent.controller);
-            if let Some(logged) = trace.logged
-                && last_index[controller].replace(logged.index) > Some(logged.index)
-            {
-                self.blame(Rule::OutOfChainOrder, &trace);
-            }
+            self.received.push((position, trace));
             let last = &mut last_sequence[controller][usize::from(trace.sent.station)];
             if last.replace(trace.sent.sequence) > Some(trace.sent.sequence) {
                 self.blame(Rule::OutOfStationOrder, &trace);
@@ -119,23 +116,15 @@ impl Inquiry<'_> {
         }
     }
 
-    /// Counts from the end of the `send`, the first moment at which the write had surely left.
-    fn check_deadline(&mut self, trace: &Trace) {
-        let Some(arrived_us) = trace.arrived_us() else { return };
-        let deadline_us = self.checker.scenario.spec.shape.deadline_ms.saturating_mul(1000);
-        let exceeds = |from_us: u32, to_us: u32| to_us.saturating_sub(from_us) > deadline_us;
-        let Sent { sent_us, unacknowledged_us, .. } = trace.sent;
-        if !exceeds(sent_us, arrived_us) {
-            return;
-        }
-        if self.checker.stations_cut
-            && exceeds(sent_us, unacknowledged_us)
-            && !exceeds(unacknowledged_us, arrived_us)
-        {
-            self.report.counts.held_before_gate += 1;
-        } else {
-            self.blame(Rule::Late, trace);
-            self.explain_late(trace, deadline_us);
+    fn check_chain_order(&mut self) {
+        let mut received = std::mem::take(&mut self.received);
+        received.sort_by_key(|(position, _)| *position);
+        let mut last_index = vec![None; self.cell.controllers.len()];
+        for (_, trace) in received {
+            let last = &mut last_index[usize::from(trace.sent.controller)];
+            if trace.logged.is_some_and(|logged| last.replace(logged.index) > Some(logged.index)) {
+                self.blame(Rule::OutOfChainOrder, &trace);
+            }
         }
     }
 
@@ -161,15 +150,16 @@ impl Inquiry<'_> {
         }
     }
 
-    fn find(&mut self, rule: Rule, example: impl FnOnce() -> String) {
+    pub(super) fn find(&mut self, rule: Rule, example: impl FnOnce() -> String) {
         let finding = self.report.findings.entry(rule).or_default();
         finding.add(|| format!("{}: {}", self.cell.name, example()));
     }
 
-    fn blame(&mut self, rule: Rule, trace: &Trace) {
-        let (checker, cell, sent) = (self.checker, self.cell, &trace.sent);
+    pub(super) fn blame(&mut self, rule: Rule, trace: &Trace) {
+        let (checker, cell, sent, node) =
+            (self.checker, self.cell, &trace.sent, self.node_of(trace));
         self.find(rule, || {
-            let node = &checker.scenario.layout.nodes[cell.node_of_station(sent.station)].name;
+            let node = node.map_or("its address", |node| &checker.scenario.layout.nodes[node].name);
             let controller = &cell.controllers[usize::from(sent.controller)].name;
             let at = to_seconds(trace.at(sent.sent_us));
             let mut text =

@@ -57,7 +57,7 @@ impl Inquiry<'_> {
         }
         arrivals.iter_mut().for_each(|times| times.sort_unstable());
         for trace in traces {
-            let is_own = hit.contains(&self.cell.node_of_station(trace.sent.station));
+            let is_own = self.node_of(trace).is_some_and(|node| hit.contains(&node));
             let scheduled_ns = trace.sent.scheduled_ns;
             let loss = if is_own { &mut harm.own } else { &mut harm.survivors };
             loss.scheduled += u64::from(scheduled_ns >= from_seconds(fault.start));
@@ -70,15 +70,24 @@ impl Inquiry<'_> {
                 harm.longest_gap_ms = harm.longest_gap_ms.max(gap_ns as f64 / MILLISECOND as f64);
             }
         }
+        let mut lost = traces.iter().filter(|trace| trace.arrived_ns.is_none());
+        if let (Some(first), Some(last)) = (lost.next(), lost.next_back()) {
+            let outage_ns = last.sent.scheduled_ns - first.sent.scheduled_ns;
+            harm.outage_ms = outage_ns as f64 / MILLISECOND as f64;
+        }
         harm
     }
 
     /// The node that logged the last write to arrive before `time_ns`.
     fn leader_at(&self, time_ns: u64) -> Option<usize> {
-        let (_, chain) = self.evidence.logs.as_ref()?.longest()?;
         let mut earlier = self.traces[self.scheduled_between(0, time_ns)].iter();
         let write = earlier.rfind(|trace| trace.arrived_ns.is_some_and(|at_ns| at_ns < time_ns))?;
-        let index = write.logged?.index;
+        self.leader_of(write.logged?.index)
+    }
+
+    /// The node that appended a record.
+    pub(super) fn leader_of(&self, index: u64) -> Option<usize> {
+        let (_, chain) = self.evidence.logs.as_ref()?.longest()?;
         let (_, term) = chain.terms.iter().rfind(|(term_index, _)| *term_index < index)?;
         self.cell.nodes.into_iter().find(|&node| {
             let name = self.checker.scenario.layout.nodes[node].name.as_bytes();

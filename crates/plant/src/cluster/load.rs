@@ -48,7 +48,7 @@ impl Cluster {
     pub fn start_load_at(&mut self, start_ns: u64) -> Result<RunningLoad> {
         let mut arguments = vec![format!("--start-at={:.6}", clock::to_seconds(start_ns))];
         arguments.extend((self.setup.gate == Gate::None).then(|| "--direct".to_owned()));
-        let mut stations = self.spawn_simulator("stations", &arguments)?;
+        let mut stations = self.spawn_simulator("stations", &self.station_launcher, &arguments)?;
         let (sender, progress) = mpsc::channel();
         if let Some(output) = stations.as_mut().and_then(Process::take_output) {
             let reports = output.lines().map_while(|line| serde_json::from_str(&line.ok()?).ok());

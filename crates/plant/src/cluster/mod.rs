@@ -5,6 +5,7 @@ mod load;
 mod node;
 mod status;
 
+use std::ffi::OsString;
 use std::fs;
 use std::io::BufRead;
 use std::net::TcpStream;
@@ -51,11 +52,16 @@ pub struct Cluster {
     pub setup: Setup,
     /// Runs and checks no stations or controllers.
     pub(crate) nodes_only: bool,
+    /// The words before the stations' and the controllers' commands, which start them elsewhere.
+    pub(crate) station_launcher: Vec<OsString>,
+    pub(crate) controller_launcher: Vec<OsString>,
     controllers: Option<Process>,
     flush: Distribution,
     /// These come last, so that they go after the processes.
     memos: Option<TempDir>,
     temporary: Option<TempDir>,
+    #[cfg(feature = "lab")]
+    pub(crate) network: Option<crate::faults::Network>,
 }
 
 /// How to run a plant.
@@ -111,11 +117,19 @@ impl Cluster {
     /// Makes a plant and its keys in a temporary folder, and starts nothing.
     pub fn temporary(qgate: impl AsRef<Path>, spec: Spec) -> Result<Self> {
         let dir = temporary_dir()?;
-        let scenario = Scenario::generate(dir.path(), spec, Hosts::default())?;
-        scenario.init(qgate.as_ref())?;
-        let mut cluster = Self::new(scenario, Setup::new(qgate.as_ref(), dir.path()))?;
+        let mut cluster =
+            Self::generate(spec, Hosts::default(), Setup::new(qgate.as_ref(), dir.path()))?;
         cluster.temporary = Some(dir);
         Ok(cluster)
+    }
+
+    /// Makes a plant and its keys in the setup's work folder, and starts nothing.
+    pub fn generate(spec: Spec, hosts: Hosts, setup: Setup) -> Result<Self> {
+        let scenario = Scenario::generate(&setup.work, spec, hosts)?;
+        if setup.gate == Gate::Qgate {
+            scenario.init(&setup.qgate)?;
+        }
+        Self::new(scenario, setup)
     }
 
     /// Prepares to run a generated plant, and starts nothing.
@@ -133,10 +147,14 @@ impl Cluster {
             nodes,
             setup,
             nodes_only: false,
+            station_launcher: Vec::new(),
+            controller_launcher: Vec::new(),
             controllers: None,
             flush,
             memos,
             temporary: None,
+            #[cfg(feature = "lab")]
+            network: None,
         };
         cluster.nodes = (0..cluster.scenario.layout.nodes.len())
             .filter_map(|index| cluster.prepare_node(index))
@@ -156,7 +174,7 @@ impl Cluster {
     /// Starts the controllers afresh, with empty records, and returns once they listen.
     pub fn start_controllers(&mut self) -> Result<()> {
         self.controllers = None;
-        self.controllers = self.spawn_simulator("controllers", &[])?;
+        self.controllers = self.spawn_simulator("controllers", &self.controller_launcher, &[])?;
         let log = self.log_of("controllers");
         let Some(process) = &mut self.controllers else { return Ok(()) };
         if process.take_output().and_then(|output| output.lines().next()).is_some() {
@@ -242,12 +260,18 @@ impl Cluster {
     }
 
     /// Starts `qgate plant stations` or `qgate plant controllers`, if any belong here.
-    fn spawn_simulator(&self, role: &str, arguments: &[String]) -> Result<Option<Process>> {
+    fn spawn_simulator(
+        &self,
+        role: &str,
+        launcher: &[OsString],
+        arguments: &[String],
+    ) -> Result<Option<Process>> {
         if self.nodes_only || self.scenario.layout.cells_on(self.setup.host.as_deref()).is_empty() {
             return Ok(None);
         }
-        let mut command = Command::new(&self.setup.simulator);
-        command.args(["plant", role]).arg(&self.scenario.dir).args(arguments);
+        let words = [launcher, &[self.setup.simulator.clone().into()]].concat();
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).args(["plant", role]).arg(&self.scenario.dir).args(arguments);
         command.arg("--records").arg(self.records());
         command.args(self.setup.host.iter().map(|host| format!("--host={host}")));
         command.stdout(Stdio::piped()).stderr(process::append_to(&self.log_of(role))?);

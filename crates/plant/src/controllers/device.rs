@@ -13,7 +13,7 @@ use socket2::{Domain, Socket, Type};
 
 use super::registers::Registers;
 use super::{Ledger, Scratch};
-use crate::clock::{MICROSECOND, now_ns};
+use crate::clock::{MICROSECOND, MILLISECOND, SECOND, now_ns};
 use crate::poller::Poller;
 use crate::records::Arrival;
 use crate::spec::{Devices, WhenFull};
@@ -41,9 +41,8 @@ pub(super) struct Device<'a> {
     random: fastrand::Rng,
     /// When each place in the pipeline is next free, soonest first.
     free_ns: VecDeque<u64>,
-    /// Answers that wait for their service time to pass; their bytes are in `answer_bytes`.
-    answers: VecDeque<Answer>,
-    answer_bytes: VecDeque<u8>,
+    /// Where its scans begin, within a scan.
+    scan_phase_ns: u64,
 }
 
 struct Connection {
@@ -51,11 +50,15 @@ struct Connection {
     stream: TcpStream,
     input: Vec<u8>,
     output: Vec<u8>,
+    /// Answers that wait for their time to come; their bytes are in `answer_bytes`.
+    answers: VecDeque<Answer>,
+    answer_bytes: VecDeque<u8>,
+    /// When its newest answer is due, or was.
+    last_due_ns: u64,
 }
 
 struct Answer {
     due_ns: u64,
-    token: u64,
     len: usize,
 }
 
@@ -92,13 +95,12 @@ impl<'a> Device<'a> {
             registers: Registers::new(number),
             random: fastrand::Rng::with_seed(number as u64),
             free_ns: vec![0; model.pipeline.into()].into(),
-            answers: VecDeque::new(),
-            answer_bytes: VecDeque::new(),
+            scan_phase_ns: fastrand::Rng::with_seed(!(number as u64)).u64(..SECOND),
         }
     }
 
     pub(super) fn next_answer_ns(&self) -> Option<u64> {
-        self.answers.front().map(|answer| answer.due_ns)
+        self.connections.iter().filter_map(|c| Some(c.answers.front()?.due_ns)).min()
     }
 
     pub(super) fn handle_ready(
@@ -121,15 +123,11 @@ impl<'a> Device<'a> {
     }
 
     pub(super) fn send_answers(&mut self, now_ns: u64) {
-        while let Some(answer) = self.answers.pop_front_if(|answer| answer.due_ns <= now_ns) {
-            let bytes = self.answer_bytes.drain(..answer.len);
-            if let Some(connection) = self.connections.iter_mut().find(|c| c.token == answer.token)
-            {
-                connection.output.extend(bytes);
-            }
-        }
         // A broken connection stays until it is read to its end, so that no arrival is missed.
-        for Connection { stream, output, .. } in &mut self.connections {
+        for Connection { stream, output, answers, answer_bytes, .. } in &mut self.connections {
+            while let Some(answer) = answers.pop_front_if(|answer| answer.due_ns <= now_ns) {
+                output.extend(answer_bytes.drain(..answer.len));
+            }
             if !output.is_empty() {
                 output.drain(..stream.write(output).unwrap_or(0));
             }
@@ -148,7 +146,16 @@ impl<'a> Device<'a> {
         self.accepted += 1;
         let token = self.token + u64::from(self.accepted);
         poller.add(&stream, token, EventFlags::IN)?;
-        self.connections.push(Connection { token, stream, input: Vec::new(), output: Vec::new() });
+        let (input, output, answers, answer_bytes, last_due_ns) = Default::default();
+        self.connections.push(Connection {
+            token,
+            stream,
+            input,
+            output,
+            answers,
+            answer_bytes,
+            last_due_ns,
+        });
 
         let limit = self.model.max_connections.map_or(usize::MAX, usize::from);
         if self.connections.len() > limit {
@@ -169,7 +176,7 @@ impl<'a> Device<'a> {
     ) -> io::Result<()> {
         let connection = &mut self.connections[position];
         let (len, at_ns) = receive(&connection.stream, scratch)?;
-        let (token, mut input) = (connection.token, std::mem::take(&mut connection.input));
+        let mut input = std::mem::take(&mut connection.input);
         input.extend_from_slice(&scratch.bytes[..len]);
         let mut used = 0;
         while let Some(frame) = Frame::parse(&input[used..]).transpose() {
@@ -183,7 +190,7 @@ impl<'a> Device<'a> {
                 let id = WriteId::of(frame.pdu);
                 ledger.recorder.push(&Arrival { at_ns, id, controller: self.position });
             }
-            self.serve(frame, token, at_ns, scratch);
+            self.serve(frame, position, at_ns, scratch);
         }
         input.drain(..used);
         self.connections[position].input = input;
@@ -191,21 +198,44 @@ impl<'a> Device<'a> {
     }
 
     /// Service starts at the arrival, not at the `read`, so a late thread does not slow the device.
-    fn serve(&mut self, request: Frame<'_>, token: u64, arrival_ns: u64, scratch: &mut Scratch) {
-        if self.answers.len() == QUEUE_MAX {
+    fn serve(
+        &mut self,
+        request: Frame<'_>,
+        position: usize,
+        arrival_ns: u64,
+        scratch: &mut Scratch,
+    ) {
+        if self.connections[position].answers.len() == QUEUE_MAX {
             return;
         }
-        let service_ns = u64::from(self.model.service_us.draw(&mut self.random)) * MICROSECOND;
         self.requests += 1;
+        let due_ns = match self.model.scan_ms {
+            Some(ms) => {
+                self.next_scan_ns(ms, arrival_ns.max(self.connections[position].last_due_ns))
+            }
+            None => self.service_end_ns(arrival_ns),
+        };
+        self.registers.execute(request.pdu, arrival_ns, &mut scratch.answer);
+        let (answer, connection) =
+            (Frame { pdu: &scratch.answer, ..request }, &mut self.connections[position]);
+        connection.answer_bytes.extend(answer.header().iter().chain(answer.pdu));
+        connection.answers.push_back(Answer { due_ns, len: answer.wire_len() });
+        connection.last_due_ns = due_ns;
+    }
+
+    /// Gives a request the next free place in the pipeline.
+    fn service_end_ns(&mut self, arrival_ns: u64) -> u64 {
+        let service_ns = u64::from(self.model.service_us.draw(&mut self.random)) * MICROSECOND;
         self.busy_ns += service_ns / u64::from(self.model.pipeline);
         let start_ns = self.free_ns.pop_front().unwrap_or(0).max(arrival_ns);
         let due_ns = (start_ns + service_ns).max(self.free_ns.back().copied().unwrap_or(0));
         self.free_ns.push_back(due_ns);
+        due_ns
+    }
 
-        self.registers.execute(request.pdu, &mut scratch.answer);
-        let answer = Frame { pdu: &scratch.answer, ..request };
-        self.answer_bytes.extend(answer.header().iter().chain(answer.pdu));
-        self.answers.push_back(Answer { due_ns, token, len: answer.wire_len() });
+    fn next_scan_ns(&self, scan_ms: u32, after_ns: u64) -> u64 {
+        let scan_ns = u64::from(scan_ms) * MILLISECOND;
+        after_ns + scan_ns - (after_ns + self.scan_phase_ns) % scan_ns
     }
 }
 

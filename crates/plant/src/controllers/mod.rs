@@ -107,6 +107,7 @@ impl<'a> Worker<'a> {
         for device in &self.devices {
             let totals = &mut self.ledgers[device.cell].totals;
             totals.busiest_ns = totals.busiest_ns.max(device.busy_ns);
+            totals.requests += device.requests;
             totals.busiest_requests = totals.busiest_requests.max(device.requests);
         }
         self.ledgers.into_iter().try_for_each(|ledger| ledger.recorder.finish(&ledger.totals))

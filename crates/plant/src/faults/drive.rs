@@ -16,7 +16,6 @@ use fuser::{
     ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request, WriteFlags,
 };
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Result};
@@ -61,7 +60,7 @@ struct Drive(Arc<(Mutex<Medium>, Condvar)>);
 /// Serves a drive, using `file` as a mount point for a moment. Prints its device, obeys the orders
 /// on standard input, and returns when nothing uses the device any more.
 pub fn serve_drive(file: &Path) -> Result<()> {
-    sys::enter_new_namespaces(UnshareFlags::NEWNS).or_cannot("make a mount namespace")?;
+    sys::make_mounts_private().or_cannot("make a mount namespace")?;
     File::create(file).or_cannot_at("create", file)?;
     let drive = Drive(Arc::new((Mutex::new(Medium::new(CAPACITY)), Condvar::new())));
     let session = fuser::Session::new(drive.clone(), file, &fuser::Config::default());

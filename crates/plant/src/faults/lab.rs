@@ -3,22 +3,21 @@
 use std::fs;
 use std::time::Duration;
 
-use rustix::thread::UnshareFlags;
-
-use super::Kind;
 use super::archiver::Archiver;
 use super::disk::Disk;
 use super::drive::{Flushes, Order};
-use super::network::{self, CONTROLLERS, Cut, node_address};
-use super::wall_clock::{self, WallClock};
+use super::network::Network;
+use super::node_clock::{self, NodeClock, SLEW_PPM_MAX};
 use crate::clock::{self, MILLISECOND, now_ns, to_seconds};
 use crate::cluster::{Cluster, Setup};
-use crate::error::{Context, Error, Result};
-use crate::layout::Hosts;
+use crate::error::{Context, Result};
+use crate::kind::Kind;
 use crate::report::Fault;
-use crate::scenario::Scenario;
 use crate::spec::Spec;
 use crate::sys;
+
+/// Long enough for a slewed clock to be off by five deadlines.
+const SLEW_BEFORE_PAUSE: Duration = Duration::from_secs(3);
 
 /// A plant in namespaces. They belong to the thread that built it, and end with that thread and
 /// its processes, however the campaign ends.
@@ -28,7 +27,7 @@ pub(super) struct Lab {
     /// One for each node, or none.
     pub(super) archivers: Vec<Archiver>,
     disks: Vec<Disk>,
-    clocks: Vec<WallClock>,
+    clocks: Vec<NodeClock>,
 }
 
 /// One fault to make.
@@ -45,37 +44,22 @@ pub(super) struct Strike {
 
 impl Lab {
     /// Moves this thread into new namespaces, and prepares a plant there.
-    pub(super) fn build(spec: Spec, setup: Setup, steps_clocks: bool) -> Result<Self> {
-        let count = 3 * spec.shape.groups.unwrap_or(spec.shape.halls);
-        if count > network::NODES_MAX {
-            return Err(Error::Invalid(format!(
-                "a campaign has room for {} nodes",
-                network::NODES_MAX
-            )));
-        }
-        let nodes = (0..count).map(node_address).collect();
-        let scenario =
-            Scenario::generate(&setup.work, spec, Hosts { nodes, load: vec![CONTROLLERS.into()] })?;
-        scenario.init(&setup.qgate)?;
-        let cluster = Cluster::new(scenario, setup)?;
-        let mut lab =
-            Self { cluster, archivers: Vec::new(), disks: Vec::new(), clocks: Vec::new() };
+    pub(super) fn build(spec: Spec, setup: Setup, changes_clocks: bool) -> Result<Self> {
+        let cluster = Cluster::in_namespaces(spec, setup)?;
+        let (archivers, disks, clocks) = Default::default();
+        let mut lab = Self { cluster, archivers, disks, clocks };
         let Cluster { nodes, setup, .. } = &mut lab.cluster;
-        // The drives start outside the namespaces, which they would otherwise keep alive.
+        // The drives start outside the mount namespace, which they would otherwise keep alive.
         for node in &*nodes {
             lab.disks.push(Disk::create(&setup.simulator, node.data.clone())?);
         }
-        sys::enter_new_namespaces(UnshareFlags::NEWNS | UnshareFlags::NEWNET)
-            .or_cannot("make namespaces")?;
-        network::create_bridge()?;
-        let library = steps_clocks.then(|| wall_clock::build_library(&setup.work)).transpose()?;
+        sys::make_mounts_private().or_cannot("make a mount namespace")?;
+        let library = changes_clocks.then(|| node_clock::build_library(&setup.work)).transpose()?;
         for (node, disk) in nodes.iter_mut().zip(&lab.disks) {
             disk.mount()?;
-            let inside = network::add_node(node.index, &node.log.with_extension("net"))?;
-            node.command.splice(..0, inside);
             node.move_data(disk.dir.join("data"));
             if let Some(library) = &library {
-                lab.clocks.push(WallClock::install(library, node)?);
+                lab.clocks.push(NodeClock::install(library, node)?);
             }
         }
         if let Some(archive) = &lab.cluster.setup.archive {
@@ -92,6 +76,12 @@ impl Lab {
             self.disks[strike.victims[0]].order(Order::Mark)?;
             clock::sleep(Duration::from_millis(10 + u64::from(strike.variant)))?;
         }
+        if strike.kind == Kind::SlewAndPause {
+            let clock = &mut self.clocks[strike.others[0]];
+            clock.slew(strike.slew_ppm())?;
+            clock::sleep(SLEW_BEFORE_PAUSE)?;
+            clock.slew(0)?;
+        }
         fault.start = to_seconds(now_ns());
         if strike.kind == Kind::Restart {
             return self.restart_in_turn(strike);
@@ -99,8 +89,14 @@ impl Lab {
         self.inflict(strike)?;
         let from = to_seconds(now_ns());
         clock::sleep(strike.duration)?;
-        fault.disabled = strike.kind.disables().then(|| [from, to_seconds(now_ns())]);
+        let until = to_seconds(now_ns());
+        fault.disabled = strike.kind.disables().then_some([from, until]);
+        fault.lasted = Some([from, until]);
         self.mend(strike)?;
+        if strike.kind.noticeable_cut().is_some() {
+            // The stations' backlog comes when their TCP next tries, and belongs to this fault.
+            clock::sleep(Duration::from_secs_f64(Kind::tcp_backoff(until - from)))?;
+        }
         for &victim in &strike.victims {
             let node = &mut self.cluster.nodes[victim];
             if !strike.kind.may_end_node() {
@@ -109,6 +105,10 @@ impl Lab {
             node.start()?;
         }
         Ok(())
+    }
+
+    fn network(&self) -> &Network {
+        self.cluster.network.as_ref().expect("a lab is in namespaces")
     }
 
     fn restart_in_turn(&mut self, strike: &Strike) -> Result<()> {
@@ -132,17 +132,19 @@ impl Lab {
         for &victim in strike.victims.iter().filter(|_| flushes != Flushes::Succeed) {
             self.disks[victim].order(Order::Flush(flushes))?;
         }
-        let cuts = strike.cuts();
-        if !cuts.is_empty() {
-            network::cut(&cuts)?;
-        }
+        self.network().inflict(strike)?;
         for &victim in &strike.victims {
             let node = &self.cluster.nodes[victim];
             match strike.kind {
-                Kind::Pause | Kind::CutAndPause => node.pause(),
-                Kind::Kill | Kind::Wipe | Kind::Rollback | Kind::PowerLoss => node.crash(),
+                Kind::Pause | Kind::CutAndPause | Kind::StallAndPause | Kind::SlewAndPause => {
+                    node.pause()
+                }
+                Kind::Kill | Kind::Wipe | Kind::Rollback | Kind::PowerLoss | Kind::StallAndKill => {
+                    node.crash()
+                }
                 Kind::FullDisk => self.disks[victim].fill()?,
-                Kind::ClockStep => self.clocks[victim].set_offset(strike.clock_offset_ns())?,
+                Kind::ClockStep => self.clocks[victim].step(strike.step_ns())?,
+                Kind::ClockSlew => self.clocks[victim].slew(strike.slew_ppm())?,
                 _ => {}
             }
         }
@@ -154,7 +156,7 @@ impl Lab {
             let (node, disk) = (&mut self.cluster.nodes[victim], &mut self.disks[victim]);
             let archiver = self.archivers.get_mut(victim).into_iter();
             match strike.kind {
-                Kind::Kill => node.kill(),
+                Kind::Kill | Kind::StallAndKill => node.kill(),
                 Kind::Wipe | Kind::Rollback => {
                     node.kill();
                     archiver.for_each(Archiver::kill);
@@ -181,13 +183,12 @@ impl Lab {
                 }
                 Kind::StalledDisk | Kind::SlowDisk => disk.order(Order::Flush(Flushes::Succeed))?,
                 Kind::FullDisk => disk.free()?,
-                Kind::ClockStep => self.clocks[victim].set_offset(0)?,
+                Kind::ClockStep => self.clocks[victim].step(0)?,
+                Kind::ClockSlew => self.clocks[victim].slew(0)?,
                 _ => {}
             }
         }
-        if !strike.cuts().is_empty() {
-            network::heal()?;
-        }
+        self.network().mend(strike)?;
         if strike.kind == Kind::CutAndPause {
             // Long enough for the kernel to retransmit what the paused process left behind.
             clock::sleep(Duration::from_millis(250))?;
@@ -207,32 +208,15 @@ impl Drop for Lab {
 }
 
 impl Strike {
-    fn cuts(&self) -> Vec<Cut> {
-        let addresses =
-            |nodes: &[usize]| nodes.iter().copied().map(node_address).collect::<Vec<_>>();
-        let (victims, controllers) = (addresses(&self.victims), vec![CONTROLLERS.to_owned()]);
-        let group = [addresses(&self.others), victims.clone()].concat();
-        let far = match self.kind {
-            Kind::Partition
-            | Kind::CutAndPause
-            | Kind::PowerLoss
-            | Kind::OneWay
-            | Kind::PacketLoss => [group, controllers].concat(),
-            Kind::CutPeers => group,
-            Kind::CutLink => addresses(&self.others[..1]),
-            Kind::CutControllers => controllers,
-            _ => return Vec::new(),
-        };
-        let percent = if self.kind == Kind::PacketLoss { 1 } else { 100 };
-        let outward = Cut { from: victims.clone(), to: far.clone(), percent };
-        let mut cuts = vec![outward, Cut { from: far, to: victims, percent }];
-        if self.kind == Kind::OneWay {
-            cuts.remove(usize::from(self.variant % 2));
-        }
-        cuts
+    pub(super) fn loss_percent(&self) -> u8 {
+        if self.kind == Kind::PacketLoss { 1 } else { 100 }
     }
 
-    fn clock_offset_ns(&self) -> i64 {
+    fn slew_ppm(&self) -> i64 {
+        if self.variant.is_multiple_of(2) { SLEW_PPM_MAX } else { -SLEW_PPM_MAX }
+    }
+
+    fn step_ns(&self) -> i64 {
         let steps_ms = [30, -30, 1000, -1000, 3_600_000, -3_600_000];
         steps_ms[usize::from(self.variant) % steps_ms.len()] * MILLISECOND as i64
     }

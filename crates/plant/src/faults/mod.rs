@@ -1,12 +1,12 @@
 //! The fault campaign: real nodes under load, hit by one fault after another.
 
+mod aim;
 mod archiver;
 mod disk;
 mod drive;
-mod kind;
 mod lab;
 mod network;
-mod wall_clock;
+mod node_clock;
 
 use std::path::Path;
 use std::process::Command;
@@ -16,20 +16,24 @@ use std::{fs, thread};
 use clap::{Args, ValueEnum};
 use fastrand::Rng;
 
+pub use self::aim::Aim;
 use self::archiver::Archiver;
 pub use self::drive::serve_drive;
-pub use self::kind::{Aim, Kind};
 use self::lab::{Lab, Strike};
+pub(crate) use self::network::Network;
 use crate::check::Rule;
 use crate::clock::{self, now_ns, to_seconds};
 use crate::cluster::{RunningLoad, Setup};
 use crate::error::{Context, Error, Result};
+use crate::kind::Kind;
 use crate::process;
 use crate::report::{Fault, Report};
 use crate::spec::Spec;
 
 /// A round's load is cut short after its last fault, long before this.
 const ROUND_SECONDS_MAX: f64 = 3600.0;
+/// Unless told otherwise, each cell has one client with each habit.
+const CLIENTS: u8 = 5;
 
 /// Which faults to make.
 #[derive(Clone, Debug, Args)]
@@ -38,7 +42,7 @@ pub struct Campaign {
     /// How many faults to make [default: each kind once with each aim]
     #[arg(long)]
     pub count: Option<usize>,
-    /// The kinds to make [default: all]
+    /// The kinds to make [default: all that the plant's promises cover]
     #[arg(long, value_enum, value_delimiter = ',')]
     pub kinds: Vec<Kind>,
     /// Whom to aim at [default: all]
@@ -82,9 +86,11 @@ impl Campaign {
         if !rustix::process::geteuid().is_root() {
             return Err(Error::Invalid("faults need root, to make namespaces and mounts".into()));
         }
+        let spec = &mut spec.clone();
+        spec.clients.clients.get_or_insert(CLIENTS);
         let mut random = Rng::with_seed(spec.load.seed);
         let mut all = Report::new(spec);
-        for (round, plan) in self.plan(&mut random)?.chunks(self.round.into()).enumerate() {
+        for (round, plan) in self.plan(spec, &mut random)?.chunks(self.round.into()).enumerate() {
             let work = setup.work.join(format!("round-{}", round + 1));
             fs::create_dir_all(&setup.work)
                 .and_then(|()| fs::create_dir(&work))
@@ -108,8 +114,10 @@ impl Campaign {
     }
 
     /// Deals every pair of kind and aim, shuffled, again and again.
-    fn plan(&self, random: &mut Rng) -> Result<Vec<(Kind, Aim)>> {
-        let kinds = if self.kinds.is_empty() { Kind::value_variants() } else { &self.kinds };
+    fn plan(&self, spec: &Spec, random: &mut Rng) -> Result<Vec<(Kind, Aim)>> {
+        let mut all = Kind::value_variants().to_vec();
+        all.retain(|kind| spec.shape.addresses.has_source() || !kind.needs_source_address());
+        let kinds = if self.kinds.is_empty() { &all } else { &self.kinds };
         let aims = if self.aims.is_empty() { Aim::value_variants() } else { &self.aims };
         let pairs = kinds.iter().flat_map(|&kind| aims.iter().map(move |&aim| (kind, aim)));
         let mut deck: Vec<_> = pairs.filter(|&(kind, aim)| kind.suits(aim)).collect();
@@ -132,8 +140,8 @@ impl Campaign {
         random: &mut Rng,
         tell: &impl Fn(Event<'_>),
     ) -> Result<Report> {
-        let steps_clocks = plan.iter().any(|(kind, _)| *kind == Kind::ClockStep);
-        let mut lab = Lab::build(spec, setup, steps_clocks)?;
+        let changes_clocks = plan.iter().any(|(kind, _)| kind.changes_clocks());
+        let mut lab = Lab::build(spec, setup, changes_clocks)?;
         lab.cluster.start()?;
         lab.cluster.wait_until_ready()?;
         let mut load = lab.cluster.start_load()?;
@@ -181,7 +189,8 @@ impl Campaign {
             Aim::Two => 2,
             Aim::All => 3,
         });
-        let duration_ms = self.fault_ms.unwrap_or_else(|| random.u32(kind.duration_ms()));
+        let range_ms = kind.duration_ms(lab.cluster.scenario.spec.shape.addresses.has_source());
+        let duration_ms = self.fault_ms.unwrap_or_else(|| random.u32(range_ms));
         let duration = Duration::from_millis(duration_ms.into());
         Ok(Strike { kind, victims, others, duration, variant: random.u8(..) })
     }
@@ -189,9 +198,7 @@ impl Campaign {
     /// Makes one fault and waits until the plant is whole. The load gets the fault in any case.
     fn strike(&self, lab: &mut Lab, strike: &Strike, load: &mut RunningLoad) -> Result<()> {
         let nodes = strike.victims.iter().map(|&node| lab.cluster.nodes[node].name.clone());
-        let (kind, nodes) = (strike.kind.to_string(), nodes.collect());
-        let mut fault =
-            Fault { kind, nodes, start: to_seconds(now_ns()), end: 0.0, disabled: None };
+        let mut fault = Fault::begin(strike.kind, nodes.collect());
         let result = (lab.strike(strike, &mut fault))
             .and_then(|()| lab.cluster.wait_until_ready())
             .and_then(|()| clock::sleep(Duration::from_millis(self.calm_ms.into())));

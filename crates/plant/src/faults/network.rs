@@ -1,86 +1,132 @@
-//! A network of namespaces: one for each node, joined by a bridge in the campaign's own.
-//!
-//! Packets are dropped on the bridge, so after they have passed the sender's fence. Stations always
-//! reach the nodes: a node that is cut off but still gets writes is the harder case.
+//! A plant's network in namespaces: a host for each node, one for the stations and one for the
+//! controllers, all on one switch.
 
 use std::ffi::OsString;
-use std::fs::File;
-use std::path::Path;
-use std::process::Command;
 
-use crate::error::{Context, Result};
-use crate::process;
+use qgate_netlab::{Host, Paths, Port, Switch};
 
-pub(super) const NODES_MAX: usize = 99;
+use super::lab::Strike;
+use crate::cluster::{Cluster, Setup};
+use crate::error::{Context, Error, Result};
+use crate::kind::Kind;
+use crate::layout::Hosts;
+use crate::spec::Spec;
+
+const NODES_MAX: usize = 99;
 const STATIONS: &str = "10.0.0.100";
-pub(super) const CONTROLLERS: &str = "10.0.0.200";
+const CONTROLLERS: &str = "10.0.0.200";
+const SWITCH: &str = "10.0.0.250";
+/// The cells' own addresses lie in this subnet too.
+const PREFIX_LEN: u8 = 16;
 
-/// Traffic from nodes enters the bridge at `prerouting`, and from controllers at `output`.
-const CHAINS: [&str; 2] = ["prerouting", "output"];
-
-/// Drops a share of the packets from some addresses to others.
-pub(super) struct Cut {
-    pub(super) from: Vec<String>,
-    pub(super) to: Vec<String>,
-    pub(super) percent: u8,
+/// The namespaces of one plant. They end when this is dropped and their processes are gone.
+pub(crate) struct Network {
+    switch: Switch,
+    nodes: Vec<(Host, Port)>,
+    stations: (Host, Port),
+    controllers: (Host, Port),
 }
 
-pub(super) fn node_address(node: usize) -> String {
-    format!("10.0.0.{}", node + 1)
-}
-
-/// Sets up the current network namespace, which must be new.
-pub(super) fn create_bridge() -> Result<()> {
-    run(&[], "ip link set lo up")?;
-    run(&[], "ip link add plant up address 02:00:00:00:00:01 type bridge")?;
-    // The first address is the source of outgoing connections.
-    run(&[], &format!("ip address add {STATIONS}/24 dev plant"))?;
-    run(&[], &format!("ip address add {CONTROLLERS}/24 dev plant"))?;
-    run(&[], "nft add table bridge faults")?;
-    CHAINS.iter().try_for_each(|hook| {
-        run(
-            &[],
-            &format!(
-                "nft add chain bridge faults {hook} {{ type filter hook {hook} priority 0; }}"
-            ),
-        )
-    })
-}
-
-/// Makes a node's namespace, held by a mount on `file`. Returns the words that run a program in it.
-pub(super) fn add_node(node: usize, file: &Path) -> Result<Vec<OsString>> {
-    File::create(file).or_cannot_at("create", file)?;
-    let mut namespace = OsString::from("--net=");
-    namespace.push(file);
-    process::output(Command::new("unshare").arg(&namespace).arg("true"))?;
-    let link = format!("link add node{node} up master plant type veth peer name eth0 netns");
-    process::output(Command::new("ip").args(link.split(' ')).arg(file))?;
-    let inside = vec!["nsenter".into(), namespace];
-    run(&inside, &format!("ip address add {}/24 dev eth0", node_address(node)))?;
-    run(&inside, "ip link set eth0 up")?;
-    run(&inside, "ip link set lo up")?;
-    Ok(inside)
-}
-
-/// Makes all the cuts at one instant.
-pub(super) fn cut(cuts: &[Cut]) -> Result<()> {
-    let mut script = "nft".to_owned();
-    for (Cut { from, to, percent }, chain) in
-        cuts.iter().flat_map(|c| CHAINS.map(|chain| (c, chain)))
-    {
-        let (from, to) = (from.join(","), to.join(","));
-        script += &format!(" add rule bridge faults {chain} ip saddr {{{from}}} ip daddr {{{to}}}");
-        script += &format!(" numgen random mod 100 <= {} drop;", percent - 1);
+impl Cluster {
+    /// Like [`Cluster::generate`], but each process will start in a network namespace. This
+    /// thread moves to their switch, which reaches them all. It needs root.
+    pub fn in_namespaces(spec: Spec, setup: Setup) -> Result<Self> {
+        let network = Network::build(&spec)?;
+        let nodes = (0..network.nodes.len()).map(node_address).collect();
+        let mut cluster =
+            Self::generate(spec, Hosts { nodes, load: vec![CONTROLLERS.into()] }, setup)?;
+        let enter = |(host, _): &(Host, Port)| -> Vec<OsString> {
+            vec!["nsenter".into(), format!("--net={}", host.path()).into()]
+        };
+        for node in &mut cluster.nodes {
+            node.command.splice(..0, enter(&network.nodes[node.index]));
+        }
+        cluster.station_launcher = enter(&network.stations);
+        cluster.controller_launcher = enter(&network.controllers);
+        cluster.network = Some(network);
+        Ok(cluster)
     }
-    run(&[], &script)
 }
 
-pub(super) fn heal() -> Result<()> {
-    run(&[], "nft flush table bridge faults")
+impl Network {
+    fn build(spec: &Spec) -> Result<Self> {
+        let count = 3 * spec.shape.groups.unwrap_or(spec.shape.halls);
+        if count > NODES_MAX {
+            return Err(Error::Invalid(format!("namespaces have room for {NODES_MAX} nodes")));
+        }
+        let build = || {
+            let mut switch = Switch::new(&format!("{SWITCH}/{PREFIX_LEN}"))?;
+            let mut add = |address: &str| switch.add_host(&format!("{address}/{PREFIX_LEN}"));
+            let nodes =
+                (0..count).map(|node| add(&node_address(node))).collect::<Result<_, _>>()?;
+            let (stations, controllers) = (add(STATIONS)?, add(CONTROLLERS)?);
+            switch.host().enter()?;
+            std::io::Result::Ok(Self { switch, nodes, stations, controllers })
+        };
+        build().or_cannot("make network namespaces, which needs root, `ip` and `nft`")
+    }
+
+    /// Does the part of a fault that is in the network.
+    pub(super) fn inflict(&self, strike: &Strike) -> Result<()> {
+        let (paths, percent) = (self.paths(strike), strike.loss_percent());
+        let result = match strike.kind {
+            _ if paths.is_empty() => Ok(()),
+            Kind::Unplug if strike.variant.is_multiple_of(2) => self.set_plugged(strike, false),
+            kind if kind.stalls() => self.switch.stall(&paths),
+            _ => self.switch.cut(&paths, percent),
+        };
+        result.or_cannot("make a fault in the network")
+    }
+
+    pub(super) fn mend(&self, strike: &Strike) -> Result<()> {
+        let result = match strike.kind {
+            _ if self.paths(strike).is_empty() => Ok(()),
+            Kind::Unplug if strike.variant.is_multiple_of(2) => self.set_plugged(strike, true),
+            _ => self.switch.heal(),
+        };
+        result.or_cannot("mend the network")
+    }
+
+    fn set_plugged(&self, strike: &Strike, plugged: bool) -> std::io::Result<()> {
+        self.ports(&strike.victims)
+            .into_iter()
+            .try_for_each(|p| self.switch.set_plugged(p, plugged))
+    }
+
+    /// The paths that a fault cuts or stalls. Most kinds leave the stations alone, because a node
+    /// that is cut off but still gets writes is the harder case.
+    fn paths(&self, strike: &Strike) -> Vec<Paths> {
+        let (victims, others) = (self.ports(&strike.victims), self.ports(&strike.others));
+        let (controllers, everyone) = ([self.controllers.1], self.switch.ports());
+        let both_ways = |far: &[Port]| Paths::between(&victims, far).to_vec();
+        let one_way = |far: &[Port], way: u8| vec![both_ways(far).swap_remove((way % 2).into())];
+        let group = [&others[..], &victims].concat();
+        let behind = [&group[..], &controllers].concat();
+        match strike.kind {
+            Kind::Partition | Kind::CutAndPause | Kind::PowerLoss | Kind::PacketLoss => {
+                both_ways(&behind)
+            }
+            Kind::OneWay => one_way(&behind, strike.variant),
+            Kind::CutPeers => both_ways(&group),
+            Kind::CutLink => both_ways(&others[..1]),
+            Kind::CutControllers => both_ways(&controllers),
+            Kind::CutStations | Kind::LongCutStations => both_ways(&[self.stations.1]),
+            Kind::Unplug => both_ways(everyone),
+            Kind::StallNode => one_way(everyone, 0),
+            Kind::StallPath | Kind::StallAndPause | Kind::StallAndKill => one_way(&controllers, 0),
+            Kind::StallControllers => match strike.variant % 3 {
+                2 => both_ways(&controllers),
+                way => one_way(&controllers, way),
+            },
+            _ => Vec::new(),
+        }
+    }
+
+    fn ports(&self, nodes: &[usize]) -> Vec<Port> {
+        nodes.iter().map(|&node| self.nodes[node].1).collect()
+    }
 }
 
-fn run(prefix: &[OsString], line: &str) -> Result<()> {
-    let mut words = prefix.iter().cloned().chain(line.split(' ').map(OsString::from));
-    let program = words.next().expect("a command has a first word");
-    process::output(Command::new(program).args(words)).map(drop)
+fn node_address(node: usize) -> String {
+    format!("10.0.0.{}", node + 1)
 }

@@ -39,6 +39,8 @@ pub(crate) struct Logged {
     pub(crate) time_us: i64,
     /// From no later than its arrival until it left for the controller, if it was forwarded.
     pub(crate) waited_us: Option<u32>,
+    /// Whether the log says that its controller acknowledged it after the deadline.
+    pub(crate) is_late: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +87,7 @@ struct WriteLine<'a> {
     outcome: Outcome,
     time: jiff::Timestamp,
     waited_us: Option<u32>,
+    late_us: Option<u32>,
     hash: &'a str,
 }
 
@@ -108,6 +111,7 @@ impl Folder<'_> {
                 outcome: line.outcome,
                 time_us: line.time.as_microsecond(),
                 waited_us: line.waited_us,
+                is_late: line.late_us.is_some(),
             });
             Ok(())
         })?;

@@ -1,6 +1,6 @@
 //! Brings a log's digest from its node's machine to the machine that checks the cell.
 //!
-//! A request is one line, `1 chain CELL` or `1 writes CELL`, where 1 is the version. The answer is
+//! A request is one line, `2 chain CELL` or `2 writes CELL`, where 2 is the version. The answer is
 //! the digest or an error message, in postcard. It has indexes, hashes, ids and outcomes, but no
 //! command's content.
 
@@ -52,7 +52,7 @@ impl Client {
         if out_of_reach().contains(host) {
             return Err(Unread::OutOfReach);
         }
-        let (address, request) = (resolve(host, LOG_PORT)?, format!("1 {part} {}\n", cell.name));
+        let (address, request) = (resolve(host, LOG_PORT)?, format!("2 {part} {}\n", cell.name));
         // The host may be just coming back from a fault.
         let answer = clock::wait_for(host, SILENCE_MAX, || Ok(ask(address, &request).ok()));
         let answer = answer.map_err(|_| {
@@ -99,8 +99,8 @@ impl<'a> Server<'a> {
             Ok(Folder { qgate: self.qgate, data: self.data, archive: None, cell })
         };
         let digest = || match request.split_whitespace().collect::<Vec<_>>()[..] {
-            ["1", "chain", cell] => encode(folder(cell).and_then(Folder::chain)),
-            ["1", "writes", cell] => encode(folder(cell).and_then(Folder::writes)),
+            ["2", "chain", cell] => encode(folder(cell).and_then(Folder::chain)),
+            ["2", "writes", cell] => encode(folder(cell).and_then(Folder::writes)),
             _ => encode::<()>(Err(Error::Invalid("the request is of another version".to_owned()))),
         };
         let (done, result) = mpsc::channel();

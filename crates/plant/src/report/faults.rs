@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use clap::ValueEnum;
 use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::{from_seconds, now_ns, to_seconds};
 use crate::error::{Context, Result};
+use crate::kind::Kind;
 
 /// Something done to some nodes. Times are in seconds since 1970.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +26,9 @@ pub struct Fault {
     /// A time throughout which no cell with two of these nodes can have had a quorum.
     #[serde(default)]
     pub disabled: Option<[f64; 2]>,
+    /// A time throughout which it was in force. The checker allows for a cut or a stall only with this.
+    #[serde(default)]
+    pub lasted: Option<[f64; 2]>,
 }
 
 /// What one fault cost.
@@ -48,6 +54,8 @@ pub struct Harm {
     /// The longest that a controller went without a write, from the time that a station on
     /// another node had one for it.
     pub longest_gap_ms: f64,
+    /// The longest time from a cell's first lost write to its last, over all its stations.
+    pub outage_ms: f64,
 }
 
 /// Some stations' writes during a fault.
@@ -62,11 +70,26 @@ pub struct Loss {
 }
 
 impl Fault {
+    /// A fault that begins now. Its end is still to be set.
+    pub fn begin(kind: Kind, nodes: Vec<String>) -> Self {
+        let now = to_seconds(now_ns());
+        Self { kind: kind.to_string(), nodes, start: now, end: now, disabled: None, lasted: None }
+    }
+
     /// Reads a file with one fault a line, in JSON.
     pub fn read_all(path: &Path) -> Result<Vec<Self>> {
         let text = std::fs::read(path).or_cannot_at("read", path)?;
         let faults = serde_json::Deserializer::from_slice(&text).into_iter();
         faults.collect::<Result<_, _>>().or_cannot_at("parse", path)
+    }
+
+    /// Its kind, if that is one that a campaign makes.
+    pub(crate) fn known_kind(&self) -> Option<Kind> {
+        Kind::from_str(&self.kind, false).ok()
+    }
+
+    pub(crate) fn overlaps(&self, from_ns: u64, until_ns: u64) -> bool {
+        from_seconds(self.start) < until_ns && from_ns < from_seconds(self.end)
     }
 
     /// Whether the two can be one fault, as two hosts timed it.
@@ -109,10 +132,18 @@ impl FaultScore {
 }
 
 impl Harm {
+    /// For all the stations.
+    pub fn all(&self) -> Loss {
+        let mut all = self.survivors;
+        all += self.own;
+        all
+    }
+
     pub(crate) fn merge(&mut self, other: &Self) {
         self.cells += other.cells;
         self.survivors += other.survivors;
         self.own += other.own;
         self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
+        self.outage_ms = self.outage_ms.max(other.outage_ms);
     }
 }

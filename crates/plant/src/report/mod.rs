@@ -21,7 +21,7 @@ use crate::error::{Error, Result};
 use crate::scenario::{read_json, write_json};
 use crate::spec::Spec;
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// The verdict and the figures for some or all of a plant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +68,16 @@ pub struct Counts {
     pub answered: u64,
     /// Received past the deadline only because a cut kept them from the node.
     pub held_before_gate: u64,
+    /// Received past the deadline only because a stall held them after they had left the node.
+    pub held_after_gate: u64,
+    /// Commands of the clients, which come on top of the schedule.
+    pub commands: u64,
+    /// Frames in which a client sent a command again.
+    pub resends: u64,
+    /// Of those, the ones that had to get the first one's answer. Only these test that rule.
+    pub resends_due_an_answer: u64,
+    /// Writes and polls that the controllers served.
+    pub requests_served: u64,
     /// Sent while a fault was known to leave their cell no quorum. Only these put P5 to the test.
     pub sent_without_quorum: u64,
     /// Logged as `forwarded`.
@@ -109,6 +119,8 @@ pub struct Times {
     pub round_trip: Distribution,
     /// The same for polls.
     pub poll_round_trip: Distribution,
+    /// From a screen's poll to its answer.
+    pub screen_round_trip: Distribution,
     /// From the scheduled send to the actual one: the load generator's own lateness.
     pub generator_lateness: Distribution,
     /// A flush of the nodes' disk, measured before they started.
@@ -217,6 +229,12 @@ impl Report {
         self.cells.iter().map(|cell| cell.busiest_requests_per_second).fold(0.0, f64::max)
     }
 
+    /// The answers that all screens together got in a second.
+    pub fn screen_polls_per_second(&self) -> f64 {
+        let polls = &self.times.screen_round_trip;
+        (polls.count() - polls.never()) as f64 / self.seconds
+    }
+
     /// The report as JSON, with the main figures repeated under `summary`.
     pub fn to_json(&self) -> serde_json::Value {
         let mut all = json!(self);
@@ -234,6 +252,8 @@ impl Report {
             "node_memory_mib": self.nodes.peak_memory_mib,
             "busiest_controller": self.busiest_controller(),
             "busiest_requests_per_second": self.busiest_requests_per_second(),
+            "screen_polls_per_second": self.screen_polls_per_second(),
+            "requests_served_per_second": self.counts.requests_served as f64 / self.seconds,
             "flush_p50_ms": self.times.flush.quantile_ms(0.5),
             "generator_lateness_p999_ms": self.times.generator_lateness.quantile_ms(0.999),
         });
@@ -260,6 +280,7 @@ impl Report {
     }
 
     /// Adds a later run of the same plant.
+    #[cfg(feature = "lab")]
     pub(crate) fn append(&mut self, mut later: Self) {
         let seconds = self.seconds + later.seconds;
         let peak_memory_mib = self.nodes.peak_memory_mib.max(later.nodes.peak_memory_mib);
@@ -309,6 +330,7 @@ impl Times {
         self.in_gate.merge(&other.in_gate);
         self.round_trip.merge(&other.round_trip);
         self.poll_round_trip.merge(&other.poll_round_trip);
+        self.screen_round_trip.merge(&other.screen_round_trip);
         self.generator_lateness.merge(&other.generator_lateness);
         self.flush.merge(&other.flush);
     }

@@ -40,6 +40,12 @@ impl Report {
             load.seed
         )?;
         let (service_us, pipeline) = (devices.service_us, devices.pipeline);
+        if let Some(scan_ms) = devices.scan_ms {
+            return writeln!(
+                f,
+                "Controllers  one request a connection in each scan of {scan_ms} ms"
+            );
+        }
         writeln!(f, "Controllers  {service_us} µs a request, {pipeline} at a time")?;
         // On a network it's the round trip that fills up, long before the controller does.
         match self.busiest_requests_per_second() {
@@ -66,6 +72,7 @@ impl Report {
             (unsent, "lost for want of a connection"),
             (outside, "lost outside any fault"),
             (self.counts.held_before_gate, "held up on the way to a node"),
+            (self.counts.held_after_gate, "held up on the way from a node"),
         ] {
             if count > 0 {
                 write!(f, "; {count} {what}")?;
@@ -73,6 +80,7 @@ impl Report {
         }
         let polls = &self.times.poll_round_trip;
         writeln!(f, "\nPolls        {} scheduled, {} unanswered", polls.count(), polls.never())?;
+        self.write_clients(f)?;
         let Counts { forwarded, dropped, in_doubt, unlogged, leader_changes, .. } = self.counts;
         if self.counts.cells_with_logs > 0 {
             write!(
@@ -91,6 +99,28 @@ impl Report {
         writeln!(f, "Worst cell   {name}: p99.9 {:.2} ms, {lost} of {scheduled} lost", p999(&worst))
     }
 
+    fn write_clients(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Counts { commands, resends, resends_due_an_answer: due, .. } = self.counts;
+        if commands > 0 {
+            writeln!(
+                f,
+                "Clients      {commands} commands and {resends} resends, \
+                 of which {due} were due the first one's answer"
+            )?;
+        }
+        if self.times.screen_round_trip.count() > 0 {
+            writeln!(
+                f,
+                "Screens      {:.1} answers a second, {} polls unanswered; \
+                 the controllers served {:.1} requests a second",
+                self.screen_polls_per_second(),
+                self.times.screen_round_trip.never(),
+                self.counts.requests_served as f64 / self.seconds
+            )?;
+        }
+        Ok(())
+    }
+
     fn write_times(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "\n{:32}", "Times in ms; a loss is infinite")?;
         for heading in ["p50", "p90", "p99", "p99.9", "p99.99", "slowest"] {
@@ -106,6 +136,7 @@ impl Report {
             ("gate's own wait, if forwarded", &self.times.in_gate),
             ("write's round trip", &self.times.round_trip),
             ("poll's round trip", &self.times.poll_round_trip),
+            ("screen's round trip", &self.times.screen_round_trip),
             ("generator's lateness", &self.times.generator_lateness),
             ("disk flush, before the run", &self.times.flush),
         ] {
@@ -173,28 +204,40 @@ impl Report {
             writeln!(f, "{label:13}{}", counts.join(", "))?;
         }
         writeln!(f, "\nWrites lost to one fault, in the cells that its nodes led or followed")?;
-        writeln!(f, "{:40}{:48}on the failed nodes", "", "stations on the other nodes")?;
         writeln!(
             f,
-            "  kind            nodes as       faults        median  worst (in ms) in doubt  \
-             gap, ms      lost in doubt"
+            "{:43}{:43}{:19}all stations",
+            "", "stations on the other nodes", "failed nodes'"
+        )?;
+        writeln!(
+            f,
+            "  kind              nodes as       faults  median  worst (in ms) in doubt gap, ms   \
+             median in doubt    median  worst outage, ms"
         )?;
         for ((nodes, Reverse(role), kind), mut scores) in rows {
             scores.sort_by_key(|(_, harm)| harm.survivors.lost);
             let mut all = Harm::default();
             scores.iter().for_each(|(_, harm)| all.merge(harm));
-            let (median, (score, worst)) = (scores[scores.len() / 2].1, scores[scores.len() - 1]);
+            let (score, worst) = scores[scores.len() - 1];
+            let median_and_worst = |lost: fn(&Harm) -> u64| {
+                let mut losses: Vec<_> = scores.iter().map(|(_, harm)| lost(harm)).collect();
+                losses.sort_unstable();
+                (losses[losses.len() / 2], losses[losses.len() - 1])
+            };
+            let (all_median, all_worst) = median_and_worst(|harm| harm.all().lost);
             writeln!(
                 f,
-                "  {kind:16}{nodes:5} {role:9}{:6}{:14}{:7}{:8.1}{:9}{:9.0}{:10}{:9}",
+                "  {kind:18}{nodes:5} {role:9}{:6}{:8}{:7}{:8.1}{:9}{:8.0}{:9}{:9}\
+                 {all_median:10}{all_worst:7}{:11.0}",
                 scores.len(),
-                median.survivors.lost,
+                median_and_worst(|harm| harm.survivors.lost).0,
                 worst.survivors.lost,
                 score.lost_ms(worst),
                 all.survivors.in_doubt,
                 all.longest_gap_ms,
-                all.own.lost,
+                median_and_worst(|harm| harm.own.lost).0,
                 all.own.in_doubt,
+                all.outage_ms,
             )?;
         }
         writeln!(f)

@@ -9,16 +9,13 @@ use qgate_modbus::Frame;
 use rustix::event::epoll::EventFlags;
 use socket2::{Domain, Socket, Type};
 
-use super::Ledger;
+use super::{CONNECT_TIMEOUT, Ledger, RECONNECT};
 use crate::clock::{MILLISECOND, now_ns};
 use crate::poller::Poller;
 use crate::records::Sent;
 use crate::sys::unacknowledged_len;
 use crate::traffic::{Request, UNIT};
 
-const RECONNECT_NS: u64 = 20 * MILLISECOND;
-/// Well below TCP's one second, so that a lost SYN does not lengthen an outage.
-const CONNECT_TIMEOUT_NS: u64 = 250 * MILLISECOND;
 /// After this long without an answer, the station looks at whether its node has the request.
 const OVERDUE_NS: u64 = 30 * MILLISECOND;
 /// Keeps outstanding transaction ids unique.
@@ -169,7 +166,10 @@ impl Link {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
             _ => poller.add(&socket, self.token, EventFlags::OUT)?,
         }
-        Ok(State::Connecting { stream: socket.into(), until_ns: now_ns() + CONNECT_TIMEOUT_NS })
+        Ok(State::Connecting {
+            stream: socket.into(),
+            until_ns: now_ns() + CONNECT_TIMEOUT.as_nanos() as u64,
+        })
     }
 
     fn receive(&mut self, bytes: &[u8], ledger: &mut Ledger) {
@@ -202,13 +202,8 @@ impl Link {
         if record.fate != Sent::UNANSWERED || frame.unit != UNIT {
             return false;
         }
-        if request.is_answered_by(frame.pdu, self.controller_number) {
-            record.fate = Sent::ANSWERED;
-        } else if request.is_refused_by(frame.pdu) {
-            record.fate = Sent::REFUSED;
-        } else {
-            return false;
-        }
+        let Some(fate) = request.fate(frame.pdu, self.controller_number) else { return false };
+        record.fate = fate;
         record.answer_us = record.offset_us(now_ns);
         true
     }
@@ -236,6 +231,6 @@ impl Link {
 
 impl State {
     fn down() -> Self {
-        Self::Down { retry_ns: now_ns() + RECONNECT_NS }
+        Self::Down { retry_ns: now_ns() + RECONNECT.as_nanos() as u64 }
     }
 }

@@ -5,22 +5,30 @@ mod schedule;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
 
 use qgate_modbus::PDU_LEN_MAX;
 use serde::{Deserialize, Serialize};
 
 use self::link::{Link, Pending};
 use self::schedule::{Schedule, Shares};
+use crate::clients;
 use crate::clock::{self, MILLISECOND, SECOND, now_ns};
 use crate::error::Result;
-use crate::layout::{Cell, resolve};
+use crate::layout::{Cell, Controller, resolve};
 use crate::poller::{self, Poller};
 use crate::records::{Recorder, Sent, StationTotals};
 use crate::scenario::Scenario;
 use crate::traffic::{Request, WriteId};
 
+/// How long a station waits before it tries to connect again.
+pub(crate) const RECONNECT: Duration = Duration::from_millis(20);
+/// Well below TCP's one second, so that a lost SYN does not lengthen an outage.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(250);
 const SWEEP_NS: u64 = 10 * MILLISECOND;
 /// Requests sent in one turn of the loop, so that a thread that is behind still reads answers.
 const TURN_MAX: usize = 1024;
@@ -89,7 +97,32 @@ impl Progress {
 
 impl Stations<'_> {
     /// Sends the load until its end or an interrupt, and reports progress once a second.
-    pub fn run(&self, mut report: impl FnMut(Progress)) -> Result<()> {
+    pub fn run(&self, report: impl FnMut(Progress)) -> Result<()> {
+        let mut cells = self.scenario.layout.cells_on(self.host);
+        cells.retain(|_| self.scenario.spec.clients.any());
+        thread::scope(|scope| {
+            let start = |cell| scope.spawn(move || clients::run(self, cell));
+            let clients: Vec<_> = cells.into_iter().map(start).collect();
+            self.send_schedule(report)?;
+            clients.into_iter().try_for_each(|cell| cell.join().expect("clients do not panic"))
+        })
+    }
+
+    /// Where a station reaches one of its cell's controllers.
+    pub(crate) fn address(
+        &self,
+        cell: &Cell,
+        station: u8,
+        controller: &Controller,
+    ) -> Result<SocketAddr> {
+        match controller.floating_address {
+            _ if self.direct => resolve(&cell.load_host, controller.port),
+            Some(address) => Ok(address.into()),
+            None => self.scenario.layout.gate_address(cell.node_of_station(station), controller),
+        }
+    }
+
+    fn send_schedule(&self, mut report: impl FnMut(Progress)) -> Result<()> {
         let (shares, progress) = (Shares::new(self.scenario), Default::default());
         let hands = self.scenario.cells_by_thread(self.host);
         let workers = hands.iter().map(|cells| self.worker(cells, &shares, &progress));
@@ -109,7 +142,7 @@ impl Stations<'_> {
         shares: &Shares,
         progress: &'a [AtomicU64; 2],
     ) -> Result<Worker<'a>> {
-        let Scenario { spec, layout, .. } = self.scenario;
+        let spec = &self.scenario.spec;
         let mut worker = Worker {
             poller: Poller::new()?,
             cells: Vec::new(),
@@ -138,11 +171,7 @@ impl Stations<'_> {
             });
             for station in 0..spec.shape.stations {
                 for controller in &cell.controllers {
-                    let address = if self.direct {
-                        resolve(&cell.load_host, controller.port)?
-                    } else {
-                        layout.gate_address(cell.node_of_station(station), controller)?
-                    };
+                    let address = self.address(cell, station, controller)?;
                     let token = worker.links.len() as u64;
                     worker.links.push(Link::new(position, token, address, controller.number));
                 }

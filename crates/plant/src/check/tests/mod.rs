@@ -1,6 +1,8 @@
 //! Each test spoils one thing in the evidence of a flawless run, and names what must be found.
 
+mod commands;
 mod late;
+mod network;
 mod reports;
 
 use super::*;
@@ -36,6 +38,7 @@ fn flawless() -> Evidence {
             outcome,
             time_us: 0,
             waited_us: Some(1000),
+            is_late: false,
         });
     }
     let terms = vec![(0, b"..g1-a".to_vec())];
@@ -74,7 +77,7 @@ fn merged(reports: impl IntoIterator<Item = Report>) -> Result<Report> {
 
 fn fault(nodes: &[&str], disabled: Option<[f64; 2]>) -> Fault {
     let nodes = nodes.iter().map(|&node| node.to_owned()).collect();
-    Fault { kind: "pause".to_owned(), nodes, start: 1.25, end: 1.75, disabled }
+    Fault { kind: "pause".to_owned(), nodes, start: 1.25, end: 1.75, disabled, lasted: None }
 }
 
 impl Evidence {
@@ -181,6 +184,7 @@ fn outcomes_and_answers_must_be_true() {
     assert_finds(&[Rule::FalseDropped], |e| e.writes()[4].outcome = Outcome::Dropped);
     assert_finds(&[Rule::NoOutcome], |e| e.writes()[4].outcome = Outcome::Pending);
     assert_finds(&[Rule::WrongAnswer], |e| e.stations.wrong_answers = 1);
+    assert_finds(&[Rule::StaleAnswer], |e| e.clients.stale_answers = 1);
     assert_finds(&[Rule::FakeAnswer], |e| {
         e.lose(4, Outcome::Dropped);
         e.sent[4].fate = Sent::ANSWERED;
@@ -205,6 +209,6 @@ fn a_fault_is_scored_by_role_and_by_the_stations_node() {
     assert_eq!((on_follower.led.cells, on_follower.followed.cells), (0, 1));
     let harm = on_leader.led;
     assert_eq!((harm.own.lost, harm.survivors.lost, harm.survivors.in_doubt), (1, 2, 1));
-    assert_eq!(harm.longest_gap_ms, 202.0);
+    assert_eq!((harm.longest_gap_ms, harm.all().lost, harm.outage_ms), (202.0, 3, 200.0));
     assert_eq!(report.counts.lost_outside_faults, 1);
 }

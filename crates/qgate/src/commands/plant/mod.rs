@@ -1,5 +1,6 @@
 //! `qgate plant`
 
+#[cfg(feature = "lab")]
 mod faults;
 mod parts;
 
@@ -8,7 +9,7 @@ use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use qgate_plant::{Cluster, Gate, Hosts, Report, Scenario, Setup, Spec};
+use qgate_plant::{Addresses, Cluster, Gate, Hosts, Report, Setup, Spec};
 
 /// Load a simulated plant, on this machine or many, and check the promises
 #[derive(clap::Args)]
@@ -22,6 +23,7 @@ enum Command {
     /// Generate a plant, run all of it on this machine, load it, check it and report
     Run(Box<Run>),
     /// Hit real nodes under load with one fault after another, and score each. Needs root
+    #[cfg(feature = "lab")]
     Faults(Box<faults::Args>),
     /// Write a plant's files and keys to a folder, laid out over any hosts
     Generate(Box<parts::Generate>),
@@ -36,6 +38,7 @@ enum Command {
     /// Check the records that stations and controllers left
     Check(parts::Check),
     /// Serve one of the simulated drives of `faults`
+    #[cfg(feature = "lab")]
     #[command(hide = true)]
     Drive { file: PathBuf },
 }
@@ -53,6 +56,9 @@ struct Run {
     /// Wait this many seconds between the gate being ready and the load
     #[arg(long, default_value_t = 0)]
     wait: u32,
+    /// Run the nodes, stations and controllers in network namespaces, as --addresses does. Needs root
+    #[arg(long)]
+    namespaces: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -91,7 +97,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     qgate_plant::catch_interrupts()?;
     match args.command {
         Command::Run(args) => args.run(),
+        #[cfg(feature = "lab")]
         Command::Faults(args) => args.run(),
+        #[cfg(feature = "lab")]
         Command::Drive { file } => Ok(qgate_plant::serve_drive(&file).map(|()| ExitCode::SUCCESS)?),
         Command::Generate(args) => args.run(),
         Command::Host(args) => args.run(),
@@ -112,11 +120,14 @@ impl Run {
         let temporary = qgate_plant::temporary_dir()?;
         let dir = self.dir.as_deref().unwrap_or(temporary.path());
         let setup = self.gate.setup(dir, self.data)?;
-        let scenario = Scenario::generate(dir, self.spec, Hosts::default())?;
-        if setup.gate == Gate::Qgate {
-            scenario.init(&setup.qgate)?;
-        }
-        let mut cluster = Cluster::new(scenario, setup)?;
+        let in_namespaces = self.namespaces || self.spec.shape.addresses != Addresses::None;
+        let mut cluster = match in_namespaces {
+            false => Cluster::generate(self.spec, Hosts::default(), setup)?,
+            #[cfg(feature = "lab")]
+            true => Cluster::in_namespaces(self.spec, setup)?,
+            #[cfg(not(feature = "lab"))]
+            true => anyhow::bail!("the packaged program makes no namespaces; install from source"),
+        };
         cluster.start()?;
         cluster.wait_until_ready()?;
         std::thread::sleep(std::time::Duration::from_secs(self.wait.into()));

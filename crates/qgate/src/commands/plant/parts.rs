@@ -7,7 +7,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use qgate_plant::{
-    Checker, Cluster, Controllers, Fault, Gate, HostRun, Hosts, LogSource, Report, Scenario, Spec,
+    Addresses, Checker, Cluster, Controllers, Fault, Gate, HostRun, Hosts, LogSource, Report,
+    Scenario, Spec,
 };
 
 use super::{GateArgs, Output};
@@ -114,6 +115,10 @@ struct Faults {
 
 impl Generate {
     pub(super) fn run(self) -> anyhow::Result<ExitCode> {
+        anyhow::ensure!(
+            self.spec.shape.addresses == Addresses::None,
+            "--addresses needs the namespaces of `qgate plant run` or `qgate plant faults`"
+        );
         let scenario = Scenario::generate(&self.dir, self.spec, self.hosts)?;
         scenario.init(&env::current_exe()?)?;
         let (layout, dir) = (&scenario.layout, self.dir.display());

@@ -1,0 +1,152 @@
+//! The checks of the clients' commands. A client may send one command in several frames with the
+//! same bytes, so the frames, the arrivals and the records of a command are matched by their order.
+
+use std::collections::BTreeMap;
+
+use super::{Inquiry, Rule, Trace};
+use crate::clock::{SECOND, from_seconds};
+use crate::kind::Kind;
+use crate::logs::{Logged, Outcome};
+use crate::records::{Arrival, Attempt, Sent};
+
+/// How long after a write the gate still recognises its resend, less a margin.
+const RESEND_WINDOW_NS: u64 = 9 * SECOND;
+
+/// Everything that has one command's id, each list in its own order.
+#[derive(Default)]
+struct Command {
+    attempts: Vec<Attempt>,
+    /// Positions in the evidence.
+    arrivals: Vec<usize>,
+    records: Vec<Logged>,
+}
+
+impl Inquiry<'_> {
+    pub(super) fn check_commands(&mut self) {
+        let (evidence, tag) = (self.evidence, self.evidence.clients.tag);
+        let mut commands = BTreeMap::<u32, Command>::new();
+        for attempt in &evidence.attempts {
+            commands.entry(attempt.sent.sequence).or_default().attempts.push(*attempt);
+        }
+        for (position, arrival) in evidence.arrivals.iter().enumerate() {
+            if self.is_from_client(arrival) {
+                commands.entry(arrival.id.sequence).or_default().arrivals.push(position);
+            }
+        }
+        let records = evidence.logs.iter().flat_map(|logs| &logs.writes);
+        for record in records.filter(|record| tag != 0 && record.id.tag == tag) {
+            commands.entry(record.id.sequence).or_default().records.push(*record);
+        }
+        commands.values().for_each(|command| self.check_command(command));
+    }
+
+    pub(super) fn is_from_client(&self, arrival: &Arrival) -> bool {
+        arrival.id.tag != 0 && arrival.id.tag == self.evidence.clients.tag
+    }
+
+    fn check_command(&mut self, command: &Command) {
+        let traces = self.trace_attempts(command);
+        for (position, (trace, attempt)) in traces.iter().zip(&command.attempts).enumerate() {
+            self.check_deadline(trace);
+            let (earlier, arrived) = (&traces[..position], trace.arrived_ns.is_some());
+            let is_resend = attempt.is_resend != 0;
+            let was_carried_out = is_resend && earlier.iter().any(|t| t.arrived_ns.is_some());
+            if trace.sent.fate == Sent::ANSWERED && !arrived && !was_carried_out {
+                self.blame(Rule::FakeAnswer, trace);
+            }
+            let must_be_recognised = is_resend
+                && attempt.opens_connection != 0
+                && command.attempts[position - 1].has_own_id != 0
+                && self.was_unreported(&traces[position - 1], trace);
+            if arrived && must_be_recognised {
+                self.blame(Rule::ResendCarriedOut, trace);
+            }
+            let counts = &mut self.report.counts;
+            counts.commands += u64::from(!is_resend);
+            counts.resends += u64::from(is_resend);
+            counts.resends_due_an_answer += u64::from(must_be_recognised);
+        }
+        if let (Some(logs), Some(first)) = (&self.evidence.logs, traces.first()) {
+            let has = |outcome| command.records.iter().filter(|r| r.outcome == outcome).count();
+            let (forwarded, arrived) = (has(Outcome::Forwarded), command.arrivals.len());
+            let copied_len = logs.copied_len();
+            let rules = [
+                (Rule::LoggedTwice, command.records.len() > traces.len()),
+                (Rule::NoOutcome, has(Outcome::Pending) > 0),
+                (Rule::FalseForwarded, arrived < forwarded),
+                (Rule::Unlogged, arrived > command.records.len()),
+                (
+                    Rule::FalseDropped,
+                    has(Outcome::Dropped) > 0
+                        && arrived > command.records.len() - has(Outcome::Dropped),
+                ),
+                (
+                    Rule::OneCopy,
+                    traces.iter().filter_map(|trace| trace.logged).any(|l| l.index >= copied_len),
+                ),
+                (
+                    Rule::Swallowed,
+                    command.records.len() < traces.len()
+                        && traces.iter().all(|trace| self.was_healthy_around(trace)),
+                ),
+            ];
+            rules.into_iter().filter(|rule| rule.1).for_each(|rule| self.blame(rule.0, first));
+        }
+    }
+
+    /// Gives each arrival to the latest frame that can have caused it, with its record if the
+    /// log leaves no doubt which that is.
+    fn trace_attempts(&mut self, command: &Command) -> Vec<Trace> {
+        let mut traces: Vec<_> = command.attempts.iter().map(|a| Trace::new(a.sent)).collect();
+        let with = |outcomes: &[Outcome]| -> Vec<Logged> {
+            command.records.iter().filter(|r| outcomes.contains(&r.outcome)).copied().collect()
+        };
+        let records = [with(&[Outcome::Forwarded]), with(&[Outcome::Forwarded, Outcome::InDoubt])];
+        let records = records.iter().find(|records| records.len() == command.arrivals.len());
+        for (number, &position) in command.arrivals.iter().enumerate() {
+            let Arrival { at_ns, id, controller } = self.evidence.arrivals[position];
+            let cause = traces.iter_mut().rfind(|trace| {
+                trace.arrived_ns.is_none()
+                    && trace.sent.scheduled_ns <= at_ns
+                    && u64::from(trace.sent.controller) == controller
+            });
+            let Some(cause) = cause else {
+                let rule = if number == 0 { Rule::Stray } else { Rule::ForwardedTwice };
+                self.find(rule, || format!("command {} arrived at {at_ns} ns", id.sequence));
+                continue;
+            };
+            (cause.arrived_ns, cause.logged) = (Some(at_ns), records.map(|all| all[number]));
+            self.received.push((position, *cause));
+        }
+        traces
+    }
+
+    /// Whether the controller answered `first` to a leader that lived on, while the node that was
+    /// to hand that answer to the station was killed.
+    fn was_unreported(&self, first: &Trace, resend: &Trace) -> bool {
+        let (Some(node), Some(arrived_ns)) = (self.node_of(first), first.arrived_ns) else {
+            return false;
+        };
+        let resent_ns = resend.sent.scheduled_ns;
+        let killed_node = self.checker.faults.iter().any(|fault| {
+            matches!(fault.known_kind(), Some(Kind::Kill | Kind::Wipe | Kind::Rollback))
+                && self.nodes_hit_by(fault) == [node]
+                && (arrived_ns.saturating_sub(SECOND)..resent_ns)
+                    .contains(&from_seconds(fault.start))
+        });
+        let leader = first.logged.and_then(|logged| self.leader_of(logged.index));
+        killed_node
+            && resent_ns < arrived_ns + RESEND_WINDOW_NS
+            && first.logged.is_some_and(|logged| logged.outcome == Outcome::Forwarded)
+            && leader.is_some_and(|leader| leader != node)
+    }
+
+    /// Whether the cell had no fault and lost no scheduled write within a second of this frame.
+    fn was_healthy_around(&self, trace: &Trace) -> bool {
+        let sent_ns = trace.sent.scheduled_ns;
+        let (from_ns, until_ns) = (sent_ns.saturating_sub(SECOND), sent_ns + SECOND);
+        let nearby = &self.traces[self.scheduled_between(from_ns, until_ns)];
+        nearby.iter().all(|other| other.arrived_ns.is_some())
+            && !self.checker.faults.iter().any(|f| f.overlaps(from_ns, until_ns))
+    }
+}

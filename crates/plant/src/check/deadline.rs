@@ -1,0 +1,79 @@
+//! P2: whether a write came late, and whether a fault in the network accounts for that.
+
+use super::{Inquiry, Rule, Trace};
+use crate::clock::{MICROSECOND, from_seconds};
+use crate::kind::Kind;
+use crate::logs::Outcome;
+use crate::report::Fault;
+
+/// A write's node can date its arrival this much later than its station's send, and so can see a
+/// write as on time that the station's clock puts just past the deadline.
+const WAY_IN_US_MAX: u32 = 20_000;
+
+impl Inquiry<'_> {
+    /// Counts from the end of the `send`, the first moment at which the write had surely left.
+    pub(super) fn check_deadline(&mut self, trace: &Trace) {
+        let Some(arrived_us) = trace.arrived_us() else { return };
+        let deadline_us = self.checker.scenario.spec.shape.deadline_ms.saturating_mul(1000);
+        let exceeds = |from_us: u32, to_us: u32| to_us.saturating_sub(from_us) > deadline_us;
+        let (sent_us, unacknowledged_us) = (trace.sent.sent_us, trace.sent.unacknowledged_us);
+        if !exceeds(sent_us, arrived_us) {
+            return;
+        }
+        let sent_ns = trace.at(sent_us);
+        let left_late = trace.logged.and_then(|l| l.waited_us).is_some_and(|us| us > deadline_us);
+        let seen_to_be_held = self.checker.stations_cut
+            && exceeds(sent_us, unacknowledged_us)
+            && !exceeds(unacknowledged_us, arrived_us);
+        let way_in = self.checker.faults.iter().find_map(|f| self.blocks_way_in(f, trace));
+        let is_stalled =
+            |fault| self.blocks_way_out(fault, sent_ns, u64::from(deadline_us) * MICROSECOND);
+        if way_in == Some(Backlog::MustBeRefused) {
+            self.blame(Rule::Backlog, trace);
+        } else if seen_to_be_held || way_in.is_some() && !left_late {
+            self.report.counts.held_before_gate += 1;
+        } else if self.checker.faults.iter().any(is_stalled) && !left_late {
+            self.report.counts.held_after_gate += 1;
+            let looks_on_time = (trace.logged)
+                .is_some_and(|logged| logged.outcome == Outcome::Forwarded && !logged.is_late);
+            if looks_on_time && exceeds(sent_us.saturating_add(WAY_IN_US_MAX), arrived_us) {
+                self.blame(Rule::LateUnmarked, trace);
+            }
+        } else {
+            self.blame(Rule::Late, trace);
+            self.explain_late(trace, deadline_us);
+        }
+    }
+
+    /// What the gate owes, if the fault kept this write from reaching its node.
+    fn blocks_way_in(&self, fault: &Fault, trace: &Trace) -> Option<Backlog> {
+        let (kind, [from, until]) = (fault.known_kind()?, fault.lasted?);
+        let noticeable = kind.noticeable_cut()?.as_secs_f64();
+        let hit = self.nodes_hit_by(fault);
+        let is_hit = self.node_of(trace).map_or(!hit.is_empty(), |node| hit.contains(&node));
+        let during = fault.start..until + Kind::tcp_backoff(until - from);
+        let during = from_seconds(during.start)..from_seconds(during.end);
+        (is_hit && during.contains(&trace.at(trace.sent.sent_us))).then_some(
+            if until - from >= noticeable { Backlog::MustBeRefused } else { Backlog::MayRun },
+        )
+    }
+
+    /// Whether the fault held packets to the controllers that left within a deadline of `sent_ns`.
+    fn blocks_way_out(&self, fault: &Fault, sent_ns: u64, deadline_ns: u64) -> bool {
+        let (Some(kind), Some([_, until])) = (fault.known_kind(), fault.lasted) else {
+            return false;
+        };
+        kind.stalls()
+            && !self.nodes_hit_by(fault).is_empty()
+            && (from_seconds(fault.start).saturating_sub(deadline_ns)..from_seconds(until))
+                .contains(&sent_ns)
+    }
+}
+
+/// The writes that a station's TCP delivers after a cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Backlog {
+    /// The cut was too short for the node to notice, so their deadline starts at their arrival.
+    MayRun,
+    MustBeRefused,
+}

@@ -1,0 +1,96 @@
+//! The rules for clients that resend, close and half-close.
+
+use super::*;
+
+const CLIENTS_TAG: u32 = 8;
+
+/// What becomes of one frame of the command.
+#[derive(Clone, Copy)]
+struct Frame {
+    /// Station 0 is on the leader, `g1-a`.
+    station: u8,
+    is_resend: bool,
+    arrives: bool,
+    fate: u16,
+}
+
+const DONE: Frame = Frame { station: 1, is_resend: false, arrives: true, fate: Sent::ANSWERED };
+const UNREPORTED: Frame = Frame { fate: Sent::UNANSWERED, ..DONE };
+const RESENT: Frame = Frame { station: 2, is_resend: true, ..DONE };
+
+/// Adds a command to the second controller. Its frames are 100 ms apart from 1.2 s on, and each
+/// that arrives is logged.
+fn add_command(e: &mut Evidence, frames: &[Frame]) {
+    e.clients.tag = CLIENTS_TAG;
+    let id = WriteId { tag: CLIENTS_TAG, sequence: 0 };
+    for (Frame { station, is_resend, arrives, fate }, number) in frames.iter().copied().zip(0..) {
+        let scheduled_ns = (1200 + 100 * number) * MILLISECOND;
+        e.attempts.push(Attempt {
+            sent: Sent { scheduled_ns, station, controller: 1, fate, ..Sent::default() },
+            is_resend: is_resend.into(),
+            opens_connection: is_resend.into(),
+            has_own_id: (!is_resend).into(),
+            ..Attempt::default()
+        });
+        if arrives {
+            e.arrivals.push(Arrival { at_ns: scheduled_ns + MILLISECOND, id, controller: 1 });
+            let record = Logged { index: 9 + number, id, controller: Some(1), ..e.writes()[0] };
+            e.writes().push(record);
+        }
+    }
+}
+
+fn rules(faults: &[Fault], frames: &[Frame], spoil: impl FnOnce(&mut Evidence)) -> Vec<Rule> {
+    let report = check(faults, false, |e| {
+        add_command(e, frames);
+        spoil(e);
+    });
+    report.findings.into_keys().collect()
+}
+
+fn kill(node: &str) -> [Fault; 1] {
+    [Fault { kind: "kill".to_owned(), ..fault(&[node], None) }]
+}
+
+#[test]
+fn a_command_that_is_repeated_on_purpose_is_carried_out_each_time() {
+    assert_eq!(rules(&[], &[DONE, DONE], |_| ()), []);
+    let confirmed = Frame { arrives: false, ..DONE };
+    assert_eq!(rules(&kill("g1-b"), &[DONE, confirmed], |_| ()), [Rule::FakeAnswer]);
+    let unheard = Frame { arrives: false, ..UNREPORTED };
+    assert_eq!(rules(&[], &[UNREPORTED, unheard], |_| ()), [Rule::Swallowed]);
+}
+
+#[test]
+fn a_resend_after_its_follower_was_killed_gets_the_first_answer() {
+    let recognised = Frame { arrives: false, ..RESENT };
+    assert_eq!(rules(&kill("g1-b"), &[UNREPORTED, recognised], |_| ()), []);
+    assert_eq!(rules(&kill("g1-b"), &[UNREPORTED, RESENT], |_| ()), [Rule::ResendCarriedOut]);
+    let never_arrived = Frame { arrives: false, ..UNREPORTED };
+    assert_eq!(rules(&kill("g1-b"), &[never_arrived, recognised], |_| ()), [Rule::FakeAnswer]);
+}
+
+#[test]
+fn any_other_resend_may_be_a_new_attempt() {
+    assert_eq!(rules(&kill("g1-a"), &[Frame { station: 0, ..UNREPORTED }, RESENT], |_| ()), []);
+    assert_eq!(rules(&kill("g1-c"), &[UNREPORTED, RESENT], |_| ()), []);
+    assert_eq!(rules(&kill("g1-b"), &[UNREPORTED, RESENT], |e| e.attempts[0].has_own_id = 0), []);
+}
+
+#[test]
+fn commands_are_held_to_the_promises_too() {
+    let faults = kill("g1-c");
+    assert_eq!(rules(&faults, &[DONE], |e| e.writes().truncate(9)), [Rule::Unlogged]);
+    assert_eq!(rules(&faults, &[DONE], |e| e.arrivals[9].at_ns += 60 * MILLISECOND), [Rule::Late]);
+    assert_eq!(
+        rules(&faults, &[DONE], |e| e.writes()[9].outcome = Outcome::Dropped),
+        [Rule::FalseDropped]
+    );
+    assert_eq!(rules(&faults, &[UNREPORTED], |e| e.arrivals.truncate(9)), [Rule::FalseForwarded]);
+    assert_eq!(
+        rules(&faults, &[DONE, DONE], |e| e.writes()[10].index = 1),
+        [Rule::OutOfChainOrder]
+    );
+    let twice = rules(&faults, &[DONE], |e| e.arrivals.push(e.arrivals[9]));
+    assert_eq!(twice, [Rule::Unlogged, Rule::ForwardedTwice]);
+}

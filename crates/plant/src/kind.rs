@@ -1,0 +1,104 @@
+//! The kinds of fault that a campaign makes, and what the checker may assume of each.
+
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+
+/// Something that goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    /// SIGSTOP
+    Pause,
+    /// SIGKILL
+    Kill,
+    /// Killed, and started on an empty folder. A second node is only killed
+    Wipe,
+    /// Killed, and started on its disk as it was a moment earlier. A second node is only killed
+    Rollback,
+    /// Goes silent, and loses its boot memo and all unflushed data, with torn writes
+    PowerLoss,
+    /// Flushes hang
+    StalledDisk,
+    /// Flushes take 5 ms
+    SlowDisk,
+    /// No space is left
+    FullDisk,
+    /// Flushes fail, and what they held is lost
+    FailingDisk,
+    /// Cut off from its peers and the controllers
+    Partition,
+    /// Cut off like that, and paused until after the cut has healed
+    CutAndPause,
+    /// Cut off from its peers only
+    CutPeers,
+    /// Cut off from one peer only
+    CutLink,
+    /// Cut off from the controllers only
+    CutControllers,
+    /// Cut off in one direction, either way
+    OneWay,
+    /// Loses 1% of the packets to and from its peers and the controllers
+    PacketLoss,
+    /// Its cable is pulled, or goes silent, for 300 ms or more
+    Unplug,
+    /// Cut off from the stations only, for under a second
+    CutStations,
+    /// The same for 3 s or more
+    LongCutStations,
+    /// All that it sends is held, and then released in order
+    StallNode,
+    /// The same for what it sends to the controllers
+    StallPath,
+    /// The same for all that goes to the controllers, or comes from them, or both
+    StallControllers,
+    /// Its path to the controllers stalls, and it is paused. Needs source addresses
+    StallAndPause,
+    /// Its path to the controllers stalls, and it is killed. Needs source addresses
+    StallAndKill,
+    /// Its clocks run 8.3% fast or slow, as chrony makes them, and keep the error
+    ClockSlew,
+    /// The third node's clocks are slewed for 3 s, and then these two are paused
+    SlewAndPause,
+    /// Its wall clock steps by 30 ms to an hour, either way, and back
+    ClockStep,
+    /// Shut down with SIGTERM and started, one node after another
+    Restart,
+}
+
+impl Kind {
+    /// Whether it holds packets on their way to the controllers.
+    pub(crate) fn stalls(self) -> bool {
+        matches!(
+            self,
+            Self::StallNode
+                | Self::StallPath
+                | Self::StallControllers
+                | Self::StallAndPause
+                | Self::StallAndKill
+        )
+    }
+
+    /// If it comes between stations and their node, the length from which the node must notice.
+    pub(crate) fn noticeable_cut(self) -> Option<Duration> {
+        match self {
+            Self::Unplug => Some(Duration::from_millis(300)),
+            Self::CutStations | Self::LongCutStations | Self::StallNode => {
+                Some(Duration::from_secs(3))
+            }
+            _ => None,
+        }
+    }
+
+    /// How many seconds after a cut of `seconds` TCP has tried again. It doubles its wait each
+    /// time, from a little over 200 ms.
+    pub(crate) fn tcp_backoff(seconds: f64) -> f64 {
+        seconds + 0.3
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("no kind is hidden").get_name())
+    }
+}
