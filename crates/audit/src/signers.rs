@@ -26,6 +26,9 @@ pub struct Signers {
     pub cell: String,
     /// Every key that each node has had.
     pub keys: BTreeMap<String, Vec<Hex<32>>>,
+    /// The nodes that the cell has moved away from, each with how many records it may sign.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former: BTreeMap<String, u64>,
 }
 
 /// Bytes that JSON shows in hexadecimal.
@@ -44,18 +47,29 @@ pub(crate) struct HeadLine {
 impl Signers {
     /// The nodes of `cell`. If it has left the plant file, any of the plant's nodes may have been.
     pub fn of(plant: &Plant, keys: &PublicKeys, cell: &str) -> Self {
+        // The chain names its nodes too, but whoever forges a chain can write any names into it.
+        let placement = keys.placement(cell);
+        let former = placement.map(|placement| placement.former.clone()).unwrap_or_default();
         let mut by_node = BTreeMap::<String, Vec<_>>::new();
         for (node, public) in keys.iter() {
-            if plant.cell(cell).is_none_or(|cell| cell.seat_of(node).is_some()) {
+            let has_held = placement.is_some_and(|it| it.has(node)) || former.contains_key(node);
+            if has_held || plant.cell(cell).is_none_or(|cell| cell.seat_of(node).is_some()) {
                 by_node.entry(node.to_owned()).or_default().push(Hex(public.key.to_bytes()));
             }
         }
-        Self { plant: keys.plant_id().0, cell: cell.to_owned(), keys: by_node }
+        Self { plant: keys.plant_id().0, cell: cell.to_owned(), keys: by_node, former }
+    }
+
+    /// Whether the node that a head names belonged to the cell for those records.
+    pub(crate) fn may_sign(&self, head: &SignedHead) -> bool {
+        self.keys.contains_key(&head.node)
+            && self.former.get(&head.node).is_none_or(|until| head.len <= *until)
     }
 
     /// Whether a node of the cell signed this.
     pub(crate) fn signed(&self, head: &SignedHead) -> bool {
-        let keys = self.keys.get(&head.node).into_iter().flatten().rev();
+        let keys =
+            self.keys.get(&head.node).filter(|_| self.may_sign(head)).into_iter().flatten().rev();
         keys.filter_map(|key| VerifyingKey::from_bytes(&key.0).ok())
             .any(|key| head.is_signed_by(&key, &self.plant, &self.cell))
     }
@@ -73,7 +87,7 @@ impl Signers {
         let from = len.saturating_sub(qgate_history::SEGMENT_RECORDS);
         for first in chain.segments(from..held.end) {
             for head in chain.heads(first)? {
-                let usable = self.keys.contains_key(&head.node) && head.len <= held.end;
+                let usable = self.may_sign(&head) && head.len <= held.end;
                 if usable && nearest.get(&head.node).is_none_or(|nearest| nearest.len < len) {
                     nearest.insert(head.node.clone(), head);
                 }

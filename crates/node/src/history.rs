@@ -49,6 +49,10 @@ impl Network for SharedSetup {
         members.filter(|member| **member != setup.name).cloned().collect()
     }
 
+    fn replaced_at(&self, cell: &str, node: &str) -> Option<u64> {
+        self.current().roster.placement(cell)?.former.get(node).copied()
+    }
+
     fn connect(&self, peer: &str) -> io::Result<Box<dyn Stream>> {
         let stream = handshake::connect(&self.current(), peer, Purpose::History);
         Ok(Box::new(stream.map_err(io::Error::other)?))

@@ -148,7 +148,7 @@ impl Supervisor {
             let text = format!("plant file {} replaces {}", new.fingerprint, old.fingerprint);
             self.note(Topic::PlantChanged, &text);
         }
-        if old.keys != new.keys {
+        if old.keys.iter().ne(new.keys.iter()) {
             self.note(Topic::PlantChanged, "the nodes' public keys changed");
         }
         tracing::info!(cells = self.cells.len(), plant = %new.fingerprint, "reloaded");

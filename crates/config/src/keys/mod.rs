@@ -11,6 +11,7 @@
 
 mod access;
 mod node;
+mod placement;
 mod roster;
 
 use std::fmt;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 pub use access::{AccessKeys, Role, replace_access_key};
 pub use node::{NodeSecret, PublicKey, PublicKeys, replace_node_key, retire_node_keys};
+pub use placement::Placement;
 use qgate_durable as durable;
 pub use roster::{Admitted, Device, PendingMove, Roster, RosterError};
 use serde::{Deserialize, Serialize};

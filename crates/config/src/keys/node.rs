@@ -11,7 +11,7 @@ use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
 use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 
-use super::{Folder, KeyError, PUBLIC, PlantId, SECRET, from_hex, random, read};
+use super::{Folder, KeyError, PUBLIC, Placement, PlantId, Roster, SECRET, from_hex, random, read};
 use crate::Plant;
 
 /// Comes before the PEM text of an added node's secret, which RFC 7468 allows.
@@ -31,6 +31,7 @@ pub struct PublicKey {
 pub struct PublicKeys {
     plant_id: PlantId,
     by_node: BTreeMap<String, Vec<PublicKey>>,
+    roster: Roster,
 }
 
 impl PublicKeys {
@@ -55,7 +56,7 @@ impl PublicKeys {
             }
             by_node.insert(name, keys);
         }
-        Ok(Self { plant_id, by_node })
+        Ok(Self { plant_id, by_node, roster: Roster::load(&plant.keys)?.unwrap_or_default() })
     }
 
     /// The id of the plant that these keys belong to.
@@ -66,6 +67,11 @@ impl PublicKeys {
     /// Every key that `node` has had, oldest first.
     pub fn of(&self, node: &str) -> &[PublicKey] {
         self.by_node.get(node).map_or(&[], Vec::as_slice)
+    }
+
+    /// The nodes that have held a cell's chain, as far as the key folder's roster knows.
+    pub fn placement(&self, cell: &str) -> Option<&Placement> {
+        self.roster.placement(cell)
     }
 
     /// Every key with the name of its node.

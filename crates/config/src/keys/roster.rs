@@ -14,7 +14,7 @@ use std::{fmt, fs};
 use qgate_durable::{self as durable, if_present};
 use serde::{Deserialize, Serialize};
 
-use super::{KeyError, PUBLIC, PlantId, node};
+use super::{KeyError, PUBLIC, Placement, PlantId, node};
 use crate::{Address, Plant};
 
 /// What is known of a plant beyond its file.
@@ -30,13 +30,6 @@ pub struct Roster {
     /// Every cell that the plant has had, since a removed cell's chain stays on its disks.
     cells: BTreeMap<String, Placement>,
     devices: Vec<Device>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Placement {
-    nodes: [String; 3],
-    /// The index of the record that named these nodes, or 0 if the cell has never moved.
-    since: u64,
 }
 
 /// A device as a controller of one cell.
@@ -152,11 +145,15 @@ impl Roster {
         self.cells.get(cell).map(|placement| &placement.nodes)
     }
 
-    /// Takes a chain's word that its nodes are `nodes` from record `since` on.
-    pub fn note_members(&mut self, cell: &str, nodes: [String; 3], since: u64) {
-        if self.cells.get(cell).is_none_or(|known| known.since < since) {
-            self.cells.insert(cell.to_owned(), Placement { nodes, since });
-        }
+    /// Where a cell's chain is and has been, if the cell is known.
+    pub fn placement(&self, cell: &str) -> Option<&Placement> {
+        self.cells.get(cell)
+    }
+
+    /// Takes in what a cell's chain says of its nodes.
+    pub fn note_placement(&mut self, cell: &str, placement: Placement) {
+        let known = self.cells.entry(cell.to_owned()).or_insert_with(|| placement.clone());
+        known.merge(placement);
     }
 
     /// Forgets a cell that runs nowhere, so that its name and devices are free again.
@@ -198,7 +195,7 @@ impl Roster {
         let listed: HashSet<_> = plant.nodes.iter().map(|node| &node.name).collect();
         let mut moves = Vec::new();
         for cell in &mut plant.cells {
-            let first = || Placement { nodes: cell.nodes.clone(), since: 0 };
+            let first = || Placement::new(cell.nodes.clone(), 0);
             let nodes = self.cells.entry(cell.name.clone()).or_insert_with(first).nodes.clone();
             if nodes.iter().all(|member| cell.nodes.contains(member)) {
                 continue;
@@ -251,8 +248,8 @@ impl Roster {
 
     /// Adds what the key folder's roster knows better than this one, which is a node's own.
     fn merge(mut self, shared: Self) -> Self {
-        for (cell, Placement { nodes, since }) in shared.cells {
-            self.note_members(&cell, nodes, since);
+        for (cell, placement) in shared.cells {
+            self.note_placement(&cell, placement);
         }
         // The node may have missed a plant file, as one does that was switched off.
         if shared.revision > self.revision {

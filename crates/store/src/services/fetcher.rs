@@ -93,7 +93,10 @@ impl<'a> Fetcher<'a> {
     ) -> Result<(), Fault> {
         let mut members = self.context.network.peers(&ledger.name);
         members.push(self.context.node()?);
-        heads.retain(|head| members.contains(&head.node));
+        heads.retain(|head| {
+            let replaced_at = self.context.network.replaced_at(&ledger.name, &head.node);
+            members.contains(&head.node) || replaced_at.is_some_and(|index| head.len <= index)
+        });
 
         let checkers = thread::available_parallelism().map_or(1, |cores| cores.get() / 2);
         let mut blocks = std::iter::from_fn(|| connection.next_block().transpose()).fuse();

@@ -30,6 +30,11 @@ pub trait Network: Send + Sync + 'static {
     /// The cell's other nodes.
     fn peers(&self, cell: &str) -> Vec<String>;
 
+    /// The index of the record that replaced `node` in the cell, if the cell has moved away from it.
+    fn replaced_at(&self, _cell: &str, _node: &str) -> Option<u64> {
+        None
+    }
+
     /// Opens a connection that ends in `peer`'s [`Services::serve`]. Both ends must be
     /// authenticated, and reads and writes must time out.
     fn connect(&self, peer: &str) -> io::Result<Box<dyn Stream>>;

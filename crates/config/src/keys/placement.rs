@@ -1,0 +1,69 @@
+//! Where one cell's chain is, and where it has been.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The nodes that hold a cell's chain. Each node's copy only ever moves forward, so any two merge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Their names. A move puts the new node in the old one's position.
+    pub nodes: [String; 3],
+    /// The index of the record that named these nodes, or 0 if the cell has never moved.
+    pub since: u64,
+    /// The nodes that have left, each with the index of the record that replaced it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former: BTreeMap<String, u64>,
+}
+
+impl Placement {
+    /// These nodes from record `since` on, with nothing known of earlier ones.
+    pub fn new(nodes: [String; 3], since: u64) -> Self {
+        Self { nodes, since, former: BTreeMap::new() }
+    }
+
+    /// Whether `node` holds the chain.
+    pub fn has(&self, node: &str) -> bool {
+        self.nodes.iter().any(|member| member == node)
+    }
+
+    /// Takes in all that `other` knows.
+    pub fn merge(&mut self, mut other: Self) {
+        if other.since > self.since {
+            std::mem::swap(self, &mut other);
+        }
+        for (node, until) in other.former {
+            let known = self.former.entry(node).or_default();
+            *known = until.max(*known);
+        }
+        // A node that the newer one doesn't know of left with the newest record at the latest.
+        for node in other.nodes.into_iter().filter(|_| other.since < self.since) {
+            let known = self.former.entry(node).or_default();
+            *known = if *known > other.since { *known } else { self.since };
+        }
+        self.former.retain(|node, _| !self.nodes.contains(node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn on(nodes: [&str; 3], since: u64) -> Placement {
+        Placement::new(nodes.map(String::from), since)
+    }
+
+    #[test]
+    fn merging_keeps_the_newest_nodes_and_when_each_other_left() {
+        let mut known = on(["a", "b", "c"], 0);
+        for step in [on(["d", "b", "c"], 10), on(["d", "a", "c"], 20), on(["d", "e", "c"], 30)] {
+            known.merge(step);
+        }
+        let mut stale = on(["a", "b", "c"], 0);
+        stale.merge(known.clone());
+        known.merge(on(["a", "b", "c"], 0));
+        assert_eq!(known, stale);
+        assert_eq!(known.nodes, ["d", "e", "c"]);
+        assert_eq!(known.former, [("a".into(), 30), ("b".into(), 20)].into());
+    }
+}
