@@ -10,15 +10,20 @@ groups:
           summary: "Cell {{ $labels.cell }} refuses writes"
           action: Run qgate status, which names the nodes to start.
 
+      # A node's cells, remembered for as long as the node is a target and doesn't answer.
+      - record: qgate:cell_guarded
+        expr: >
+          group by (instance, cell) (qgate_cell_writable)
+          or (last_over_time(qgate:cell_guarded[1h]) and on (instance) up{job="qgate"} == 0)
+
       - alert: QgateCellSilent
         expr: >
-          count by (cell) (last_over_time(qgate_cell_writable[1h]))
-          unless count by (cell) (qgate_cell_writable)
+          count by (cell) (qgate:cell_guarded) unless count by (cell) (qgate_cell_writable)
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: "No node reports on cell {{ $labels.cell }}"
-          action: Start its nodes. If the cell was removed, this clears in an hour.
+          action: Start its nodes on their own data folders.
 
       - alert: QgateChainsContradict
         expr: qgate_cell_halted == 1
@@ -39,8 +44,27 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "Controller {{ $labels.cell }}/{{ $labels.controller }} is unreachable"
-          action: Check the device's power and cable, and its address in the plant file.
+          summary: "Controller {{ $labels.cell }}/{{ $labels.controller }} is unreachable or hung"
+          action: Run qgate status, which names the cause.
+
+      - alert: QgatePathCut
+        expr: >
+          count by (node) (
+            qgate_controller_path_open == 0
+            and on (cell, controller) qgate_controller_path_open == 1
+          )
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has no path to {{ $value }} controllers that its peers reach"
+          action: Check its cable and routes to the controllers' network.
+
+      - alert: QgateWritesDenied
+        expr: sum by (cell) (increase(qgate_writes_dropped_total{reason="denied"}[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A host tried to write in {{ $labels.cell }} against the station rules"
+          action: Find it with qgate log --outcome dropped.
 
       - alert: QgateDiskAlmostFull
         expr: >
@@ -87,7 +111,16 @@ groups:
           action: It needs both of its peers. Run qgate status.
 
       - alert: QgateWritesInDoubt
-        expr: sum by (cell) (increase(qgate_writes_in_doubt_total[10m])) > 0
+        # increase() can't see what a node counted before its first scrape, as it does after a crash.
+        expr: >
+          sum by (cell) (
+            increase(qgate_writes_in_doubt_total[10m]) > 0
+            or (
+              qgate_writes_in_doubt_total > 0
+              and on (instance) time() - qgate_start_time_seconds < 600
+            )
+            or (qgate_writes_in_doubt_total > 0 unless qgate_writes_in_doubt_total offset 10m)
+          )
         labels: { severity: warning }
         annotations:
           summary: "Some writes in {{ $labels.cell }} may or may not have arrived"
@@ -95,7 +128,7 @@ groups:
 
       - alert: QgateWritesDropped
         expr: >
-          sum by (cell, reason) (rate(qgate_writes_dropped_total[5m]))
+          sum by (cell, reason) (rate(qgate_writes_dropped_total{reason!="denied"}[5m]))
           / on (cell) group_left sum by (cell) (rate(qgate_writes_total[5m])) > 0.001
         for: 1m
         labels: { severity: warning }

@@ -27,7 +27,8 @@ mod tls;
 pub use backend::{Backend, BackendError, Declaration};
 pub use client::{Client, ClientError, Objection};
 pub use histogram::Histogram;
-pub use overview::{CellOverview, Health, NodeOverview, NodeState, Overview, Problem};
+pub use overview::{CellOverview, Health, NodeOverview, NodeState, Overview, Problem, Reports};
+pub use qgate_paths::Path;
 pub use report::{Activity, Recent, Report};
 pub use server::{Server, StartError};
 pub use snapshot::{

@@ -7,7 +7,7 @@ use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
 use qgate_cell::Phase;
 use qgate_chain::DropReason;
 
-use crate::{CellSnapshot, ControllerSnapshot, Histogram, LineState, Snapshot};
+use crate::{CellSnapshot, ControllerSnapshot, Histogram, LineState, Path, Snapshot};
 
 pub(crate) fn render(snapshot: &Snapshot) -> String {
     let mut families = BTreeMap::new();
@@ -86,8 +86,12 @@ fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
 
 fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
     if controller.line != LineState::Idle {
-        let help = "Whether the connection is up, on a node that needs one.";
-        m.flag("controller_up", help, controller.line == LineState::Up);
+        let help = "Whether it is connected and not hung, on a node that needs a connection.";
+        m.flag("controller_up", help, controller.line == LineState::Up && !controller.hung);
+    }
+    if controller.path != Path::Unknown {
+        let help = "Whether its machine answers this node's path checks.";
+        m.flag("controller_path_open", help, controller.path == Path::Open);
     }
     m.counter("controller_connects_total", "Connections made to it.", controller.connects);
     m.counter("controller_timeouts_total", "Requests that it didn't answer.", controller.timeouts);
@@ -95,6 +99,7 @@ fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
     m.counter("controller_bad_answers_total", help, controller.bad_answers);
     m.gauge("station_connections", "Open connections of stations.", controller.stations as f64);
     m.counter("malformed_frames_total", "Malformed frames from stations.", controller.malformed);
+    m.counter("polls_denied_total", "Polls from hosts of no station.", controller.polls_denied);
 }
 
 /// Adds metrics that all have the same labels.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::AddAssign;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use qgate_chain::DropReason;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub struct Report {
     pub recent: BTreeMap<String, Recent>,
     /// Its flushes of the last minute.
     pub recent_flushes: Histogram,
+    /// Its clock as it answered, in milliseconds of Unix time.
+    pub time_ms: Option<u64>,
 }
 
 /// What a node has lately done for one cell.
@@ -56,6 +58,8 @@ pub struct Activity {
     pub elections: u64,
     /// Malformed frames from stations.
     pub malformed: u64,
+    /// Polls from hosts that belong to no station.
+    pub polls_denied: u64,
     /// The waits of forwarded writes.
     pub waits: Histogram,
 }
@@ -81,6 +85,7 @@ impl Activity {
             in_doubt: counters.in_doubt,
             elections: counters.terms_led,
             malformed: cell.controllers.iter().map(|controller| controller.malformed).sum(),
+            polls_denied: cell.controllers.iter().map(|it| it.polls_denied).sum(),
             waits: cell.waits,
         }
     }
@@ -94,6 +99,7 @@ impl Activity {
             in_doubt: op(self.in_doubt, other.in_doubt),
             elections: op(self.elections, other.elections),
             malformed: op(self.malformed, other.malformed),
+            polls_denied: op(self.polls_denied, other.polls_denied),
             waits: self.waits.combine(&other.waits, op),
         }
     }
@@ -161,6 +167,7 @@ impl Trends {
             snapshot: snapshot.clone(),
             recent: recent.collect(),
             recent_flushes: snapshot.flushes.since(&minute_ago),
+            time_ms: UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! default. Counts run from the start of the process.
 
 use qgate_cell::CellStatus;
+use qgate_paths::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::Histogram;
@@ -122,6 +123,10 @@ pub struct ControllerSnapshot {
     pub name: String,
     /// This node's connection to it.
     pub line: LineState,
+    /// This node's path to its machine, which is known without a connection.
+    pub path: Path,
+    /// Whether requests have gone out for longer than its timeout, and none was answered.
+    pub hung: bool,
     /// What is wrong with it at present and what to do, such as the setting to change.
     pub diagnosis: Option<String>,
     /// Connections that this node has made to it.
@@ -134,6 +139,8 @@ pub struct ControllerSnapshot {
     pub stations: u64,
     /// Malformed frames from stations.
     pub malformed: u64,
+    /// Polls from hosts that belong to no station.
+    pub polls_denied: u64,
 }
 
 /// A node's connection to a controller.

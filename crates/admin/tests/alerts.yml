@@ -22,6 +22,9 @@ tests:
       - { series: 'up{job="qgate"}', values: 0x70 }
       - { series: 'qgate_cell_writable{node="a",cell="c"}', values: 0x70 }
       - { series: 'qgate_cell_writable{node="a",cell="gone"}', values: 1x60 stale }
+      - { series: 'qgate_controller_path_open{node="a",cell="c",controller="oven"}', values: 0x70 }
+      - { series: 'qgate_controller_path_open{node="b",cell="c",controller="oven"}', values: 1x70 }
+      - { series: 'qgate_writes_dropped_total{node="a",cell="c",reason="denied"}', values: 0x66 1x3 }
       - { series: 'qgate_cell_halted{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_damaged{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_recovering{node="a",cell="c"}', values: 1x70 }
@@ -42,4 +45,28 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{ labels: "{}", value: 18 }]
+        exp_samples: [{ labels: "{}", value: 20 }]
+
+  - name: a dead cell stays silent for hours, and a removed one does not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qgate",instance="a"}', values: 1x10 0x200 }
+      - { series: 'up{job="qgate",instance="b"}', values: 1x211 }
+      - { series: 'qgate_cell_writable{instance="a",cell="dead"}', values: 1x10 stale }
+      - { series: 'qgate_cell_writable{instance="b",cell="removed"}', values: 1x10 stale }
+    promql_expr_test:
+      - expr: count by (cell) (ALERTS{alertname="QgateCellSilent",alertstate="firing"})
+        eval_time: 200m
+        exp_samples: [{ labels: '{cell="dead"}', value: 1 }]
+
+  - name: doubts from before a first scrape are reported, for ten minutes
+    interval: 1m
+    input_series:
+      - { series: 'qgate_writes_in_doubt_total{instance="a",cell="new"}', values: _x20 2x40 }
+      - { series: 'qgate_writes_in_doubt_total{instance="b",cell="restarted"}', values: 2x60 }
+      - { series: 'qgate_start_time_seconds{instance="b"}', values: 0x19 1190x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QgateWritesInDoubt"})
+        eval_time: 22m
+        exp_samples: [{ labels: "{}", value: 2 }]
+      - { expr: ALERTS, eval_time: 40m, exp_samples: [] }

@@ -38,6 +38,9 @@ impl Plant {
         let top = Section::Top;
         top.within("deadline_ms", self.deadline.as_millis(), DEADLINE_MS)?;
         top.within("transit_max_ms", self.transit_max.as_millis(), 1..=120_000)?;
+        if !self.path_check.is_zero() {
+            top.within("path_check_ms", self.path_check.as_millis(), 100..=60_000)?;
+        }
         top.within("loops", self.loops as u128, 1..=64)?;
         let gap_us_max = self.deadline.as_micros() / 4;
         top.within("flush_gap_us", self.flush_gap.as_micros(), 0..=gap_us_max)?;

@@ -26,6 +26,9 @@ pub struct Plant {
     /// The longest that a packet may lie in the network, for cells without a source address.
     #[serde(rename = "transit_max_ms", with = "millis")]
     pub transit_max: Duration,
+    /// How often each node checks its path to each controller. Zero means never.
+    #[serde(rename = "path_check_ms", with = "millis")]
+    pub path_check: Duration,
     /// The key folder. [`Plant::load`] joins it to the file's own folder.
     pub keys: PathBuf,
     /// A list that gives registers names, types and scales. It is joined like [`Self::keys`].
@@ -94,6 +97,7 @@ impl Default for Plant {
         Self {
             deadline: Duration::from_millis(50),
             transit_max: Duration::from_secs(1),
+            path_check: Duration::from_secs(1),
             keys: "keys".into(),
             tags: None,
             fence: FencePolicy::Auto,

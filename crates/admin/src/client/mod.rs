@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
 use tokio_util::io::StreamReader;
 
-use crate::{Overview, Report};
+use crate::{Overview, Report, Reports};
 pub(crate) use connector::Credential;
 pub use declare::Objection;
 pub use error::ClientError;
@@ -44,7 +44,12 @@ impl Client {
 
     /// Asks all nodes at once how they are. Those that don't answer cost 1.5 s together.
     pub fn overview(&self) -> Overview {
-        Overview::new(&self.plant, &self.get_all("/api/node"))
+        Overview::new(&self.plant, &self.reports())
+    }
+
+    /// What [`Self::overview`] is made from.
+    pub fn reports(&self) -> Reports {
+        self.get_all("/api/node")
     }
 
     /// Asks one node how it is.

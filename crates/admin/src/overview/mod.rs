@@ -3,6 +3,7 @@
 
 mod problems;
 mod text;
+mod views;
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -10,12 +11,12 @@ use qgate_cell::Phase;
 use qgate_config::{Cell, Plant};
 use serde::Serialize;
 
-use crate::report::SAMPLE_SPAN;
-use crate::{Activity, CellSnapshot, ClientError, Disk, FenceMode, Report};
+use crate::{CellSnapshot, ClientError, Disk, FenceMode, Report};
 pub use problems::Problem;
+use views::Views;
 
 /// Each node's answer, by its name.
-pub(crate) type Reports = BTreeMap<String, Result<Report, ClientError>>;
+pub type Reports = BTreeMap<String, Result<Report, ClientError>>;
 
 /// A plant at one moment. Its JSON is what `qgate status --json` prints.
 #[derive(Clone, Debug, Serialize)]
@@ -35,8 +36,10 @@ pub struct CellOverview {
     pub name: String,
     /// The node that leads it.
     pub leader: Option<String>,
-    /// Whether some node can commit a write.
+    /// Whether some node can commit a write, and the leader has a path to some controller.
     pub writable: bool,
+    /// The controllers at which a committed write could not arrive.
+    pub controllers_down: Vec<String>,
     /// The index of the last committed record, or 0 if no node tells of one.
     pub commit_index: u64,
     /// Its hall.
@@ -45,7 +48,7 @@ pub struct CellOverview {
     pub health: Health,
     /// The node that an operator declared lost.
     pub lost: Option<String>,
-    /// Over the last two seconds.
+    /// Writes forwarded, over the last two seconds.
     pub writes_per_second: f64,
     /// Over the last two seconds.
     pub polls_per_second: f64,
@@ -126,6 +129,11 @@ impl Overview {
     pub fn is_writable(&self) -> bool {
         self.cells.iter().all(|cell| cell.writable)
     }
+
+    /// Whether a write to any controller of the plant would arrive.
+    pub fn delivers_all(&self) -> bool {
+        self.is_writable() && self.cells.iter().all(|cell| cell.controllers_down.is_empty())
+    }
 }
 
 /// The problems of one cell and its nodes, with counts for that cell alone.
@@ -162,61 +170,5 @@ fn node_overview(
         fence: snapshot.map(|snapshot| snapshot.fence),
         disk: snapshot.map(|snapshot| snapshot.disk.clone()),
         flush_p99_us: report.and_then(|report| report.recent_flushes.quantile_us(0.99)),
-    }
-}
-
-/// What those of a cell's nodes that answered say about it.
-struct Views<'a> {
-    cell: &'a Cell,
-    by_node: Vec<(&'a str, &'a CellSnapshot)>,
-    latest: Activity,
-    minute: Activity,
-}
-
-impl<'a> Views<'a> {
-    fn of(cell: &'a Cell, reports: &'a Reports) -> Self {
-        let none = Activity::default();
-        let mut views = Self { cell, by_node: Vec::new(), latest: none, minute: none };
-        for node in &cell.nodes {
-            let Some(Ok(report)) = reports.get(node) else { continue };
-            views.by_node.extend(report.snapshot.cell(&cell.name).map(|view| (&**node, view)));
-            if let Some(recent) = report.recent.get(&cell.name) {
-                views.latest += &recent.latest;
-                views.minute += &recent.minute;
-            }
-        }
-        views
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &'a CellSnapshot> {
-        self.by_node.iter().map(|&(_, view)| view)
-    }
-
-    fn is_writable(&self) -> bool {
-        self.iter().any(|view| view.status.writable)
-    }
-
-    fn lost(&self) -> Option<&'a str> {
-        self.iter().find_map(|view| view.status.lost.as_deref())
-    }
-
-    fn overview(&self, plant: &Plant, health: Health) -> CellOverview {
-        // A node that is cut off may have a higher term, or still name a deposed leader.
-        let best = self.iter().map(|view| &view.status).max_by_key(|s| (s.writable, s.term));
-        let committed = self.iter().map(|view| view.status.committed).max().unwrap_or(0);
-        CellOverview {
-            name: self.cell.name.clone(),
-            leader: best.and_then(|status| status.leader.clone()),
-            writable: self.is_writable(),
-            commit_index: committed.saturating_sub(1),
-            hall: self.cell.hall.clone(),
-            health,
-            lost: self.lost().map(str::to_owned),
-            writes_per_second: self.latest.writes as f64 / SAMPLE_SPAN.as_secs_f64(),
-            polls_per_second: self.latest.polls as f64 / SAMPLE_SPAN.as_secs_f64(),
-            wait_p99_us: self.minute.wait_us(0.99, plant.deadline),
-            dropped_last_minute: self.minute.lost(),
-            in_doubt_last_minute: self.minute.in_doubt,
-        }
     }
 }

@@ -43,10 +43,14 @@ impl Overview {
         let fences: BTreeSet<_> =
             self.nodes.iter().filter_map(|n| n.fence).map(FenceMode::name).collect();
         let fences = fences.into_iter().collect::<Vec<_>>().join(" or ");
+        let down = match self.cells.iter().map(|cell| cell.controllers_down.len() as u64).sum() {
+            0 => String::new(),
+            count => format!(", {} down", counted(count, "controller")),
+        };
         let style = style(health).bold();
         writeln!(
             out,
-            "{style}{writable} of {} writable{style:#}, {up} of {} up, {} writes/s, fence {}",
+            "{style}{writable} of {} writable{down}{style:#}, {up} of {} up, {} writes/s, fence {}",
             counted(self.cells.len() as u64, "cell"),
             counted(self.nodes.len() as u64, "node"),
             grouped(self.cells.iter().map(|cell| cell.writes_per_second).sum::<f64>() as u64),

@@ -2,12 +2,12 @@
 
 use std::net::TcpListener;
 
-use qgate_admin::{Client, FenceMode, Health, LineState, Overview, Snapshot};
+use qgate_admin::{Client, FenceMode, Health, LineState, Overview, Path, Snapshot};
 use qgate_cell::Phase;
 use qgate_config::{FencePolicy, Plant};
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, healthy};
+use crate::rig::{NODES, Rig, healthy};
 
 fn overview(rig: &Rig) -> Overview {
     Client::new(&rig.plant).unwrap().overview()
@@ -65,7 +65,7 @@ fn each_kind_of_trouble_is_named() {
     let faults: [(Health, &str, Fault); 14] = [
         (Critical, "contradict", |n| n.cells[0].status.phase = Phase::Halted),
         (Critical, "segment 3", |n| n.cells[0].damage.push("segment 3".into())),
-        (Critical, "Controller unreachable", |n| n.cells[0].controllers[0].line = LineState::Down),
+        (Warning, "2 polls denied", |n| n.cells[0].controllers[0].polls_denied = 2),
         (Critical, "under 2 days", |n| n.disk.days_left = Some(0.5)),
         (Warning, "full in 9 days", |n| n.disk.days_left = Some(9.0)),
         (Warning, "95% full", |n| n.disk.free_bytes = 3),
@@ -88,14 +88,18 @@ fn each_kind_of_trouble_is_named() {
     }
 }
 
-/// The problems of `plant` after `edit` has had each node's snapshot.
-fn problems(plant: &Plant, edit: impl Fn(&mut Snapshot)) -> Vec<(Health, String)> {
+/// The overview of a healthy `plant` after `edit` has had each node's snapshot.
+fn overview_after(plant: &Plant, edit: impl Fn(&mut Snapshot)) -> Overview {
     let reports = plant.nodes.iter().map(|node| {
         let mut snapshot = healthy(plant, &node.name);
         edit(&mut snapshot);
         (node.name.clone(), Ok(qgate_admin::Report { snapshot, ..Default::default() }))
     });
-    let problems = Overview::new(plant, &reports.collect()).problems;
+    Overview::new(plant, &reports.collect())
+}
+
+fn problems(plant: &Plant, edit: impl Fn(&mut Snapshot)) -> Vec<(Health, String)> {
+    let problems = overview_after(plant, edit).problems;
     problems.into_iter().map(|problem| (problem.severity, problem.title)).collect()
 }
 
@@ -181,4 +185,44 @@ fn a_node_of_an_older_release_knows_fewer_reasons_for_a_drop() {
     json["recent"]["c1"]["minute"]["dropped"] = json!([0, 0, 0, 0, 0, 0, 4]);
     let report: qgate_admin::Report = serde_json::from_value(json).unwrap();
     assert_eq!(report.recent["c1"].minute.lost(), 4);
+}
+
+#[test]
+fn a_controller_that_writes_cannot_reach_is_named_with_the_cause() {
+    use LineState::{Down, Up};
+    use Path::{Cut, Open, Silent};
+    // The leader's connection, each node's path, the problem, and whether the cell is writable.
+    let cases = [
+        (Up, [Silent, Silent, Silent], "", true),
+        (Up, [Open, Cut, Cut], "Node has no path", true),
+        (Up, [Open, Open, Silent], "Node has no path", true),
+        (Up, [Cut, Open, Open], "the leader has no path", false),
+        (Down, [Silent, Open, Open], "the leader has no path", false),
+        (Down, [Cut, Cut, Cut], "no running node has a path", false),
+        (Down, [Open, Open, Open], "though its machine answers", true),
+    ];
+    let plant = Rig::start().plant;
+    for (line, paths, title, is_writable) in cases {
+        let overview = overview_after(&plant, |node| {
+            let oven = &mut node.cells[0].controllers[0];
+            oven.path = paths[NODES.iter().position(|name| *name == node.name).unwrap()];
+            oven.line = if node.name == "a" { line } else { oven.line };
+        });
+        let titles: Vec<_> = overview.problems.iter().map(|problem| &problem.title).collect();
+        assert_eq!(titles.len(), usize::from(!title.is_empty()), "{titles:?}");
+        assert!(titles.iter().all(|found| found.contains(title)), "{titles:?}");
+        assert_eq!(overview.cells[0].writable, is_writable, "{title}");
+        assert_eq!(overview.delivers_all(), is_writable && line == Up, "{title}");
+    }
+    let hung = overview_after(&plant, |node| node.cells[0].controllers[0].hung = node.name == "a");
+    assert!(!hung.delivers_all() && hung.problems[0].title.starts_with("Controller hung"));
+}
+
+#[test]
+fn a_cell_that_runs_where_the_file_does_not_put_it_is_critical() {
+    let plant = Rig::start().plant;
+    let mut edited = Plant::clone(&plant);
+    edited.cells[1].nodes[2] = "d".into();
+    let found = problems(&edited, |node| node.cells = healthy(&plant, &node.name).cells);
+    assert!(found[0].0 == Health::Critical && found[0].1.contains("runs on other nodes"));
 }

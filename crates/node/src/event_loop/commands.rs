@@ -122,6 +122,7 @@ impl EventLoop {
             bad_answers: report.bad_answers,
             stations: stations.connections,
             malformed: stations.malformed,
+            ..ControllerSnapshot::default()
         }
     }
 

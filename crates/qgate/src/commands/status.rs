@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use qgate_admin::Client;
 use qgate_config::Plant;
 
-/// Show how the plant is, trouble first; exit 0 only if every cell is writable
+/// Show how the plant is, trouble first; exit 0 only if writes can reach every controller
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file
@@ -27,5 +27,5 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         overview.write_text(&mut anstream::stdout().lock(), args.all)?;
     }
-    Ok(if overview.is_writable() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if overview.delivers_all() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

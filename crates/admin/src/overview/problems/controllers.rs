@@ -1,30 +1,67 @@
 //! Trouble with the controllers, and with each node's path to them.
 
-use super::Found;
+use super::{Found, Problem};
 use crate::overview::Health::{Critical, Warning};
-use crate::{CellSnapshot, LineState};
+use crate::overview::views::{Outage, Views};
+use crate::{ControllerSnapshot, LineState};
 
 impl Found {
-    pub(super) fn controllers(&mut self, node: &str, view: &CellSnapshot) {
-        let leads = view.status.leader.as_deref() == Some(node);
-        for controller in &view.controllers {
-            let diagnosis = controller.diagnosis.as_deref();
-            let problem = match (controller.line, diagnosis) {
-                (LineState::Down, _) if leads => {
-                    let advice = "Check the device's power and cable, and its address in the \
-                                  plant file. The cell's page in the console has the last error.";
-                    self.add(Critical, "Controller unreachable", advice)
+    pub(super) fn controllers(&mut self, views: &Views<'_>) {
+        for name in views.cell.controllers.iter().map(|controller| &*controller.name) {
+            let cut_off = views.cut_off_from(name);
+            if let Some((outage, leader)) = views.outage(name) {
+                let problem = self.outage(outage, leader).controller(views, name);
+                if outage == Outage::LeaderCutOff {
+                    problem.nodes.extend(cut_off.into_iter().map(str::to_owned));
                 }
-                (LineState::Up, Some(diagnosis)) => {
-                    let advice = "See docs/devices.md for the controller's settings.";
-                    self.add(Warning, &format!("Controller misbehaving: {diagnosis}"), advice)
-                }
-                _ => continue,
-            };
-            problem
-                .cell(&view.name)
-                .controllers
-                .insert(format!("{}/{}", view.name, controller.name));
+                continue;
+            }
+            if !cut_off.is_empty() {
+                let advice = "Check these nodes' cables and routes to the controllers' network. \
+                              Writes get through now, but these nodes can't take over.";
+                let problem = self.add(Warning, "Node has no path to its controllers", advice);
+                problem.controller(views, name).nodes.extend(cut_off.into_iter().map(Into::into));
+            }
+            let connected = views.of_controller(name).filter(|(_, it)| it.line == LineState::Up);
+            for diagnosis in connected.filter_map(|(_, view)| view.diagnosis.as_deref()) {
+                let advice = "See docs/devices.md for the controller's settings.";
+                let title = format!("Controller misbehaving: {diagnosis}");
+                self.add(Warning, &title, advice).controller(views, name);
+            }
         }
+    }
+
+    fn outage(&mut self, outage: Outage, leader: &ControllerSnapshot) -> &mut Problem {
+        let cause = leader.diagnosis.as_ref().map(|text| format!(": {text}")).unwrap_or_default();
+        let (title, advice) = match outage {
+            Outage::LeaderCutOff => (
+                "Writes can't arrive: the leader has no path to the controller".into(),
+                "Check these nodes' cables and routes to the controllers' network. Another node \
+                 has a path, and takes over if it is healthy.",
+            ),
+            Outage::Unreachable => (
+                "Controller unreachable: no running node has a path to it".into(),
+                "Check the device's power and cable, these cells' cables to the controllers' \
+                 network, and the address in the plant file.",
+            ),
+            Outage::NoConnection => (
+                format!("Controller unreachable, though its machine answers{cause}"),
+                "Check its port in the plant file, that its Modbus server runs, and that no other \
+                 client holds its connections.",
+            ),
+            Outage::Hung => (
+                "Controller hung: it is connected, and answers nothing".into(),
+                "Check the device, and restart it if need be. If it has never answered, check its \
+                 protocol and unit ids.",
+            ),
+        };
+        self.add(Critical, &title, advice)
+    }
+}
+
+impl Problem {
+    fn controller(&mut self, views: &Views<'_>, name: &str) -> &mut Self {
+        self.controllers.insert(format!("{}/{name}", views.cell.name));
+        self.cell(&views.cell.name)
     }
 }

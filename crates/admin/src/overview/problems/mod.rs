@@ -37,7 +37,7 @@ pub struct Problem {
 /// The plant's problems, worst first.
 pub(super) fn find(plant: &Plant, reports: &Reports, cells: &[Views<'_>]) -> Vec<Problem> {
     let mut found = Found::default();
-    for views in cells.iter().filter(|views| !views.is_writable()) {
+    for views in cells.iter().filter(|views| !views.has_quorum()) {
         found.unwritable(views, reports);
     }
     let fingerprint = plant.fingerprint().to_string();
@@ -49,9 +49,9 @@ pub(super) fn find(plant: &Plant, reports: &Reports, cells: &[Views<'_>]) -> Vec
         }
     }
     for views in cells {
+        found.controllers(views);
         for &(node, view) in &views.by_node {
             found.replica(node, view);
-            found.controllers(node, view);
             found.links(views, node, reports);
         }
     }

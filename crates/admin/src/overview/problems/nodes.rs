@@ -62,8 +62,16 @@ impl Found {
             flag(Warning, &format!("A changed plant file was refused: {error}"), advice);
         }
         if !has_this_file {
-            let advice = "Give every machine the same file, and have the nodes reload it.";
+            let advice = "Give every machine the same file, and have the nodes reload it. Until \
+                          then each node applies its own station rules.";
             flag(Warning, "The node's plant file differs from this one", advice);
+        }
+        let is_elsewhere =
+            |name: &str| plant.cell(name).is_some_and(|cell| !cell.nodes.iter().any(|n| n == node));
+        for cell in snapshot.cells.iter().filter(|cell| is_elsewhere(&cell.name)) {
+            let title = "A cell runs on other nodes than the plant file names";
+            let advice = "Run `qgate move PLANT --cell NAME`, or put the old names back.";
+            self.add(Critical, title, advice).node(node).cell(&cell.name);
         }
     }
 }

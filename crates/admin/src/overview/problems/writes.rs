@@ -31,6 +31,8 @@ impl Found {
         tally("write", "refused in the last minute", advice, &|minute| minute.refused);
         let advice = "None was forwarded. The nodes' logs name the stations that sent them.";
         tally("malformed frame", "in the last minute", advice, &|minute| minute.malformed);
+        let advice = "Their hosts belong to no [[station]]. The nodes' logs name them.";
+        tally("poll", "denied in the last minute", advice, &|minute| minute.polls_denied);
 
         for views in cells.iter().filter(|v| v.minute.elections > ELECTIONS_PER_MINUTE_MAX) {
             let title = format!("Over {ELECTIONS_PER_MINUTE_MAX} leaders in a minute");
@@ -52,7 +54,7 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::Held => ("held for an earlier leader", failover),
         DropReason::ControllerBusy => (
             "the controller was busy",
-            "Poll it less often, or raise its `max_in_flight` if it can take more.",
+            "Raise its `max_connections` if it takes more, or its own `deadline_ms`, or poll it less.",
         ),
         DropReason::ControllerDown => {
             ("the controller was unreachable", "Check the device and its network.")

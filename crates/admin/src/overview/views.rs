@@ -1,0 +1,129 @@
+//! One cell, pieced together from its three nodes' views.
+
+use qgate_config::{Cell, Plant};
+
+use super::{CellOverview, Health, Reports};
+use crate::report::SAMPLE_SPAN;
+use crate::{Activity, CellSnapshot, ControllerSnapshot, LineState, Path};
+
+/// Why committed writes can't arrive at a controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outage {
+    /// The leader has no path to it, though another node has.
+    LeaderCutOff,
+    /// No node is known to have a path to it.
+    Unreachable,
+    /// Its machine answers, but the leader gets no connection.
+    NoConnection,
+    /// It takes requests and answers none.
+    Hung,
+}
+
+/// What those of a cell's nodes that answered say about it.
+pub(super) struct Views<'a> {
+    pub(super) cell: &'a Cell,
+    pub(super) by_node: Vec<(&'a str, &'a CellSnapshot)>,
+    pub(super) latest: Activity,
+    pub(super) minute: Activity,
+}
+
+impl<'a> Views<'a> {
+    pub(super) fn of(cell: &'a Cell, reports: &'a Reports) -> Self {
+        let none = Activity::default();
+        let mut views = Self { cell, by_node: Vec::new(), latest: none, minute: none };
+        for node in &cell.nodes {
+            let Some(Ok(report)) = reports.get(node) else { continue };
+            views.by_node.extend(report.snapshot.cell(&cell.name).map(|view| (&**node, view)));
+            if let Some(recent) = report.recent.get(&cell.name) {
+                views.latest += &recent.latest;
+                views.minute += &recent.minute;
+            }
+        }
+        views
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &'a CellSnapshot> {
+        self.by_node.iter().map(|&(_, view)| view)
+    }
+
+    /// Whether a write could commit.
+    pub(super) fn has_quorum(&self) -> bool {
+        self.iter().any(|view| view.status.writable)
+    }
+
+    /// Each node's view of one controller.
+    pub(super) fn of_controller(
+        &self,
+        name: &str,
+    ) -> impl Iterator<Item = (&'a str, &'a ControllerSnapshot)> {
+        self.by_node.iter().filter_map(move |&(node, view)| {
+            Some((node, view.controllers.iter().find(|controller| controller.name == name)?))
+        })
+    }
+
+    /// The nodes that have no path to a controller. Silence counts where a peer gets an answer.
+    pub(super) fn cut_off_from(&self, name: &str) -> Vec<&'a str> {
+        let answers_some = self.of_controller(name).any(|(_, view)| view.path == Path::Open);
+        let is_cut = |view: &ControllerSnapshot| match view.path {
+            Path::Cut => true,
+            Path::Silent => answers_some && view.line != LineState::Up,
+            Path::Open | Path::Unknown => false,
+        };
+        self.of_controller(name).filter(|(_, view)| is_cut(view)).map(|(node, _)| node).collect()
+    }
+
+    /// Why committed writes can't arrive at a controller, with the leader's view of it.
+    pub(super) fn outage(&self, name: &str) -> Option<(Outage, &'a ControllerSnapshot)> {
+        let leader = self.leader()?;
+        let (_, view) = self.of_controller(name).find(|&(node, _)| node == leader)?;
+        let has_path = match view.line {
+            LineState::Down => view.path == Path::Open,
+            _ => view.path != Path::Cut,
+        };
+        let another_has_path = self.of_controller(name).any(|(_, it)| it.path == Path::Open);
+        let outage = match (has_path, view.line) {
+            (false, _) if another_has_path => Outage::LeaderCutOff,
+            (false, _) => Outage::Unreachable,
+            (true, _) if view.hung => Outage::Hung,
+            (true, LineState::Down) => Outage::NoConnection,
+            (true, _) => return None,
+        };
+        Some((outage, view))
+    }
+
+    fn leader(&self) -> Option<&'a str> {
+        // A node that is cut off may have a higher term, or still name a deposed leader.
+        let best = self.iter().map(|view| &view.status).max_by_key(|s| (s.writable, s.term));
+        best?.leader.as_deref()
+    }
+
+    pub(super) fn lost(&self) -> Option<&'a str> {
+        self.iter().find_map(|view| view.status.lost.as_deref())
+    }
+
+    pub(super) fn overview(&self, plant: &Plant, health: Health) -> CellOverview {
+        let names = self.cell.controllers.iter().map(|controller| &controller.name);
+        let outages: Vec<_> = names.filter_map(|name| Some((name, self.outage(name)?.0))).collect();
+        let is_cut_off = outages.len() == self.cell.controllers.len().max(1)
+            && outages
+                .iter()
+                .all(|(_, it)| matches!(it, Outage::LeaderCutOff | Outage::Unreachable));
+        let committed = self.iter().map(|view| view.status.committed).max().unwrap_or(0);
+        let deadline = self.cell.controllers.iter().map(|it| plant.deadline_of(it)).max();
+        CellOverview {
+            name: self.cell.name.clone(),
+            leader: self.leader().map(str::to_owned),
+            writable: self.has_quorum() && !is_cut_off,
+            controllers_down: outages.into_iter().map(|(name, _)| name.clone()).collect(),
+            commit_index: committed.saturating_sub(1),
+            hall: self.cell.hall.clone(),
+            health,
+            lost: self.lost().map(str::to_owned),
+            writes_per_second: self.latest.waits.count() as f64 / SAMPLE_SPAN.as_secs_f64(),
+            polls_per_second: self.latest.polls as f64 / SAMPLE_SPAN.as_secs_f64(),
+            wait_p99_us: self.minute.wait_us(0.99, deadline.unwrap_or(plant.deadline)),
+            dropped_last_minute: self.minute.lost(),
+            in_doubt_last_minute: self.minute.in_doubt,
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Probes a node's controllers in rounds, on a thread of its own.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use qgate_config::{Controller, Plant};
+
+use crate::{Path, Reply, probe};
+
+/// So many probes in a row must go unanswered, since any packet can be lost.
+const MISSES_MAX: u8 = 3;
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How often host names are looked up again.
+const LOOKUP_GAP: Duration = Duration::from_secs(60);
+/// How soon a reload that turns the checks on is noticed.
+const IDLE_GAP: Duration = Duration::from_secs(1);
+
+/// The state of a node's paths at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Paths(HashMap<String, Path>);
+
+impl Paths {
+    /// The path to one of the node's controllers.
+    pub fn to(&self, controller: &Controller) -> Path {
+        self.0.get(&controller.address.host).copied().unwrap_or_default()
+    }
+}
+
+/// Keeps checking a node's paths until it is dropped.
+#[derive(Clone)]
+pub struct Watch(Arc<Mutex<Arc<Paths>>>);
+
+impl Watch {
+    /// `plant` gives the plant file in force. `report` gets the paths after each change to either.
+    pub fn start(
+        node: String,
+        plant: impl Fn() -> Arc<Plant> + Send + 'static,
+        report: impl Fn(Arc<Paths>) + Send + 'static,
+    ) -> io::Result<Self> {
+        let watch = Self(Arc::default());
+        let newest = Arc::downgrade(&watch.0);
+        thread::Builder::new().name("qgate-paths".into()).spawn(move || {
+            let mut prober = Prober::new(node, plant());
+            while let Some(watch) = newest.upgrade().map(Self) {
+                let (began, was_reloaded) = (Instant::now(), prober.follow(plant()));
+                let paths = Arc::new(prober.round());
+                if was_reloaded || paths != watch.paths() {
+                    *watch.0.lock().expect("no holder panics") = paths.clone();
+                    report(paths);
+                }
+                let gap = Some(prober.plant.path_check).filter(|gap| !gap.is_zero());
+                thread::sleep(gap.unwrap_or(IDLE_GAP).saturating_sub(began.elapsed()));
+            }
+        })?;
+        Ok(watch)
+    }
+
+    /// What the last round found.
+    pub fn paths(&self) -> Arc<Paths> {
+        self.0.lock().expect("no holder panics").clone()
+    }
+}
+
+struct Prober {
+    node: String,
+    plant: Arc<Plant>,
+    /// By each controller's host, as the plant file spells it.
+    addresses: HashMap<String, IpAddr>,
+    looked_up_at: Instant,
+    evidence: HashMap<IpAddr, Evidence>,
+}
+
+impl Prober {
+    fn new(node: String, plant: Arc<Plant>) -> Self {
+        let (addresses, evidence) = Default::default();
+        let mut prober = Self { node, plant, addresses, looked_up_at: Instant::now(), evidence };
+        prober.look_up();
+        prober
+    }
+
+    /// Takes up `plant`, and says whether it is a new one.
+    fn follow(&mut self, plant: Arc<Plant>) -> bool {
+        let is_new = !Arc::ptr_eq(&plant, &self.plant);
+        self.plant = plant;
+        if is_new || self.looked_up_at.elapsed() > LOOKUP_GAP {
+            self.look_up();
+        }
+        is_new
+    }
+
+    fn look_up(&mut self) {
+        let cells = self.plant.cells_of(&self.node).filter(|_| !self.plant.path_check.is_zero());
+        let addresses = cells.flat_map(|cell| &cell.controllers).map(|it| &it.address);
+        let found = addresses.filter_map(|it| Some((it.host.clone(), it.resolve().ok()?.ip())));
+        (self.addresses, self.looked_up_at) = (found.collect(), Instant::now());
+        let remote = self.addresses.values().filter(|ip| !ip.is_loopback());
+        let kept = remote.map(|&ip| (ip, self.evidence.get(&ip).copied().unwrap_or_default()));
+        self.evidence = kept.collect();
+    }
+
+    fn round(&mut self) -> Paths {
+        let hosts: Vec<_> = self.evidence.keys().copied().collect();
+        let replies = probe(&hosts, PROBE_TIMEOUT).unwrap_or_else(|error| {
+            tracing::debug!(%error, "can't check the paths to the controllers");
+            Vec::new()
+        });
+        for ((host, evidence), reply) in self.evidence.iter_mut().zip(replies) {
+            let before = evidence.path;
+            evidence.add(reply);
+            match (before == Path::Cut, evidence.path == Path::Cut) {
+                (false, true) => tracing::warn!(%host, "the path to a controller is cut"),
+                (true, false) => tracing::info!(%host, "the path to a controller is back"),
+                _ => {}
+            }
+        }
+        let path = |ip| self.evidence.get(ip).map_or(Path::Open, |evidence| evidence.path);
+        Paths(self.addresses.iter().map(|(host, ip)| (host.clone(), path(ip))).collect())
+    }
+}
+
+/// What one host's replies add up to.
+#[derive(Clone, Copy, Debug, Default)]
+struct Evidence {
+    path: Path,
+    has_answered: bool,
+    misses: u8,
+}
+
+impl Evidence {
+    fn add(&mut self, reply: Reply) {
+        self.has_answered |= reply == Reply::Answered;
+        self.misses = if reply == Reply::Answered { 0 } else { self.misses.saturating_add(1) };
+        self.path = match reply {
+            Reply::Answered => Path::Open,
+            Reply::NoRoute => Path::Cut,
+            Reply::Nothing if self.misses < MISSES_MAX => self.path,
+            Reply::Nothing if self.has_answered => Path::Cut,
+            Reply::Nothing => Path::Silent,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Reply::{Answered, NoRoute, Nothing};
+    use super::*;
+
+    #[test]
+    fn silence_proves_a_cut_only_where_there_was_an_answer() {
+        let cases: [(&[Reply], Path); 7] = [
+            (&[Nothing, Nothing], Path::Unknown),
+            (&[Nothing, Nothing, Nothing], Path::Silent),
+            (&[Answered, Nothing, Nothing, Answered, Nothing, Nothing], Path::Open),
+            (&[Answered, Nothing, Nothing, Nothing], Path::Cut),
+            (&[NoRoute], Path::Cut),
+            (&[NoRoute, Answered], Path::Open),
+            (&[NoRoute, Nothing, Nothing], Path::Silent),
+        ];
+        for (replies, path) in cases {
+            let mut evidence = Evidence::default();
+            replies.iter().for_each(|&reply| evidence.add(reply));
+            assert_eq!(evidence.path, path, "{replies:?}");
+        }
+    }
+}
