@@ -39,7 +39,9 @@ fn metrics_carry_the_nodes_counts() {
 
 #[test]
 fn the_docs_and_the_alerts_name_the_real_metrics() {
-    let (_, served) = Rig::start().page("/metrics");
+    let rig = Rig::start();
+    rig.edit(0, |node| node.cells[0].controllers[0].path = qgate_admin::Path::Open);
+    let (_, served) = rig.page("/metrics");
     let read = |path| fs::read_to_string(format!("{ROOT}/{path}")).unwrap();
     assert_eq!(metric_names(&read("docs/monitoring.md")), metric_names(&served));
     assert!(metric_names(&read("packaging/alerts.yml")).is_subset(&metric_names(&served)));
