@@ -32,7 +32,7 @@ pub struct Summary {
     doubts: VecDeque<WriteRef>,
     /// Present from the chain's first record of format 2 on.
     #[serde(skip)]
-    assignments: Option<Assignments>,
+    assignments: Option<Box<Assignments>>,
 }
 
 impl Summary {

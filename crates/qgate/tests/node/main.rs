@@ -5,5 +5,6 @@ mod backlogs;
 mod lifecycle;
 mod one_chain;
 mod peers;
+mod released;
 mod rig;
 mod stations;

@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use qgate_config::{Node, Plant};
 
-use crate::rig::{QGATE, Rig, await_snapshot, eventually};
+use crate::rig::{QGATE, Rig, Running, await_snapshot, eventually};
 
 #[test]
 fn new_node_names_get_no_keys() {
@@ -129,14 +129,6 @@ fn a_name_starts_on_a_new_machine_only_once_the_old_one_has_stopped() {
     rig.cluster.nodes[0].kill();
     let _running = Running(start().stderr(Stdio::null()).spawn().unwrap());
     await_snapshot(&plant, 0, |it| it.cells.len() == 1);
-}
-
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
 }
 
 /// The same node, on other ports.

@@ -114,6 +114,15 @@ pub(crate) fn eventually(mut attempt: impl FnMut() -> Result<(), String>) {
     }
 }
 
+/// A node that a test started by itself. Dropping it kills it.
+pub(crate) struct Running(pub(crate) std::process::Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
 /// Sets register 0 to `value`.
 pub(crate) fn write(value: u16) -> Vec<u8> {
     [&[6, 0, 0][..], &value.to_be_bytes()].concat()
