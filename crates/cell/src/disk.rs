@@ -2,18 +2,13 @@
 
 use std::time::Duration;
 
-use crate::config::{CellId, Timing};
+use crate::config::CellId;
+use crate::host::Priority;
 use crate::time::Instant;
+use crate::timing::{PATIENCE, RETRY_GAP, Timing};
 
 /// A node whose disk has fallen this far behind stops taking records until it has caught up.
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
-/// What nothing waits for is flushed after this long, if no other flush has taken it along.
-const LAZY_FLUSH_AFTER: Duration = Duration::from_millis(50);
-/// A disk counts as slow for this long after a stall.
-const SLOW_FOR: Duration = Duration::from_secs(1);
-/// A flush that takes this many deadlines is a stall. A leader's slow disk costs nothing while
-/// both followers are well, so there is no hurry to decide.
-const STALL_DEADLINES: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -32,25 +27,23 @@ struct Batch {
     bytes: usize,
 }
 
-/// How soon something must be flushed or sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Haste {
-    /// Nothing waits for it, so it goes along with whatever is next.
-    Lazy,
-    Urgent,
-}
-
 impl Disk {
     /// Adds a cell to the batch being filled. Each is added once.
-    pub(crate) fn enlist(&mut self, cell: CellId) {
+    pub(crate) fn add_cell(&mut self, cell: CellId) {
         self.next.cells.push(cell);
     }
 
-    pub(crate) fn wrote(&mut self, now: Instant, timing: &Timing, bytes: usize, haste: Haste) {
+    pub(crate) fn wrote(
+        &mut self,
+        now: Instant,
+        timing: &Timing,
+        bytes: usize,
+        priority: Priority,
+    ) {
         self.next.bytes += bytes;
-        let due_at = match haste {
-            Haste::Lazy => now + LAZY_FLUSH_AFTER,
-            Haste::Urgent => self.started_at + timing.flush_gap,
+        let due_at = match priority {
+            Priority::Lazy => now + PATIENCE / 5,
+            Priority::Urgent => self.started_at + timing.flush_gap,
         };
         self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
     }
@@ -75,14 +68,14 @@ impl Disk {
     pub(crate) fn watch(&mut self, now: Instant, timing: &Timing, pause: Duration) {
         if self.flushing.is_some() {
             self.started_at = now.min(self.started_at + pause);
-            if now.since(self.started_at) > timing.deadline * STALL_DEADLINES {
-                self.blame(now);
+            if now.since(self.started_at) > timing.stall() {
+                self.mark_slow(now);
             }
         }
     }
 
-    pub(crate) fn blame(&mut self, now: Instant) {
-        self.slow_until = now + SLOW_FOR;
+    pub(crate) fn mark_slow(&mut self, now: Instant) {
+        self.slow_until = now + RETRY_GAP;
     }
 
     pub(crate) fn is_slow(&self, now: Instant) -> bool {

@@ -1,8 +1,10 @@
 //! What goes out to a controller, and what the connection to it reports back.
 
+use std::sync::Arc;
+
 use qgate_chain::{DropReason, Origin, WriteRef};
 
-use crate::config::ControllerId;
+use crate::config::{ControllerId, PeerId};
 use crate::time::Instant;
 
 /// What a controller's connection can take at the moment.
@@ -27,6 +29,18 @@ pub enum Dispatch {
         /// The unit id of that write.
         unit: u8,
     },
+    /// Another node's write may still be in transit. If a new handshake would prove that node's
+    /// connection dead, make one and report it with `Engine::handle_handshake`.
+    Reconnect,
+}
+
+/// Which earlier connections a handshake proves dead at the controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Supersedes {
+    /// This process's, since it used the same address and port as they did.
+    OwnConnections,
+    /// Every node's, since it came from the cell's shared source address and port.
+    AllConnections,
 }
 
 /// The right to send one write, once, before its deadline.
@@ -41,7 +55,7 @@ pub struct Permit {
     pub(crate) deadline: Instant,
     pub(crate) unit: u8,
     pub(crate) pdu: Box<[u8]>,
-    pub(crate) sender: Sender,
+    pub(crate) requester: Requester,
 }
 
 /// A read on its way to a controller.
@@ -50,17 +64,17 @@ pub struct Permit {
 pub struct Poll {
     pub(crate) controller: ControllerId,
     pub(crate) unit: u8,
-    pub(crate) pdu: Box<[u8]>,
-    pub(crate) sender: Sender,
+    pub(crate) pdu: Arc<[u8]>,
+    pub(crate) requester: Requester,
     /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
     pub(crate) term: u64,
 }
 
 /// Where a request's answer goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Sender {
-    /// The seat of the peer that relayed it, or none for this node's own station.
-    pub(crate) seat: Option<usize>,
+pub(crate) struct Requester {
+    /// The peer that relayed it, or none for this node's own station.
+    pub(crate) peer: Option<PeerId>,
     pub(crate) origin: Origin,
     pub(crate) connection: u64,
 }
@@ -72,7 +86,7 @@ pub enum WriteResult<'a> {
     Answered {
         /// When the write was sent.
         sent_at: Instant,
-        /// The answer's PDU: 1 to 253 bytes.
+        /// The answer's PDU.
         pdu: &'a [u8],
     },
     /// The controller's TCP stack acknowledged every byte, but no answer came.
@@ -82,11 +96,12 @@ pub enum WriteResult<'a> {
     },
     /// No byte left this machine, and none ever will.
     NotSent(DropReason),
-    /// The connection was reset with the write unacknowledged.
+    /// The connection was reset with the write unacknowledged, so it may still be in transit. The
+    /// engine holds the controller's later writes until it can't be.
     Unknown,
 }
 
-impl Sender {
+impl Requester {
     pub(crate) fn shares_connection(self, other: Self) -> bool {
         (self.origin.incarnation, self.connection) == (other.origin.incarnation, other.connection)
     }

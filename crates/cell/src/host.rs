@@ -1,16 +1,18 @@
 //! What all the cells of one engine share.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use qgate_chain::{Hash, Origin};
 
-use crate::config::{PeerId, Timing};
+use crate::config::{CellId, PeerId};
 use crate::disk::Disk;
 use crate::journal::Journal;
 use crate::link::Link;
 use crate::request::Event;
 use crate::status::Fitness;
 use crate::time::{Instant, Now};
+use crate::timing::Timing;
 
 /// Who this process is.
 #[derive(Clone, Debug)]
@@ -24,6 +26,14 @@ pub struct Identity {
     pub boot: u64,
 }
 
+/// How soon something must be flushed or sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// Nothing waits for it, so it goes along with whatever is next.
+    Lazy,
+    Urgent,
+}
+
 /// The journal comes last so that cells can take `&mut Host` whatever its type.
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) now: Now,
@@ -32,11 +42,31 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) links: Vec<Link>,
     pub(crate) disk: Disk,
     pub(crate) events: VecDeque<Event>,
-    pub(crate) leaving: bool,
+    /// The cells that have replied to a write since the node last said that replies were sent.
+    pub(crate) replied: Vec<CellId>,
+    pub(crate) is_leaving: bool,
     /// When some cell next needs a sweep on time, rather than at the next regular one.
     pub(crate) alarm: Instant,
-    pub(crate) lives_drawn: u64,
+    draws: u64,
     pub(crate) journal: J,
+}
+
+impl<J> Host<J> {
+    pub(crate) fn new(now: Now, identity: Identity, timing: Timing, journal: J) -> Self {
+        Self {
+            now,
+            identity,
+            timing,
+            links: Vec::new(),
+            disk: Disk::default(),
+            events: VecDeque::new(),
+            replied: Vec::new(),
+            is_leaving: false,
+            alarm: Instant::NEVER,
+            draws: 0,
+            journal,
+        }
+    }
 }
 
 impl Host {
@@ -70,10 +100,30 @@ impl Host {
         self.alarm = self.alarm.min(at);
     }
 
+    /// Says whether `peer`'s process is silent although its machine has answered a probe that was
+    /// sent at `since` or later. If a probe might yet show that, one is asked for.
+    pub(crate) fn has_stopped(&mut self, peer: PeerId, since: Instant) -> bool {
+        if !self.has_come(since) || self.link(peer).liveness.hears() {
+            return false;
+        }
+        let (now, probes) = (self.instant(), self.link(peer).probes);
+        if probes.answered_at >= since {
+            return true;
+        }
+        // The gaps grow, since a machine that doesn't answer at once is probably cut off.
+        let gap = Duration::max(self.timing.beat() / 2, now.since(since) / 4);
+        if self.has_come(probes.asked_at + gap) {
+            self.link_mut(peer).probes.asked_at = now;
+            self.events.push_back(Event::ProbePeer(peer));
+            self.advance_at(now + gap);
+        }
+        false
+    }
+
     pub(crate) fn fitness(&self) -> Fitness {
         if self.disk.is_slow(self.instant()) {
             Fitness::SlowDisk
-        } else if self.leaving {
+        } else if self.is_leaving {
             Fitness::Leaving
         } else {
             Fitness::Fit
@@ -81,9 +131,9 @@ impl Host {
     }
 
     /// A number as random as the incarnation that it derives from.
-    pub(crate) fn draw_life(&mut self) -> u64 {
-        self.lives_drawn += 1;
-        let seed = [self.identity.incarnation, self.lives_drawn].map(u64::to_be_bytes);
+    pub(crate) fn draw(&mut self) -> u64 {
+        self.draws += 1;
+        let seed = [self.identity.incarnation, self.draws].map(u64::to_be_bytes);
         Hash::ZERO.link(seed.as_flattened()).tag()
     }
 }

@@ -3,7 +3,7 @@
 use qgate_chain::{Hash, Outcome, Summary, WriteRef};
 use serde::{Deserialize, Serialize};
 
-use crate::config::CellId;
+use crate::config::{CellId, PeerIndex};
 
 /// The write-ahead log and the boot memo, as the engine sees them. No method may wait.
 ///
@@ -51,31 +51,31 @@ pub struct Ballot {
     /// The [`Identity::boot`](crate::Identity::boot) under which recovery last finished.
     pub(crate) recovered_in: Option<u64>,
     /// This disk has finished a recovery, and has lost nothing since as far as anyone can tell.
-    pub(crate) whole: bool,
-    /// Drawn anew for each recovery, so that peers can disown what was promised before it.
-    pub(crate) life: u64,
+    pub(crate) is_whole: bool,
+    /// Drawn anew for each recovery, so that peers can void what was promised before it.
+    pub(crate) epoch: u64,
     /// Who has this node's vote in `term`.
     pub(crate) vote: Vote,
-    /// The life accepted for each peer, in the order of their names.
-    pub(crate) lives: [Life; 2],
+    /// The epoch accepted for each peer, in the order of their names.
+    pub(crate) peer_epochs: [PeerEpoch; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Vote {
     #[default]
     Free,
-    /// Cast for this node itself, or perhaps cast in an earlier life.
+    /// Cast for this node itself, or perhaps cast in an earlier epoch.
     Spent,
-    /// Cast for the peer in this seat.
-    For(usize),
+    /// Cast for this peer.
+    For(PeerIndex),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Life {
+pub(crate) enum PeerEpoch {
     #[default]
     Unknown,
     Is(u64),
-    /// An operator declared the node lost. It counts again only with a new life.
+    /// An operator declared the node lost. It counts again only with a new epoch.
     Revoked,
 }
 
@@ -84,7 +84,7 @@ pub(crate) enum Life {
 pub struct Restored {
     /// The fold of the cell's sealed history.
     pub base: Summary,
-    /// The bodies of its last records, without a gap. A resend of a write among them is recognised.
+    /// Unused.
     pub last_sealed: Vec<Box<[u8]>>,
     /// The bodies of the records that follow it, flushed.
     pub records: Vec<Box<[u8]>>,

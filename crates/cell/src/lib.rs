@@ -13,40 +13,49 @@
 //!    that has work and room.
 //! 4. Starts a flush if [`Engine::poll_flush`] says so.
 //! 5. Calls [`Engine::poll_packet`] for each peer whose socket has room.
-//! 6. Sleeps until a socket is ready or [`Engine::wake_at`].
+//! 6. Writes the replies to its stations, and calls [`Engine::handle_replies_sent`].
+//! 7. Sleeps until a socket is ready or [`Engine::wake_at`].
+//!
+//! # Inside
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `engine` | Routes each input to its cell, and keeps the time for all of them |
+//! | `replica` | One cell on this node. It joins the next three, and owns nothing else |
+//! | `consensus` | The replicated log: elections, replication and recovery |
+//! | `gate` | Stations' requests, from their arrival to the controller and back |
+//! | `placement` | Which node should lead |
+//! | `link`, `disk` | The sessions with peers and the flush schedule, which all cells share |
+//! | `wire`, `status` | What peers say to each other |
+//! | `timing` | Every span of time |
 
 #![forbid(unsafe_code)]
 
-mod claims;
 mod config;
+mod consensus;
 mod disk;
 mod dispatch;
 mod engine;
-mod entries;
+mod gate;
 mod host;
-mod intake;
 mod journal;
 mod link;
-mod liveness;
-mod log;
-mod queue;
-mod relay;
+mod placement;
 mod replica;
 mod report;
 mod request;
-mod resends;
 mod status;
-mod tempo;
 mod time;
+mod timing;
 mod wire;
 
-pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId, Timing};
-pub use dispatch::{Accepts, Dispatch, Permit, Poll, WriteResult};
+pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId};
+pub use dispatch::{Accepts, Dispatch, Permit, Poll, Supersedes, WriteResult};
 pub use engine::Engine;
 pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};
 pub use report::{CellStatus, Counters, DeclareError, Phase, drop_counts};
-pub use request::{Delivery, Event, Reply, Request, RequestId, Ticket};
-pub use resends::RESEND_WINDOW;
+pub use request::{Event, Reply, Request, Ticket};
 pub use time::{Instant, Now};
-pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PacketError};
+pub use timing::{RESEND_WINDOW, Timing};
+pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, PacketError};

@@ -24,6 +24,10 @@ pub struct CellStatus {
     pub silent: Vec<String>,
     /// The peer that an operator declared lost, until it comes back.
     pub lost: Option<String>,
+    /// The nodes whose disks are empty or damaged, if they are two or more. The cell then waits
+    /// until an operator accepts that committed records may be lost.
+    #[serde(default)]
+    pub incomplete_disks: Vec<String>,
     /// The controllers that this node failed to reach in the last minute.
     pub unreached: Vec<String>,
     /// What has happened here since the process started.
@@ -52,15 +56,21 @@ pub struct Counters {
     pub polls: u64,
     /// Of those polls, how many got no answer.
     pub polls_unanswered: u64,
-    /// Of those writes, how many ran out of time or room before any leader was offered them.
+    /// Of those writes, how many there was no room to log, so that the chain only counts them.
     pub refused: u64,
     /// Writes that this node forwarded.
     pub forwarded: u64,
-    /// Writes that this node logged and dropped, in the order of [`DropReason::ALL`].
+    /// Of this node's stations' writes, how many were logged as dropped, in the order of [`DropReason::ALL`].
     #[serde(deserialize_with = "drop_counts")]
     pub dropped: [u64; DropReason::ALL.len()],
     /// Writes that this node marked as in doubt.
     pub in_doubt: u64,
+    /// Writes that this node sent in time, and that their controllers acknowledged too late.
+    #[serde(default)]
+    pub late: u64,
+    /// Late writes that, as this node found while it led, a later write may have overtaken.
+    #[serde(default)]
+    pub overtaken: u64,
     /// Resends that this node answered from the log.
     pub resends: u64,
     /// Terms that this node has led.
@@ -77,7 +87,7 @@ pub fn drop_counts<'de, D: serde::Deserializer<'de>>(
     Ok(std::array::from_fn(|reason| counts.get(reason).copied().unwrap_or(0)))
 }
 
-/// Why a node won't accept that a peer is lost.
+/// Why a node won't accept that a peer, or a part of the chain, is lost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeclareError {
     /// The node is not one of this node's two peers in the cell.
@@ -92,4 +102,7 @@ pub enum DeclareError {
     /// Records that only the lost node held may be gone.
     #[error("{0} has an empty, old or damaged disk, so committed records may be lost")]
     SurvivorBehind(String),
+    /// The cell isn't waiting for an operator to accept a loss.
+    #[error("the cell isn't waiting for a loss to be accepted")]
+    NothingLost,
 }

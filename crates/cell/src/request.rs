@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use qgate_chain::DropReason;
 
-use crate::config::{CellId, ControllerId, PeerId};
-use crate::time::Now;
+use crate::config::{CellId, ControllerConfig, ControllerId, PeerId};
+use crate::time::{Instant, Now};
 
 /// A station's well-formed request.
 #[derive(Clone, Copy, Debug)]
@@ -18,9 +18,13 @@ pub struct Request<'a> {
     pub station: SocketAddr,
     /// No later than the moment when it had wholly reached this machine.
     pub arrival: Now,
-    /// Whether the request before it on this connection had another transaction id.
-    pub ids_advance: bool,
-    /// The PDU: 1 to 253 bytes.
+    /// It may have arrived up to this many milliseconds before the wall-clock time in `arrival`.
+    pub early_ms: u32,
+    /// How many requests came before it on its connection.
+    pub earlier: u32,
+    /// The transaction id of the first request on its connection.
+    pub first_transaction: u16,
+    /// The PDU, which isn't empty.
     pub pdu: &'a [u8],
 }
 
@@ -49,22 +53,6 @@ pub enum Reply {
     Silence,
 }
 
-/// Names an answered write, for [`Engine::handle_undelivered`](crate::Engine::handle_undelivered).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct RequestId {
-    pub(crate) cell: CellId,
-    pub(crate) sequence: u64,
-}
-
-/// What is known of an answer that may not have reached its station.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Delivery {
-    /// The station's machine is slow to acknowledge it. A repeat may be a resend, or may not.
-    Unacknowledged,
-    /// The station didn't get it.
-    Missed,
-}
-
 /// Something that the node must act on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
@@ -74,8 +62,6 @@ pub enum Event {
         ticket: Ticket,
         /// What to tell the station.
         reply: Reply,
-        /// Set if the request was a write.
-        write: Option<RequestId>,
     },
     /// [`Engine::wants_line`](crate::Engine::wants_line) may have changed for this controller, or
     /// [`Engine::next_request`](crate::Engine::next_request) may have something new.
@@ -90,6 +76,10 @@ pub enum Event {
         /// The peer that has the history.
         from: PeerId,
     },
+    /// This peer is silent, and may have left a write in transit. Try to open a TCP connection to
+    /// it, and report any answer of its machine with
+    /// [`Engine::handle_peer_probed`](crate::Engine::handle_peer_probed).
+    ProbePeer(PeerId),
     /// The cell's phase or leader changed; see [`Engine::cell_status`](crate::Engine::cell_status).
     Changed(CellId),
     /// A peer's chain contradicts a record that this node knows is committed. The node keeps its
@@ -102,4 +92,11 @@ pub enum Event {
         /// The chains differ at or before this index.
         index: u64,
     },
+}
+
+impl Request<'_> {
+    /// When its station is given silence, if nothing else has come.
+    pub(crate) fn reply_by(&self, controller: &ControllerConfig) -> Instant {
+        self.arrival.instant + controller.deadline + controller.timeout
+    }
 }

@@ -6,31 +6,73 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::journal::Life;
+use crate::journal::PeerEpoch;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Status {
-    pub(crate) life: u64,
+    /// The sender's recovery epoch.
+    pub(crate) epoch: u64,
     pub(crate) term: u64,
-    pub(crate) stance: Stance,
+    pub(crate) role: Role,
     /// Whether the sender holds a status of the receiver's.
     pub(crate) has_yours: bool,
-
-    /// The receiver's life, once the sender has flushed it.
-    pub(crate) your_life: Life,
-    /// The life that the sender holds for the third node.
-    pub(crate) thirds_life: Option<u64>,
+    /// The receiver's epoch, once the sender has flushed it.
+    pub(crate) your_epoch: PeerEpoch,
+    /// The epoch that the sender holds for the third node.
+    pub(crate) thirds_epoch: Option<u64>,
     /// The sender has flushed that the third node is lost.
     pub(crate) third_is_lost: bool,
-    /// See `Ballot::whole`.
-    pub(crate) whole: bool,
-    /// The answer to [`Stance::Asking`].
-    pub(crate) report: Option<Report>,
+    /// See `Ballot::is_whole`.
+    pub(crate) is_whole: bool,
+    /// The answer to [`Role::Asking`].
+    pub(crate) report: Option<RecoveryReport>,
+    pub(crate) health: Health,
+}
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    /// First round of recovery: asks both peers to accept its new epoch.
+    Joining,
+    /// Second round: asks for their terms and logs.
+    Asking {
+        round: u64,
+    },
+    /// Copies the best log.
+    Copying,
+    /// Has a leader, or waits for the candidate that it voted for.
+    Follower {
+        votes_for_you: bool,
+    },
+    /// Has neither. A node becomes a candidate only if a peer says this too.
+    PreCandidate(LogEnd),
+    Candidate(LogEnd),
+    /// If it's handing over to the receiver, this is the end of its log.
+    Leader {
+        succeed_at: Option<LogEnd>,
+    },
+    Halted,
+}
+
+/// The end of a log. The greater of two is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    pub(crate) term: u64,
+    pub(crate) len: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecoveryReport {
+    pub(crate) round: u64,
+    pub(crate) end: LogEnd,
+}
+
+/// How good a leader a node would make. No promise depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Health {
     /// The sender's place in the order of succession.
     pub(crate) rank: u8,
     pub(crate) fitness: Fitness,
-    pub(crate) company: Company,
+    pub(crate) connectivity: Connectivity,
     pub(crate) has_leader: bool,
     /// The sender hears the third node, which has no leader.
     pub(crate) bridges: bool,
@@ -40,45 +82,7 @@ pub(crate) struct Status {
     pub(crate) reached: ControllerSet,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Stance {
-    /// First round of recovery: asks both peers to take on its new life.
-    Joining,
-    /// Second round: asks for their terms and logs.
-    Asking {
-        round: u64,
-    },
-    /// Copies the best log.
-    Copying,
-    /// Has a leader, or waits for the candidate that it voted for.
-    Following {
-        votes_for_you: bool,
-    },
-    /// Has neither. This is the pre-vote: a node stands only if a peer says this too.
-    Seeking(Position),
-    /// Asks for votes.
-    Standing(Position),
-    /// Leads. If it's handing over to the receiver, this is the end of its log.
-    Leading {
-        succeed_at: Option<Position>,
-    },
-    Halted,
-}
-
-/// The end of a log. The greater of two is the more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
-    pub(crate) term: u64,
-    pub(crate) len: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub(crate) round: u64,
-    pub(crate) position: Position,
-}
-
-/// How good a leader a node would make, worst first.
+/// The state of a node's own machine, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Fitness {
     SlowDisk,
@@ -88,7 +92,7 @@ pub(crate) enum Fitness {
 
 /// How well a node is connected to its two peers, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Company {
+pub(crate) enum Connectivity {
     Partial,
     Both,
     /// Both links are likely to stay up.
@@ -100,7 +104,7 @@ pub(crate) enum Company {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ControllerSet(u64);
 
-impl Stance {
+impl Role {
     pub(crate) fn is_recovering(self) -> bool {
         matches!(self, Self::Joining | Self::Asking { .. } | Self::Copying)
     }
@@ -109,18 +113,14 @@ impl Stance {
         !self.is_recovering() && self != Self::Halted
     }
 
-    pub(crate) fn is_leading(self) -> bool {
-        matches!(self, Self::Leading { .. })
+    pub(crate) fn is_leader(self) -> bool {
+        matches!(self, Self::Leader { .. })
     }
 }
 
 impl ControllerSet {
-    pub(crate) fn insert(&mut self, place: usize) {
-        self.0 |= 1 << (place % 64);
-    }
-
     pub(crate) fn contains(self, place: usize) -> bool {
-        self.0 & (1 << (place % 64)) != 0
+        self.intersects(Self::from_iter([place]))
     }
 
     pub(crate) fn intersects(self, other: Self) -> bool {
@@ -129,5 +129,11 @@ impl ControllerSet {
 
     pub(crate) fn len(self) -> u32 {
         self.0.count_ones()
+    }
+}
+
+impl FromIterator<usize> for ControllerSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(places: I) -> Self {
+        Self(places.into_iter().fold(0, |set, place| set | 1 << (place % 64)))
     }
 }

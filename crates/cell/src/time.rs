@@ -6,7 +6,7 @@ use std::time::Duration;
 use qgate_chain::WallTime;
 use serde::{Deserialize, Serialize};
 
-/// Nanoseconds on one machine's monotonic clock (`CLOCK_MONOTONIC`, which the fence reads too).
+/// Nanoseconds on one machine's `CLOCK_MONOTONIC_RAW`, which nothing slews or steps.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -47,7 +47,7 @@ impl Sub<Duration> for Instant {
     }
 }
 
-/// The most by which two nodes' clocks may disagree over `span`: 1%, twenty times what NTP slews.
+/// The most by which two nodes' clocks may disagree over `span`: 1%, a hundred times a cheap crystal's error.
 pub(crate) fn drift(span: Duration) -> Duration {
     Duration::from_nanos(nanos(span).div_ceil(100))
 }

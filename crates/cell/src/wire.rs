@@ -1,20 +1,23 @@
 //! The packets between peers: a [`Header`], then any number of `(CellId, Message)` pairs, all in
 //! postcard's encoding.
+//!
+//! Protocol 2 is protocol 1 with more kinds of message, and with records of format 2. A link uses
+//! the lower of its two ends' versions, so that a cell's nodes can be upgraded one at a time.
 
-use std::num::NonZeroU64;
-use std::time::Duration;
-
-use qgate_chain::{DecodeError, DropReason, Hash, Origin, Outcome, WriteRef};
+use qgate_chain::{
+    Answer, DecodeError, DropReason, Hash, LONG_PDU_BYTES_MAX, Origin, Outcome, PDU_BYTES_MAX,
+    Record, Topic, Write, WriteRef, WriteVersion,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::config::CellId;
-use crate::request::Delivery;
-use crate::resends::{Key, LooseEnd};
 use crate::status::Status;
 use crate::time::Instant;
 
-/// The version of the packets between peers.
-pub const PROTOCOL_VERSION: u16 = 1;
+/// The newest version of the packets between peers.
+pub const PROTOCOL_VERSION: u16 = 2;
+/// The oldest version that a node still speaks.
+pub const PROTOCOL_VERSION_MIN: u16 = 1;
 /// No packet is longer.
 pub const PACKET_BYTES_MAX: usize = 128 << 10;
 
@@ -55,9 +58,10 @@ pub(crate) struct Header {
 pub(crate) struct Nonce {
     #[serde(with = "postcard::fixint::le")]
     pub(crate) incarnation: u64,
-    pub(crate) epoch: u64,
+    pub(crate) session: u64,
 }
 
+/// The order of the variants is part of the protocol.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
     /// Sent whenever it changes. Elections, handovers and recovery consist of nothing else.
@@ -65,21 +69,21 @@ pub(crate) enum Message<'a> {
     /// The sender no longer guards the cell.
     Gone,
     /// Asks for the receiver's log from index `from` on, for as long as it stays in `term`.
-    Want { term: u64, from: u64 },
-    /// The answer to `Want`, and all that is appended later.
+    Fetch { term: u64, from: u64 },
+    /// The answer to `Fetch`, and all that is appended later.
     Append(#[serde(borrow)] Append<'a>),
     /// The first `len` records are committed.
     Commit { term: u64, len: u64 },
-    /// The wanted records have left memory, and must be fetched as history.
+    /// The records asked for have left memory, and must be fetched as history.
     Sealed,
     /// The first `len` records match the leader's, and are flushed.
     Ack { term: u64, len: u64 },
     /// Asks the leader to log a record.
-    Offer(#[serde(borrow)] Offer<'a>),
-    /// The end of an offered write, once its record is committed.
-    Settled {
+    Propose(#[serde(borrow)] Proposal<'a>),
+    /// The end of a proposed write, once its record is committed.
+    WriteReply {
         sequence: u64,
-        /// Absent for a resend that was answered from the log.
+        /// Absent if the outcome says nothing that the chain should keep.
         write: Option<WriteRef>,
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
@@ -87,68 +91,29 @@ pub(crate) enum Message<'a> {
     /// Asks the leader to read from a controller.
     Poll(#[serde(borrow)] RelayedPoll<'a>),
     /// The end of a poll.
-    Polled {
+    PollReply {
         term: u64,
         sequence: u64,
         #[serde(borrow, with = "serde_bytes")]
         answer: Option<&'a [u8]>,
     },
     /// Tells the leader an outcome that its log may lack.
-    Claim {
+    Outcome {
         write: WriteRef,
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
     },
-    /// A write's station may not have got the answer, so it may resend.
-    Missed(Miss),
-}
+    /// Sent only by nodes of protocol 1, and ignored.
+    Obsolete(Origin),
 
-/// Travels as a write's id, in which no real sequence reaches the top two bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Origin", into = "Origin")]
-pub(crate) enum Miss {
-    /// The top bit says that the answer is only unacknowledged.
-    Write(Origin, Delivery),
-    /// Marked by the next bit. The rest of the sequence is the age in milliseconds and the index.
-    Loose(LooseEnd),
-}
-
-impl Miss {
-    const UNACKNOWLEDGED: u64 = 1 << 63;
-    const LOOSE: u64 = 1 << 62;
-    /// Enough for 80 years at 100,000 records a second, and leaves 16 s for the age.
-    const INDEX_BITS: u32 = 48;
-    const INDEX: u64 = (1 << Self::INDEX_BITS) - 1;
-}
-
-impl From<Miss> for Origin {
-    fn from(missed: Miss) -> Self {
-        match missed {
-            Miss::Write(origin, Delivery::Missed) => origin,
-            Miss::Write(origin, Delivery::Unacknowledged) => {
-                Self { sequence: origin.sequence | Miss::UNACKNOWLEDGED, ..origin }
-            }
-            Miss::Loose(LooseEnd { key, first, age }) => {
-                let age = (age.as_millis() as u64) << Miss::INDEX_BITS;
-                Self { incarnation: key.0, sequence: Miss::LOOSE | age | first.get() }
-            }
-        }
-    }
-}
-
-impl From<Origin> for Miss {
-    fn from(id: Origin) -> Self {
-        let sequence = id.sequence & !(Self::UNACKNOWLEDGED | Self::LOOSE);
-        let origin = Origin { sequence, ..id };
-        match NonZeroU64::new(sequence & Self::INDEX) {
-            Some(first) if id.sequence & Self::LOOSE != 0 => {
-                let age = Duration::from_millis(sequence >> Self::INDEX_BITS);
-                Self::Loose(LooseEnd { key: Key(id.incarnation), first, age })
-            }
-            _ if origin == id => Self::Write(origin, Delivery::Missed),
-            _ => Self::Write(origin, Delivery::Unacknowledged),
-        }
-    }
+    /// The sender's stations have been handed the replies to all its writes below `sequence`.
+    Reported { sequence: u64 },
+    /// A write of a lost node, which its station may resend.
+    Unreported(#[serde(borrow)] UnreportedWrite<'a>),
+    /// A write that its controller hasn't answered.
+    Unanswered(#[serde(borrow)] UnansweredWrite<'a>),
+    /// How many requests a second the sender's stations make.
+    Load(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -159,14 +124,14 @@ pub(crate) struct Append<'a> {
     /// The hash before it.
     pub(crate) prev: Hash,
     #[serde(borrow)]
-    pub(crate) records: Vec<Carried<'a>>,
+    pub(crate) records: Vec<AppendedRecord<'a>>,
     /// The tag of the last hash. A bit that flipped in the sender's memory must not start a fork.
     #[serde(with = "postcard::fixint::le")]
     pub(crate) last: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Carried<'a> {
+pub(crate) struct AppendedRecord<'a> {
     /// How much longer the node that appended this write might send it.
     pub(crate) remaining_us: u32,
     #[serde(with = "serde_bytes")]
@@ -174,10 +139,10 @@ pub(crate) struct Carried<'a> {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Offer<'a> {
+pub(crate) struct Proposal<'a> {
     pub(crate) term: u64,
     pub(crate) connection: u64,
-    /// On the receiver's clock, or why the write's time ran out before it was offered.
+    /// On the receiver's clock, or why the write is to be logged as dropped.
     pub(crate) deadline: Result<Instant, DropReason>,
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
@@ -195,7 +160,7 @@ pub(crate) struct RelayedPoll<'a> {
     pub(crate) pdu: &'a [u8],
 }
 
-/// Where a poll stands towards the last write offered from its connection. An earlier leader may
+/// Where a poll stands towards the last write proposed from its connection. An earlier leader may
 /// have that write, and the two must still take effect in the order sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Neighbour {
@@ -204,6 +169,101 @@ pub(crate) enum Neighbour {
     WriteAfter,
     /// The write after it went to a later leader, so this one's log can't tell what became of it.
     Overtaken,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct UnreportedWrite<'a> {
+    pub(crate) write: WriteRef,
+    #[serde(with = "serde_bytes")]
+    pub(crate) body: &'a [u8],
+    /// The controller's answer, unless the write has no outcome yet.
+    #[serde(borrow, with = "serde_bytes")]
+    pub(crate) answer: Option<&'a [u8]>,
+    /// How much longer a resend is recognised.
+    pub(crate) remaining_us: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct UnansweredWrite<'a> {
+    pub(crate) controller: &'a str,
+    pub(crate) write: WriteRef,
+    pub(crate) unit: u8,
+    /// How much longer it may be lying in a path that is known to have stalled.
+    pub(crate) in_transit_us: u32,
+}
+
+impl Message<'_> {
+    /// The lowest protocol version that has this message.
+    pub(crate) fn version(&self) -> u16 {
+        match self {
+            Self::Reported { .. } | Self::Unreported(_) | Self::Unanswered(_) | Self::Load(_) => 2,
+            _ => 1,
+        }
+    }
+
+    /// Refuses a PDU that no frame could hold, and a poll that would be an unlogged write.
+    fn check(&self) -> Result<(), PacketError> {
+        let pdu = match *self {
+            Self::Poll(poll)
+                if qgate_modbus::classify(poll.pdu) != Ok(qgate_modbus::Access::Read) =>
+            {
+                return Err(PacketError::Misbehaved("a relayed poll isn't a read"));
+            }
+            Self::PollReply { answer: Some(pdu), .. }
+            | Self::Unreported(UnreportedWrite { answer: Some(pdu), .. })
+            | Self::WriteReply {
+                outcome: Outcome::Forwarded { answer: Answer::Pdu(pdu), .. },
+                ..
+            }
+            | Self::Outcome {
+                outcome: Outcome::Forwarded { answer: Answer::Pdu(pdu), .. }, ..
+            } => pdu,
+            _ => return Ok(()),
+        };
+        match pdu.len() {
+            1..=LONG_PDU_BYTES_MAX => Ok(()),
+            _ => Err(PacketError::Misbehaved("an answer has an impossible length")),
+        }
+    }
+}
+
+/// Shows `act` a proposal in a form that nodes of protocol `version` can read, if it has one.
+pub(crate) fn in_version<T>(
+    version: u16,
+    proposal: Proposal<'_>,
+    act: impl FnOnce(Proposal<'_>) -> T,
+) -> Option<T> {
+    if version == PROTOCOL_VERSION {
+        return Some(act(proposal));
+    }
+    let record = match Record::decode(proposal.body).ok()? {
+        _ if proposal.deadline.is_err_and(|reason| reason.version() > version) => return None,
+        record if record.version() <= version => record,
+        Record::Write(write) if write.pdu.len() <= PDU_BYTES_MAX => {
+            let version = WriteVersion::V1 { retry_of: None, ids_advance: false };
+            Record::Write(Write { version, ..write })
+        }
+        Record::Note { origin, time, node, text, .. } => {
+            Record::Note { origin, time, topic: Topic::Operator, node, text }
+        }
+        _ => return None,
+    };
+    Some(act(Proposal { body: &record.to_body(), ..proposal }))
+}
+
+/// As much of an outcome as nodes of protocol `version` can read.
+pub(crate) fn outcome_in_version(version: u16, outcome: Outcome<&[u8]>) -> Outcome<&[u8]> {
+    match outcome {
+        Outcome::Forwarded { waited_us, answer: Answer::Pdu(pdu) }
+            if version == 1 && pdu.len() > PDU_BYTES_MAX =>
+        {
+            Outcome::Forwarded { waited_us, answer: Answer::Unknown }
+        }
+        Outcome::Dropped(reason) if reason.version() > version => {
+            Outcome::Dropped(DropReason::Late)
+        }
+        _ => outcome,
+    }
 }
 
 pub(crate) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
@@ -218,29 +278,15 @@ pub(crate) fn put_message(out: &mut Vec<u8>, cell: CellId, message: &Message<'_>
 pub(crate) fn take_header(packet: &[u8]) -> Result<(Header, &[u8]), PacketError> {
     // The version comes first in every release, whatever follows it.
     match postcard::take_from_bytes(packet)? {
-        (PROTOCOL_VERSION, _) => Ok(postcard::take_from_bytes(packet)?),
+        (PROTOCOL_VERSION_MIN..=PROTOCOL_VERSION, _) => Ok(postcard::take_from_bytes(packet)?),
         (other, _) => Err(PacketError::Version(other)),
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::resends::RESEND_WINDOW;
-
-    #[test]
-    fn every_kind_of_miss_survives_its_form_as_a_write_id() {
-        let origin = Origin { incarnation: u64::MAX, sequence: 5 };
-        let first = NonZeroU64::new(Miss::INDEX).unwrap();
-        for missed in [
-            Miss::Write(origin, Delivery::Missed),
-            Miss::Write(origin, Delivery::Unacknowledged),
-            Miss::Loose(LooseEnd { key: Key(u64::MAX), first, age: RESEND_WINDOW }),
-        ] {
-            let mut bytes = Vec::new();
-            put(&mut bytes, &missed);
-            assert_eq!(postcard::from_bytes(&bytes), Ok(missed));
-            assert_eq!(postcard::from_bytes(&bytes), Ok(Origin::from(missed)));
-        }
-    }
+/// Takes the next message off the front of `bytes`.
+pub(crate) fn take_message<'a>(bytes: &mut &'a [u8]) -> Result<(CellId, Message<'a>), PacketError> {
+    let (cell, message): (CellId, Message<'_>);
+    ((cell, message), *bytes) = postcard::take_from_bytes(bytes)?;
+    message.check()?;
+    Ok((cell, message))
 }

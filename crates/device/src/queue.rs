@@ -71,6 +71,7 @@ impl<J: Journal> Queue for Engine<J> {
                 Work::Write(permit, deadline)
             }
             Dispatch::Poll(poll) => Work::Poll(poll),
+            Dispatch::Reconnect => return Queue::next_request(self, now, key, accepts),
             Dispatch::Probe { unit } => Work::Probe { unit },
         })
     }

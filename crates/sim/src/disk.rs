@@ -9,8 +9,6 @@ use qgate_store::format::{self, Checkpoint, Position, SECTOR_BYTES};
 
 use crate::history::Entry;
 
-const LAST_SEALED_MAX: usize = 4096;
-
 /// All that survives a power cut.
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
@@ -47,8 +45,7 @@ impl Disk {
         let restore = |cell: &CellId| {
             let log = state.cells.entry(*cell).or_default();
             log.damaged |= damaged;
-            let restored = log.restore(self.sealed.entry(*cell).or_default().summary.clone());
-            Restored { last_sealed: self.last_sealed(*cell), ..restored }
+            log.restore(self.sealed.entry(*cell).or_default().summary.clone())
         };
         let restored = cells.iter().map(restore).collect();
         state.position = Position { run: rng.u64(..), batches: 0, ..state.position.next_file() };
@@ -106,11 +103,6 @@ impl Disk {
         let missing = theirs.strip_prefix(&sealed.entries[..])?;
         missing.iter().for_each(|entry| sealed.push(entry.clone()));
         Some(sealed.summary.clone())
-    }
-
-    pub(crate) fn last_sealed(&self, cell: CellId) -> Vec<Box<[u8]>> {
-        let last = self.history(cell).rchunks(LAST_SEALED_MAX).next().unwrap_or_default();
-        last.iter().map(|entry| entry.body[..].into()).collect()
     }
 
     /// All the records of a cell that a restart would find.

@@ -182,6 +182,7 @@ impl Line {
                 Job::Write(permit)
             }
             Dispatch::Poll(poll) => Job::Poll(poll),
+            Dispatch::Reconnect => return self.next_job(step),
             Dispatch::Probe { unit } => {
                 self.probe = Some(unit);
                 return self.next_job(step);

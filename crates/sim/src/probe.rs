@@ -1,5 +1,7 @@
 //! Connection attempts by which a node learns whether another machine's kernel answers.
 
+use qgate_cell::Instant;
+
 use crate::env::{Action, Env};
 use crate::field::Caller;
 use crate::process::Input;
@@ -20,6 +22,8 @@ pub(crate) struct Probe {
 pub(crate) enum Purpose {
     /// Whether it can reach anything at all.
     OwnCable,
+    /// Whether a silent peer's process has stopped, rather than its machine or cable.
+    SilentPeer { peer: NodeIndex, sent_at: Instant },
 }
 
 impl Probe {

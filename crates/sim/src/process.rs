@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use qgate_backlog::Reach;
 use qgate_cell::{
-    CellId, Delivery, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, RequestId,
-    Restored, Ticket,
+    CellId, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, Restored, Ticket,
 };
 use qgate_chain::{Summary, Topic, WriteRef};
 
@@ -66,7 +65,7 @@ pub(crate) enum Input {
     Line { controller: usize, socket: usize, news: LineNews },
     Flushed,
     Sealed { cell: CellId, len: u64 },
-    Installed { cell: CellId, summary: Summary, last_sealed: Vec<Box<[u8]>> },
+    Installed { cell: CellId, summary: Summary },
     Declare { lost: NodeIndex },
     Leave,
     Reload { without: Option<usize> },
@@ -206,6 +205,7 @@ impl Process {
                 Stage::Events
             }
             Stage::Flush => {
+                self.engine.handle_replies_sent();
                 let most = &mut env.history.processes[self.caller.process].unflushed_bytes_max;
                 *most = self.engine.journal().batch.len().max(*most);
                 if self.engine.poll_flush(self.now) {
@@ -234,6 +234,11 @@ impl Process {
         match input {
             Input::Request { number, arrival } => self.take_request(env, number, arrival),
             Input::ProbeAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
+            Input::ProbeAnswered(Purpose::SilentPeer { peer, sent_at }) => {
+                env.history.probes.push((peer, env.now));
+                self.reach.handle_heard(now.instant);
+                self.engine.handle_peer_probed(now, self.peer(peer), sent_at);
+            }
             Input::Packet { from, bytes } => {
                 if self.reach.handle_peer_heard(now.instant) {
                     (0..env.connections.len()).for_each(|open| self.reset_if_suspect(env, open));
@@ -248,9 +253,9 @@ impl Process {
             }
             Input::Flushed => self.engine.handle_flushed(now),
             Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
-            Input::Installed { cell, summary, last_sealed } => {
+            Input::Installed { cell, summary } => {
                 trace!(env, "{name} installs history of {} records", summary.len());
-                self.engine.handle_installed(now, cell, summary, &last_sealed);
+                self.engine.handle_installed(now, cell, summary);
             }
             Input::Declare { lost } => {
                 for &cell in &env.cell_ids {
@@ -288,7 +293,9 @@ impl Process {
             controller: self.lines[sent.controller].id,
             station: sent.source,
             arrival,
-            ids_advance: sent.first_transaction != sent.ticket.transaction,
+            early_ms: 0,
+            earlier: sent.earlier,
+            first_transaction: sent.first_transaction,
             pdu: &sent.pdu,
         };
         if sent.is_write {
@@ -306,7 +313,12 @@ impl Process {
 
     fn next_event(&mut self, env: &mut Env) -> Stage {
         match self.engine.poll_event() {
-            Some(Event::Reply { ticket, reply, write }) => self.reply(env, ticket, reply, write),
+            Some(Event::Reply { ticket, reply }) => self.reply(env, ticket, reply),
+            Some(Event::ProbePeer(id)) => {
+                let (peer, _) = self.peers[usize::from(self.peers[1].1 == id)];
+                let sent_at = self.now.instant;
+                env.probe(self.caller, peer, Purpose::SilentPeer { peer, sent_at });
+            }
             Some(Event::Attend(id)) => {
                 self.to_attend.extend(self.lines.iter().position(|line| line.id == id));
             }
@@ -335,20 +347,14 @@ impl Process {
         Stage::Events
     }
 
-    fn reply(&mut self, env: &mut Env, ticket: Ticket, reply: Reply, write: Option<RequestId>) {
+    fn reply(&mut self, env: &mut Env, ticket: Ticket, reply: Reply) {
         let number = *self.tickets.get(&ticket).expect("a reply bears some request's ticket");
         trace!(env, "{} replies to request {number}: {reply:02x?}", self.name());
         let request = &mut env.history.requests[number];
-        assert_eq!(write.is_some(), request.is_write, "only a write's reply has an id");
         if matches!(reply, Reply::Answer(_)) {
             let open = &env.connections[request.connection()];
             let is_cut = env.network.are_stations_cut(self.caller.node, env.now);
             request.heard = open.is_read && !open.is_reset && !is_cut;
-            if let Some(write) = write.filter(|_| !request.heard) {
-                for delivery in [Delivery::Unacknowledged, Delivery::Missed] {
-                    self.engine.handle_undelivered(self.now, write, delivery);
-                }
-            }
         }
         request.replies.push((env.now, reply));
     }

@@ -171,6 +171,8 @@ impl Settings {
             controllers: controllers
                 .map(|number| ControllerConfig {
                     name: controller_name(number),
+                    deadline: self.timing.deadline,
+                    transit_max: self.transit_max,
                     timeout: self.controller_timeout,
                     polls_without_leader: !self.one_connection,
                 })

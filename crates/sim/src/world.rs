@@ -264,8 +264,7 @@ impl World {
         }
         let theirs = self.machines[from].disk.history(cell).to_vec();
         if let Some(summary) = self.machines[host].disk.install(cell, &theirs) {
-            let last_sealed = self.machines[host].disk.last_sealed(cell);
-            self.give_to_machine(host, Input::Installed { cell, summary, last_sealed });
+            self.give_to_machine(host, Input::Installed { cell, summary });
         }
     }
 

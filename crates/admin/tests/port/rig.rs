@@ -146,6 +146,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             lag: vec![(cell.nodes[1].clone(), 0)],
             silent: Vec::new(),
             lost: None,
+            incomplete_disks: Vec::new(),
             unreached: Vec::new(),
             counters: Counters::default(),
         },

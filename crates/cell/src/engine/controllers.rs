@@ -1,22 +1,31 @@
 //! Requests to the controllers, and what became of them.
 
+use std::time::Duration;
+
+use qgate_chain::WriteRef;
+
 use super::Engine;
-use crate::config::ControllerId;
-use crate::dispatch::{Accepts, Dispatch, Permit, Poll, WriteResult};
+use crate::config::{CellId, ControllerId};
+use crate::dispatch::{Accepts, Dispatch, Permit, Poll, Supersedes, WriteResult};
 use crate::journal::Journal;
+use crate::replica::Replica;
 use crate::time::{Instant, Now};
 
 impl<J: Journal> Engine<J> {
+    /// Looks up a controller.
+    pub fn controller(&self, cell: CellId, name: &str) -> Option<ControllerId> {
+        Some(ControllerId { cell, slot: self.cells.get(cell)?.gate.controllers().slot_of(name)? })
+    }
+
     /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what
     /// is in flight and close: the device may take only one.
-    pub fn wants_line(&self, controller: ControllerId) -> bool {
-        self.cells.get(&controller.cell).is_some_and(|replica| replica.wants_line(controller.slot))
+    pub fn wants_line(&self, ControllerId { cell, slot }: ControllerId) -> bool {
+        self.cells.get(cell).is_some_and(|replica| replica.gate.controllers().wants_line(slot))
     }
 
     /// How urgent a controller is: the deadline of its next write, or else of one that came now.
-    pub fn serve_by(&self, now: Now, controller: ControllerId) -> Instant {
-        let replica = self.cells.get(&controller.cell);
-        let next = replica.and_then(|replica| replica.next_deadline(controller.slot));
+    pub fn serve_by(&self, now: Now, ControllerId { cell, slot }: ControllerId) -> Instant {
+        let next = self.cells.get(cell).and_then(|it| it.gate.controllers().next_deadline(slot));
         next.unwrap_or(now.instant + self.host.timing.cutoff())
     }
 
@@ -24,33 +33,75 @@ impl<J: Journal> Engine<J> {
     pub fn next_request(
         &mut self,
         now: Now,
-        controller: ControllerId,
+        ControllerId { cell, slot }: ControllerId,
         accepts: Accepts,
     ) -> Option<Dispatch> {
-        self.with(now, controller.cell, |replica, host| {
-            replica.next_request(host, controller.slot, accepts)
+        self.traffic(now, cell, |Replica { consensus, gate, .. }, host| {
+            gate.next_request(host, consensus, slot, accepts)
         })?
     }
 
     /// Takes back a permit, with what became of its write.
     pub fn handle_write_result(&mut self, now: Now, permit: Permit, result: WriteResult<'_>) {
-        self.with(now, permit.controller.cell, |replica, host| {
-            replica.handle_write_result(host, permit, result)
+        self.traffic(now, permit.controller.cell, |Replica { consensus, gate, .. }, host| {
+            gate.handle_write_result(host, consensus, permit, result);
         });
     }
 
     /// Takes back a poll, with the answer's PDU if one came.
     pub fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
-        self.with(now, poll.controller.cell, |replica, host| {
-            replica.handle_poll_result(host, poll, answer)
+        self.traffic(now, poll.controller.cell, |replica, host| {
+            replica.gate.handle_poll_result(host, poll, answer);
         });
+    }
+
+    /// Reports proof that earlier connections are dead at the controller, from a handshake whose
+    /// first SYN left at `began_at`. A reset from the controller proves as much of one's own.
+    pub fn handle_handshake(
+        &mut self,
+        now: Now,
+        ControllerId { cell, slot }: ControllerId,
+        began_at: Instant,
+        proof: Supersedes,
+    ) {
+        self.control(now, cell, |Replica { consensus, gate, .. }, host| {
+            gate.handle_handshake(host, consensus.log(), slot, began_at, proof);
+        });
+    }
+
+    /// Reports that a controller acknowledged `write` this long after its deadline. The chain and
+    /// the counters then say so.
+    pub fn handle_late(
+        &mut self,
+        now: Now,
+        controller: ControllerId,
+        write: WriteRef,
+        late_by: Duration,
+    ) {
+        self.traffic(now, controller.cell, |Replica { consensus, gate, .. }, host| {
+            gate.handle_late(host, consensus, write, late_by);
+        });
+    }
+
+    /// Reports a change in whether this node's network path to a controller is cut, as found
+    /// without connecting to it. At first it's taken to be whole.
+    pub fn handle_path(
+        &mut self,
+        now: Now,
+        ControllerId { cell, slot }: ControllerId,
+        is_cut: bool,
+    ) {
+        self.control(now, cell, |it, _| it.gate.controllers_mut().handle_path(slot, is_cut));
     }
 
     /// Reports each new connection to a controller, and each time that it stays unreachable for
     /// longer than a reconnection takes. The lead moves to a node that reaches more controllers.
-    pub fn handle_reach(&mut self, now: Now, controller: ControllerId, reached: bool) {
-        self.with(now, controller.cell, |replica, _| {
-            replica.handle_reach(controller.slot, reached)
-        });
+    pub fn handle_reach(
+        &mut self,
+        now: Now,
+        ControllerId { cell, slot }: ControllerId,
+        reached: bool,
+    ) {
+        self.control(now, cell, |it, _| it.gate.controllers_mut().handle_reach(slot, reached));
     }
 }

@@ -1,14 +1,18 @@
 //! Packets to and from the other nodes.
 
+use std::time::Duration;
+
 use super::Engine;
 use crate::config::{CellId, PeerId};
+use crate::host::Host;
 use crate::journal::Journal;
+use crate::link::Link;
 use crate::time::{Instant, Now};
-use crate::wire::{self, Message, PACKET_BYTES_MAX, PacketError};
+use crate::wire::{self, PACKET_BYTES_MAX, PacketError};
 
 impl<J: Journal> Engine<J> {
     /// Takes one whole packet from an authenticated peer. Packets may be lost, repeated or
-    /// reordered, so a new connection needs no announcement.
+    /// reordered.
     ///
     /// `now` must be read after the packet was: it bounds when the peer's clock stamped it.
     pub fn handle_packet(
@@ -19,16 +23,14 @@ impl<J: Journal> Engine<J> {
     ) -> Result<(), PacketError> {
         self.set_time(now);
         let (header, messages) = wire::take_header(packet)?;
-        let link = &mut self.host.links[peer.0];
-        let heard_at = link.liveness.heard_at();
-        let verdict = link.receive(now.instant, &self.host.timing, &header);
-        if let Some(incarnation) = verdict.ended {
-            self.mourn(incarnation, heard_at);
+        let reception = self.host.links[peer.0].receive(now.instant, &self.host.timing, &header);
+        if let Some(incarnation) = reception.ended {
+            self.lose(peer, incarnation);
         }
-        if verdict.resynchronise {
+        if reception.starts_session {
             self.resynchronise(peer);
         }
-        if !verdict.accept {
+        if !reception.is_accepted {
             return Ok(());
         }
         if messages.is_empty() {
@@ -42,6 +44,24 @@ impl<J: Journal> Engine<J> {
         })
     }
 
+    /// Adds a further link to the node `name`. A node of protocol 1 runs several engines, each with
+    /// some of its cells and a link of its own.
+    pub fn add_link(&mut self, name: &str) -> PeerId {
+        self.host.links.push(Link::new(name, self.host.identity.incarnation));
+        PeerId(self.host.links.len() - 1)
+    }
+
+    /// Has a cell use `link` for the member that it leads to.
+    pub fn set_link(&mut self, now: Now, cell: CellId, link: PeerId) {
+        self.control(now, cell, |replica, host| replica.set_link(host, link));
+    }
+
+    /// Reports a new connection to a peer, and the protocol version that its handshake agreed on.
+    pub fn handle_link_up(&mut self, now: Now, peer: PeerId, version: u16) {
+        self.set_time(now);
+        self.host.links[peer.0].version = version;
+    }
+
     /// Reports that the connection to a peer broke, which saves waiting for its silence.
     pub fn handle_link_down(&mut self, now: Now, peer: PeerId) {
         self.set_time(now);
@@ -49,31 +69,40 @@ impl<J: Journal> Engine<J> {
         self.host.alarm = now.instant;
     }
 
+    /// Reports that a peer's machine answered the [probe](crate::Event::ProbePeer) that left at
+    /// `sent_at`, whether it took the connection or refused it.
+    pub fn handle_peer_probed(&mut self, now: Now, peer: PeerId, sent_at: Instant) {
+        self.set_time(now);
+        let probes = &mut self.host.links[peer.0].probes;
+        probes.answered_at = probes.answered_at.max(sent_at);
+        self.host.alarm = now.instant;
+    }
+
     /// Appends a packet for `peer` to `out` if one is due, and says whether it did. Call it
     /// whenever the connection is up and has room; what isn't asked for stays in the engine.
     pub fn poll_packet(&mut self, now: Now, peer: PeerId, out: &mut Vec<u8>) -> bool {
         self.set_time(now);
-        self.advance();
-        if self.packet_due_at(peer) > now.instant {
+        let host: &mut Host = &mut self.host;
+        self.cells.advance(host);
+        if host.link(peer).due_at(&host.timing) > now.instant {
             return false;
         }
         // A cell may overshoot its share, but by far less than the other half.
         let limit = out.len() + PACKET_BYTES_MAX / 2;
-        if self.host.links[peer.0].start_packet(now.instant, out) {
+        if host.link_mut(peer).start_packet(now.instant, out) {
             while out.len() < limit
-                && let Some(cell) = self.host.links[peer.0].waiting.pop_front()
+                && let Some(cell) = host.link_mut(peer).listed.pop_front()
             {
-                if let Some((replica, host)) = self.touch(cell)
-                    && let Some(seat) = replica.seat_of(peer)
+                if let Some(replica) = self.cells.get_mut(cell)
+                    && let Some(index) = replica.index_of(peer)
                 {
-                    replica.write_to(host, seat, out);
+                    replica.write_to(host, index, out);
+                    replica.schedule_output(host);
                 }
             }
-            let link = &mut self.host.links[peer.0];
-            if !link.waiting.is_empty() {
-                link.hurry();
+            if !host.link(peer).listed.is_empty() {
+                host.link_mut(peer).hurry();
             }
-            self.advance();
         }
         true
     }
@@ -83,31 +112,48 @@ impl<J: Journal> Engine<J> {
         self.host.links[peer.0].due_at(&self.host.timing)
     }
 
+    /// Decides which peers are alive, leaving out a `pause` of this process.
+    pub(super) fn judge_peers(&mut self, now: Instant, pause: Duration) {
+        for peer in 0..self.host.links.len() {
+            let link = &mut self.host.links[peer];
+            link.liveness.excuse(now, pause);
+            if link.liveness.judge(now, &self.host.timing) {
+                self.host.alarm = now;
+                if let Some(incarnation) = link.incarnation().filter(|_| !link.liveness.is_alive())
+                {
+                    self.lose(PeerId(peer), incarnation);
+                }
+            }
+        }
+    }
+
     fn handle_messages(&mut self, peer: PeerId, mut bytes: &[u8]) -> Result<(), PacketError> {
         while !bytes.is_empty() {
-            let (cell, message): (CellId, Message<'_>);
-            ((cell, message), bytes) = postcard::take_from_bytes(bytes)?;
+            let (cell, message) = wire::take_message(&mut bytes)?;
             // While a plant file is being changed, a peer may speak of a cell that isn't here.
-            if let Some((replica, host)) = self.touch(cell)
-                && let Some(seat) = replica.seat_of(peer)
+            if let Some(replica) = self.cells.change(cell)
+                && let Some(index) = replica.index_of(peer)
             {
-                replica.handle_message(host, seat, message)?;
+                replica.handle_message(&mut self.host, index, message)?;
             }
         }
         Ok(())
     }
 
     fn resynchronise(&mut self, peer: PeerId) {
-        self.for_each(|replica, host| {
-            if let Some(seat) = replica.seat_of(peer) {
-                replica.resynchronise(host, seat);
+        self.cells.change_all(|replica| {
+            if let Some(index) = replica.index_of(peer) {
+                replica.resynchronise(&mut self.host, index);
             }
         });
     }
 
-    /// Notes that a peer's process has lost touch or been replaced.
-    pub(super) fn mourn(&mut self, incarnation: u64, heard_at: Instant) {
-        let since = heard_at - self.host.timing.deadline;
-        self.for_each(|replica, host| replica.handle_peer_lost(host, incarnation, since));
+    /// Notes that a peer's process has fallen silent or been replaced.
+    fn lose(&mut self, peer: PeerId, incarnation: u64) {
+        self.cells.change_all(|it| {
+            if let Some(index) = it.index_of(peer) {
+                it.gate.handle_peer_lost(&mut self.host, &it.consensus, index, incarnation);
+            }
+        });
     }
 }

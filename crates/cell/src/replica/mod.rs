@@ -1,310 +1,324 @@
-//! This node's part in one cell.
+//! One cell on this node: its consensus, its gate, and the placement of its lead.
 //!
 //! Inputs only change state. [`Replica::advance`] then works out all that follows from the new
-//! state, and [`Replica::write_to`] tells a peer whatever it hasn't been told. Each file here
-//! holds one concern:
-//!
-//! | file | concern |
-//! | --- | --- |
-//! | `requests` | stations' requests, on their way to the leader and back |
-//! | `gate` | logging an offered write, and what becomes of it |
-//! | `controllers` | which connections this node should hold |
-//! | `replication` | copying the log, and the commit rule |
-//! | `storage` | what is written to the journal, and what is known to be flushed |
-//! | `election` | terms, votes, and the start of a term |
-//! | `handover` | giving up the lead by plan |
-//! | `recovery` | coming back with a disk that may be old |
-//! | `peers` | messages in and out |
-//! | `report` | the operator's view |
+//! state, and [`Replica::write_to`] tells a peer whatever it hasn't been told.
 
-mod controllers;
-mod election;
-mod gate;
-mod handover;
-mod peers;
-mod recovery;
-mod replication;
 mod report;
-mod requests;
-mod storage;
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
-use qgate_chain::Summary;
-
-use self::controllers::Controller;
-use self::gate::Deferred;
-use self::recovery::Recovery;
-use self::replication::{Downstream, Upstream};
-use self::storage::Storage;
-use crate::claims::Claims;
-use crate::config::{CellConfig, CellId, PeerId};
-use crate::host::Host;
-use crate::journal::{Ballot, Life, Restored};
-use crate::log::Log;
-use crate::relay::{Relay, Route};
-use crate::report::{Counters, Phase};
+use crate::config::{CellConfig, CellId, PEERS, PeerId, PeerIndex, third};
+use crate::consensus::{Change, Consensus};
+use crate::gate::{Gate, Route};
+use crate::host::{Host, Priority};
+use crate::journal::Restored;
+use crate::placement::{self, Follower, Load, Situation};
+use crate::report::Phase;
 use crate::request::Event;
-use crate::resends::Resends;
-use crate::status::{Report, Stance, Status};
+use crate::status::{Connectivity, Fitness, Health, Status};
 use crate::time::Instant;
+use crate::timing::{PATIENCE, RETRY_GAP};
+use crate::wire::{Message, PacketError};
 
-/// The two peers of a cell sit in seats 0 and 1, in the order of their names.
-const SEATS: [usize; 2] = [0, 1];
-/// How often to do the housekeeping that takes time in proportion to what is remembered.
-const PRUNE_EVERY: Duration = Duration::from_secs(1);
+/// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
+const SHARE_BYTES: usize = 16 << 10;
 
 pub(crate) struct Replica {
     id: CellId,
-    name: String,
-    /// This node's place in the order of succession.
-    rank: u8,
-    seats: [Seat; 2],
-    role: Role,
-    ballot: Ballot,
-    log: Log,
-    storage: Storage,
-    upstream: Option<Upstream>,
-    controllers: Vec<Controller>,
-    relay: Relay,
-    claims: Claims,
-    resends: Resends,
-    /// Ends of writes that their stations may hear only once the records have committed.
-    deferred: VecDeque<Deferred>,
-    counters: Counters,
-    /// Elections in a row that this node stood in and that ran out of time.
-    timeouts: u32,
-    started_at: Instant,
-    recovered_at: Instant,
-    pruned_at: Instant,
+    pub(crate) consensus: Consensus,
+    pub(crate) gate: Gate,
+    /// The newest status sent to each peer in this session.
+    told: [Option<Status>; 2],
+    /// Whether the cell is on each link's list of those with something to say.
+    is_listed: [bool; 2],
+    load: Load,
+    /// When the load was last measured, and how many requests had arrived by then.
+    measured: (Instant, u64),
     /// The phase and leader when the node was last told of a change.
-    announced: (Phase, Option<Option<usize>>),
-    /// Nothing is under way but traffic, which can change neither a role nor a status. Every
-    /// input other than traffic clears this, and so does each sweep.
-    is_calm: bool,
-    /// Whether the engine has this cell on its list to advance.
-    pub(crate) touched: bool,
-}
-
-enum Role {
-    Recovering(Recovery),
-    Follower {
-        /// Since when it has had neither a leader nor a candidate to wait for.
-        seeking_since: Option<Instant>,
-    },
-    Candidate {
-        until: Instant,
-    },
-    Leader(Lead),
-    Halted,
-}
-
-struct Lead {
-    /// The fold of the whole log.
-    tip: Summary,
-    /// The index of this term's first record.
-    first: u64,
-    /// When it last had a peer to make a quorum with.
-    accompanied_at: Instant,
-    /// The seat that it's handing over to, and when it stops waiting. It appends nothing more.
-    successor: Option<(usize, Instant)>,
-}
-
-/// What this node knows of one peer, in one cell.
-struct Seat {
-    peer: PeerId,
-    /// Its newest status in this session.
-    status: Option<Status>,
-    /// The newest status sent to it in this session.
-    told: Option<Status>,
-    /// The answer to its second round of recovery.
-    report: Option<Report>,
-    downstream: Option<Downstream>,
-    /// How much of this leader's log it has flushed, in its current life.
-    acked: u64,
-    /// Whether the cell is on the link's list of those with something to say.
-    waiting: bool,
+    announced: (Phase, Option<Option<PeerIndex>>),
+    /// Nothing is under way but traffic, which can change neither a role nor a status.
+    is_steady: bool,
+    terms_led: u64,
+    handovers: u64,
 }
 
 impl Replica {
     pub(crate) fn new(
         host: &mut Host,
-        config: CellConfig,
+        CellConfig { name, members, controllers }: CellConfig,
         peers: [PeerId; 2],
-        restored: Restored,
+        restored: &Restored,
         first_sequence: u64,
     ) -> Self {
-        let id = CellId::of(&config.name);
-        let rank = config.members.iter().position(|member| *member == host.identity.name);
-        let (log, is_intact) = storage::restore_log(host, &restored);
-        let mut replica = Self {
+        let id = CellId::of(&name);
+        let rank = members.iter().position(|member| *member == host.identity.name);
+        let rank = rank.expect("a node guards only its own cells") as u8;
+        let mut gate = Gate::new(id, host.instant(), controllers, first_sequence);
+        let deadline_max = gate.controllers().deadline_max(host);
+        let consensus = Consensus::new(host, name, rank, peers, restored, deadline_max);
+        gate.follow_log(host, consensus.log());
+        gate.recall(host, consensus.log(), &restored.notes);
+        Self {
             id,
-            name: config.name,
-            rank: rank.expect("a node guards only its own cells") as u8,
-            seats: peers.map(Seat::new),
-            role: Role::Follower { seeking_since: None },
-            ballot: restored.ballot,
-            storage: Storage::new(&log, restored.ballot),
-            log,
-            upstream: None,
-            controllers: Vec::new(),
-            relay: Relay::new(id, host.instant(), first_sequence),
-            claims: Claims::default(),
-            resends: Resends::new(&host.timing),
-            deferred: VecDeque::new(),
-            counters: Counters::default(),
-            timeouts: 0,
-            started_at: host.instant(),
-            recovered_at: host.instant(),
-            pruned_at: host.instant(),
+            consensus,
+            gate,
+            told: [None; 2],
+            is_listed: [false; 2],
+            load: Load::default(),
+            measured: (host.instant(), 0),
             announced: (Phase::Recovering, None),
-            is_calm: false,
-            touched: false,
-        };
-        replica.set_controllers(config.controllers);
-        replica.recall(restored.notes);
-        replica.recall_recent_writes(host, &restored.last_sealed);
-        replica.ballot.whole &= is_intact;
-        if !is_intact || replica.ballot.recovered_in != Some(host.identity.boot) {
-            replica.begin_recovery(host);
+            is_steady: false,
+            terms_led: 0,
+            handovers: 0,
         }
-        replica
+    }
+
+    /// Has the next [`Self::advance`] look at everything. Only traffic may skip this.
+    pub(crate) fn disturb(&mut self) {
+        self.is_steady = false;
     }
 
     /// Works out all that follows from the current state.
     pub(crate) fn advance(&mut self, host: &mut Host) {
-        if !self.is_calm {
-            self.advance_roles(host);
+        if !self.is_steady {
+            self.consensus.advance(host);
+            self.follow_consensus(host);
+            self.place_lead(host);
+            self.gate.choose_route(host, &self.consensus);
+            self.announce(host);
         }
-        self.serve_locally(host);
-        if !self.is_calm {
-            self.choose_lines(host);
-            self.is_calm = self.has_settled(host);
+        self.gate.serve_stations(host, &mut self.consensus);
+        if !self.is_steady {
+            let route = self.gate.route();
+            self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
+            self.is_steady = self.consensus.is_steady(host)
+                && self.gate.controllers().are_steady(self.consensus.is_leader())
+                && PEERS.into_iter().all(|peer| self.untold_status(host, peer).is_none());
         }
-        self.attend_controllers(host);
+        self.gate.controllers_mut().announce_work(host);
         self.schedule_output(host);
     }
 
-    /// Has the next [`Self::advance`] look at everything.
-    pub(crate) fn unsettle(&mut self) {
-        self.is_calm = false;
+    /// Brings the gate up to date with the log. It follows every input to consensus, since no
+    /// write may be sent on the strength of a commit that replaced its record.
+    pub(crate) fn follow_consensus(&mut self, host: &mut Host) {
+        while let Some(change) = self.consensus.poll_change() {
+            match change {
+                Change::Truncated(len) => {
+                    self.gate.handle_truncated(host, self.consensus.log(), len)
+                }
+                Change::Elected => {
+                    self.terms_led += 1;
+                    self.gate.handle_elected(host, &self.consensus);
+                }
+                Change::Note(topic, text) => self.gate.note(host, topic, &text),
+            }
+        }
+        self.gate.follow_log(host, self.consensus.log());
     }
 
-    fn advance_roles(&mut self, host: &mut Host) {
-        self.advance_recovery(host);
-        self.advance_election(host);
-        self.advance_handover(host);
-        self.choose_upstream(host);
-        self.choose_route(host);
+    /// Deals with all that has run out of time.
+    pub(crate) fn sweep(&mut self, host: &mut Host) {
+        self.gate.sweep(host, &self.consensus);
+        self.consensus.free_sealed(host.instant());
+        if host.instant().since(self.measured.0) >= RETRY_GAP {
+            self.gate.tidy(host, self.consensus.log());
+            self.measure_load(host);
+        }
+    }
 
-        let leader = match self.relay.route() {
-            Route::Leader { seat, .. } => Some(seat),
+    /// Whether this node leads, and knows outcomes that its log lacks.
+    pub(crate) fn has_outcomes_to_log(&self) -> bool {
+        self.gate.has_untold_outcomes() && self.consensus.is_open_in(self.consensus.term())
+    }
+
+    /// Whether it holds no request that could run out of time.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.is_steady && self.gate.is_idle()
+    }
+
+    pub(crate) fn index_of(&self, peer: PeerId) -> Option<PeerIndex> {
+        PEERS.into_iter().find(|&index| self.consensus.peer_id(index) == peer)
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        host: &mut Host,
+        peer: PeerIndex,
+        message: Message<'_>,
+    ) -> Result<(), PacketError> {
+        match message {
+            Message::Status(status) => {
+                self.disturb();
+                self.told[peer].take_if(|_| !status.has_yours);
+                self.consensus.handle_status(host, peer, status);
+            }
+            Message::Gone => self.resynchronise(host, peer),
+            Message::Load(load) => self.load.peers[peer] = load,
+            Message::Fetch { term, from } => self.consensus.handle_fetch(peer, term, from),
+            Message::Append(append) => self.consensus.handle_append(host, peer, &append)?,
+            Message::Commit { term, len } => self.consensus.handle_commit(host, peer, term, len),
+            Message::Sealed => self.consensus.handle_fetched_is_sealed(host, peer),
+            Message::Ack { term, len } => self.consensus.handle_ack(host, peer, term, len),
+            _ => return self.gate.handle_message(host, &mut self.consensus, peer, message),
+        }
+        self.follow_consensus(host);
+        Ok(())
+    }
+
+    /// Forgets all that was said to and by a peer, at the start of a session.
+    pub(crate) fn resynchronise(&mut self, host: &mut Host, peer: PeerIndex) {
+        self.disturb();
+        self.told[peer] = None;
+        self.load.peers[peer] = 0;
+        self.consensus.resynchronise(peer);
+        self.gate.resynchronise(host, &self.consensus, peer);
+        if self.load.own > 0 {
+            host.link_mut(self.consensus.peer_id(peer))
+                .post(self.id, &Message::Load(self.load.own));
+        }
+    }
+
+    /// Moves the cell to another link to the same node.
+    pub(crate) fn set_link(&mut self, host: &mut Host, link: PeerId) {
+        let is_that_node = |&peer: &_| self.consensus.peer_name(host, peer) == host.link(link).name;
+        let peer = PEERS.into_iter().find(is_that_node).expect("the link leads to a member");
+        let old = self.consensus.peer_id(peer);
+        if old == link {
+            return;
+        }
+        if let Some(incarnation) = host.link(old).incarnation() {
+            self.gate.handle_peer_lost(host, &self.consensus, peer, incarnation);
+        }
+        host.link_mut(old).listed.retain(|&cell| cell != self.id);
+        self.is_listed[peer] = false;
+        self.consensus.set_link(peer, link);
+        // The peer may have spoken of the cell on that link already.
+        host.link_mut(link).post(self.id, &Message::Gone);
+        self.resynchronise(host, peer);
+    }
+
+    /// Tells the peers that this node no longer guards the cell.
+    pub(crate) fn depart(&self, host: &mut Host) {
+        for peer in PEERS {
+            let link = host.link_mut(self.consensus.peer_id(peer));
+            link.listed.retain(|&cell| cell != self.id);
+            link.post(self.id, &Message::Gone);
+        }
+    }
+
+    /// Writes the next of what a peer hasn't been told, and changes no log. The cell has been taken
+    /// off the link's list, and goes back on it if there is more.
+    pub(crate) fn write_to(&mut self, host: &Host, peer: PeerIndex, out: &mut Vec<u8>) {
+        let (now, limit) = (host.instant(), out.len() + SHARE_BYTES);
+        self.is_listed[peer] = false;
+        if !self.is_steady
+            && let Some(status) = self.untold_status(host, peer)
+        {
+            self.told[peer] = Some(status);
+            host.link(self.consensus.peer_id(peer)).put(out, self.id, &Message::Status(status));
+        }
+        self.consensus.write_upstream(now, peer, out);
+        self.gate.write_to(host, &self.consensus, peer, out, limit);
+        self.consensus.write_downstream(now, peer, out, limit.saturating_sub(out.len()));
+    }
+
+    /// Puts the cell on the list of each link that it has something to say on.
+    pub(crate) fn schedule_output(&mut self, host: &mut Host) {
+        for peer in PEERS {
+            let priority = if !self.is_steady && self.untold_status(host, peer).is_some() {
+                Some(Priority::Urgent)
+            } else {
+                self.gate.priority(peer).max(self.consensus.priority(host.instant(), peer))
+            };
+            let Some(priority) = priority else { continue };
+            let link = host.link_mut(self.consensus.peer_id(peer));
+            if !std::mem::replace(&mut self.is_listed[peer], true) {
+                link.listed.push_back(self.id);
+            }
+            if priority == Priority::Urgent {
+                link.hurry();
+            }
+        }
+    }
+
+    fn place_lead(&mut self, host: &mut Host) {
+        if !self.consensus.is_leader() {
+            return;
+        }
+        let follower = |peer| {
+            let link = host.link(self.consensus.peer_id(peer));
+            Some(Follower {
+                health: self.consensus.possible_successor(host, peer)?,
+                link_is_steady: link.liveness.is_steady(host.instant()),
+                third_is_alive: self.consensus.is_alive(host, third(peer)),
+            })
+        };
+        let situation = Situation {
+            leader: self.health_for(host, 0),
+            is_leaving: host.is_leaving,
+            followers: PEERS.map(follower),
+            load: self.load,
+        };
+        if let Some(successor) = placement::preferred_leader(&situation) {
+            // The successor would otherwise hold the controllers for writes that are over.
+            self.gate.log_outcomes(host, &mut self.consensus);
+            self.consensus.hand_over(host, successor);
+            self.handovers += 1;
+        }
+    }
+
+    fn measure_load(&mut self, host: &mut Host) {
+        let counters = self.gate.counters();
+        let (now, requests) = (host.instant(), counters.writes + counters.polls);
+        let (then, earlier) = std::mem::replace(&mut self.measured, (now, requests));
+        let rate = ((requests - earlier) as f64 / now.since(then).as_secs_f64()) as u32;
+        let load = rate.midpoint(self.load.own);
+        if std::mem::replace(&mut self.load.own, load) != load {
+            for peer in PEERS {
+                host.link_mut(self.consensus.peer_id(peer)).post(self.id, &Message::Load(load));
+            }
+        }
+    }
+
+    fn announce(&mut self, host: &mut Host) {
+        let leader = match self.gate.route() {
+            Route::Leader { peer, .. } => Some(peer),
             Route::Waiting { .. } | Route::Direct => None,
         };
-        let state = (self.phase(), leader);
+        let state = (self.consensus.phase(), leader);
         if std::mem::replace(&mut self.announced, state) != state {
             host.events.push_back(Event::Changed(self.id));
         }
     }
 
-    fn has_settled(&self, host: &Host) -> bool {
-        let is_steady = match (&self.role, self.relay.route()) {
-            (Role::Leader(lead), _) => {
-                lead.successor.is_none() && !self.controllers.iter().any(|c| c.queue.is_held())
-            }
-            (Role::Follower { .. }, Route::Leader { seat: Some(seat), .. }) => {
-                let stays = Stance::Leading { succeed_at: None };
-                self.member(seat).is_some_and(|leader| leader.stance == stays)
-                    && !self.controllers.iter().any(|c| c.queue.has_writes())
-            }
-            _ => false,
+    fn untold_status(&self, host: &Host, peer: PeerIndex) -> Option<Status> {
+        let status = self.consensus.status_for(peer, self.health_for(host, peer));
+        (self.told[peer] != Some(status)).then_some(status)
+    }
+
+    fn health_for(&self, host: &Host, peer: PeerIndex) -> Health {
+        let (now, fitness, route) = (host.instant(), host.fitness(), self.gate.route());
+        let links = PEERS.map(|peer| &host.link(self.consensus.peer_id(peer)).liveness);
+        let connectivity = if !links.iter().all(|link| link.is_alive()) {
+            Connectivity::Partial
+        } else if fitness == Fitness::Fit && links.iter().all(|link| link.is_steady(now)) {
+            Connectivity::Steady
+        } else {
+            Connectivity::Both
         };
-        is_steady
-            && *self.storage.flushed_ballot() == self.ballot
-            && SEATS.into_iter().all(|seat| self.has_told_status(host, seat))
-    }
-
-    /// Whether it holds no request that could run out of time.
-    pub(crate) fn is_at_rest(&self) -> bool {
-        let is_empty = |it: &Controller| !it.queue.has_writes() && !it.queue.has_polls();
-        self.is_calm && self.relay.is_idle() && self.controllers.iter().all(is_empty)
-    }
-
-    /// Deals with all that has run out of time.
-    pub(crate) fn sweep(&mut self, host: &mut Host) {
-        self.is_calm = false;
-        let now = host.instant();
-        self.sweep_queues(host);
-        self.sweep_requests(host);
-        self.log.free_sealed(now);
-        let prune = now.since(self.pruned_at) >= PRUNE_EVERY;
-        if prune || self.claims.has_doubts() {
-            self.sweep_claims(now);
-        }
-        if prune {
-            self.resends.prune(now);
-            self.controllers.iter_mut().for_each(|controller| controller.queue.shrink());
-            self.claims.shrink();
-            crate::queue::shrink(&mut self.deferred);
-            crate::queue::shrink(&mut host.events);
-            self.pruned_at = now;
+        // A node that has just come back may lack its leader only because that link is slower to open.
+        let third_is_stranded = links[third(peer)].alive_for(now) >= 2 * PATIENCE
+            && self.consensus.known(third(peer)).is_some_and(|third| !third.health.has_leader);
+        let controllers = self.gate.controllers();
+        Health {
+            rank: self.consensus.rank(),
+            fitness,
+            connectivity,
+            has_leader: route.has_leader(),
+            bridges: third_is_stranded
+                && route.term_at(peer).is_some()
+                && controllers.could_bridge(host, &self.consensus),
+            unreached: controllers.unreached(now),
+            reached: controllers.reached(),
         }
     }
-
-    pub(crate) fn seat_of(&self, peer: PeerId) -> Option<usize> {
-        self.seats.iter().position(|seat| seat.peer == peer)
-    }
-
-    pub(crate) fn committed(&self) -> &Summary {
-        self.log.committed()
-    }
-
-    fn phase(&self) -> Phase {
-        match self.role {
-            Role::Recovering(_) => Phase::Recovering,
-            Role::Halted => Phase::Halted,
-            Role::Follower { .. } | Role::Candidate { .. } | Role::Leader(_) => Phase::Active,
-        }
-    }
-
-    fn is_alive(&self, host: &Host, seat: usize) -> bool {
-        host.link(self.seats[seat].peer).liveness.is_alive()
-    }
-
-    /// A peer's status, unless it comes from a life that this node has disowned.
-    fn known(&self, seat: usize) -> Option<&Status> {
-        let status = self.seats[seat].status.as_ref();
-        status.filter(|status| self.ballot.lives[seat] == Life::Is(status.life))
-    }
-
-    /// The status of a peer whose votes and acknowledgements count.
-    fn member(&self, seat: usize) -> Option<&Status> {
-        self.known(seat).filter(|status| status.stance.is_active())
-    }
-
-    /// The peers that count and can be reached, with their seats.
-    fn present<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = (usize, &'a Status)> + Clone {
-        let alive = SEATS.into_iter().filter(|&seat| self.is_alive(host, seat));
-        alive.filter_map(|seat| Some((seat, self.member(seat)?)))
-    }
-}
-
-impl Seat {
-    fn new(peer: PeerId) -> Self {
-        Self {
-            peer,
-            status: None,
-            told: None,
-            report: None,
-            downstream: None,
-            acked: 0,
-            waiting: false,
-        }
-    }
-}
-
-/// The seat of the third node, seen from the link to `seat`.
-fn other(seat: usize) -> usize {
-    1 - seat
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use qgate_admin::{BackendError, CellSnapshot, ControllerSnapshot, Declaration, LineState};
 use qgate_cell::{CellConfig, CellId, ControllerConfig, DeclareError, Now};
-use qgate_config::{Cell, Controller};
+use qgate_config::{Cell, Controller, Plant};
+use qgate_fence::Fence;
 
 use super::{EventLoop, Guarded};
 use crate::command::{CellPlan, Command, LoopSnapshot, Plan};
@@ -48,7 +49,8 @@ impl EventLoop {
         let mut removed = std::mem::take(&mut self.cells);
         for CellPlan { cell, restored, .. } in &mut cells {
             let id = CellId::of(&cell.name);
-            let controllers = cell.controllers.iter().map(engine_controller).collect();
+            let configure = |it| engine_controller(&setup.plant, &self.fence, it);
+            let controllers = cell.controllers.iter().map(configure).collect();
             match restored.take() {
                 Some(restored) => {
                     let name = cell.name.clone();
@@ -146,9 +148,13 @@ impl EventLoop {
     }
 }
 
-fn engine_controller(controller: &Controller) -> ControllerConfig {
+fn engine_controller(plant: &Plant, fence: &Fence, controller: &Controller) -> ControllerConfig {
+    let is_fenced_loopback =
+        controller.address.host.parse().is_ok_and(|ip| fence.is_fenced_loopback(ip));
     ControllerConfig {
         name: controller.name.clone(),
+        deadline: plant.deadline_of(controller),
+        transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
         timeout: controller.timeout,
         polls_without_leader: controller.max_connections != Some(1),
     }

@@ -21,7 +21,7 @@ use crate::journal::MeteredLog;
 use crate::lines::Lines;
 use crate::pace::Pace;
 use crate::peers::Peers;
-use crate::probes::Probes;
+use crate::probes::{Probe, Probes};
 use crate::setup::SharedSetup;
 use crate::source::Source;
 use crate::stations::Stations;
@@ -66,6 +66,7 @@ pub(crate) struct EventLoop {
     peers: Peers,
     probes: Probes,
     lines: Lines,
+    fence: Fence,
     history: History,
     inbox: Receiver<Command>,
     cells: BTreeMap<CellId, Guarded>,
@@ -108,7 +109,8 @@ impl EventLoop {
             stations: Stations::new(registry.try_clone()?, connections_max),
             peers: Peers::new(registry.try_clone()?, handle.clone(), setup),
             probes: Probes::new(registry.try_clone()?),
-            lines: Lines::new(registry.try_clone()?, fence),
+            lines: Lines::new(registry.try_clone()?, fence.clone()),
+            fence,
             history,
             inbox,
             cells: BTreeMap::new(),
@@ -157,6 +159,7 @@ impl EventLoop {
         self.lines.drive(&mut self.engine, LAST_SPELL);
         self.handle_events();
         self.stations.write();
+        self.engine.handle_replies_sent();
         if let Some(stations) = self.stations.poll_probes(now.instant) {
             self.peers.probe_all(&mut self.probes, now.instant, &stations);
         }
@@ -239,8 +242,12 @@ impl EventLoop {
                 Source::Peer(slot) => self.peers.handle_event(slot, event),
                 Source::Line(slot) => self.lines.handle_event(slot, event, &mut self.pace),
                 Source::Probe(slot) => {
-                    if self.probes.handle_event(slot).is_some() {
-                        self.stations.handle_probe_answered(clock::instant());
+                    if let Some(Probe { peer, sent_at }) = self.probes.handle_event(slot) {
+                        let now = clock::now();
+                        self.stations.handle_probe_answered(now.instant);
+                        if let Some(peer) = peer {
+                            self.engine.handle_peer_probed(now, peer, sent_at);
+                        }
                     }
                 }
             }
@@ -279,8 +286,8 @@ impl EventLoop {
         match notice {
             Notice::Flushed => self.engine.handle_flushed(now),
             Notice::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
-            Notice::Installed { cell, summary, last_sealed } => {
-                self.engine.handle_installed(now, cell, summary, &last_sealed);
+            Notice::Installed { cell, summary, .. } => {
+                self.engine.handle_installed(now, cell, summary);
             }
             Notice::Note { cell, topic, text } => self.engine.handle_note(now, cell, topic, &text),
             Notice::Failed(error) => return Err(Error::DiskFailed(error)),
@@ -291,7 +298,10 @@ impl EventLoop {
     fn handle_events(&mut self) {
         while let Some(event) = self.engine.poll_event() {
             match event {
-                Event::Reply { ticket, reply, .. } => self.stations.reply(ticket, &reply),
+                Event::Reply { ticket, reply } => self.stations.reply(ticket, &reply),
+                Event::ProbePeer(peer) => {
+                    self.peers.probe(&mut self.probes, clock::instant(), peer)
+                }
                 Event::Attend(controller) => self.lines.attend(controller),
                 Event::FetchHistory { cell, from } => {
                     self.history.fetch(cell, self.peers.name_of(from));

@@ -89,6 +89,7 @@ impl Peers {
         let Some((id, link)) = self.links.iter_mut().find(|(_, link)| link.name == peer) else {
             return;
         };
+        engine.handle_link_up(clock::now(), *id, channel.version());
         let registered = channel.register(&self.registry, Source::Peer(id.0).into());
         link.handle_connected(clock::instant(), registered.map(|()| channel));
         link.apply(engine, &self.setup);

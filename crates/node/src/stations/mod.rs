@@ -209,12 +209,20 @@ impl Stations {
         if !connection.is_local {
             self.reach.handle_heard(now.instant);
         }
-        let take = |Arrived { frame, at, early_ms: _, earlier, first_transaction }: Arrived<'_>| {
-            let ids_advance = earlier > 0 && frame.transaction != first_transaction;
+        let take = |Arrived { frame, at, early_ms, earlier, first_transaction }: Arrived<'_>| {
             let Frame { transaction, unit, pdu } = frame;
             let ticket = Ticket { connection: id, transaction, unit, function: pdu[0] };
             let controller = port.plan.controller;
-            let request = Request { ticket, controller, station, arrival: at, ids_advance, pdu };
+            let request = Request {
+                ticket,
+                controller,
+                station,
+                arrival: at,
+                early_ms,
+                earlier,
+                first_transaction,
+                pdu,
+            };
             let access = port.plan.settings.classify(pdu);
             match access {
                 Ok(Access::Write) if is_suspect => has_backlog = true,

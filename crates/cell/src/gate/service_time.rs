@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use crate::time::Instant;
-
-/// A request that took longer was a failure, and says little about the next.
-const SAMPLE_MAX: Duration = Duration::from_millis(50);
+use crate::timing::PATIENCE;
 
 #[derive(Default)]
-pub(crate) struct Tempo {
+pub(super) struct ServiceTime {
     in_flight: u32,
     /// Since when the controller has been working on the next result.
     busy_since: Instant,
@@ -16,22 +14,23 @@ pub(crate) struct Tempo {
     per_request: Duration,
 }
 
-impl Tempo {
-    pub(crate) fn sent(&mut self, now: Instant) {
+impl ServiceTime {
+    pub(super) fn sent(&mut self, now: Instant) {
         if self.in_flight == 0 {
             self.busy_since = now;
         }
         self.in_flight += 1;
     }
 
-    pub(crate) fn finished(&mut self, now: Instant) {
+    pub(super) fn finished(&mut self, now: Instant) {
         self.in_flight = self.in_flight.saturating_sub(1);
-        let sample = now.since(std::mem::replace(&mut self.busy_since, now)).min(SAMPLE_MAX);
+        // A request that took longer was a failure, and says little about the next.
+        let sample = now.since(std::mem::replace(&mut self.busy_since, now)).min(PATIENCE / 5);
         self.per_request = (self.per_request * 7 + sample) / 8;
     }
 
     /// A generous estimate of the time for this many requests.
-    pub(crate) fn time_for(&self, requests: u32) -> Duration {
+    pub(super) fn time_for(&self, requests: u32) -> Duration {
         self.per_request * requests * 3 / 2
     }
 }

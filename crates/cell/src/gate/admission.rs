@@ -1,17 +1,12 @@
-//! Sheds one controller's excess writes where they arrive, while that is still cheap.
-//!
-//! A write that is logged and then dropped costs nearly as much as one that is forwarded. Under
-//! lasting overload every write would wait out its deadline in some queue, and none would get
-//! through. So a node then limits how many of its writes to the controller are under way, and moves
-//! the limit until most of them wait for less than half their time. The rest are only counted.
-//!
-//! Bursts, pauses and failovers are too short to bring on a limit.
+//! Decides which writes a node takes on, and counts the rest.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::config::Timing;
+use qgate_chain::{Origin, Record, WallTime};
+
 use crate::time::Instant;
+use crate::timing::{RETRY_GAP, Timing};
 
 /// Overload is this many slow writes in a row, over at least this many deadlines.
 const OVERLOAD_WRITES: u32 = 256;
@@ -20,16 +15,26 @@ const OVERLOAD_DEADLINES: u32 = 2;
 const EIGHTHS: usize = 8;
 const LIMIT_MIN: usize = 3 * EIGHTHS;
 const LIMIT_AT_FIRST: usize = 8 * EIGHTHS;
-/// A limit that has refused nothing for this long is lifted.
-const LIFT_AFTER: Duration = Duration::from_secs(1);
+/// A node logs this many forbidden writes a second for each cell, after a burst of ten times that.
+const FORBIDDEN_PER_SECOND: u32 = 100;
 
+/// Sheds one controller's excess writes where they arrive, while that is still cheap.
+///
+/// A write that is logged and then dropped costs nearly as much as one that is forwarded. Under
+/// lasting overload every write would wait out its deadline in some queue, and none would get
+/// through. So a node then limits how many of its writes to the controller are under way, and moves
+/// the limit until most of them wait for less than half their time.
+///
+/// Bursts, pauses and failovers are too short to bring on a limit.
 #[derive(Default)]
-pub(crate) struct Intake {
+pub(super) struct LoadShedder {
     /// The sequence and deadline of each write that is under way.
     under_way: VecDeque<(u64, Instant)>,
     /// Since when all writes have been slow, and how many they were.
     slow: Option<(Instant, u32)>,
     limit: Option<Limit>,
+    /// The controller's deadline.
+    deadline: Duration,
 }
 
 struct Limit {
@@ -37,19 +42,35 @@ struct Limit {
     needed_at: Instant,
 }
 
-impl Intake {
+/// Keeps a station that may not write from filling the chain.
+#[derive(Default)]
+pub(super) struct ForbiddenQuota {
+    /// When the whole burst is available again.
+    full_at: Instant,
+}
+
+/// Writes that there was no room for, until they become a `Refused` record.
+#[derive(Clone, Copy)]
+pub(super) struct Refusals {
+    first: WallTime,
+    last: WallTime,
+    count: u64,
+}
+
+impl LoadShedder {
     /// Says whether to take on a write. If so, it's under way from now on.
-    pub(crate) fn admit(
+    pub(super) fn admit(
         &mut self,
         now: Instant,
         timing: &Timing,
         sequence: u64,
         deadline: Instant,
     ) -> bool {
+        self.deadline = timing.deadline;
         while self.under_way.pop_front_if(|(_, deadline)| *deadline <= now).is_some() {
-            self.judge(now, timing, false);
+            self.judge(now, false);
         }
-        self.limit.take_if(|limit| now.since(limit.needed_at) > LIFT_AFTER);
+        self.limit.take_if(|limit| now.since(limit.needed_at) > RETRY_GAP);
         if let Some(limit) = &mut self.limit
             && (self.under_way.len() >= limit.eighths / EIGHTHS
                 || deadline.since(now) < timing.cutoff() / 2)
@@ -62,23 +83,17 @@ impl Intake {
     }
 
     /// Notes the end of a write, with how long it waited if it was forwarded.
-    pub(crate) fn ended(
-        &mut self,
-        now: Instant,
-        timing: &Timing,
-        sequence: u64,
-        waited: Option<Duration>,
-    ) {
-        let is_prompt = waited.is_some_and(|waited| waited < timing.cutoff() / 2);
+    pub(super) fn ended(&mut self, now: Instant, sequence: u64, waited: Option<Duration>) {
+        let is_prompt = waited.is_some_and(|it| it < Timing::new(self.deadline).cutoff() / 2);
         // One that outlasted its deadline has been judged already, but may have a slow device to blame.
         if self.under_way.front().is_none_or(|&(first, _)| first > sequence) && !is_prompt {
             return;
         }
         while self.under_way.pop_front_if(|(first, _)| *first <= sequence).is_some() {}
-        self.judge(now, timing, is_prompt);
+        self.judge(now, is_prompt);
     }
 
-    fn judge(&mut self, now: Instant, timing: &Timing, is_prompt: bool) {
+    fn judge(&mut self, now: Instant, is_prompt: bool) {
         if let Some(Limit { eighths, .. }) = &mut self.limit {
             *eighths =
                 if is_prompt { *eighths + 1 } else { (*eighths - EIGHTHS / 2).max(LIMIT_MIN) };
@@ -87,13 +102,35 @@ impl Intake {
         } else {
             let (since, count) = self.slow.get_or_insert((now, 0));
             *count += 1;
-            if *count >= OVERLOAD_WRITES
-                && now.since(*since) >= timing.deadline * OVERLOAD_DEADLINES
+            if *count >= OVERLOAD_WRITES && now.since(*since) >= self.deadline * OVERLOAD_DEADLINES
             {
                 self.slow = None;
                 self.limit = Some(Limit { eighths: LIMIT_AT_FIRST, needed_at: now });
             }
         }
+    }
+}
+
+impl ForbiddenQuota {
+    pub(super) fn admit(&mut self, now: Instant) -> bool {
+        let second = Duration::from_secs(1);
+        let has_room = self.full_at.since(now) < 10 * second;
+        if has_room {
+            self.full_at = self.full_at.max(now) + second / FORBIDDEN_PER_SECOND;
+        }
+        has_room
+    }
+}
+
+impl Refusals {
+    pub(super) fn and_one(earlier: Option<Self>, time: WallTime) -> Self {
+        let Self { first, last, count } =
+            earlier.unwrap_or(Self { first: time, last: time, count: 0 });
+        Self { first: first.min(time), last: last.max(time), count: count + 1 }
+    }
+
+    pub(super) fn record(self, origin: Origin) -> Record<'static> {
+        Record::Refused { origin, time: self.first, until: self.last, count: self.count }
     }
 }
 
@@ -105,16 +142,16 @@ mod tests {
     /// takes, in time or not. Returns how many were forwarded, and how many refused.
     fn offer(times_us: impl Iterator<Item = u64>) -> (u32, u32) {
         let timing = Timing::new(Duration::from_millis(50));
-        let (mut intake, mut queue) =
-            (Intake::default(), VecDeque::<(u64, Instant, Instant)>::new());
+        let (mut shedder, mut queue) =
+            (LoadShedder::default(), VecDeque::<(u64, Instant, Instant)>::new());
         let (mut free_at, mut forwarded, mut refused) = (Instant(0), 0, 0);
         for (sequence, now) in (0..).zip(times_us.map(|us| Instant(us * 1000))) {
             while let Some((ended, arrival, at)) = queue.pop_front_if(|(.., at)| *at <= now) {
                 let waited = Some(at.since(arrival)).filter(|&waited| waited < timing.cutoff());
                 forwarded += u32::from(waited.is_some());
-                intake.ended(at, &timing, ended, waited);
+                shedder.ended(at, ended, waited);
             }
-            if intake.admit(now, &timing, sequence, now + timing.cutoff()) {
+            if shedder.admit(now, &timing, sequence, now + timing.cutoff()) {
                 free_at = free_at.max(now) + Duration::from_micros(100);
                 queue.push_back((sequence, now, free_at));
             } else {
@@ -134,5 +171,12 @@ mod tests {
     fn bursts_that_overrun_the_deadline_bring_on_no_limit() {
         let bursts = (0..20).flat_map(|burst| (0..800).map(move |write| burst * 200_000 + write));
         assert_eq!(offer(bursts).1, 0);
+    }
+
+    #[test]
+    fn a_flood_of_forbidden_writes_gets_one_burst_and_then_the_steady_rate() {
+        let mut quota = ForbiddenQuota::default();
+        let logged = (0..50_000).filter(|tick| quota.admit(Instant(tick * 100_000))).count();
+        assert_eq!(logged, 1_000 + 5 * 100);
     }
 }

@@ -8,12 +8,17 @@
 //! A process that has died can't quote a nonce drawn after its successor was heard, so nothing
 //! from an earlier incarnation is accepted once a later one is known.
 
+mod clock;
+mod liveness;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::config::{CellId, Timing};
-use crate::liveness::Liveness;
-use crate::time::{Instant, drift};
+use self::clock::ClockBound;
+use self::liveness::Liveness;
+use crate::config::CellId;
+use crate::time::Instant;
+use crate::timing::Timing;
 use crate::wire::{self, Header, Message, Nonce, PROTOCOL_VERSION};
 
 /// The outbox is kept in pieces of about this size, one to a packet.
@@ -23,9 +28,12 @@ const PIECES_MAX: usize = 64;
 
 pub(crate) struct Link {
     pub(crate) name: String,
+    /// The protocol version in which the peer last connected.
+    pub(crate) version: u16,
     pub(crate) liveness: Liveness,
+    pub(crate) probes: Probes,
     /// Cells that have something to say, each at most once.
-    pub(crate) waiting: VecDeque<CellId>,
+    pub(crate) listed: VecDeque<CellId>,
     /// Messages that can't be derived from a cell's state.
     outbox: VecDeque<Vec<u8>>,
     /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
@@ -41,23 +49,24 @@ pub(crate) struct Link {
 struct Remote {
     nonce: Nonce,
     serial: u64,
-    stamp: Stamp,
+    clock: ClockBound,
 }
 
-/// The peer's clock read `theirs` no later than ours read `ours`.
-#[derive(Clone, Copy)]
-struct Stamp {
-    theirs: Instant,
-    ours: Instant,
+/// Attempts to connect to a silent peer, which its kernel answers even if its process has stopped.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Probes {
+    pub(crate) asked_at: Instant,
+    /// When the newest that got an answer was sent.
+    pub(crate) answered_at: Instant,
 }
 
 /// What a header means for the rest of its packet.
 #[derive(Default)]
-pub(crate) struct Verdict {
+pub(crate) struct Reception {
     /// An incarnation of the peer that has ended.
     pub(crate) ended: Option<u64>,
-    pub(crate) resynchronise: bool,
-    pub(crate) accept: bool,
+    pub(crate) starts_session: bool,
+    pub(crate) is_accepted: bool,
 }
 
 impl Link {
@@ -65,13 +74,15 @@ impl Link {
         Self {
             name: name.to_owned(),
             liveness: Liveness::default(),
-            waiting: VecDeque::new(),
+            version: PROTOCOL_VERSION,
+            probes: Probes::default(),
+            listed: VecDeque::new(),
             outbox: VecDeque::new(),
             urgent: true,
             sent_at: Instant::default(),
             serial: 0,
             position: 0,
-            nonce: Nonce { incarnation, epoch: 0 },
+            nonce: Nonce { incarnation, session: 0 },
             expected_position: 0,
             remote: None,
         }
@@ -83,30 +94,27 @@ impl Link {
 
     /// The earliest that the peer's clock can read when ours reads `ours`.
     pub(crate) fn on_their_clock(&self, ours: Instant) -> Instant {
-        self.remote.as_ref().map_or(Instant::default(), |remote| remote.stamp.convert(ours))
+        self.remote.as_ref().map_or(Instant::default(), |remote| remote.clock.convert(ours))
     }
 
-    pub(crate) fn receive(&mut self, now: Instant, timing: &Timing, header: &Header) -> Verdict {
-        let mut verdict = Verdict::default();
-        let mut stamp = Stamp { theirs: header.sent_at, ours: now };
+    pub(crate) fn receive(&mut self, now: Instant, timing: &Timing, header: &Header) -> Reception {
+        let mut reception = Reception::default();
+        let mut clock = ClockBound { theirs: header.sent_at, ours: now };
         match &self.remote {
             Some(remote) if remote.nonce.incarnation == header.from.incarnation => {
                 if header.serial <= remote.serial {
-                    return verdict;
+                    return reception;
                 }
-                // A packet that sat in a queue gives a true but loose bound.
-                if remote.stamp.convert(now) > stamp.theirs {
-                    stamp = remote.stamp;
-                }
+                clock = remote.clock.update(clock, timing.suspicion());
             }
             _ => {
-                verdict.ended = self.incarnation();
-                verdict.resynchronise = true;
+                reception.ended = self.incarnation();
+                reception.starts_session = true;
                 self.end_session();
             }
         }
         if self.remote.as_ref().is_none_or(|remote| remote.nonce != header.from) {
-            verdict.resynchronise = true;
+            reception.starts_session = true;
             self.position = 0;
             self.outbox.clear();
             self.urgent = true;
@@ -118,7 +126,7 @@ impl Link {
                 .remote
                 .as_ref()
                 .is_some_and(|remote| header.serial.wrapping_sub(remote.serial) == 1);
-        self.remote = Some(Remote { nonce: header.from, serial: header.serial, stamp });
+        self.remote = Some(Remote { nonce: header.from, serial: header.serial, clock });
 
         let addressed = header.to.is_some_and(|to| to.incarnation == self.nonce.incarnation);
         self.urgent |= !self.liveness.hears();
@@ -127,23 +135,42 @@ impl Link {
         if header.to == Some(self.nonce) {
             if header.position == self.expected_position && follows {
                 self.expected_position += 1;
-                verdict.accept = true;
+                reception.is_accepted = true;
             } else {
-                verdict.resynchronise = true;
+                reception.starts_session = true;
                 self.end_session();
             }
         }
-        verdict
+        reception
     }
 
     /// Refuses all further messages until the peer has resynchronised.
     pub(crate) fn end_session(&mut self) {
-        self.nonce.epoch += 1;
+        self.nonce.session += 1;
         self.expected_position = 0;
         self.urgent = true;
     }
 
+    /// Adds a message to the packet that is being written, if the peer can read it.
+    pub(crate) fn put(&self, out: &mut Vec<u8>, cell: CellId, message: &Message<'_>) {
+        if message.version() <= self.version {
+            wire::put_message(out, cell, message);
+        }
+    }
+
+    /// Posts the end of a request that the peer relayed in this `incarnation`. In a later one, the
+    /// same sequence is another station's request.
+    pub(crate) fn reply(&mut self, incarnation: u64, cell: CellId, message: &Message<'_>) {
+        if self.incarnation() == Some(incarnation) {
+            self.post(cell, message);
+        }
+    }
+
+    /// Has a message sent at once, if the peer can read it.
     pub(crate) fn post(&mut self, cell: CellId, message: &Message<'_>) {
+        if message.version() > self.version {
+            return;
+        }
         if self.outbox.back().is_none_or(|piece| piece.len() >= PIECE_BYTES) {
             if self.outbox.len() == PIECES_MAX {
                 // The peer sees the gap, and ends the session.
@@ -180,7 +207,7 @@ impl Link {
     pub(crate) fn start_packet(&mut self, now: Instant, out: &mut Vec<u8>) -> bool {
         self.serial += 1;
         let header = Header {
-            version: PROTOCOL_VERSION,
+            version: self.version,
             from: self.nonce,
             to: self.remote.as_ref().map(|remote| remote.nonce),
             serial: self.serial,
@@ -197,13 +224,6 @@ impl Link {
     }
 }
 
-impl Stamp {
-    fn convert(self, ours: Instant) -> Instant {
-        let (ahead, behind) = (ours.since(self.ours), self.ours.since(ours));
-        self.theirs + ahead - behind - drift(ahead + behind)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -215,7 +235,7 @@ mod tests {
     }
 
     fn accepts(to: &mut Link, header: Header) -> bool {
-        to.receive(Instant(0), &Timing::new(Duration::from_millis(50)), &header).accept
+        to.receive(Instant(0), &Timing::new(Duration::from_millis(50)), &header).is_accepted
     }
 
     #[test]

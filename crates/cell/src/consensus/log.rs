@@ -1,0 +1,171 @@
+//! The newest part of a cell's chain, in memory.
+
+use std::collections::VecDeque;
+
+use qgate_chain::{Hash, Outcome, Record, Summary, Write, WriteRef};
+
+use super::entries::{CHUNK_LEN, Entries, Entry};
+use crate::status::LogEnd;
+use crate::time::Instant;
+
+pub(crate) struct Log {
+    /// The index of the first entry. All before it is committed and sealed.
+    base: u64,
+    base_hash: Hash,
+    /// No write before `base` can be sent after this.
+    base_expires: Instant,
+    entries: Entries,
+    committed: Summary,
+    /// The terms that have records in memory, each with the index from which on it's known to hold.
+    terms: Vec<(u64, u64)>,
+    /// The end of the last record that something waits for. Nothing waits for outcomes.
+    urgent_len: u64,
+    sealed_len: u64,
+    /// Lengths that have been sealed, each with the time from which it may be freed.
+    sealed: VecDeque<(Instant, u64)>,
+}
+
+impl Log {
+    /// An empty log on top of sealed history, whose writes can't be sent after `expires`.
+    pub(super) fn new(base: Summary, expires: Instant) -> Self {
+        Self {
+            base: base.len(),
+            base_hash: base.head(),
+            base_expires: expires,
+            entries: Entries::default(),
+            terms: vec![(base.len(), base.term())],
+            sealed_len: base.len(),
+            urgent_len: base.len(),
+            committed: base,
+            sealed: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn base(&self) -> u64 {
+        self.base
+    }
+
+    /// How many records are in the cell's history.
+    pub(crate) fn sealed_len(&self) -> u64 {
+        self.sealed_len
+    }
+
+    pub(crate) fn len(&self) -> u64 {
+        self.base + self.entries.len() as u64
+    }
+
+    pub(crate) fn urgent_len(&self) -> u64 {
+        self.urgent_len
+    }
+
+    pub(crate) fn end(&self) -> LogEnd {
+        LogEnd { term: self.terms.last().map_or(0, |&(_, term)| term), len: self.len() }
+    }
+
+    pub(crate) fn committed(&self) -> &Summary {
+        &self.committed
+    }
+
+    pub(crate) fn head(&self) -> Hash {
+        self.hash_at(self.len()).expect("the end is in memory")
+    }
+
+    pub(crate) fn get(&self, index: u64) -> Option<Entry<'_>> {
+        self.entries.get(usize::try_from(index.checked_sub(self.base)?).ok()?)
+    }
+
+    /// The hash of the first `len` records, if that point is in memory.
+    pub(crate) fn hash_at(&self, len: u64) -> Option<Hash> {
+        if len == self.base {
+            return Some(self.base_hash);
+        }
+        Some(self.get(len.checked_sub(1)?)?.hash)
+    }
+
+    /// The entries from index `from` on, which must be in memory.
+    pub(crate) fn since(&self, from: u64) -> impl Iterator<Item = Entry<'_>> {
+        (from..).map_while(|index| self.get(index))
+    }
+
+    /// The write at `index`, if that is one and it's in memory.
+    pub(crate) fn write_at(&self, index: u64) -> Option<(WriteRef, Write<'_>)> {
+        let entry = self.get(index)?;
+        let Record::Write(write) = entry.record() else { return None };
+        Some((WriteRef { index, tag: entry.hash.tag() }, write))
+    }
+
+    /// Whether this very record is in memory.
+    pub(crate) fn contains(&self, write: WriteRef) -> bool {
+        self.get(write.index).is_some_and(|entry| entry.hash.tag() == write.tag)
+    }
+
+    /// When the node that appended the write at `index` can no longer send it.
+    pub(crate) fn expires_at(&self, index: u64) -> Instant {
+        self.get(index).map_or(self.base_expires, |entry| entry.expires)
+    }
+
+    /// The term in which the record at `index` was appended, if it's in memory.
+    pub(crate) fn term_at(&self, index: u64) -> Option<u64> {
+        self.terms.iter().rfind(|&&(from, _)| from <= index).map(|&(_, term)| term)
+    }
+
+    /// Whether the committed chain may yet need this outcome of `write`.
+    pub(crate) fn lacks<B: AsRef<[u8]>>(&self, write: WriteRef, outcome: &Outcome<B>) -> bool {
+        write.index >= self.committed.len()
+            || self.committed.is_open(write)
+            || outcome.is_final() && self.committed.is_in_doubt(write)
+    }
+
+    /// The fold of the whole log, committed or not.
+    pub(crate) fn tip(&self) -> Summary {
+        let mut tip = self.committed.clone();
+        self.since(tip.len()).for_each(|entry| tip.apply(&entry.record(), entry.hash));
+        tip
+    }
+
+    pub(super) fn push(&mut self, record: &Record<'_>, entry: Entry<'_>) {
+        if let Record::Term { term, .. } = *record {
+            self.terms.push((self.len(), term));
+        }
+        self.entries.push(entry);
+        if !matches!(record, Record::Outcomes(_)) {
+            self.urgent_len = self.len();
+        }
+    }
+
+    pub(super) fn truncate(&mut self, len: u64) {
+        assert!(len >= self.committed.len(), "a committed record is never truncated");
+        self.entries.truncate((len - self.base) as usize);
+        self.urgent_len = self.urgent_len.min(len);
+        // The first is the term of a committed record.
+        self.terms.truncate(self.terms.partition_point(|&(from, _)| from < len).max(1));
+    }
+
+    pub(super) fn commit(&mut self, len: u64) {
+        while self.committed.len() < len {
+            let place = (self.committed.len() - self.base) as usize;
+            let entry = self.entries.get(place).expect("only records in the log commit");
+            self.committed.apply(&entry.record(), entry.hash);
+        }
+    }
+
+    pub(super) fn mark_sealed(&mut self, len: u64, free_at: Instant) {
+        self.sealed_len = self.sealed_len.max(len.min(self.committed.len()));
+        self.sealed.push_back((free_at, self.sealed_len));
+    }
+
+    /// Frees what has been sealed for long enough. A write stays until it has an outcome, since a
+    /// new leader must know which controller it holds.
+    pub(super) fn free_sealed(&mut self, now: Instant) {
+        let first_open = self.committed.open().next().map_or(u64::MAX, |write| write.index);
+        let may_go = |&mut (free_at, len): &mut (Instant, u64)| free_at <= now && len <= first_open;
+        while let Some((_, len)) = self.sealed.pop_front_if(may_go) {
+            while self.base + CHUNK_LEN as u64 <= len {
+                self.base_hash = self.entries.pop_chunk();
+                self.base += CHUNK_LEN as u64;
+            }
+            let ended = self.terms.partition_point(|&(from, _)| from < self.base);
+            self.terms.drain(..ended.saturating_sub(1));
+        }
+    }
+}

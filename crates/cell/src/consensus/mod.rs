@@ -1,0 +1,315 @@
+//! One cell's replicated log, by a protocol of the Raft family.
+//!
+//! It knows nothing of stations or controllers. Its user proposes records with
+//! [`Consensus::propose`], reads [`Consensus::log`], and drains [`Consensus::poll_change`].
+//!
+//! Inputs only change state. [`Consensus::advance`] then works out the changes of role that follow.
+
+mod election;
+mod entries;
+mod log;
+mod recovery;
+mod replication;
+mod storage;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use qgate_chain::{Origin, Summary, Topic};
+
+pub(crate) use self::log::Log;
+use self::recovery::Recovery;
+use self::replication::{Downstream, Upstream};
+use self::storage::Storage;
+use crate::config::{CellId, PEERS, PeerId, PeerIndex, third};
+use crate::host::Host;
+use crate::journal::{PeerEpoch, Restored, Vote};
+use crate::report::Phase;
+use crate::status::{Health, RecoveryReport, Role, Status};
+use crate::time::Instant;
+use crate::wire::PROTOCOL_VERSION;
+
+/// How many of the latest terms' leaders are remembered.
+const LEADERS_MAX: usize = 8;
+
+pub(crate) struct Consensus {
+    cell: CellId,
+    name: String,
+    /// This node's place in the order of succession.
+    rank: u8,
+    peers: [Peer; 2],
+    state: State,
+    storage: Storage,
+    upstream: Option<Upstream>,
+    /// The latest terms that a peer was seen to lead.
+    leaders: VecDeque<(u64, PeerIndex)>,
+    /// Elections in a row that this node stood in and that ran out of time.
+    timeouts: u32,
+    recovered_at: Instant,
+    /// An operator has agreed to go on without records that may be lost.
+    accepts_loss: bool,
+    changes: VecDeque<Change>,
+}
+
+/// Something that the log's user must act on before it reads the log again.
+pub(crate) enum Change {
+    /// The records from this index on were removed. None of them was committed.
+    Truncated(u64),
+    /// This node has taken the lead, and has appended nothing but its term's first record.
+    Elected,
+    /// Something happened that the chain should tell.
+    Note(Topic, String),
+}
+
+enum State {
+    Recovering(Recovery),
+    Follower,
+    PreCandidate { since: Instant },
+    Candidate { until: Instant },
+    Leader(Box<Lead>),
+    Halted,
+}
+
+struct Lead {
+    /// The fold of the whole log.
+    tip: Summary,
+    /// The index of this term's first record.
+    first: u64,
+    /// When it last had a peer to make a quorum with.
+    quorum_at: Instant,
+    /// The peer that it's handing over to, and when it stops waiting. It appends nothing more.
+    successor: Option<(PeerIndex, Instant)>,
+}
+
+/// What this node knows of one peer in the current session.
+struct Peer {
+    id: PeerId,
+    status: Option<Status>,
+    /// The answer to its second round of recovery.
+    report: Option<RecoveryReport>,
+    downstream: Option<Downstream>,
+    /// How much of this leader's log it has flushed, in its current epoch.
+    acked: u64,
+}
+
+impl Consensus {
+    /// No write in `restored` can be sent for longer than `deadline_max` from now.
+    pub(crate) fn new(
+        host: &mut Host,
+        name: String,
+        rank: u8,
+        peers: [PeerId; 2],
+        restored: &Restored,
+        deadline_max: Duration,
+    ) -> Self {
+        let cell = CellId::of(&name);
+        let (storage, is_intact) = Storage::restore(cell, restored, host.instant() + deadline_max);
+        let mut consensus = Self {
+            cell,
+            name,
+            rank,
+            peers: peers.map(Peer::new),
+            state: State::Follower,
+            storage,
+            upstream: None,
+            leaders: VecDeque::new(),
+            timeouts: 0,
+            recovered_at: host.instant(),
+            accepts_loss: false,
+            changes: VecDeque::new(),
+        };
+        if !is_intact || restored.ballot.recovered_in != Some(host.identity.boot) {
+            consensus.begin_recovery(host, is_intact);
+        }
+        consensus
+    }
+
+    /// Works out the changes of role that follow from the current state.
+    pub(crate) fn advance(&mut self, host: &mut Host) {
+        self.advance_recovery(host);
+        self.advance_election(host);
+        self.choose_upstream(host);
+    }
+
+    pub(crate) fn poll_change(&mut self) -> Option<Change> {
+        self.changes.pop_front()
+    }
+
+    pub(crate) fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
+        self.peers[peer].status = Some(status);
+        self.heed_epochs(host, peer, &status);
+        if self.member(peer).is_some() {
+            self.observe_term(host, status.term);
+        }
+        if status.role.is_leader() && !self.leaders.contains(&(status.term, peer)) {
+            self.leaders.truncate(LEADERS_MAX - 1);
+            self.leaders.push_front((status.term, peer));
+        }
+    }
+
+    /// Forgets all that was said to and by a peer, at the start of a session.
+    pub(crate) fn resynchronise(&mut self, peer: PeerIndex) {
+        self.peers[peer] = Peer::new(self.peers[peer].id);
+        self.forget_upstream(peer);
+        self.recheck_recovery(peer);
+    }
+
+    /// Reaches `peer` over another link from now on. A new session must follow.
+    pub(crate) fn set_link(&mut self, peer: PeerIndex, link: PeerId) {
+        self.peers[peer].id = link;
+    }
+
+    pub(crate) fn status_for(&self, peer: PeerIndex, health: Health) -> Status {
+        let ballot = self.storage.ballot();
+        Status {
+            epoch: ballot.epoch,
+            term: ballot.term,
+            role: self.role_for(peer),
+            has_yours: self.peers[peer].status.is_some(),
+            your_epoch: self.flushed_epoch(peer),
+            thirds_epoch: match ballot.peer_epochs[third(peer)] {
+                PeerEpoch::Is(epoch) => Some(epoch),
+                PeerEpoch::Unknown | PeerEpoch::Revoked => None,
+            },
+            third_is_lost: self.flushed_epoch(third(peer)) == PeerEpoch::Revoked,
+            is_whole: ballot.is_whole,
+            report: self.peers[peer].report,
+            health,
+        }
+    }
+
+    pub(crate) fn log(&self) -> &Log {
+        self.storage.log()
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.storage.ballot().term
+    }
+
+    pub(crate) fn rank(&self) -> u8 {
+        self.rank
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        match self.state {
+            State::Recovering(_) => Phase::Recovering,
+            State::Halted => Phase::Halted,
+            _ => Phase::Active,
+        }
+    }
+
+    pub(crate) fn is_candidate(&self) -> bool {
+        matches!(self.state, State::Candidate { .. })
+    }
+
+    /// On the leader, the fold of its whole log, committed or not.
+    pub(crate) fn tip(&self) -> Option<&Summary> {
+        self.lead().map(|lead| &lead.tip)
+    }
+
+    /// On the leader, the index of its term's first record.
+    pub(crate) fn term_start(&self) -> Option<u64> {
+        self.lead().map(|lead| lead.first)
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.lead().is_some()
+    }
+
+    /// Whether this node takes proposals and relayed polls that were sent in `term`.
+    pub(crate) fn is_open_in(&self, term: u64) -> bool {
+        self.lead().is_some_and(|lead| lead.successor.is_none()) && term == self.term()
+    }
+
+    /// Whether this node leads, and has this record or a later one of the same process.
+    pub(crate) fn has_logged(&self, origin: Origin) -> bool {
+        self.tip().is_some_and(|tip| tip.has_reached(origin))
+    }
+
+    /// The peer that appended the record at `index`, if it's known to have been one.
+    pub(crate) fn appender_of(&self, index: u64) -> Option<PeerId> {
+        let term = self.log().term_at(index)?;
+        self.leaders.iter().find(|(led, _)| *led == term).map(|&(_, peer)| self.peer_id(peer))
+    }
+
+    /// Whether no change of role is under way, so that only traffic can change anything.
+    pub(crate) fn is_steady(&self, host: &Host) -> bool {
+        let has_leader = match &self.state {
+            State::Leader(lead) => lead.successor.is_none(),
+            State::Follower => self.leading_peer(host).is_some_and(|(peer, _)| {
+                self.member(peer).is_some_and(|it| it.role == Role::Leader { succeed_at: None })
+            }),
+            _ => false,
+        };
+        has_leader && self.storage.flushed_ballot() == self.storage.ballot()
+    }
+
+    /// The newest protocol and record format that both peers can read.
+    pub(crate) fn version(&self, host: &Host) -> u16 {
+        self.peers.iter().map(|peer| host.link(peer.id).version).fold(PROTOCOL_VERSION, u16::min)
+    }
+
+    pub(crate) fn peer_id(&self, peer: PeerIndex) -> PeerId {
+        self.peers[peer].id
+    }
+
+    pub(crate) fn peer_name<'a>(&self, host: &'a Host, peer: PeerIndex) -> &'a str {
+        &host.link(self.peer_id(peer)).name
+    }
+
+    pub(crate) fn is_alive(&self, host: &Host, peer: PeerIndex) -> bool {
+        host.link(self.peer_id(peer)).liveness.is_alive()
+    }
+
+    /// A peer's status, unless it comes from an epoch that this node doesn't accept.
+    pub(crate) fn known(&self, peer: PeerIndex) -> Option<&Status> {
+        let accepted = self.storage.ballot().peer_epochs[peer];
+        self.peers[peer].status.as_ref().filter(|status| accepted == PeerEpoch::Is(status.epoch))
+    }
+
+    /// The status of a peer whose votes and acknowledgements count.
+    pub(crate) fn member(&self, peer: PeerIndex) -> Option<&Status> {
+        self.known(peer).filter(|status| status.role.is_active())
+    }
+
+    /// The peers that count and can be reached.
+    pub(crate) fn present<'a>(
+        &'a self,
+        host: &'a Host,
+    ) -> impl Iterator<Item = (PeerIndex, &'a Status)> + Clone {
+        let alive = PEERS.into_iter().filter(|&peer| self.is_alive(host, peer));
+        alive.filter_map(|peer| Some((peer, self.member(peer)?)))
+    }
+
+    fn lead(&self) -> Option<&Lead> {
+        if let State::Leader(lead) = &self.state { Some(lead) } else { None }
+    }
+
+    fn role_for(&self, peer: PeerIndex) -> Role {
+        let end = self.log().end();
+        match &self.state {
+            State::Recovering(step) => step.role(),
+            State::Follower => Role::Follower { votes_for_you: self.has_cast(Vote::For(peer)) },
+            State::PreCandidate { .. } => Role::PreCandidate(end),
+            State::Candidate { .. } => Role::Candidate(end),
+            State::Leader(lead) => {
+                let is_successor = lead.successor.is_some_and(|(successor, _)| successor == peer);
+                Role::Leader { succeed_at: is_successor.then_some(end) }
+            }
+            State::Halted => Role::Halted,
+        }
+    }
+}
+
+impl State {
+    /// Whether the node takes records from a leader, or would if there were one.
+    fn follows(&self) -> bool {
+        matches!(self, Self::Follower | Self::PreCandidate { .. })
+    }
+}
+
+impl Peer {
+    fn new(id: PeerId) -> Self {
+        Self { id, status: None, report: None, downstream: None, acked: 0 }
+    }
+}

@@ -1,0 +1,376 @@
+//! Appending to the log, copying it, and the commit rule.
+//!
+//! The receiver drives the copy: it asks its upstream for everything after its own committed
+//! records, which every correct log begins with. So a leader never has to search for the point
+//! where two logs agree. Followers and recovering nodes copy in the same way.
+
+use std::time::Duration;
+
+use qgate_chain::{Record, Summary, WriteRef};
+
+use super::entries::Entry;
+use super::{Change, Consensus, State};
+use crate::config::{PEERS, PeerIndex};
+use crate::host::{Host, Priority};
+use crate::journal::Vote;
+use crate::request::Event;
+use crate::status::Role;
+use crate::time::{Instant, drift, micros};
+use crate::timing::{MEMORY, PATIENCE, RETRY_GAP};
+use crate::wire::{self, Append, AppendedRecord, Message, PacketError};
+
+/// The peer that this node copies from.
+pub(super) struct Upstream {
+    peer: PeerIndex,
+    term: u64,
+    /// When to send `Fetch`; never, once it has been sent.
+    fetch_at: Instant,
+    /// How much of this log is known to equal the upstream's.
+    matched: Option<u64>,
+    /// It has said that the next records are only in its history.
+    was_sealed: bool,
+    acked: u64,
+}
+
+/// A peer that copies from this node.
+pub(super) struct Downstream {
+    next: u64,
+    /// Whether it has had the hash that its copy must continue from.
+    has_started: bool,
+    /// The commit that it has been told.
+    committed: u64,
+}
+
+impl Consensus {
+    /// Appends `record`, whose encoding is `body`, as the leader. If it's a write, this process
+    /// won't send it after `expires`.
+    pub(crate) fn propose(
+        &mut self,
+        host: &mut Host,
+        record: &Record<'_>,
+        body: &[u8],
+        expires: Instant,
+    ) -> WriteRef {
+        let (index, hash) = (self.log().len(), self.log().head().link(body));
+        let State::Leader(lead) = &mut self.state else { panic!("only a leader appends") };
+        assert!(lead.successor.is_none(), "a handover has fixed the end of the log");
+        lead.tip.apply(record, hash);
+        self.storage.append(host, record, Entry { hash, expires, body });
+        WriteRef { index, tag: hash.tag() }
+    }
+
+    /// Appends a record that is no write, as the leader.
+    pub(crate) fn propose_record(&mut self, host: &mut Host, record: &Record<'_>) {
+        self.propose(host, record, &record.to_body(), Instant::default());
+    }
+
+    /// Whether this node must fetch history before it can acknowledge anything new.
+    pub(crate) fn lacks_history(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|upstream| upstream.was_sealed)
+    }
+
+    /// How many of this leader's records `peer` has yet to acknowledge.
+    pub(crate) fn lag(&self, peer: PeerIndex) -> u64 {
+        self.log().len() - self.peers[peer].acked
+    }
+
+    pub(crate) fn flush_started(&mut self, host: &mut Host) {
+        self.storage.flush_started(host);
+    }
+
+    pub(crate) fn flush_finished(&mut self, host: &mut Host) {
+        self.storage.flush_finished();
+        self.count_copies(host);
+    }
+
+    /// Sealed records stay in memory until their writes have expired, and for long enough that a
+    /// peer which has just fetched the history finds the records that follow it.
+    pub(crate) fn handle_sealed(&mut self, host: &Host, len: u64, deadline_max: Duration) {
+        self.storage.mark_sealed(len, host.instant() + 2 * PATIENCE.max(deadline_max));
+    }
+
+    pub(crate) fn free_sealed(&mut self, now: Instant) {
+        self.storage.free_sealed(now);
+    }
+
+    /// Moves the log onto history fetched from a peer, all of which is committed.
+    pub(crate) fn handle_installed(
+        &mut self,
+        host: &mut Host,
+        history: Summary,
+        deadline_max: Duration,
+    ) {
+        let committed = self.log().committed().len();
+        if history.len() <= committed {
+            return;
+        }
+        if self.log().hash_at(history.len()) == Some(history.head()) {
+            self.storage.commit(host, history.len());
+        } else {
+            if matches!(self.state, State::Candidate { .. } | State::Leader(_)) {
+                self.state = State::Follower;
+            }
+            self.observe_term(host, history.term());
+            self.truncate(host, committed);
+            let expires = host.instant() + deadline_max;
+            self.storage.restart_at(host, history, expires);
+        }
+        self.upstream = None;
+    }
+
+    pub(crate) fn handle_fetch(&mut self, peer: PeerIndex, term: u64, from: u64) {
+        if term == self.term() {
+            let next = from.min(self.log().len());
+            self.peers[peer].downstream =
+                Some(Downstream { next, has_started: false, committed: 0 });
+        }
+    }
+
+    pub(crate) fn handle_append(
+        &mut self,
+        host: &mut Host,
+        peer: PeerIndex,
+        append: &Append<'_>,
+    ) -> Result<(), PacketError> {
+        let Some(upstream) = upstream_for(&mut self.upstream, peer, append.term) else {
+            return Ok(());
+        };
+        let log = self.storage.log();
+        if append.from > log.len() || log.hash_at(append.from).is_some_and(|it| it != append.prev) {
+            if append.from <= log.committed().len() {
+                self.halt(host, peer, append.from.saturating_sub(1));
+            } else if upstream.matched.take().is_some() {
+                // Left over from an earlier request. Otherwise, a new one is on its way.
+                upstream.fetch_at = host.instant();
+            }
+            return Ok(());
+        }
+
+        let records = check_records(host.instant(), append)?;
+        let end = append.from + records.len() as u64;
+        upstream.matched = (end >= log.base()).then_some(end);
+        upstream.was_sealed = false;
+        for (index, (record, entry)) in (append.from..).zip(records) {
+            if index < self.log().len() {
+                if self.log().hash_at(index + 1).is_none_or(|known| known == entry.hash) {
+                    continue;
+                }
+                if index < self.log().committed().len() {
+                    self.halt(host, peer, index);
+                    return Ok(());
+                }
+                self.truncate(host, index);
+            }
+            self.storage.append(host, &record, entry);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_commit(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
+        let upstream = upstream_for(&mut self.upstream, peer, term);
+        if let Some(matched) = upstream.and_then(|upstream| upstream.matched) {
+            self.storage.commit(host, len.min(matched));
+        }
+    }
+
+    pub(crate) fn handle_fetched_is_sealed(&mut self, host: &mut Host, peer: PeerIndex) {
+        if let Some(upstream) = self.upstream.as_mut().filter(|upstream| upstream.peer == peer) {
+            upstream.fetch_at = host.instant() + RETRY_GAP;
+            upstream.was_sealed = true;
+            let from = self.peer_id(peer);
+            host.events.push_back(Event::FetchHistory { cell: self.cell, from });
+        }
+    }
+
+    pub(crate) fn handle_ack(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
+        if term == self.term() && self.member(peer).is_some() {
+            self.peers[peer].acked = self.peers[peer].acked.max(len.min(self.log().len()));
+            self.count_copies(host);
+        }
+    }
+
+    /// How soon this node has something about the log to tell `peer`.
+    pub(crate) fn priority(&self, now: Instant, peer: PeerIndex) -> Option<Priority> {
+        self.upstream_priority(now, peer).max(self.downstream_priority(peer))
+    }
+
+    /// Asks `peer` for records, or acknowledges them, if this node copies from it.
+    pub(crate) fn write_upstream(&mut self, now: Instant, peer: PeerIndex, out: &mut Vec<u8>) {
+        let Some(mut upstream) = self.upstream.take_if(|upstream| upstream.peer == peer) else {
+            return;
+        };
+        let term = upstream.term;
+        if upstream.fetch_at <= now {
+            upstream.fetch_at = Instant::NEVER;
+            let from = self.log().committed().len();
+            wire::put_message(out, self.cell, &Message::Fetch { term, from });
+        }
+        if let Some(len) = self.new_ack(&upstream) {
+            upstream.acked = len;
+            wire::put_message(out, self.cell, &Message::Ack { term, len });
+        }
+        self.upstream = Some(upstream);
+    }
+
+    /// Sends `peer` about `room` bytes of records, if it copies from this node.
+    pub(crate) fn write_downstream(
+        &mut self,
+        now: Instant,
+        peer: PeerIndex,
+        out: &mut Vec<u8>,
+        mut room: usize,
+    ) {
+        let Some(&Downstream { next: from, has_started, committed: told }) = self.served(peer)
+        else {
+            return;
+        };
+        let Some(prev) = self.log().hash_at(from) else {
+            self.peers[peer].downstream = None;
+            return wire::put_message(out, self.cell, &Message::Sealed);
+        };
+        let term = self.term();
+        let mut append = Append { term, from, prev, records: Vec::new(), last: prev.tag() };
+        for entry in self.log().since(from) {
+            let remaining_us = micros(entry.expires.since(now));
+            append.records.push(AppendedRecord { remaining_us, body: entry.body });
+            append.last = entry.hash.tag();
+            let Some(left) = room.checked_sub(entry.body.len() + 8) else { break };
+            room = left;
+        }
+        let next = from + append.records.len() as u64;
+        if next > from || !has_started {
+            wire::put_message(out, self.cell, &Message::Append(append));
+        }
+        let committed = self.log().committed().len().min(next);
+        if committed > told {
+            wire::put_message(out, self.cell, &Message::Commit { term, len: committed });
+        }
+        self.peers[peer].downstream = Some(Downstream { next, has_started: true, committed });
+    }
+
+    pub(super) fn choose_upstream(&mut self, host: &Host) {
+        let choice = match &self.state {
+            // The records would only pile up in memory.
+            _ if host.disk.is_full() => None,
+            State::Recovering(recovery) => recovery.source(),
+            state if state.follows() => {
+                // Asking the candidate along with the vote saves its first round trip as leader.
+                let follows = |peer: PeerIndex| {
+                    let status = self.member(peer).filter(|status| status.term == self.term())?;
+                    let is_choice = matches!(status.role, Role::Candidate(_))
+                        && self.storage.ballot().vote == Vote::For(peer);
+                    let leads = status.role.is_leader();
+                    (leads || is_choice).then_some((leads, peer))
+                };
+                PEERS.into_iter().filter_map(follows).max().map(|(_, peer)| (peer, self.term()))
+            }
+            _ => None,
+        };
+        if self.upstream.as_ref().map(|upstream| (upstream.peer, upstream.term)) != choice {
+            self.upstream = choice.map(|(peer, term)| Upstream {
+                peer,
+                term,
+                fetch_at: host.instant(),
+                matched: None,
+                was_sealed: false,
+                acked: 0,
+            });
+        }
+    }
+
+    pub(super) fn forget_upstream(&mut self, peer: PeerIndex) {
+        self.upstream.take_if(|upstream| upstream.peer == peer);
+    }
+
+    /// The commit rule: any two flushed copies, once they include a record of this term.
+    fn count_copies(&mut self, host: &mut Host) {
+        let Some(first) = self.term_start() else { return };
+        let mut copies = [self.storage.flushed_len(), self.peers[0].acked, self.peers[1].acked];
+        copies.sort_unstable();
+        if copies[1] > first {
+            self.storage.commit(host, copies[1]);
+        }
+    }
+
+    fn truncate(&mut self, host: &mut Host, len: u64) {
+        assert!(!self.is_leader(), "a leader only appends");
+        self.storage.truncate(host, len);
+        for downstream in self.peers.iter_mut().filter_map(|peer| peer.downstream.as_mut()) {
+            downstream.next = downstream.next.min(len);
+        }
+        self.changes.push_back(Change::Truncated(len));
+    }
+
+    fn upstream_priority(&self, now: Instant, peer: PeerIndex) -> Option<Priority> {
+        let upstream = self.upstream.as_ref().filter(|upstream| upstream.peer == peer)?;
+        if upstream.fetch_at <= now {
+            return Some(Priority::Urgent);
+        }
+        let is_awaited = upstream.acked < self.log().urgent_len();
+        self.new_ack(upstream).map(|_| if is_awaited { Priority::Urgent } else { Priority::Lazy })
+    }
+
+    fn downstream_priority(&self, peer: PeerIndex) -> Option<Priority> {
+        let (downstream, log) = (self.served(peer)?, self.log());
+        let untold = downstream.committed..log.committed().len();
+        // The previous leader waits for the first commit of a term to send its last writes.
+        let opens_term = self.term_start().is_some_and(|first| untold.contains(&first));
+        if !downstream.has_started || downstream.next < log.urgent_len() || opens_term {
+            Some(Priority::Urgent)
+        } else {
+            (downstream.next < log.len() || !untold.is_empty()).then_some(Priority::Lazy)
+        }
+    }
+
+    /// The peer's request for the log, if this node is one to copy from.
+    fn served(&self, peer: PeerIndex) -> Option<&Downstream> {
+        let serves = match self.known(peer)?.role {
+            Role::Copying => true,
+            role => role.is_active() && self.is_leader(),
+        };
+        self.peers[peer].downstream.as_ref().filter(|_| serves)
+    }
+
+    fn new_ack(&self, upstream: &Upstream) -> Option<u64> {
+        let len = upstream.matched?.min(self.storage.flushed_len());
+        let may_promise =
+            self.state.follows() && self.storage.flushed_ballot().term == upstream.term;
+        (may_promise && len > upstream.acked).then_some(len)
+    }
+
+    /// Stops for good rather than give up a committed record.
+    fn halt(&mut self, host: &mut Host, peer: PeerIndex, index: u64) {
+        self.state = State::Halted;
+        self.upstream = None;
+        host.events.push_back(Event::Halted { cell: self.cell, peer: self.peer_id(peer), index });
+        host.advance_at(host.instant());
+    }
+}
+
+/// Decodes and links a whole message before any of it enters the log.
+fn check_records<'a>(
+    now: Instant,
+    append: &Append<'a>,
+) -> Result<Vec<(Record<'a>, Entry<'a>)>, PacketError> {
+    let mut hash = append.prev;
+    let mut records = Vec::with_capacity(append.records.len());
+    for &AppendedRecord { remaining_us, body } in &append.records {
+        hash = hash.link(body);
+        // Time spent on the way only makes this later than the truth, which is the safe side.
+        let remaining = Duration::from_micros(remaining_us.into()).min(MEMORY);
+        let expires = now + remaining + drift(remaining);
+        records.push((Record::decode(body)?, Entry { hash, expires, body }));
+    }
+    if hash.tag() != append.last {
+        return Err(PacketError::Misbehaved("the records don't hash to what the peer has"));
+    }
+    Ok(records)
+}
+
+fn upstream_for(
+    upstream: &mut Option<Upstream>,
+    peer: PeerIndex,
+    term: u64,
+) -> Option<&mut Upstream> {
+    upstream.as_mut().filter(|upstream| (upstream.peer, upstream.term) == (peer, term))
+}

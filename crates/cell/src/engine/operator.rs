@@ -1,0 +1,69 @@
+//! What an operator sees, and the orders that one can give.
+
+use qgate_chain::Summary;
+
+use super::Engine;
+use crate::config::CellId;
+use crate::journal::Journal;
+use crate::link::Link;
+use crate::report::{CellStatus, DeclareError};
+use crate::time::Now;
+
+impl<J: Journal> Engine<J> {
+    /// This node's view of a cell.
+    pub fn cell_status(&self, cell: CellId) -> Option<CellStatus> {
+        Some(self.cells.get(cell)?.status(&self.host))
+    }
+
+    /// The fold of the records of a cell that this node knows to be committed.
+    pub fn committed(&self, cell: CellId) -> Option<&Summary> {
+        Some(self.cells.get(cell)?.consensus.log().committed())
+    }
+
+    /// Starts handing over every cell that this node leads, in order to shut down.
+    pub fn begin_leaving(&mut self, now: Now) {
+        self.set_time(now);
+        self.host.is_leaving = true;
+        self.cells.change_all(|_| {});
+    }
+
+    /// Whether stopping now would cost no write, outcome or answer.
+    pub fn is_drained(&self) -> bool {
+        let has_news = |link: &Link| link.liveness.is_alive() && link.is_urgent();
+        !self.host.links.iter().any(has_news)
+            && self.host.events.is_empty()
+            && self.cells.iter().all(|replica| replica.is_drained(&self.host))
+    }
+
+    /// Says whether [`Self::declare_lost`] would succeed, and changes nothing.
+    pub fn check_lost(
+        &self,
+        cell: CellId,
+        node: &str,
+        accept_loss: bool,
+    ) -> Result<(), DeclareError> {
+        let replica =
+            self.cells.get(cell).ok_or_else(|| DeclareError::NotAPeer(node.to_owned()))?;
+        replica.consensus.check_lost(&self.host, node, accept_loss).map(drop)
+    }
+
+    /// Accepts an operator's word that a peer is gone for good. Both survivors must be told.
+    pub fn declare_lost(
+        &mut self,
+        now: Now,
+        cell: CellId,
+        node: &str,
+        accept_loss: bool,
+    ) -> Result<(), DeclareError> {
+        self.control(now, cell, |it, host| it.consensus.declare_lost(host, node, accept_loss))
+            .unwrap_or_else(|| Err(DeclareError::NotAPeer(node.to_owned())))
+    }
+
+    /// Accepts an operator's word that a cell is to go on without what its two
+    /// [incomplete disks](CellStatus::incomplete_disks) held. One of those two nodes must be told.
+    /// Each node that is told puts a note in the chain, so tell all three.
+    pub fn accept_loss(&mut self, now: Now, cell: CellId) -> Result<(), DeclareError> {
+        self.control(now, cell, |replica, host| replica.consensus.accept_loss(host))
+            .unwrap_or(Err(DeclareError::NothingLost))
+    }
+}

@@ -1,0 +1,272 @@
+//! A cell's controllers: their queues and holds, and which of them this node should connect to.
+
+use std::ops::{Index, IndexMut, Range};
+use std::time::Duration;
+
+use qgate_chain::{Outcome, WriteRef};
+
+use super::holds::{Cause, Hold, Holds, is_unanswered};
+use super::queue::Queue;
+use super::reach::Reach;
+use super::relay::Route;
+use crate::config::{CellId, ControllerConfig, ControllerId, PEERS};
+use crate::consensus::{Consensus, Log};
+use crate::host::Host;
+use crate::report::Phase;
+use crate::request::Event;
+use crate::status::ControllerSet;
+use crate::time::{Instant, drift, micros};
+use crate::wire::UnansweredWrite;
+
+/// Indexed by *slot*. Slots are never reused, so that a number given out stays good.
+pub(crate) struct Controllers {
+    cell: CellId,
+    slots: Vec<Controller>,
+}
+
+pub(crate) struct Controller {
+    pub(super) config: ControllerConfig,
+    pub(super) queue: Queue,
+    pub(super) holds: Holds,
+    pub(super) reach: Reach,
+    pub(super) permits_out: u32,
+    /// Its place in the plant file, or none once it has been removed.
+    place: Option<usize>,
+    /// Whether this node should hold a connection to it.
+    is_wanted: bool,
+}
+
+impl Controllers {
+    pub(super) fn new(cell: CellId, configs: Vec<ControllerConfig>) -> Self {
+        let mut controllers = Self { cell, slots: Vec::new() };
+        controllers.configure(configs);
+        controllers
+    }
+
+    pub(crate) fn configure(&mut self, configs: Vec<ControllerConfig>) {
+        self.slots.iter_mut().for_each(|controller| controller.place = None);
+        for (place, config) in configs.into_iter().enumerate() {
+            let place = Some(place);
+            match self.slots.iter_mut().find(|known| known.config.name == config.name) {
+                Some(known) => (known.config, known.place) = (config, place),
+                None => self.slots.push(Controller {
+                    config,
+                    queue: Queue::default(),
+                    holds: Holds::default(),
+                    reach: Reach::default(),
+                    permits_out: 0,
+                    place,
+                    is_wanted: false,
+                }),
+            }
+        }
+    }
+
+    pub(crate) fn slot_of(&self, name: &str) -> Option<usize> {
+        self.slots.iter().position(|known| known.place.is_some() && known.config.name == name)
+    }
+
+    /// The longest deadline that any write of the cell has.
+    pub(crate) fn deadline_max(&self, host: &Host) -> Duration {
+        self.slots.iter().map(|it| it.config.deadline).fold(host.timing.deadline, Duration::max)
+    }
+
+    pub(crate) fn wants_line(&self, slot: usize) -> bool {
+        self.slots[slot].is_wanted
+    }
+
+    pub(crate) fn next_deadline(&self, slot: usize) -> Option<Instant> {
+        self.slots[slot].queue.next_deadline()
+    }
+
+    pub(crate) fn handle_reach(&mut self, slot: usize, is_connected: bool) {
+        self.slots[slot].reach.report(is_connected);
+    }
+
+    pub(crate) fn handle_path(&mut self, slot: usize, is_cut: bool) {
+        self.slots[slot].reach.report_path(is_cut);
+    }
+
+    /// Whether only traffic can change which connections are wanted.
+    pub(crate) fn are_steady(&self, is_leader: bool) -> bool {
+        self.slots.iter().all(|it| it.holds.is_empty() && (is_leader || !it.queue.has_writes()))
+    }
+
+    /// Tells the node which queues may have something new.
+    pub(crate) fn announce_work(&mut self, host: &mut Host) {
+        for (slot, controller) in self.slots.iter_mut().enumerate() {
+            if controller.queue.take_wakeup() {
+                host.events.push_back(Event::Attend(ControllerId { cell: self.cell, slot }));
+            }
+        }
+    }
+
+    /// Decides which controllers this node should be connected to.
+    pub(crate) fn choose_lines(&mut self, host: &mut Host, consensus: &Consensus, route: Route) {
+        let now = host.instant();
+        let has_quorum = consensus.present(host).next().is_some();
+        let all_are_alive = PEERS.into_iter().all(|peer| consensus.is_alive(host, peer));
+        let leader_lacks = leader_lacks(host, consensus);
+        for (slot, it) in self.slots.iter_mut().enumerate() {
+            let is_lacked = it.place.is_some_and(|place| leader_lacks.contains(place));
+            let is_on_trial = it.reach.advance_trial(now, is_lacked);
+            // A device may evict the old leader's connection for a new one, so one that is still
+            // there gets to finish its writes first.
+            let may_connect = it.is_wanted || !it.holds.is_contested(now, &it.config);
+            let is_needed = if consensus.is_leader() {
+                if has_quorum {
+                    it.reach.lead(now);
+                }
+                may_connect || !all_are_alive
+            } else {
+                let fails_over = consensus.is_candidate() && !all_are_alive;
+                let finishes = it.queue.has_writes() && may_connect;
+                let polls = route == Route::Direct
+                    && it.config.polls_without_leader
+                    && (it.is_wanted || it.queue.has_polls());
+                fails_over || finishes || polls || is_on_trial
+            };
+            let is_wanted = is_needed && it.place.is_some();
+            if !is_wanted {
+                it.reach.disconnect();
+            }
+            if std::mem::replace(&mut it.is_wanted, is_wanted) != is_wanted {
+                host.events.push_back(Event::Attend(ControllerId { cell: self.cell, slot }));
+            }
+        }
+    }
+
+    /// Whether this node might reach every controller that its leader does.
+    pub(crate) fn could_bridge(&self, host: &Host, consensus: &Consensus) -> bool {
+        let excused = leader_lacks(host, consensus);
+        let failed = self.slots.iter().filter(|it| it.reach.has_just_failed(host.instant()));
+        failed.filter_map(|it| it.place).all(|place| excused.contains(place))
+    }
+
+    pub(crate) fn unreached(&self, now: Instant) -> ControllerSet {
+        self.slots.iter().filter(|it| it.reach.has_failed(now)).filter_map(|it| it.place).collect()
+    }
+
+    pub(crate) fn unreached_names(&self, now: Instant) -> Vec<String> {
+        let unreached = self.slots.iter().filter(|it| it.reach.has_failed(now));
+        unreached.map(|controller| controller.config.name.clone()).collect()
+    }
+
+    /// The controllers that this node has connected to in the leader's stead.
+    pub(crate) fn reached(&self) -> ControllerSet {
+        self.slots
+            .iter()
+            .filter(|it| it.reach.has_passed_trial())
+            .filter_map(|it| it.place)
+            .collect()
+    }
+
+    pub(super) fn slots(&self) -> Range<usize> {
+        0..self.slots.len()
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Controller> {
+        self.slots.iter_mut()
+    }
+
+    pub(super) fn are_idle(&self) -> bool {
+        self.slots.iter().all(|it| !it.queue.has_writes() && !it.queue.has_polls())
+    }
+
+    pub(super) fn are_drained(&self) -> bool {
+        self.slots.iter().all(|it| !it.queue.has_writes() && it.permits_out == 0)
+    }
+
+    pub(super) fn wake_all(&mut self) {
+        self.slots.iter_mut().for_each(|controller| controller.queue.wake());
+    }
+
+    pub(super) fn clear_polls(&mut self) {
+        self.slots.iter_mut().for_each(|controller| controller.queue.clear_polls());
+    }
+
+    pub(super) fn shrink(&mut self) {
+        for controller in &mut self.slots {
+            controller.queue.shrink();
+            controller.holds.shrink();
+        }
+    }
+
+    /// Takes the outcome of the log's write at `index`.
+    pub(super) fn resolve(&mut self, log: &Log, index: u64, outcome: &Outcome<&[u8]>) {
+        if !is_unanswered(outcome) && !self.slots.iter().any(|it| it.holds.has_trouble()) {
+            return;
+        }
+        let logged = log.write_at(index);
+        for Controller { config, queue, holds, .. } in &mut self.slots {
+            holds.resolve(index, outcome);
+            match (logged.filter(|(_, write)| write.controller == config.name), outcome) {
+                (None, _) | (_, Outcome::Dropped(_)) => {}
+                (Some((at, write)), _) if is_unanswered(outcome) => {
+                    holds.mark_unanswered(at, write.unit)
+                }
+                (Some(_), _) => holds.handle_answered(index),
+            }
+            queue.wake();
+        }
+    }
+
+    pub(super) fn handle_unanswered(&mut self, host: &mut Host, told: UnansweredWrite<'_>) {
+        let Some(slot) = self.slot_of(told.controller) else { return };
+        let Controller { config, holds, .. } = &mut self.slots[slot];
+        if told.in_transit_us == 0 {
+            return holds.mark_unanswered(told.write, told.unit);
+        }
+        let (now, unit) = (host.instant(), Some(told.unit));
+        let remaining = Duration::from_micros(told.in_transit_us.into())
+            .min(config.deadline + config.transit_max);
+        let over_at = now + remaining + drift(remaining);
+        let expires = over_at - config.transit_max - config.timing().wire_margin();
+        holds.add(Hold { write: told.write, unit, expires, over_at, cause: Cause::StalledAtPeer });
+        host.advance_at(now);
+    }
+
+    /// The writes that the controllers haven't answered in time, for a peer.
+    pub(super) fn unanswered<'a>(
+        &'a self,
+        now: Instant,
+        log: &'a Log,
+    ) -> impl Iterator<Item = UnansweredWrite<'a>> {
+        let known = self.slots.iter().flat_map(move |Controller { config, holds, .. }| {
+            holds.to_tell().map(move |(write, unit, over_at)| {
+                let in_transit_us = micros(over_at.since(now));
+                UnansweredWrite { controller: &config.name, write, unit, in_transit_us }
+            })
+        });
+        // A peer that has restarted knows of these only that they are open.
+        let is_sealed = |write: &WriteRef| write.index < log.sealed_len();
+        let open = log.committed().open().take_while(is_sealed).filter_map(|write| {
+            let (_, record) = log.write_at(write.index)?;
+            let (controller, unit) = (record.controller, record.unit);
+            Some(UnansweredWrite { controller, write, unit, in_transit_us: 0 })
+        });
+        known.chain(open)
+    }
+}
+
+impl Index<usize> for Controllers {
+    type Output = Controller;
+
+    fn index(&self, slot: usize) -> &Controller {
+        &self.slots[slot]
+    }
+}
+
+impl IndexMut<usize> for Controllers {
+    fn index_mut(&mut self, slot: usize) -> &mut Controller {
+        &mut self.slots[slot]
+    }
+}
+
+/// The controllers that this follower's leader can't reach.
+fn leader_lacks(host: &Host, consensus: &Consensus) -> ControllerSet {
+    let follows = consensus.phase() == Phase::Active && !consensus.is_leader();
+    let leader = consensus.leading_peer(host).filter(|_| follows);
+    let status = leader.and_then(|(peer, _)| consensus.member(peer));
+    status.map(|status| status.health.unreached).unwrap_or_default()
+}

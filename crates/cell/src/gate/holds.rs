@@ -1,0 +1,207 @@
+//! Keeps one controller's writes in order across connections.
+//!
+//! A write that left in time can lie in a stalled link, and the controller checks no term. So an
+//! unresolved write on another connection *holds* all later writes, until one of these is true:
+//!
+//! 1. It was answered, acknowledged or never sent, or a handshake has proved its connection dead.
+//! 2. Its appender's process is silent, yet that machine's kernel has answered a probe since the
+//!    write expired. So neither the machine nor its cable has stalled.
+//! 3. The controller's `transit_max` has passed since the write's deadline.
+//!
+//! A write that was never answered may also lie unread in the device. The next one therefore waits
+//! until the device has answered a read.
+
+use qgate_chain::{Answer, Outcome, WriteRef};
+
+use crate::config::{ControllerConfig, PeerId};
+use crate::dispatch::{Dispatch, Supersedes};
+use crate::host::Host;
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Holds {
+    holds: Vec<Hold>,
+    /// The newest write that may lie unread in the device, with its unit id.
+    unanswered: Option<(WriteRef, u8)>,
+    /// The highest index that has ever been in `unanswered`.
+    unanswered_max: u64,
+    is_probe_due: bool,
+    has_asked_to_reconnect: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Hold {
+    pub(super) write: WriteRef,
+    /// Its unit id, if its record is in memory.
+    pub(super) unit: Option<u8>,
+    /// Its appender can't send it after this.
+    pub(super) expires: Instant,
+    /// By then it has arrived, or never will.
+    pub(super) over_at: Instant,
+    pub(super) cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    /// An earlier leader appended it, and hasn't said what became of it.
+    Inherited { appender: Option<PeerId> },
+    /// A peer sent it, and the controller didn't acknowledge it.
+    StalledAtPeer,
+    /// The same, from this process.
+    StalledHere,
+}
+
+impl Hold {
+    pub(super) fn new(
+        write: WriteRef,
+        unit: Option<u8>,
+        expires: Instant,
+        cause: Cause,
+        config: &ControllerConfig,
+    ) -> Self {
+        let over_at = expires + config.timing().wire_margin() + config.transit_max;
+        Self { write, unit, expires, over_at, cause }
+    }
+
+    fn is_stalled(&self) -> bool {
+        !matches!(self.cause, Cause::Inherited { .. })
+    }
+}
+
+impl Holds {
+    pub(super) fn is_empty(&self) -> bool {
+        self.holds.is_empty()
+    }
+
+    /// Whether any write is unresolved or unanswered.
+    pub(super) fn has_trouble(&self) -> bool {
+        !self.is_empty() || self.unanswered.is_some()
+    }
+
+    pub(super) fn holds_back(&self, write: WriteRef) -> bool {
+        self.holds.iter().any(|hold| hold.write.index < write.index)
+    }
+
+    /// Whether another node may still send a write, or its bytes be on a healthy wire.
+    pub(super) fn is_contested(&self, now: Instant, config: &ControllerConfig) -> bool {
+        self.holds.iter().any(|hold| now < hold.expires + config.timing().wire_margin())
+    }
+
+    pub(super) fn add(&mut self, hold: Hold) {
+        match self.holds.iter_mut().find(|known| known.write == hold.write) {
+            Some(known) if hold.is_stalled() && known.cause != Cause::StalledHere => *known = hold,
+            Some(_) => {}
+            None => {
+                self.holds.push(hold);
+                self.has_asked_to_reconnect = false;
+            }
+        }
+    }
+
+    /// Notes that a write which is no longer in transit has had no answer.
+    pub(super) fn mark_unanswered(&mut self, write: WriteRef, unit: u8) {
+        if write.index > self.unanswered_max {
+            self.unanswered_max = write.index;
+            self.unanswered = Some((write, unit));
+            self.is_probe_due = true;
+        }
+    }
+
+    /// A new leader has a new connection, on which the device has answered nothing.
+    pub(super) fn handle_elected(&mut self) {
+        self.is_probe_due = self.unanswered.is_some();
+    }
+
+    /// Takes the outcome of the log's write at `index`, which may be another controller's.
+    pub(super) fn resolve(&mut self, index: u64, outcome: &Outcome<&[u8]>) {
+        // The node that calls a write in doubt may not have heard that its path had stalled.
+        let ends = |hold: &mut Hold| {
+            hold.write.index == index && (outcome.is_final() || !hold.is_stalled())
+        };
+        let ended: Vec<_> = self.holds.extract_if(.., ends).collect();
+        if is_unanswered(outcome) {
+            ended.iter().for_each(|hold| self.require_probe(hold));
+        }
+    }
+
+    /// Notes that the device has answered the write at `index`. Its sender had resolved all
+    /// earlier ones.
+    pub(super) fn handle_answered(&mut self, index: u64) {
+        self.holds.retain(|hold| hold.cause != Cause::StalledAtPeer || hold.write.index > index);
+        if self.unanswered.take_if(|(write, _)| write.index <= index).is_some() {
+            self.is_probe_due = false;
+        }
+    }
+
+    pub(super) fn handle_truncated(&mut self, len: u64) {
+        self.holds.retain(|hold| hold.write.index < len || hold.is_stalled());
+    }
+
+    /// Ends the holds whose connections a handshake has proved dead, and returns them.
+    pub(super) fn handle_handshake(&mut self, began_at: Instant, proof: Supersedes) -> Vec<Hold> {
+        let is_own = |hold: &Hold| hold.cause == Cause::StalledHere;
+        // Until its last write has expired, an old leader may connect again and send it.
+        let counts_for_all = proof == Supersedes::AllConnections
+            && self.holds.iter().all(|hold| is_own(hold) || hold.expires <= began_at);
+        self.end_where(|hold| counts_for_all || is_own(hold))
+    }
+
+    /// Ends the holds that time or a probe has settled, and returns them.
+    pub(super) fn advance(&mut self, host: &mut Host, config: &ControllerConfig) -> Vec<Hold> {
+        let margin = config.timing().wire_margin();
+        self.end_where(|hold| {
+            let has_stopped = match hold.cause {
+                _ if config.transit_max.is_zero() => false,
+                Cause::Inherited { appender: Some(peer) } => host.has_stopped(peer, hold.expires),
+                _ => false,
+            };
+            host.has_come(hold.expires)
+                && host.has_come(hold.expires + margin)
+                && (has_stopped || host.has_come(hold.over_at))
+        })
+    }
+
+    /// What the connection must do before it takes another write.
+    pub(super) fn next_dispatch(&mut self, now: Instant) -> Option<Dispatch> {
+        if std::mem::take(&mut self.is_probe_due)
+            && let Some((_, unit)) = self.unanswered
+        {
+            return Some(Dispatch::Probe { unit });
+        }
+        let mut of_peers = self.holds.iter().filter(|hold| hold.cause != Cause::StalledHere);
+        let would_count = of_peers.clone().next().is_some() && of_peers.all(|it| it.expires <= now);
+        (would_count && !std::mem::replace(&mut self.has_asked_to_reconnect, true))
+            .then_some(Dispatch::Reconnect)
+    }
+
+    /// The writes that peers must know of, each with its unit id and when it's out of transit.
+    pub(super) fn to_tell(&self) -> impl Iterator<Item = (WriteRef, u8, Instant)> {
+        let stalled = self.holds.iter().filter(|hold| hold.is_stalled());
+        let stalled = stalled.filter_map(|hold| Some((hold.write, hold.unit?, hold.over_at)));
+        stalled.chain(self.unanswered.map(|(write, unit)| (write, unit, Instant::default())))
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.holds.shrink_to_fit();
+    }
+
+    fn end_where(&mut self, mut ends: impl FnMut(&Hold) -> bool) -> Vec<Hold> {
+        let ended: Vec<_> = self.holds.extract_if(.., |hold| ends(hold)).collect();
+        ended.iter().for_each(|hold| self.require_probe(hold));
+        ended
+    }
+
+    /// The write may have arrived only now, so an earlier probe doesn't count.
+    fn require_probe(&mut self, ended: &Hold) {
+        if let Some(unit) = ended.unit {
+            self.unanswered_max = self.unanswered_max.max(ended.write.index);
+            self.unanswered = self.unanswered.max(Some((ended.write, unit)));
+        }
+        self.is_probe_due = self.unanswered.is_some();
+    }
+}
+
+/// Whether a write with this outcome may be lying unread in its controller.
+pub(super) fn is_unanswered<B>(outcome: &Outcome<B>) -> bool {
+    matches!(outcome, Outcome::Forwarded { answer: Answer::Unknown, .. } | Outcome::InDoubt)
+}

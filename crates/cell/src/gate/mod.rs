@@ -1,0 +1,300 @@
+//! One cell's requests, from the stations to the controllers and back.
+//!
+//! The gate has two sides. On the node where a request arrives, [`stations`] hands it to the
+//! [`Relay`], which takes it to the leader. On the leader, [`writes`] and [`polls`] put it in its
+//! controller's [`Queue`](queue::Queue), and send the result back.
+//!
+//! The gate proposes records to [`Consensus`] and reads its log, and changes nothing else of it.
+
+mod admission;
+mod controllers;
+mod holds;
+mod outcomes;
+mod polls;
+mod queue;
+mod reach;
+mod relay;
+mod resends;
+mod service_time;
+mod stations;
+mod writes;
+
+use std::collections::VecDeque;
+
+use qgate_chain::{Origin, Outcome, Record};
+
+pub(crate) use self::controllers::Controllers;
+use self::outcomes::KnownOutcomes;
+use self::relay::Relay;
+pub(crate) use self::relay::Route;
+use self::resends::Resends;
+pub(crate) use self::stations::Access;
+use self::writes::DeferredReply;
+use crate::config::{CellId, ControllerConfig, PEERS, PeerIndex, third};
+use crate::consensus::{Consensus, Log};
+use crate::host::{Host, Priority};
+use crate::report::Counters;
+use crate::time::Instant;
+use crate::wire::{Message, PacketError};
+
+pub(crate) struct Gate {
+    cell: CellId,
+    relay: Relay,
+    resends: Resends,
+    controllers: Controllers,
+    outcomes: KnownOutcomes,
+    /// Ends of writes that their stations may hear only once the records have committed.
+    deferred: VecDeque<DeferredReply>,
+    /// How many committed records have been acted on.
+    applied: u64,
+    /// The last two terms that this process led. It counts what is committed in them.
+    terms_led: [u64; 2],
+    /// What this node did as a leader. The relay counts the rest.
+    counters: Counters,
+}
+
+impl Gate {
+    pub(crate) fn new(
+        cell: CellId,
+        now: Instant,
+        controllers: Vec<ControllerConfig>,
+        first_sequence: u64,
+    ) -> Self {
+        Self {
+            cell,
+            relay: Relay::new(cell, now, first_sequence),
+            resends: Resends::default(),
+            controllers: Controllers::new(cell, controllers),
+            outcomes: KnownOutcomes::default(),
+            deferred: VecDeque::new(),
+            applied: 0,
+            terms_led: [u64::MAX; 2],
+            counters: Counters::default(),
+        }
+    }
+
+    pub(crate) fn controllers(&self) -> &Controllers {
+        &self.controllers
+    }
+
+    pub(crate) fn controllers_mut(&mut self) -> &mut Controllers {
+        &mut self.controllers
+    }
+
+    pub(crate) fn route(&self) -> Route {
+        self.relay.route()
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        let Counters { forwarded, in_doubt, late, overtaken, .. } = self.counters;
+        Counters { forwarded, in_doubt, late, overtaken, ..self.relay.counters() }
+    }
+
+    /// Takes one of the messages that aren't consensus's.
+    pub(crate) fn handle_message(
+        &mut self,
+        host: &mut Host,
+        consensus: &mut Consensus,
+        peer: PeerIndex,
+        message: Message<'_>,
+    ) -> Result<(), PacketError> {
+        let from = consensus.peer_id(peer);
+        match message {
+            Message::Propose(proposal) => {
+                self.log_proposal(host, consensus, Some(from), proposal)?
+            }
+            Message::Poll(poll) => self.handle_relayed_poll(host, consensus, from, poll),
+            Message::WriteReply { sequence, write, outcome } => {
+                // Kept in case the sender dies before the outcome is committed.
+                if let Some(write) = write {
+                    let is_from_leader = self.route().term_at(peer).is_some();
+                    self.learn(consensus.log(), write, outcome, !is_from_leader);
+                }
+                self.relay.end_write(host, sequence, outcome);
+            }
+            Message::PollReply { term, sequence, answer } => {
+                self.relay.end_poll(host, term, sequence, answer);
+            }
+            Message::Outcome { write, outcome } => {
+                self.learn(consensus.log(), write, outcome, true)
+            }
+            Message::Reported { sequence } => {
+                let incarnation = host.link(from).incarnation().expect("it has been heard");
+                self.resends.handle_reported(peer, Origin { incarnation, sequence });
+            }
+            Message::Unreported(write) => self.resends.handle_unreported(host.instant(), write)?,
+            Message::Unanswered(write) => self.controllers.handle_unanswered(host, write),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Acts on the records that have entered the log or been committed since the last call.
+    pub(crate) fn follow_log(&mut self, host: &mut Host, log: &Log) {
+        self.resends.follow_log(log);
+        let (from, committed) = (self.applied.max(log.base()), log.committed().len());
+        if std::mem::replace(&mut self.applied, committed) == committed {
+            return;
+        }
+        for (index, entry) in (from..committed).zip(log.since(from)) {
+            let record = entry.record();
+            if self.terms_led.iter().any(|&term| log.term_at(index) == Some(term)) {
+                self.count(&record);
+            }
+            match record {
+                Record::Outcomes(list) => {
+                    list.for_each(|(write, outcome)| self.apply_outcome(host, log, write, outcome));
+                }
+                record => self.relay.handle_committed(host, index, &record),
+            }
+        }
+        self.controllers.wake_all();
+        self.send_deferred(host, committed);
+    }
+
+    /// Finds where requests go now.
+    pub(crate) fn choose_route(&mut self, host: &mut Host, consensus: &Consensus) {
+        let old = self.route();
+        let new = match (consensus.leading_peer(host), old) {
+            _ if consensus.is_leader() => Route::Leader { peer: None, term: consensus.term() },
+            (Some((peer, term)), _) => Route::Leader { peer: Some(peer), term },
+            (None, Route::Leader { .. }) => Route::Waiting { since: host.instant() },
+            // No sooner, since a second connection can cost a device its first.
+            (None, Route::Waiting { since }) if since + host.timing.deadline > host.instant() => {
+                old
+            }
+            (None, _) => Route::Direct,
+        };
+        if new != old {
+            self.reroute(new);
+            PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+        }
+    }
+
+    /// Starts a new session with a peer, which has forgotten all that it was told.
+    pub(crate) fn resynchronise(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        peer: PeerIndex,
+    ) {
+        if self.route().term_at(peer).is_some() {
+            self.reroute(Route::Waiting { since: host.instant() });
+        }
+        self.relay.report_again(peer);
+        self.brief(host, consensus, peer);
+    }
+
+    /// Notes that a peer's process has fallen silent or been replaced.
+    pub(crate) fn handle_peer_lost(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        peer: PeerIndex,
+        incarnation: u64,
+    ) {
+        self.resends.handle_lost(host.instant(), consensus.log(), peer, incarnation);
+        self.brief(host, consensus, third(peer));
+    }
+
+    /// Deals with all that has run out of time.
+    pub(crate) fn sweep(&mut self, host: &mut Host, consensus: &Consensus) {
+        let (now, log) = (host.instant(), consensus.log());
+        for slot in self.controllers.slots() {
+            self.expire(host, consensus, slot);
+        }
+        self.controllers.wake_all();
+        self.relay.sweep(host, log.committed());
+        let is_running = |incarnation| {
+            let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));
+            links.any(|link| link.liveness.is_alive() && link.incarnation() == Some(incarnation))
+        };
+        self.resends.sweep(now, is_running);
+        for write in self.outcomes.take_due_doubts(now) {
+            self.learn(log, write, Outcome::InDoubt, true);
+        }
+    }
+
+    /// Does what takes time in proportion to what is remembered, and gives back the room that a
+    /// flood took.
+    pub(crate) fn tidy(&mut self, host: &mut Host, log: &Log) {
+        self.outcomes.tidy(log);
+        self.controllers.shrink();
+        self.relay.report_replies(host);
+        queue::shrink(&mut self.deferred);
+        queue::shrink(&mut host.events);
+    }
+
+    /// How soon this node has something of the gate's to tell `peer`.
+    pub(crate) fn priority(&self, peer: PeerIndex) -> Option<Priority> {
+        let has_news = || self.outcomes.has_untold() || self.relay.has_outgoing();
+        if self.route().term_at(peer).is_some() && has_news() {
+            return Some(Priority::Urgent);
+        }
+        self.relay.has_report_for(peer).then_some(Priority::Lazy)
+    }
+
+    /// Writes the next of what `peer` hasn't been told, until `out` has grown to about `limit`.
+    pub(crate) fn write_to(
+        &mut self,
+        host: &Host,
+        consensus: &Consensus,
+        peer: PeerIndex,
+        out: &mut Vec<u8>,
+        limit: usize,
+    ) {
+        let link = host.link(consensus.peer_id(peer));
+        if let Some(sequence) = self.relay.take_report_for(peer) {
+            link.put(out, self.cell, &Message::Reported { sequence });
+        }
+        if let Some(term) = self.route().term_at(peer) {
+            self.outcomes.write_untold(link, self.cell, out);
+            self.write_requests(host, link, term, out, limit);
+        }
+    }
+
+    /// Whether it holds no request that could run out of time.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.relay.is_idle() && !self.resends.has_waiting() && self.controllers.are_idle()
+    }
+
+    /// Whether it has no write to send and no reply to give.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.relay.is_idle()
+            && !self.resends.has_waiting()
+            && self.deferred.is_empty()
+            && self.controllers.are_drained()
+    }
+
+    /// Whether it knows an outcome that the leader's log may lack.
+    pub(crate) fn has_untold_outcomes(&self) -> bool {
+        self.outcomes.has_untold()
+    }
+
+    fn count(&mut self, record: &Record<'_>) {
+        match *record {
+            Record::Outcomes(list) => {
+                self.counters.in_doubt += list.filter(|(_, it)| !it.is_final()).count() as u64;
+            }
+            Record::Late { overtaken, .. } => self.counters.overtaken += u64::from(overtaken),
+            _ => {}
+        }
+    }
+
+    fn reroute(&mut self, route: Route) {
+        // Their senders relay them again, and would ignore answers from here.
+        self.controllers.clear_polls();
+        self.relay.reroute(route);
+        self.outcomes.tell_all();
+    }
+
+    /// Tells a peer about the writes that went wrong lately. It may have been away, and may be
+    /// the next to lead or to get a resend.
+    fn brief(&self, host: &mut Host, consensus: &Consensus, peer: PeerIndex) {
+        let now = host.instant();
+        let link = host.link_mut(consensus.peer_id(peer));
+        let unreported = self.resends.unreported(now).map(Message::Unreported);
+        let unanswered = self.controllers.unanswered(now, consensus.log()).map(Message::Unanswered);
+        unreported.chain(unanswered).for_each(|message| link.post(self.cell, &message));
+    }
+}

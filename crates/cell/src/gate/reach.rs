@@ -1,0 +1,92 @@
+//! What a node knows about its own path to one controller.
+//!
+//! Every node checks its path, but only the leader is connected. When the leader can't reach a
+//! controller, its followers try to connect for a moment, to see whether one of them should lead.
+
+use crate::time::Instant;
+use crate::timing::{MEMORY, PATIENCE, RETRY_GAP};
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// What the connection last reported, for as long as it's wanted.
+    is_connected: Option<bool>,
+    /// When this node last led without reaching the controller.
+    failed_at: Option<Instant>,
+    /// The node's own check of the path has failed.
+    is_path_cut: bool,
+    trial: Trial,
+}
+
+/// A follower's attempt to reach a controller that its leader can't.
+#[derive(Clone, Copy, Default)]
+enum Trial {
+    #[default]
+    Idle,
+    Trying {
+        until: Instant,
+    },
+    /// The device may take only one connection, and the leader must be able to get it.
+    Resting {
+        until: Instant,
+        succeeded: bool,
+    },
+}
+
+impl Reach {
+    pub(super) fn report(&mut self, is_connected: bool) {
+        self.is_connected = Some(is_connected);
+        if is_connected {
+            self.failed_at = None;
+        }
+    }
+
+    pub(super) fn report_path(&mut self, is_cut: bool) {
+        // A failure that the path explains is over when the path is back.
+        if std::mem::replace(&mut self.is_path_cut, is_cut) && !is_cut {
+            self.failed_at = None;
+        }
+    }
+
+    pub(super) fn disconnect(&mut self) {
+        self.is_connected = None;
+    }
+
+    pub(super) fn is_down(&self) -> bool {
+        self.is_connected == Some(false)
+    }
+
+    /// Notes that this node leads and has a peer. One that is cut off from everything learns
+    /// nothing about its path to a controller.
+    pub(super) fn lead(&mut self, now: Instant) {
+        if self.is_down() {
+            self.failed_at = Some(now);
+        }
+    }
+
+    /// Whether a failure still counts against giving this node the lead.
+    pub(super) fn has_failed(&self, now: Instant) -> bool {
+        self.is_path_cut || self.failed_at.is_some_and(|at| now.since(at) < MEMORY)
+    }
+
+    /// The same where this node alone links the other two. It then gets another chance sooner.
+    pub(super) fn has_just_failed(&self, now: Instant) -> bool {
+        self.is_path_cut || self.failed_at.is_some_and(|at| now.since(at) <= 3 * RETRY_GAP)
+    }
+
+    pub(super) fn has_passed_trial(&self) -> bool {
+        matches!(self.trial, Trial::Resting { succeeded: true, .. })
+    }
+
+    /// Says whether to hold a connection, for the sake of a leader that may lack one.
+    pub(super) fn advance_trial(&mut self, now: Instant, leader_lacks: bool) -> bool {
+        let succeeded = self.is_connected == Some(true);
+        self.trial = match self.trial {
+            Trial::Resting { until, .. } if now < until => self.trial,
+            _ if !leader_lacks => Trial::Idle,
+            Trial::Trying { until } if now < until && !succeeded => self.trial,
+            Trial::Trying { .. } => Trial::Resting { until: now + RETRY_GAP, succeeded },
+            Trial::Idle | Trial::Resting { .. } => Trial::Trying { until: now + 2 * PATIENCE },
+        };
+        matches!(self.trial, Trial::Trying { .. })
+    }
+}

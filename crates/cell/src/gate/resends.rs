@@ -1,0 +1,285 @@
+//! Recognises a station's resend of a write whose answer was lost with a node.
+//!
+//! On a healthy cell every frame is a new command, and nothing is kept here. A node tells its peers
+//! how far it has handed replies to its stations. When it's lost, its writes beyond that mark are
+//! *unreported*, and only these can be resent.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
+use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
+
+use super::relay::Route;
+use super::stations::Access;
+use crate::config::{ControllerConfig, PeerIndex};
+use crate::consensus::Log;
+use crate::request::Request;
+use crate::time::{Instant, micros};
+use crate::timing::RESEND_WINDOW;
+use crate::wire::{PacketError, UnreportedWrite};
+
+/// More than a cell has in flight. Past it, the oldest are forgotten.
+const UNREPORTED_MAX: usize = 1024;
+/// Past this many waiting requests, a frame that may be a resend is a new attempt.
+const WAITING_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Resends {
+    /// The first write of each peer whose reply may not have been handed over.
+    marks: [Option<Origin>; 2],
+    /// The marks of the lost nodes, each with when its writes can no longer be resent.
+    losses: Vec<(Origin, Instant)>,
+    unreported: VecDeque<Unreported>,
+    /// How much of the log has been searched for unreported writes and their outcomes.
+    searched: u64,
+    /// Frames that may be resends, and the requests behind them on their connections.
+    waiting: Vec<Waiting>,
+}
+
+struct Unreported {
+    write: WriteRef,
+    body: Box<[u8]>,
+    state: State,
+    until: Instant,
+}
+
+#[derive(PartialEq)]
+enum State {
+    Open,
+    Answered(Box<[u8]>),
+    /// Its answer went to a resend on this connection of this node.
+    ResentOn(u64),
+    /// There is no answer to give.
+    Closed,
+}
+
+/// A request that is kept back until it's known whether it, or one before it, is a resend.
+pub(super) struct Waiting {
+    pub(super) access: Access,
+    request: Request<'static>,
+    pdu: Box<[u8]>,
+}
+
+pub(super) enum Screening {
+    New,
+    Wait,
+    Resend { of: u64, answer: Box<[u8]> },
+}
+
+impl Resends {
+    pub(super) fn handle_reported(&mut self, peer: PeerIndex, mark: Origin) {
+        self.marks[peer] = Some(mark);
+    }
+
+    /// Finds the unreported writes of a peer's process that has been lost.
+    pub(super) fn handle_lost(&mut self, now: Instant, log: &Log, peer: PeerIndex, process: u64) {
+        let Some(mark) = self.marks[peer].filter(|mark| mark.incarnation == process) else {
+            return;
+        };
+        let committed = log.committed();
+        let mut from = committed.len();
+        if committed.has_reached(mark) {
+            let is_reported = |origin: Origin| {
+                origin.incarnation == mark.incarnation && origin.sequence < mark.sequence
+            };
+            let origin_at = |index| log.get(index).and_then(|entry| entry.record().origin());
+            while from > log.base() && !origin_at(from - 1).is_some_and(is_reported) {
+                from -= 1;
+            }
+        }
+        self.losses.push((mark, now + RESEND_WINDOW));
+        self.searched = self.searched.min(from);
+        self.follow_log(log);
+    }
+
+    /// Takes a peer's word of an unreported write, which this node's log may lack.
+    pub(super) fn handle_unreported(
+        &mut self,
+        now: Instant,
+        told: UnreportedWrite<'_>,
+    ) -> Result<(), PacketError> {
+        let Record::Write(_) = Record::decode(told.body)? else {
+            return Err(PacketError::Misbehaved("only a write can be unreported"));
+        };
+        let remaining = Duration::from_micros(told.remaining_us.into()).min(RESEND_WINDOW);
+        let known = self.remember(told.write, told.body, now + remaining);
+        if let (State::Open, Some(answer)) = (&known.state, told.answer) {
+            known.state = State::Answered(answer.into());
+        }
+        self.searched = self.searched.min(told.write.index);
+        Ok(())
+    }
+
+    /// The writes that may yet be resent, for a peer.
+    pub(super) fn unreported(&self, now: Instant) -> impl Iterator<Item = UnreportedWrite<'_>> {
+        self.unreported.iter().filter_map(move |Unreported { write, body, state, until }| {
+            let answer = match state {
+                State::Open => None,
+                State::Answered(answer) => Some(&**answer),
+                State::ResentOn(_) | State::Closed => return None,
+            };
+            let remaining_us = micros(until.since(now));
+            Some(UnreportedWrite { write: *write, body, answer, remaining_us })
+        })
+    }
+
+    /// Looks through the log's new records, while there is anything to look for.
+    pub(super) fn follow_log(&mut self, log: &Log) {
+        let from = std::mem::replace(&mut self.searched, log.len()).max(log.base());
+        if self.losses.is_empty() && self.unreported.is_empty() {
+            return;
+        }
+        for (index, entry) in (from..).zip(log.since(from)) {
+            match entry.record() {
+                Record::Write(write) => {
+                    if let Some(until) = self.resendable_until(&write) {
+                        self.remember(WriteRef { index, tag: entry.hash.tag() }, entry.body, until);
+                    }
+                }
+                Record::Outcomes(list) => list.for_each(|(of, it)| self.settle(log, of, Some(it))),
+                Record::Resend { of, .. } => self.settle(log, of, None),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn handle_truncated(&mut self, len: u64) {
+        self.searched = self.searched.min(len);
+        self.unreported.retain(|it| it.write.index < len || it.state != State::Open);
+    }
+
+    /// Forgets what can no longer be resent. A lost process that `is_running` again replies to
+    /// its later writes itself.
+    pub(super) fn sweep(&mut self, now: Instant, is_running: impl Fn(u64) -> bool) {
+        self.losses.retain(|&(mark, until)| now < until && !is_running(mark.incarnation));
+        self.unreported.retain(|write| now < write.until);
+    }
+
+    /// Whether a request must [`wait`](Self::wait) to be screened.
+    pub(super) fn must_screen(&self, route: Route, access: Access, request: &Request<'_>) -> bool {
+        let connection = request.ticket.connection;
+        let may_know_more = !self.unreported.is_empty() || !route.has_leader();
+        may_know_more && self.may_be_resend(access, request) && self.waiting.len() < WAITING_MAX
+            || self.waiting.iter().any(|it| it.request.ticket.connection == connection)
+    }
+
+    pub(super) fn wait(&mut self, access: Access, request: &Request<'_>) {
+        let (pdu, request) = (request.pdu.into(), Request { pdu: &[], ..*request });
+        self.waiting.push(Waiting { access, request, pdu });
+    }
+
+    pub(super) fn wait_again(&mut self, waiting: Waiting) {
+        self.waiting.push(waiting);
+    }
+
+    pub(super) fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub(super) fn take_waiting(&mut self) -> Vec<Waiting> {
+        std::mem::take(&mut self.waiting)
+    }
+
+    /// Says what a request is, once those before it on its connection have been screened.
+    pub(super) fn screen(
+        &mut self,
+        now: Instant,
+        route: Route,
+        controller: &ControllerConfig,
+        access: Access,
+        request: &Request<'_>,
+    ) -> Screening {
+        if !self.may_be_resend(access, request) {
+            return Screening::New;
+        }
+        let wait_until = |time| if now < time { Screening::Wait } else { Screening::New };
+        let is_original = |it: &&mut Unreported| {
+            matches!(it.state, State::Open | State::Answered(_))
+                && repeats(request, &controller.name, &it.record())
+        };
+        let Some(original) = self.unreported.iter_mut().find(is_original) else {
+            // A node without a leader may not have heard of the original yet.
+            let cutoff = request.arrival.instant + controller.timing().cutoff();
+            return if route.has_leader() { Screening::New } else { wait_until(cutoff) };
+        };
+        let State::Answered(answer) = &mut original.state else {
+            return wait_until(request.reply_by(controller));
+        };
+        let answer = std::mem::take(answer);
+        original.state = State::ResentOn(request.ticket.connection);
+        Screening::Resend { of: original.write.index, answer }
+    }
+
+    /// Whether it's a write on a connection that has carried nothing but resends.
+    fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
+        let is_here = |it: &&Unreported| it.state == State::ResentOn(request.ticket.connection);
+        access == Access::Write
+            && is_idempotent(request.pdu)
+            && self.unreported.iter().filter(is_here).count() == request.earlier as usize
+    }
+
+    fn resendable_until(&self, write: &Write<'_>) -> Option<Instant> {
+        // A client that starts its ids afresh repeats the first id in new commands.
+        let has_own_id = matches!(write.version, WriteVersion::V2 { resendable: true, .. });
+        let Origin { incarnation, sequence } = write.origin;
+        let mut losses = self.losses.iter().filter(|_| has_own_id && is_idempotent(write.pdu));
+        let loss = losses.find(|(it, _)| it.incarnation == incarnation && it.sequence <= sequence);
+        loss.map(|&(_, until)| until)
+    }
+
+    fn remember(&mut self, write: WriteRef, body: &[u8], until: Instant) -> &mut Unreported {
+        if let Some(place) = self.unreported.iter().position(|known| known.write == write) {
+            return &mut self.unreported[place];
+        }
+        if self.unreported.len() == UNREPORTED_MAX {
+            self.unreported.pop_front();
+        }
+        self.unreported.push_back_mut(Unreported {
+            write,
+            body: body.into(),
+            state: State::Open,
+            until,
+        })
+    }
+
+    /// Takes the outcome of the log's write at `index`, or none if it has been resent.
+    fn settle(&mut self, log: &Log, index: u64, outcome: Option<Outcome<&[u8]>>) {
+        for known in self.unreported.iter_mut().filter(|known| known.write.index == index) {
+            let answer = match outcome {
+                _ if matches!(known.state, State::ResentOn(_)) => continue,
+                // A peer's word can be about a record that another has since replaced.
+                _ if !log.contains(known.write) && index >= log.base() => None,
+                Some(Outcome::Forwarded { answer, .. }) => answer.pdu(known.record().pdu),
+                _ => None,
+            };
+            known.state = answer.map_or(State::Closed, |answer| State::Answered(answer.into()));
+        }
+    }
+}
+
+impl Unreported {
+    fn record(&self) -> Write<'_> {
+        let Ok(Record::Write(write)) = Record::decode(&self.body) else {
+            unreachable!("only writes are remembered")
+        };
+        write
+    }
+}
+
+impl Waiting {
+    pub(super) fn request(&self) -> Request<'_> {
+        Request { pdu: &self.pdu, ..self.request }
+    }
+}
+
+/// Whether carrying the write out twice in a row leaves the same values as once.
+fn is_idempotent(pdu: &[u8]) -> bool {
+    matches!(pdu[0], WRITE_COIL | WRITE_REGISTER | WRITE_COILS | WRITE_REGISTERS)
+}
+
+fn repeats(request: &Request<'_>, controller: &str, write: &Write<'_>) -> bool {
+    let (station, ticket) = (request.station, request.ticket);
+    (station.ip(), controller, ticket.unit, ticket.transaction, request.pdu)
+        == (write.station.ip(), write.controller, write.unit, write.transaction, write.pdu)
+}

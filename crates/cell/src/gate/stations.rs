@@ -1,0 +1,178 @@
+//! The side of the node where a request arrives: taking it in, and passing it to the leader.
+
+use qgate_chain::{DropReason, Record, Topic};
+
+use super::Gate;
+use super::relay::{Outgoing, Payload, Route};
+use super::resends::Screening;
+use crate::consensus::Consensus;
+use crate::dispatch::Requester;
+use crate::host::Host;
+use crate::link::Link;
+use crate::request::Request;
+use crate::wire::{self, Message, Proposal, RelayedPoll};
+
+/// A note's text is cut to this length.
+const NOTE_BYTES_MAX: usize = 1024;
+
+/// What a request asks for, and whether it may.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Poll,
+    Write,
+    /// A write that is only to be logged, as dropped for this reason.
+    Forbidden(DropReason),
+}
+
+impl Gate {
+    pub(crate) fn handle_request(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        access: Access,
+        request: &Request<'_>,
+    ) {
+        if self.resends.must_screen(self.route(), access, request) {
+            self.resends.wait(access, request);
+        } else {
+            self.admit(host, consensus, access, request);
+        }
+    }
+
+    /// Has a note put in the chain, once, as soon as there is a quorum.
+    pub(crate) fn note(&mut self, host: &Host, topic: Topic, text: &str) {
+        let (node, text) = (&host.identity.name, &text[..text.floor_char_boundary(NOTE_BYTES_MAX)]);
+        let time = host.now.wall;
+        self.relay.push_record(host, |origin| Record::Note { origin, time, topic, node, text });
+    }
+
+    /// Notes that the stations have been handed all replies so far.
+    pub(crate) fn handle_replies_sent(&mut self) {
+        self.relay.handle_replies_sent();
+    }
+
+    /// Above every sequence that this cell has used.
+    pub(crate) fn next_sequence(&self) -> u64 {
+        self.relay.next_sequence()
+    }
+
+    /// Lets in the requests that no longer wait to be told from resends, and serves those that
+    /// stay on this node.
+    pub(crate) fn serve_stations(&mut self, host: &mut Host, consensus: &mut Consensus) {
+        if self.resends.has_waiting() {
+            self.screen_waiting(host, consensus);
+        }
+        let route = self.route();
+        if matches!(route, Route::Leader { peer: None, .. } | Route::Direct) {
+            while let Some(outgoing) = self.relay.next_outgoing() {
+                self.serve_locally(host, consensus, route, outgoing);
+            }
+        }
+    }
+
+    /// Sends the leader new requests, until `out` has grown to `limit`.
+    pub(super) fn write_requests(
+        &mut self,
+        host: &Host,
+        leader: &Link,
+        term: u64,
+        out: &mut Vec<u8>,
+        limit: usize,
+    ) {
+        while out.len() < limit
+            && let Some(outgoing) = self.relay.next_outgoing()
+        {
+            let Outgoing { sequence, connection, neighbour, .. } = outgoing;
+            match &outgoing.payload {
+                Payload::Record { deadline, body } => {
+                    let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
+                    let proposal = Proposal { term, connection, deadline, body };
+                    wire::in_version(leader.version, proposal, |proposal| {
+                        leader.put(out, self.cell, &Message::Propose(proposal));
+                    });
+                }
+                &Payload::Poll { slot, unit, ref pdu } => {
+                    let controller = &self.controllers[slot].config.name;
+                    let poll = RelayedPoll {
+                        term,
+                        sequence,
+                        connection,
+                        neighbour,
+                        controller,
+                        unit,
+                        pdu,
+                    };
+                    leader.put(out, self.cell, &Message::Poll(poll));
+                }
+            }
+        }
+    }
+
+    fn admit(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        access: Access,
+        request: &Request<'_>,
+    ) {
+        let controller = &self.controllers[request.controller.slot].config;
+        let forbidden = match access {
+            Access::Poll => return self.relay.push_poll(host, request, controller),
+            Access::Write => None,
+            Access::Forbidden(reason) => Some(reason),
+        };
+        let version = consensus.version(host);
+        self.relay.push_write(host, request, controller, forbidden, version);
+    }
+
+    fn screen_waiting(&mut self, host: &mut Host, consensus: &Consensus) {
+        let mut blocked = Vec::new();
+        for waiting in self.resends.take_waiting() {
+            let (access, request) = (waiting.access, waiting.request());
+            let controller = &self.controllers[request.controller.slot].config;
+            let screening = if blocked.contains(&request.ticket.connection) {
+                Screening::Wait
+            } else {
+                self.resends.screen(host.instant(), self.route(), controller, access, &request)
+            };
+            match screening {
+                Screening::New => self.admit(host, consensus, access, &request),
+                Screening::Resend { of, answer } => {
+                    self.relay.push_resend(host, &request, controller, of, answer);
+                }
+                Screening::Wait => {
+                    blocked.push(request.ticket.connection);
+                    blocked.dedup();
+                    self.resends.wait_again(waiting);
+                }
+            }
+        }
+    }
+
+    fn serve_locally(
+        &mut self,
+        host: &mut Host,
+        consensus: &mut Consensus,
+        route: Route,
+        outgoing: Outgoing,
+    ) {
+        let Outgoing { sequence, connection, .. } = outgoing;
+        match (&outgoing.payload, route) {
+            (Payload::Record { deadline, body }, Route::Leader { term, .. }) => {
+                let deadline = deadline.at(host.instant());
+                self.log_proposal(
+                    host,
+                    consensus,
+                    None,
+                    Proposal { term, connection, deadline, body },
+                )
+                .expect("this node made the record");
+            }
+            (Payload::Record { .. }, _) => {}
+            (Payload::Poll { .. }, _) => {
+                let requester = Requester { peer: None, origin: host.origin(sequence), connection };
+                self.queue_own_poll(host, consensus, route, requester, outgoing);
+            }
+        }
+    }
+}

@@ -1,0 +1,412 @@
+//! The path of a write through the node that logs it: appended, queued, sent, settled.
+//!
+//! Only the process that appended a write ever sends it, and only once that very record is
+//! committed, whoever leads by then. An inherited write is never sent. It holds its controller
+//! back instead, until it's known to be over.
+
+use std::time::Duration;
+
+use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
+
+use super::Gate;
+use super::controllers::Controller;
+use super::holds::{Cause, Hold};
+use super::queue::QueuedWrite;
+use crate::config::{ControllerId, PEERS, PeerId};
+use crate::consensus::{Consensus, Log};
+use crate::dispatch::{Accepts, Dispatch, Permit, Requester, Supersedes, WriteResult};
+use crate::host::Host;
+use crate::journal::Progress;
+use crate::time::{Instant, micros};
+use crate::wire::{self, Message, PacketError, Proposal};
+
+/// The end of a write whose record isn't committed yet. If the record is replaced, another leader
+/// may yet forward the write.
+pub(super) struct DeferredReply {
+    write: WriteRef,
+    requester: Requester,
+    outcome: Outcome,
+}
+
+impl Gate {
+    /// Takes the next thing to send to a controller. This is where a [`Permit`] is made.
+    pub(crate) fn next_request(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+        accepts: Accepts,
+    ) -> Option<Dispatch> {
+        self.expire(host, consensus, slot);
+        self.give_up_obstructing_polls(host, consensus.log(), slot);
+        let (now, log) = (host.instant(), consensus.log());
+        let Controller { config, queue, holds, permits_out, .. } = &mut self.controllers[slot];
+        if let Some(order) = holds.next_dispatch(now) {
+            return Some(order);
+        }
+        let id = ControllerId { cell: self.cell, slot };
+        let is_contested = holds.is_contested(now, config);
+        let dispatch = queue.next(now, id, log.committed().len(), holds, is_contested, accepts)?;
+        if let Dispatch::Write(Permit { write, .. }) = dispatch {
+            assert!(write.index < log.committed().len(), "only a committed write is sent");
+            assert!(write.index < log.base() || log.contains(write), "it's the committed record");
+            host.journal.note(self.cell, write, Progress::Sending);
+            *permits_out += 1;
+        }
+        Some(dispatch)
+    }
+
+    pub(crate) fn handle_write_result(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        permit: Permit,
+        result: WriteResult<'_>,
+    ) {
+        let Permit { controller, write, deadline, unit, requester, .. } = permit;
+        // A cell that was removed and added again can get back a permit of its earlier self.
+        if !self.controllers.slots().contains(&controller.slot) {
+            return;
+        }
+        let Controller { config, queue, holds, permits_out, .. } =
+            &mut self.controllers[controller.slot];
+        *permits_out = permits_out.saturating_sub(1);
+        queue.handle_finished(host.instant());
+        let arrival = deadline - config.timing().cutoff();
+        let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
+            waited_us: micros(sent_at.since(arrival)),
+            answer,
+        };
+        let outcome = match result {
+            WriteResult::Answered { sent_at, pdu } => {
+                forwarded(sent_at, Answer::of(&permit.pdu, pdu))
+            }
+            WriteResult::NotSent(reason) => Outcome::Dropped(reason),
+            WriteResult::Delivered { sent_at } => {
+                holds.mark_unanswered(write, unit);
+                PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+                forwarded(sent_at, Answer::Unknown)
+            }
+            // It's called in doubt only when its hold ends, since that outcome ends others' holds.
+            WriteResult::Unknown => {
+                holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
+                host.advance_at(host.instant());
+                PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+                return self.reply_to_write(host, requester, None, Outcome::InDoubt);
+            }
+        };
+        self.settle(host, consensus.log(), write, requester, outcome);
+    }
+
+    pub(crate) fn handle_handshake(
+        &mut self,
+        host: &mut Host,
+        log: &Log,
+        slot: usize,
+        began_at: Instant,
+        proof: Supersedes,
+    ) {
+        let ended = self.controllers[slot].holds.handle_handshake(began_at, proof);
+        self.doubt_ended_holds(host, log, slot, ended);
+    }
+
+    /// Has the chain say that a write reached its controller after its deadline.
+    pub(crate) fn handle_late(
+        &mut self,
+        host: &Host,
+        consensus: &Consensus,
+        write: WriteRef,
+        late_by: Duration,
+    ) {
+        self.counters.late += 1;
+        let (time, of, late_us) = (host.now.wall, write.index, micros(late_by));
+        if consensus.version(host) > 1 {
+            // Only the leader can tell whether it was overtaken.
+            let late = |origin| Record::Late { origin, time, of, late_us, overtaken: false };
+            self.relay.push_record(host, late);
+        }
+    }
+
+    /// Learns what an earlier process of this node knew when it died.
+    pub(crate) fn recall(&mut self, host: &Host, log: &Log, notes: &[(WriteRef, Progress)]) {
+        let all_expired_at = host.instant() + self.controllers.deadline_max(host);
+        for &(write, ref progress) in notes {
+            match progress {
+                Progress::Queued => {
+                    self.learn(log, write, Outcome::Dropped(DropReason::LeaderLost), true)
+                }
+                // That process is dead, and word of it travels behind whatever it had sent.
+                Progress::Sending => self.outcomes.doubt_from(all_expired_at, write),
+                Progress::Settled(outcome) => self.learn(log, write, outcome.borrowed(), true),
+            }
+        }
+    }
+
+    /// Holds back each controller that an earlier leader may have sent to.
+    pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
+        let (log, Some(tip)) = (consensus.log(), consensus.tip()) else { return };
+        self.terms_led = [consensus.term(), self.terms_led[0]];
+        self.controllers.iter_mut().for_each(|controller| controller.holds.handle_elected());
+        for write in tip.open() {
+            if let Some(outcome) = self.outcomes.get(write) {
+                self.controllers.resolve(log, write.index, &outcome);
+                continue;
+            }
+            let (record, expires) = (log.write_at(write.index), log.expires_at(write.index));
+            let cause = Cause::Inherited { appender: consensus.appender_of(write.index) };
+            let mut over_at = expires;
+            for Controller { config, holds, .. } in self.controllers.iter_mut() {
+                if record.is_none_or(|(_, record)| record.controller == config.name) {
+                    let hold =
+                        Hold::new(write, record.map(|(_, it)| it.unit), expires, cause, config);
+                    over_at = over_at.max(hold.over_at);
+                    holds.add(hold);
+                }
+            }
+            self.outcomes.doubt_from(over_at + host.timing.doubt_delay(), write);
+        }
+        host.advance_at(host.instant());
+    }
+
+    /// Drops the queued writes whose records were truncated. Their stations hear nothing, since
+    /// the writes are proposed to the new leader. The outcome is kept in case a still later leader
+    /// brings the records back.
+    pub(crate) fn handle_truncated(&mut self, host: &mut Host, log: &Log, len: u64) {
+        let outcome = Outcome::Dropped(DropReason::LeaderLost);
+        for Controller { queue, holds, .. } in self.controllers.iter_mut() {
+            holds.handle_truncated(len);
+            while let Some(QueuedWrite { write, .. }) = queue.pop_truncated(len) {
+                host.journal.note(self.cell, write, Progress::Settled(outcome));
+                self.outcomes.learn(log, write, outcome, true);
+            }
+        }
+        self.deferred.retain(|deferred| deferred.write.index < len);
+        self.resends.handle_truncated(len);
+    }
+
+    /// Appends the outcomes that the leader knows and its log lacks.
+    pub(crate) fn log_outcomes(&mut self, host: &mut Host, consensus: &mut Consensus) {
+        let (version, mut list) = (consensus.version(host), Vec::with_capacity(64));
+        while consensus.is_open_in(consensus.term())
+            && self.outcomes.has_untold()
+            && let Some(tip) = consensus.tip()
+        {
+            list.clear();
+            self.outcomes.list_untold(tip, version, &mut list);
+            if !list.is_empty() {
+                let outcomes = Outcomes::parse(&list).expect("just encoded");
+                consensus.propose_record(host, &Record::Outcomes(outcomes));
+            }
+        }
+    }
+
+    /// Logs a record that `peer` or this node proposed, unless it's in the log already.
+    pub(super) fn log_proposal(
+        &mut self,
+        host: &mut Host,
+        consensus: &mut Consensus,
+        peer: Option<PeerId>,
+        proposal: Proposal<'_>,
+    ) -> Result<(), PacketError> {
+        wire::in_version(consensus.version(host), proposal, |proposal| {
+            let Proposal { term, connection, deadline, body } = proposal;
+            let record = Record::decode(body)?;
+            let origin = record.origin();
+            let origin =
+                origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
+            match record {
+                _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
+                Record::Write(write) => {
+                    let requester = Requester { peer, origin, connection };
+                    self.log_write(host, consensus, (write, body), requester, deadline);
+                }
+                Record::Late { time, of, late_us, .. } => {
+                    let overtaken = self.was_overtaken(consensus.log(), of);
+                    let record = Record::Late { origin, time, of, late_us, overtaken };
+                    consensus.propose_record(host, &record);
+                }
+                _ => consensus.propose_record(host, &record),
+            }
+            Ok(())
+        })
+        .unwrap_or(Ok(()))
+    }
+
+    /// Takes an outcome that is true. `tell` says whether the leader may not know it.
+    pub(super) fn learn(
+        &mut self,
+        log: &Log,
+        write: WriteRef,
+        outcome: Outcome<&[u8]>,
+        tell: bool,
+    ) {
+        if log.contains(write) || log.committed().is_open(write) {
+            self.controllers.resolve(log, write.index, &outcome);
+        }
+        self.outcomes.learn(log, write, outcome, tell);
+    }
+
+    /// Takes the committed outcome of the write at `index`.
+    pub(super) fn apply_outcome(
+        &mut self,
+        host: &mut Host,
+        log: &Log,
+        index: u64,
+        outcome: Outcome<&[u8]>,
+    ) {
+        self.controllers.resolve(log, index, &outcome);
+        if outcome.is_final() {
+            self.outcomes.handle_committed(index);
+            self.relay.handle_committed_outcome(host, index, outcome);
+        }
+    }
+
+    pub(super) fn send_deferred(&mut self, host: &mut Host, committed: u64) {
+        while let Some(it) = self.deferred.pop_front_if(|it| it.write.index < committed) {
+            self.reply_to_write(host, it.requester, Some(it.write), it.outcome.borrowed());
+        }
+    }
+
+    /// How much of the chain must commit before the deferred replies on this connection go out.
+    pub(super) fn awaited_by(&self, requester: Requester) -> u64 {
+        let last = self.deferred.iter().rfind(|it| it.requester.shares_connection(requester));
+        last.map_or(0, |deferred| deferred.write.index + 1)
+    }
+
+    /// Ends what has run out of time in one controller's queue and holds.
+    pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
+        let (now, log) = (host.instant(), consensus.log());
+        while let Some(queued) = self.controllers[slot].queue.pop_expired_write(now) {
+            let Controller { holds, reach, .. } = &self.controllers[slot];
+            let reason = if queued.write.index >= log.committed().len() {
+                DropReason::NoQuorum
+            } else if holds.holds_back(queued.write) {
+                DropReason::Held
+            } else if reach.is_down() {
+                DropReason::ControllerDown
+            } else if now.since(queued.deadline) > host.timing.suspicion() {
+                // A running node would have swept it up by now.
+                DropReason::Late
+            } else {
+                DropReason::ControllerBusy
+            };
+            self.settle(host, log, queued.write, queued.requester, Outcome::Dropped(reason));
+        }
+        while let Some(poll) = self.controllers[slot].queue.pop_expired_poll(now) {
+            self.reply_to_poll(host, poll.requester, poll.term, None);
+        }
+        let Controller { config, holds, .. } = &mut self.controllers[slot];
+        if !holds.is_empty() {
+            let ended = holds.advance(host, config);
+            self.doubt_ended_holds(host, log, slot, ended);
+        }
+    }
+
+    fn log_write(
+        &mut self,
+        host: &mut Host,
+        consensus: &mut Consensus,
+        (record, body): (Write<'_>, &[u8]),
+        requester: Requester,
+        deadline: Result<Instant, DropReason>,
+    ) {
+        let now = host.instant();
+        let slot = self.controllers.slot_of(record.controller).ok_or(DropReason::ControllerDown);
+        let admitted = deadline.and_then(|deadline| {
+            let latest = now + self.controllers[slot?].config.timing().cutoff();
+            if deadline > now { Ok((slot?, deadline.min(latest))) } else { Err(DropReason::Late) }
+        });
+        let expires = admitted.map_or(Instant::default(), |(_, deadline)| deadline);
+        let write = consensus.propose(host, &Record::Write(record), body, expires);
+        host.journal.note(self.cell, write, Progress::Queued);
+
+        let queued = admitted.and_then(|(slot, deadline)| {
+            let (unit, pdu) = (record.unit, record.pdu.into());
+            self.controllers[slot].queue.push_write(QueuedWrite {
+                write,
+                deadline,
+                unit,
+                pdu,
+                requester,
+            })
+        });
+        if let Err(reason) = queued {
+            self.settle(host, consensus.log(), write, requester, Outcome::Dropped(reason));
+        }
+    }
+
+    /// Gives a write that this process appended its final outcome.
+    fn settle(
+        &mut self,
+        host: &mut Host,
+        log: &Log,
+        write: WriteRef,
+        requester: Requester,
+        outcome: Outcome<&[u8]>,
+    ) {
+        assert!(outcome.is_final(), "the appender knows what became of its write");
+        host.journal.note(self.cell, write, Progress::Settled(outcome));
+        self.counters.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
+        self.learn(log, write, outcome, true);
+        if write.index < log.committed().len() {
+            return self.reply_to_write(host, requester, Some(write), outcome);
+        }
+        let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);
+        self.deferred.insert(place, DeferredReply { write, requester, outcome: outcome.owned() });
+        if requester.peer.is_none() {
+            self.relay.withdraw(requester.origin.sequence);
+        }
+    }
+
+    fn reply_to_write(
+        &mut self,
+        host: &mut Host,
+        requester: Requester,
+        write: Option<WriteRef>,
+        outcome: Outcome<&[u8]>,
+    ) {
+        let sequence = requester.origin.sequence;
+        match requester.peer {
+            None => self.relay.end_write(host, sequence, outcome),
+            Some(peer) => {
+                let link = host.link_mut(peer);
+                let outcome = wire::outcome_in_version(link.version, outcome);
+                let reply = Message::WriteReply { sequence, write, outcome };
+                link.reply(requester.origin.incarnation, self.cell, &reply);
+            }
+        }
+    }
+
+    /// Calls in doubt the writes whose holds have ended with no outcome known.
+    fn doubt_ended_holds(&mut self, host: &Host, log: &Log, slot: usize, ended: Vec<Hold>) {
+        for Hold { write, expires, cause, .. } in ended {
+            self.controllers[slot].queue.wake();
+            match cause {
+                Cause::StalledHere => {
+                    self.outcomes.learn(log, write, Outcome::InDoubt, true);
+                }
+                // Without its record, the write holds other controllers too.
+                _ if log.write_at(write.index).is_none() => {}
+                _ => self.outcomes.doubt_from(expires + host.timing.doubt_delay(), write),
+            }
+        }
+    }
+
+    /// Whether a later leader has forwarded a write to the controller of the one at `index`.
+    fn was_overtaken(&self, log: &Log, index: u64) -> bool {
+        let Some((_, late)) = log.write_at(index) else { return true };
+        let is_rival = |other: u64| {
+            log.term_at(other) > log.term_at(index)
+                && log.write_at(other).is_some_and(|(_, it)| it.controller == late.controller)
+        };
+        let was_sent = |outcome: Outcome<&[u8]>| !matches!(outcome, Outcome::Dropped(_));
+        (index..).zip(log.since(index)).any(|(at, entry)| match entry.record() {
+            Record::Outcomes(mut list) => list.any(|(of, it)| was_sent(it) && is_rival(of)),
+            Record::Write(_) => {
+                let known = self.outcomes.get(WriteRef { index: at, tag: entry.hash.tag() });
+                known.is_some_and(was_sent) && is_rival(at)
+            }
+            _ => false,
+        })
+    }
+}

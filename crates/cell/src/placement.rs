@@ -1,0 +1,159 @@
+//! Which node should lead a cell.
+//!
+//! [`preferred_leader`] is the whole policy, and a new reason to move the lead belongs in
+//! [`Reason`]. Consensus carries the move out, and is safe whatever is decided here.
+
+use std::cmp::Reverse;
+
+use crate::config::{PEERS, PeerIndex};
+use crate::status::{Connectivity, Fitness, Health};
+
+/// Fewer requests a second than this aren't worth moving the lead for.
+const LOAD_MIN: u32 = 20;
+
+/// What the leader knows of its cell.
+pub(crate) struct Situation {
+    pub(crate) leader: Health,
+    pub(crate) is_leaving: bool,
+    /// The peers that could take over at once.
+    pub(crate) followers: [Option<Follower>; 2],
+    pub(crate) load: Load,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Follower {
+    pub(crate) health: Health,
+    /// The leader's link to it is likely to stay up. A node that has just started can't know that
+    /// it keeps failing.
+    pub(crate) link_is_steady: bool,
+    /// The leader hears the third node.
+    pub(crate) third_is_alive: bool,
+}
+
+/// The requests a second that each node's own stations make.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    pub(crate) own: u32,
+    pub(crate) peers: [u32; 2],
+}
+
+/// Why a follower would lead better, from the weakest reason to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    /// It's first in succession, which spreads the cells' leaders over the nodes.
+    IsFirst,
+    /// Nearly all requests arrive there, and would no longer have to be relayed.
+    HasTheStations,
+    HasABetterDisk,
+    ReachesMoreControllers,
+    /// It alone can reach both other nodes.
+    Bridges,
+    LeaderIsLeaving,
+}
+
+/// The follower that the leader should hand over to, if any.
+pub(crate) fn preferred_leader(cell: &Situation) -> Option<PeerIndex> {
+    let merit = |peer: PeerIndex| {
+        let follower = cell.followers[peer]?;
+        let Health { connectivity, rank, .. } = follower.health;
+        let reason = reason_for(cell, peer, &follower)?;
+        Some((reason, connectivity.min(Connectivity::Both), Reverse(rank), peer))
+    };
+    PEERS.into_iter().filter_map(merit).max().map(|(.., peer)| peer)
+}
+
+fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<Reason> {
+    let (ours, theirs) = (&cell.leader, &follower.health);
+    let is_steady = theirs.connectivity == Connectivity::Steady && follower.link_is_steady;
+    if theirs.fitness != Fitness::Fit {
+        None
+    } else if cell.is_leaving {
+        Some(Reason::LeaderIsLeaving)
+    } else if theirs.bridges && !follower.third_is_alive {
+        Some(Reason::Bridges)
+    } else if theirs.unreached.len() > ours.unreached.len() {
+        None
+    } else if theirs.unreached.len() < ours.unreached.len()
+        && theirs.reached.intersects(ours.unreached)
+    {
+        Some(Reason::ReachesMoreControllers)
+    } else if ours.fitness == Fitness::SlowDisk && theirs.connectivity >= Connectivity::Both {
+        Some(Reason::HasABetterDisk)
+    } else if is_steady && cell.load.draws_the_lead_to(peer) {
+        Some(Reason::HasTheStations)
+    } else if is_steady && theirs.rank == 0 && ours.rank != 0 && !cell.load.keeps_the_lead() {
+        Some(Reason::IsFirst)
+    } else {
+        None
+    }
+}
+
+/// The lead follows three quarters of the requests and stays for half, so it doesn't swing.
+impl Load {
+    fn draws_the_lead_to(&self, peer: PeerIndex) -> bool {
+        self.peers[peer] >= LOAD_MIN && 4 * u64::from(self.peers[peer]) >= 3 * self.total()
+    }
+
+    fn keeps_the_lead(&self) -> bool {
+        self.own >= LOAD_MIN / 4 && 2 * u64::from(self.own) > self.total()
+    }
+
+    fn total(&self) -> u64 {
+        self.peers.into_iter().chain([self.own]).map(u64::from).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::ControllerSet;
+
+    fn healthy(rank: u8) -> Health {
+        Health {
+            rank,
+            fitness: Fitness::Fit,
+            connectivity: Connectivity::Steady,
+            has_leader: true,
+            bridges: false,
+            unreached: ControllerSet::default(),
+            reached: ControllerSet::default(),
+        }
+    }
+
+    fn cell([leader, first, second]: [u8; 3], [own, peers @ ..]: [u32; 3]) -> Situation {
+        let follower = |rank| {
+            Some(Follower { health: healthy(rank), link_is_steady: true, third_is_alive: true })
+        };
+        let followers = [follower(first), follower(second)];
+        Situation {
+            leader: healthy(leader),
+            is_leaving: false,
+            followers,
+            load: Load { own, peers },
+        }
+    }
+
+    #[test]
+    fn under_an_even_load_the_first_in_succession_leads() {
+        assert_eq!(preferred_leader(&cell([0, 1, 2], [90, 100, 110])), None);
+        assert_eq!(preferred_leader(&cell([1, 2, 0], [90, 100, 110])), Some(1));
+    }
+
+    #[test]
+    fn the_lead_follows_the_stations_and_does_not_swing() {
+        assert_eq!(preferred_leader(&cell([0, 1, 2], [10, 0, 90])), Some(1));
+        assert_eq!(preferred_leader(&cell([0, 1, 2], [40, 0, 60])), None);
+        assert_eq!(preferred_leader(&cell([2, 0, 1], [60, 40, 0])), None);
+        assert_eq!(preferred_leader(&cell([0, 1, 2], [0, 0, LOAD_MIN - 1])), None);
+    }
+
+    #[test]
+    fn a_node_that_reaches_fewer_controllers_gets_the_lead_only_from_one_that_is_leaving() {
+        let mut cell = cell([1, 0, 2], [0, 100, 0]);
+        cell.followers[1] = None;
+        cell.followers[0].as_mut().unwrap().health.unreached = ControllerSet::from_iter([0]);
+        assert_eq!(preferred_leader(&cell), None);
+        cell.is_leaving = true;
+        assert_eq!(preferred_leader(&cell), Some(0));
+    }
+}

@@ -1,0 +1,80 @@
+//! Every span of time that the engine uses.
+//!
+//! Those on a write's path are fractions of the deadline. The others are multiples of
+//! [`PATIENCE`], and decide only how soon something is retried or trusted again.
+
+use std::time::Duration;
+
+/// How long after its node was lost a write can be recognised in a resend.
+pub const RESEND_WINDOW: Duration = Duration::from_secs(10);
+
+/// How long a condition must last before the engine takes it for more than a glitch.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+/// How long to wait before trying again what has failed, and how often to tidy up.
+pub(crate) const RETRY_GAP: Duration = PATIENCE.saturating_mul(4);
+/// How long a failure is held against a node.
+pub(crate) const MEMORY: Duration = RETRY_GAP.saturating_mul(60);
+
+/// A deadline, and the times that follow from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// A write reaches its controller within this time of its arrival, or never.
+    pub deadline: Duration,
+    /// The least time from the start of one flush to the start of the next.
+    pub flush_gap: Duration,
+    /// The least time between two packets to one peer.
+    pub packet_gap: Duration,
+}
+
+impl Timing {
+    /// Self-clocking flushes and packets under `deadline`.
+    pub fn new(deadline: Duration) -> Self {
+        Self { deadline, flush_gap: Duration::ZERO, packet_gap: Duration::ZERO }
+    }
+
+    /// The part of the deadline that is left for the wire to the controller.
+    pub fn wire_margin(&self) -> Duration {
+        self.deadline / 10
+    }
+
+    /// How long after its arrival a write may still leave a node.
+    pub fn cutoff(&self) -> Duration {
+        self.deadline - self.wire_margin()
+    }
+
+    /// How much sooner than the cutoff a write must leave for a controller that is this far away.
+    ///
+    /// The wire gets a whole round trip, half for the way and half for delays. It never gets over
+    /// half the deadline, so that one slow handshake can't stop the requests that would correct it.
+    pub fn head_start(&self, round_trip: Duration) -> Duration {
+        round_trip.min(self.deadline / 2).saturating_sub(self.wire_margin())
+    }
+
+    /// The longest that a link stays silent. Outcomes wait for a packet too, hence the cap.
+    pub fn beat(&self) -> Duration {
+        (self.deadline / 10).min(PATIENCE / 5)
+    }
+
+    /// The silence after which a peer is taken for lost. It leaves half the deadline for an
+    /// election and a commit, so a write that arrived as its leader died is still forwarded.
+    pub fn suspicion(&self) -> Duration {
+        self.deadline * 2 / 5
+    }
+
+    /// A flush or a commit that takes this long has stalled. A leader's slow disk costs nothing
+    /// while both followers are well, so there is no hurry to decide.
+    pub(crate) fn stall(&self) -> Duration {
+        self.deadline * 4
+    }
+
+    /// How long after its deadline an inherited write is called in doubt. By then a leader that
+    /// only paused or restarted has said what became of it.
+    pub(crate) fn doubt_delay(&self) -> Duration {
+        self.deadline * 8
+    }
+
+    /// How often overdue requests are looked for. Nothing that must be on time waits for this.
+    pub(crate) fn sweep_gap(&self, is_idle: bool) -> Duration {
+        self.beat() * if is_idle { 10 } else { 2 }
+    }
+}
