@@ -7,7 +7,7 @@ import shlex
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,7 +15,6 @@ from typing import Any
 
 DEADLINE_MS = 50
 RIVALS = Path(__file__).parent / "rivals.py"
-SLOW_DISK = Path(__file__).parent / "slow_disk.py"
 #: Findings that void a comparison. The others are promises that only qgate makes.
 WRONG_ANSWERS = {"fake_answer", "wrong_answer", "stray", "forwarded_twice", "node_failed"}
 
@@ -38,6 +37,11 @@ class Run:
         return 100 * self["lost"] / max(self["scheduled"], 1)
 
     @property
+    def unanswered_percent(self) -> float:
+        polls = self.report["times"]["poll_round_trip"]
+        return float(100 * polls["never"] / max(polls["count"], 1))
+
+    @property
     def findings(self) -> dict[str, int]:
         return {rule: finding["count"] for rule, finding in self.report["findings"].items()}
 
@@ -49,7 +53,8 @@ class Run:
         return (
             f"{self.gate:7} {self['scheduled'] / self.report['seconds']:9,.0f}/s"
             f"  p50 {self['p50_ms']:.2f}  p99.9 {self['p999_ms']:.2f} ms"
-            f"  lost {self.lost_percent:.3f}%  {self['node_cores']:.2f} cores"
+            f"  lost {self.lost_percent:.3f}%, of polls {self.unanswered_percent:.3f}%"
+            f"  {self.report['counts']['leader_changes']} elections  {self['node_cores']:.2f} cores"
             f"  {self['node_memory_mib']:.0f} MiB  controller {self['busiest_controller']:.0%}"
             f"  generator late {self['generator_lateness_p999_ms']:.1f} ms  {self.findings or ''}"
         )
@@ -75,16 +80,17 @@ class Runner:
         name: str,
         gate: str,
         options: str,
-        flush_delay_us: int = 0,
+        wrapper: Sequence[str] = (),
         companion: Companion = lambda _: nullcontext(),
     ) -> Run:
-        """Runs the load that `options` describe. `companion` runs beside it, given its folder."""
+        """Runs the load that `options` describe. Each node's command is given to `wrapper`, and
+        `companion` runs beside the plant, given its folder."""
         report = self.out / f"{len(self.runs):03}-{name}-{gate}.json"
         report.unlink(missing_ok=True)
         with tempfile.TemporaryDirectory(dir=self.out) as folder:
             command = [str(self.simulator), "plant", "run", f"--dir={folder}", f"--report={report}"]
             command += [f"--seconds={self.seconds}", *shlex.split(options)]
-            command += self._gate_options(gate, flush_delay_us, Path(folder))
+            command += self._gate_options(gate, shlex.join(wrapper), Path(folder))
             with companion(Path(folder)):
                 done = subprocess.run(command, capture_output=True, text=True, check=False)
         if not report.exists():
@@ -92,17 +98,17 @@ class Runner:
         # What one run left to write back must not slow the next one's flushes.
         os.sync()
         self.runs.append(Run(gate, json.loads(report.read_text())))
-        print(f"{name:16} {self.runs[-1]}", flush=True)
+        print(f"{name:20} {self.runs[-1]}", flush=True)
         return self.runs[-1]
 
     def alternate(
-        self, name: str, gates: list[str], options: str, flush_delay_us: int = 0
+        self, name: str, gates: list[str], options: str, wrapper: Sequence[str] = ()
     ) -> dict[str, list[Run]]:
         """Runs each gate in turn, several times, so that a busy spell hits all of them."""
         runs: dict[str, list[Run]] = {gate: [] for gate in gates if gate in self.gates}
         for _ in range(self.repeats):
             for gate, done in runs.items():
-                done.append(self.run(name, gate, options, flush_delay_us))
+                done.append(self.run(name, gate, options, wrapper))
         return runs
 
     def highest_rate(self, name: str, gate: str, options: str, guess: int) -> Run | None:
@@ -127,20 +133,15 @@ class Runner:
             held /= 1.1
         return None
 
-    def _gate_options(self, gate: str, flush_delay_us: int, folder: Path) -> list[str]:
-        slowed = (
-            shlex.join([sys.executable, str(SLOW_DISK), str(flush_delay_us)])
-            if flush_delay_us
-            else ""
-        )
+    def _gate_options(self, gate: str, wrapper: str, folder: Path) -> list[str]:
         if gate != "qgate":
             rival = shlex.join([sys.executable, str(RIVALS), gate])
-            return [f"--gate-command=exec {slowed} {rival} {self.gates[gate]}"]
+            return [f"--gate-command=exec {wrapper} {rival} {self.gates[gate]}"]
         program = self.qgate
-        if slowed:
-            program, real = folder / "slow-qgate", shlex.quote(str(self.qgate))
+        if wrapper:
+            program, real = folder / "wrapped-qgate", shlex.quote(str(self.qgate))
             program.write_text(
-                f'#!/bin/sh\n[ "$1" = run ] && exec {slowed} {real} "$@"\nexec {real} "$@"\n'
+                f'#!/bin/sh\n[ "$1" = run ] && exec {wrapper} {real} "$@"\nexec {real} "$@"\n'
             )
             program.chmod(0o755)
         return [f"--qgate={program}", *(f"--setting={line}" for line in self.settings)]
