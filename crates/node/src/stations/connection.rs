@@ -73,7 +73,6 @@ pub(super) struct Arrived<'a> {
     /// A time no later than its arrival for the deadline, and one no earlier for the record.
     pub(super) at: Now,
     /// By how much the record's time may be too late, if that is enough to mislead a search.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub(super) early_ms: u32,
     /// How many frames came before it on its connection.
     pub(super) earlier: u32,

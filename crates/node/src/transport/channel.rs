@@ -41,7 +41,6 @@ impl Channel {
     }
 
     /// The protocol version that both ends speak.
-    #[expect(dead_code)]
     pub(crate) fn version(&self) -> u16 {
         handshake::version(&self.tls)
     }
