@@ -32,13 +32,6 @@ impl Draft {
         };
     }
 
-    /// Takes over what another draft has seen in other cells.
-    pub fn merge(&mut self, other: Self) {
-        for (host, seen) in other.0 {
-            self.0.entry(host).or_default().extend(seen);
-        }
-    }
-
     /// One station for each set of hosts that wrote the same.
     pub fn stations(&self) -> Vec<Station> {
         let mut stations: Vec<Station> = Vec::new();

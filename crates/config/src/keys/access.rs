@@ -30,7 +30,7 @@ impl Role {
         }
     }
 
-    fn hash_file(self) -> &'static str {
+    pub(super) fn hash_file(self) -> &'static str {
         match self {
             Self::Read => "read.sha256",
             Self::Admin => "admin.sha256",

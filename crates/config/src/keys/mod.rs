@@ -10,6 +10,7 @@
 //! | `admin.sha256`, `read.sha256` | their hashes | every node |
 
 mod access;
+mod bundle;
 mod node;
 mod placement;
 mod roster;
@@ -22,20 +23,31 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use access::{AccessKeys, Role, replace_access_key};
-pub use node::{NodeSecret, PublicKey, PublicKeys, replace_node_key, retire_node_keys};
+pub use bundle::{Bundle, BundleError};
+pub use node::{
+    NodeSecret, PublicKey, PublicKeys, make_node_key, replace_node_key, retire_node_keys,
+};
 pub use placement::Placement;
 use qgate_durable as durable;
 pub use roster::{Admitted, Device, PendingMove, Roster, RosterError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Plant, UnknownNode};
+use crate::{Node, Plant, UnknownNode};
 
 /// Makes the keys that are missing, and returns the files that it wrote.
 ///
 /// A secret whose public half is there is taken to be on another machine, and is not made again.
 pub fn init(plant: &Plant) -> Result<Vec<PathBuf>, KeyError> {
-    fs::create_dir_all(&plant.keys).map_err(KeyError::io(&plant.keys))?;
-    let mut folder = Folder::lock(plant)?;
+    init_for(plant, &plant.nodes)
+}
+
+/// Like [`init`], but leaves each node to make its own key with [`make_node_key`].
+pub fn init_shared(plant: &Plant) -> Result<Vec<PathBuf>, KeyError> {
+    init_for(plant, &[])
+}
+
+fn init_for(plant: &Plant, nodes: &[Node]) -> Result<Vec<PathBuf>, KeyError> {
+    let mut folder = Folder::create(plant)?;
     let is_new_plant = !folder.has(PlantId::FILE);
     if is_new_plant {
         // A new id would disown the data folders of a plant that is already running.
@@ -45,7 +57,7 @@ pub fn init(plant: &Plant) -> Result<Vec<PathBuf>, KeyError> {
         folder.write(PlantId::FILE, &format!("{}\n", PlantId(random())), PUBLIC)?;
     }
     PlantId::load(plant)?;
-    for node in &plant.nodes {
+    for node in nodes {
         node::init(plant, &mut folder, &node.name, is_new_plant)?;
     }
     for role in [Role::Admin, Role::Read] {
@@ -101,6 +113,8 @@ pub enum KeyError {
         "{0}.key is not the newest key in {0}.pub; copy it from where it was made, or replace it"
     )]
     NotReplaced(String),
+    #[error("{0} already has a key, whose secret is elsewhere; use `qgate key replace`")]
+    Exists(String),
     #[error("nodes {0} and {1} have the same key; give one its own with `qgate key replace`")]
     Shared(String, String),
 }
@@ -125,6 +139,11 @@ struct Folder {
 }
 
 impl Folder {
+    fn create(plant: &Plant) -> Result<Self, KeyError> {
+        fs::create_dir_all(&plant.keys).map_err(KeyError::io(&plant.keys))?;
+        Self::lock(plant)
+    }
+
     fn lock(plant: &Plant) -> Result<Self, KeyError> {
         let handle = File::open(&plant.keys).map_err(KeyError::io(&plant.keys))?;
         handle.lock().map_err(KeyError::io(&plant.keys))?;

@@ -103,6 +103,18 @@ impl NodeSecret {
     }
 }
 
+/// Makes `node`'s first key on its own machine, and returns the path of the public half.
+pub fn make_node_key(plant: &Plant, node: &str) -> Result<PathBuf, KeyError> {
+    plant.named_node(node)?;
+    let mut folder = Folder::create(plant)?;
+    if folder.has(&public_file(node)) && !folder.has(&secret_file(node)) {
+        return Err(KeyError::Exists(node.to_owned()));
+    }
+    // Nothing on this machine says whether the plant is already running.
+    init(plant, &mut folder, node, false)?;
+    Ok(plant.keys.join(public_file(node)))
+}
+
 /// Gives `node` a new secret, beside whose public key the old ones stay active.
 pub fn replace_node_key(plant: &Plant, node: &str) -> Result<Vec<PathBuf>, KeyError> {
     plant.named_node(node)?;
@@ -161,7 +173,7 @@ pub(super) fn public_file(node: &str) -> String {
     format!("{node}.pub")
 }
 
-fn secret_file(node: &str) -> String {
+pub(super) fn secret_file(node: &str) -> String {
     format!("{node}.key")
 }
 

@@ -85,7 +85,7 @@ pub enum RosterError {
     DeviceTaken { address: Address, owner: String, claimant: String },
 }
 
-const FILE: &str = "roster";
+pub(super) const FILE: &str = "roster";
 const FORMAT: u16 = 1;
 const HEADING: &str = "# Where each cell's chain is. qgate keeps this file; don't edit it.\n";
 

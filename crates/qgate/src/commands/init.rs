@@ -16,6 +16,9 @@ pub(crate) struct Args {
     /// Make no keys, and fail if a public one is missing
     #[arg(long)]
     check: bool,
+    /// Leave each node to make its own key, with `qgate key new` on its machine
+    #[arg(long, conflicts_with = "check")]
+    no_node_keys: bool,
     /// Let a cell that has never run start afresh, on whichever nodes the file names
     #[arg(long, value_name = "CELL", conflicts_with = "check")]
     forget: Vec<String>,
@@ -25,9 +28,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     warn_about(&plant);
     let roster = next_roster(&plant, &args.forget)?;
-    let written = if args.check { Vec::new() } else { keys::init(&plant)? };
+    let written = match (args.check, args.no_node_keys) {
+        (true, _) => Vec::new(),
+        (false, true) => keys::init_shared(&plant)?,
+        (false, false) => keys::init(&plant)?,
+    };
     let roster_changed = !args.check && roster.publish(&plant)?;
-    PublicKeys::load(&plant)?;
+    let keyed = if args.no_node_keys { with_keyed_nodes(&plant) } else { plant.clone() };
+    PublicKeys::load(&keyed)?;
     AccessKeys::load(&plant)?;
 
     let controllers: usize = plant.cells.iter().map(|cell| cell.controllers.len()).sum();
@@ -38,13 +46,19 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         plant.cells.len(),
         plant.fingerprint(),
     );
+    let (folder, keyless) = (plant.keys.display(), plant.nodes.len() - keyed.nodes.len());
     match written.len() {
-        0 => println!("No key was missing from {}.", plant.keys.display()),
+        0 if keyless > 0 => {}
+        0 => println!("No key was missing from {folder}."),
         files => println!(
-            "Wrote {files} key files in {}. Give each node the plant file, plant.id, roster, \
-             *.pub, *.sha256 and only its own NAME.key.",
-            plant.keys.display()
+            "Wrote {files} key files in {folder}. `qgate bundle` gathers the files for each node."
         ),
+    }
+    if keyless > 0 {
+        println!(
+            "Nodes without a key: {keyless}. Run `qgate key new` on each, and copy its .pub file \
+             to {folder}."
+        );
     }
     if roster_changed && written.is_empty() {
         println!("The roster there has changed. Give it to each node with the plant file.");

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use qgate_config::{Plant, Role, keys};
 
-/// Replace a node's key, or a key to the admin port
+/// Make or replace a node's key, or replace a key to the admin port
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(subcommand)]
@@ -14,6 +14,8 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Make a node's first key on its own machine, so that the secret never leaves it
+    New(NodeArgs),
     /// Give a node a new key. Its old one keeps working until it is retired
     Replace(NodeArgs),
     /// Stop accepting a node's older keys from peers. They still verify old history
@@ -48,6 +50,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         ))
     };
     let (written, next) = match args.action {
+        Action::New(NodeArgs { plant, node }) => (
+            vec![keys::make_node_key(&Plant::load(plant)?, &node)?],
+            "Copy it to the key folder where `qgate init` ran, and make the bundles there".into(),
+        ),
         Action::Replace(NodeArgs { plant, node }) => (
             keys::replace_node_key(&Plant::load(&plant)?, &node)?,
             format!(
