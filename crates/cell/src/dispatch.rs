@@ -12,17 +12,34 @@ use crate::time::Instant;
 pub enum Accepts {
     /// Writes and polls.
     Anything,
-    /// Only polls, while it waits for proof that the device is reading its connection.
+    /// Only polls: it isn't the one for writes, or has yet to show that the device reads it.
     Polls,
+    /// Only writes, because polls have other connections.
+    Writes,
+}
+
+/// What waits for a controller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// Writes in its queue.
+    pub writes: usize,
+    /// Polls in its queue.
+    pub polls: usize,
+    /// How many writes have ever run out of time behind other requests.
+    pub expired_writes: u64,
+    /// The unit id of the latest request.
+    pub last_unit: Option<u8>,
+    /// Whether this node leads, and so may use all the connections that the device allows.
+    pub leads: bool,
 }
 
 /// The next thing to send to a controller.
 #[derive(Debug)]
-pub enum Dispatch {
+pub enum Dispatch<W = Permit, P = Poll> {
     /// A committed write. Report its end with `Engine::handle_write_result`.
-    Write(Permit),
+    Write(W),
     /// A read. Report its end with `Engine::handle_poll_result`.
-    Poll(Poll),
+    Poll(P),
     /// An earlier leader may have left a write unread in the device. Accept no write until the
     /// device has answered a read that is sent from now on.
     Probe {

@@ -50,7 +50,7 @@ mod timing;
 mod wire;
 
 pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId};
-pub use dispatch::{Accepts, Dispatch, Permit, Poll, Supersedes, WriteResult};
+pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 pub use engine::Engine;
 pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};

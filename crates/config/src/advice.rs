@@ -1,7 +1,9 @@
 //! Settings that are allowed, but will cost writes or weaken a promise.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
+use crate::check::DEADLINE_MS;
 use crate::values::{canonical_host, ip_of};
 use crate::{Controller, FencePolicy, Node, Plant};
 
@@ -49,8 +51,8 @@ impl Plant {
             format!(
                 "gap_ms = {gap_ms} makes deadline_ms = {deadline_ms} unreachable for a write that \
                  closely follows another request, and such writes are dropped; lower gap_ms, or \
-                 set this controller's deadline_ms to {} or more",
-                2 * gap_ms
+                 give this controller deadline_ms = {}",
+                Controller::deadline_for(controller.gap).as_millis()
             )
         })
     }
@@ -66,6 +68,15 @@ impl Plant {
              a bind address equal to its host",
             node.name
         ))
+    }
+}
+
+impl Controller {
+    /// The deadline to advise where a write may wait this long for its turn. It leaves as much
+    /// again for a second write, and the usual 50 ms for the commit and the wire.
+    pub fn deadline_for(wait: Duration) -> Duration {
+        let millis = (2 * wait.as_millis() + 50).next_multiple_of(50).min(*DEADLINE_MS.end());
+        Duration::from_millis(millis as u64)
     }
 }
 

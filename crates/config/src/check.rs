@@ -10,7 +10,7 @@ use crate::values::{ip_of, is_host};
 use crate::{Cell, Controller, FLOATING_PORT, MatchReplies, NAME_LEN_MAX, Node, Plant, Protocol};
 use crate::{Station, WILDCARD, WriteRule};
 
-const DEADLINE_MS: RangeInclusive<u128> = 5..=10_000;
+pub(crate) const DEADLINE_MS: RangeInclusive<u128> = 5..=10_000;
 
 /// The first broken rule, and the setting to change.
 #[derive(Debug)]

@@ -1,10 +1,13 @@
-//! A device's framing, and which request an answer belongs to.
+//! A device's framing: where a reply ends, and which request it belongs to.
 
 use qgate_config::{Controller, MatchReplies, Protocol};
 use qgate_modbus::function::*;
-use qgate_modbus::{Frame, FramingError, rtu};
+use qgate_modbus::{
+    Frame, FramingError, HEADER_LEN, Length, PDU_LEN_MAX, may_confirm_itself, reply_length_fits,
+    rtu,
+};
 
-/// How requests and answers look on one connection.
+/// How requests and replies look on one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Codec {
     /// Modbus TCP with our own ids, which the device echoes.
@@ -15,9 +18,18 @@ pub(crate) enum Codec {
 }
 
 /// What is at the start of a connection's input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Parsed<'a> {
-    /// A frame, and its size on the wire.
-    Frame(Frame<'a>, usize),
+    /// A frame of `length` bytes. If its header promised more, that much `padding` may follow.
+    Reply {
+        frame: Frame<'a>,
+        length: usize,
+        padding: usize,
+    },
+    /// A frame that is whole by its header, and short by its layout. The rest may yet come.
+    Short(Frame<'a>),
+    /// This many bytes that a serial adapter has sent back.
+    Echo(usize),
     /// This many bytes of noise.
     Noise(usize),
     Incomplete,
@@ -28,7 +40,7 @@ pub(crate) enum Parsed<'a> {
 pub(crate) enum Garbled {
     #[error("{0}; if it is a serial gateway, set protocol = \"rtu-over-tcp\"")]
     Tcp(#[from] FramingError),
-    #[error("{0}; check the serial line, and that protocol = \"rtu-over-tcp\" is right")]
+    #[error("{0}; check the serial line, or set protocol = \"tcp\" if it has none")]
     Rtu(#[from] rtu::Error),
 }
 
@@ -59,57 +71,113 @@ impl Codec {
         }
     }
 
-    /// Reads the start of `input`. A serial line picks up stray bytes, so there an answer is taken
-    /// to begin with the unit and function of the `awaited` request.
-    pub(crate) fn parse<'a>(
-        self,
-        input: &'a [u8],
-        awaited: Option<Frame<'_>>,
-    ) -> Result<Parsed<'a>, Garbled> {
-        if self != Self::Rtu {
-            let frame = Frame::parse(input)?;
-            return Ok(frame.map_or(Parsed::Incomplete, |it| Parsed::Frame(it, it.wire_len())));
+    /// Whether `reply` belongs to `request`. The unit id is no help: devices fill it in at whim.
+    pub(crate) fn answers(self, request: Frame<'_>, reply: Frame<'_>) -> bool {
+        match self {
+            Self::Ids => reply.transaction == request.transaction,
+            Self::Order(_) | Self::Rtu => has_the_shape(request.pdu, reply.pdu),
         }
-        let may_begin = |bytes: &[u8]| {
-            awaited.is_some_and(|request| {
-                bytes[0] == request.unit
-                    && bytes.get(1).is_none_or(|code| code & !EXCEPTION_BIT == request.pdu[0])
-            })
-        };
-        let noise = (0..input.len()).take_while(|&at| !may_begin(&input[at..])).count();
-        if noise > 0 {
-            return Ok(Parsed::Noise(noise));
-        }
-        Ok(rtu::Frame::parse_reply(input)?.map_or(Parsed::Incomplete, |it| {
-            Parsed::Frame(Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len())
-        }))
-    }
-
-    /// Whether `answer` belongs to `request`. The unit id is no help: devices fill it in at whim.
-    pub(crate) fn answers(self, request: Frame<'_>, answer: Frame<'_>) -> bool {
-        answer.pdu[0] & !EXCEPTION_BIT == request.pdu[0]
-            && match self {
-                Self::Ids => answer.transaction == request.transaction,
-                Self::Order(_) | Self::Rtu => has_the_shape(request.pdu, answer.pdu),
-            }
     }
 }
 
-/// Without ids, an answer's size or echo is all that tells it from one to an earlier request.
-fn has_the_shape(request: &[u8], answer: &[u8]) -> bool {
-    let &[function, _, _, high, low, ..] = request else { return true };
-    let quantity = usize::from(u16::from_be_bytes([high, low]));
-    let data_bytes = answer.len().saturating_sub(2);
-    match function {
-        _ if answer[0] & EXCEPTION_BIT != 0 => true,
-        READ_COILS | READ_DISCRETE_INPUTS => data_bytes == quantity.div_ceil(8),
-        // Some devices have 32-bit registers.
-        READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS | WRITE_READ_REGISTERS => {
-            data_bytes == 2 * quantity || data_bytes == 4 * quantity
-        }
-        WRITE_COIL | WRITE_REGISTER | WRITE_COILS | WRITE_REGISTERS | MASK_WRITE_REGISTER => {
-            answer.get(1..3) == request.get(1..3)
-        }
-        _ => true,
+/// Reads a Modbus TCP reply, which seems to be for `request`.
+///
+/// Devices misstate the length in the header, and many clients never read it. So where it differs
+/// from the length that the reply's own layout gives, the one that fits the request counts.
+pub(crate) fn parse_tcp<'a>(
+    input: &'a [u8],
+    request: Option<&[u8]>,
+) -> Result<Parsed<'a>, Garbled> {
+    let by_header = Frame::parse(input);
+    let whole = |frame: Frame<'a>| Parsed::Reply { frame, length: frame.wire_len(), padding: 0 };
+    let as_stated = || Ok(by_header?.map_or(Parsed::Incomplete, whole));
+    let (Some(request), false) = (request, matches!(by_header, Err(FramingError::Protocol(_))))
+    else {
+        return as_stated();
+    };
+    let Some((&[high, low, _, _, stated_high, stated_low, unit], pdu @ &[function, ..])) =
+        input.split_first_chunk::<HEADER_LEN>()
+    else {
+        return Ok(Parsed::Incomplete);
+    };
+    let stated = usize::from(u16::from_be_bytes([stated_high, stated_low])).saturating_sub(1);
+    let is_exception = function & EXCEPTION_BIT != 0;
+    let laid_out = match Length::of_reply(pdu) {
+        _ if function != request[0] && !is_exception => return as_stated(),
+        _ if pdu.get(..stated) == Some(request) => return as_stated(),
+        Length::Known(length) if length != stated && length <= PDU_LEN_MAX => length,
+        Length::Incomplete => pdu.len() + 1,
+        Length::Known(_) | Length::Open => return as_stated(),
+    };
+    let fits = |length| !is_exception && reply_length_fits(request, length) == Some(true);
+    let is_data = |length| fits(length) && !(WRITE_COIL..=WRITE_REGISTERS).contains(&function);
+    let surplus = pdu.get(laid_out..).filter(|_| (laid_out..=pdu.len()).contains(&stated));
+    let is_next_frame = |surplus: &[u8]| surplus.len() >= HEADER_LEN && starts_frame(surplus);
+    if fits(stated) && !fits(laid_out) || surplus.is_some_and(|it| !is_next_frame(it)) {
+        return as_stated();
     }
+    Ok(match (pdu.get(..laid_out), by_header) {
+        (Some(pdu), _) => {
+            let frame = Frame { transaction: u16::from_be_bytes([high, low]), unit, pdu };
+            let padding = stated.saturating_sub(laid_out).min(PDU_LEN_MAX);
+            Parsed::Reply { frame, length: frame.wire_len(), padding }
+        }
+        // Half of the data that was asked for is never passed on as an answer.
+        (None, Ok(Some(frame))) if !is_data(laid_out) => Parsed::Short(frame),
+        (None, _) => Parsed::Incomplete,
+    })
+}
+
+/// Whether `input` begins with, or is the beginning of, the header of a short Modbus TCP frame.
+pub(crate) fn starts_frame(input: &[u8]) -> bool {
+    input.iter().skip(2).take(3).all(|&byte| byte == 0) && input.get(5) != Some(&0)
+}
+
+/// Reads the RTU reply to `request`, which went out as the bytes `sent`.
+///
+/// A serial line picks up stray bytes, so a reply is taken to begin with the request's unit and
+/// function. A two-wire adapter may first send the request back. Where that looks just like a
+/// confirmation, only `expects_echo` can tell.
+pub(crate) fn parse_rtu<'a>(
+    input: &'a [u8],
+    request: Frame<'_>,
+    sent: &[u8],
+    expects_echo: bool,
+) -> Result<Parsed<'a>, Garbled> {
+    let may_begin = |bytes: &[u8]| {
+        bytes[0] == request.unit
+            && bytes.get(1).is_none_or(|code| code & !EXCEPTION_BIT == request.pdu[0])
+    };
+    let noise = (0..input.len()).take_while(|&at| !may_begin(&input[at..])).count();
+    if noise > 0 {
+        return Ok(Parsed::Noise(noise));
+    }
+    let reply = |pdu: &'a [u8]| {
+        let frame = Frame { transaction: 0, unit: request.unit, pdu };
+        Parsed::Reply { frame, length: rtu::OVERHEAD + pdu.len(), padding: 0 }
+    };
+    if input.starts_with(sent) {
+        let is_echo = expects_echo || !may_confirm_itself(request.pdu);
+        let repeated = &input[1..=request.pdu.len()];
+        return Ok(if is_echo { Parsed::Echo(sent.len()) } else { reply(repeated) });
+    }
+    Ok(match rtu::Frame::parse_reply(input) {
+        parsed if sent.starts_with(input) && (expects_echo || parsed.is_err()) => {
+            Parsed::Incomplete
+        }
+        parsed => parsed?.map_or(Parsed::Incomplete, |frame| reply(frame.pdu)),
+    })
+}
+
+/// Without ids, a reply's function and its length or address are all that tell it from the reply
+/// to an earlier request.
+fn has_the_shape(request: &[u8], reply: &[u8]) -> bool {
+    reply[0] & !EXCEPTION_BIT == request[0]
+        && match reply[0] {
+            EXCEPTION_BIT.. => true,
+            WRITE_COIL | WRITE_REGISTER | WRITE_COILS | WRITE_REGISTERS | MASK_WRITE_REGISTER => {
+                reply.get(1..3) == request.get(1..3)
+            }
+            _ => reply_length_fits(request, reply.len()) != Some(false),
+        }
 }

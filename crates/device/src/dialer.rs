@@ -1,177 +1,201 @@
-//! Finds a controller and connects to it, quickly at first and then more patiently.
+//! Makes handshakes, quickly at first and then more patiently, and chooses where they come from.
+//!
+//! A reset can be lost. The device then keeps a half-open connection, which takes one of its few
+//! slots and would still accept a write that lies in the network. A device can hold only one
+//! connection for one source address and port, so a handshake from the same port ends the old one
+//! (RFC 9293, section 3.5.1), and its success proves that.
 
-use std::io;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::sync::mpsc::{self, Receiver};
-use std::thread;
-use std::time::Duration;
 
-use mio::{Interest, Registry, Token};
 use qgate_cell::Instant;
-use qgate_config::{Address, Controller};
-use qgate_fence::{Cover, Fence, Route};
 
-use crate::health::Trouble;
-use crate::wire::{self, Wire};
+use crate::sockets::{Dial, DialError, Path, SocketId, Sockets};
+use crate::timing::{ACK_POLL, HANDSHAKE_WAIT, REACTION_MAX};
 
-/// Makes connections, one attempt at a time.
+/// An old port is given up once this many pings from other ports have fared better.
+const MISSES_MAX: u8 = 2;
+
+/// Makes one attempt at a time.
 pub(crate) struct Dialer {
-    fence: Fence,
-    pub(crate) token: Token,
-    target: Option<(SocketAddr, Cover)>,
-    lookup: Option<Receiver<io::Result<SocketAddr>>>,
-    next_lookup_at: Instant,
-    attempt: Option<Wire>,
+    pub(crate) socket: SocketId,
+    attempt: Option<Attempt>,
     /// When the attempt is given up, or else when the next one starts.
     due_at: Instant,
-    /// Attempts in a row that got no reply.
-    silent_attempts: u32,
+    /// Attempts since the last that reached its goal or was refused.
+    tries: u32,
     /// The start of the present run of failures.
     pub(crate) failing_since: Option<Instant>,
+    half_open: Option<HalfOpen>,
+}
+
+/// What a handshake is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Goal {
+    /// A connection, from the cell's shared address and port if that is given.
+    Connect(Option<SocketAddr>),
+    /// Only the device's answer.
+    Ping,
+}
+
+/// How an attempt ended well.
+pub(crate) struct Handshake {
+    pub(crate) began_at: Instant,
+    pub(crate) path: Path,
+    pub(crate) end: End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum End {
+    /// The socket is open.
+    Connected,
+    /// The device accepted a ping, and the socket is closed again.
+    Accepted,
+    /// The device refused a ping, which shows no less that the path works.
+    Refused,
+}
+
+struct Attempt {
+    goal: Goal,
+    dial: Dial,
+    began_at: Instant,
+    path: Path,
+}
+
+/// A connection that we reset.
+#[derive(Clone, Copy)]
+struct HalfOpen {
+    source: SocketAddr,
+    /// Whether the reset was probably lost, so that clearing it is worth a ping of its own.
+    is_likely: bool,
+    misses: u8,
 }
 
 impl Dialer {
-    pub(crate) fn new(address: &Address, fence: Fence, token: Token) -> Self {
-        let mut dialer = Self {
-            fence,
-            token,
-            target: None,
-            lookup: None,
-            next_lookup_at: Instant::default(),
-            attempt: None,
-            due_at: Instant::default(),
-            silent_attempts: 0,
-            failing_since: None,
-        };
-        dialer.retarget(address);
-        dialer
+    pub(crate) fn new(socket: SocketId) -> Self {
+        let due_at = Instant::default();
+        Self { socket, attempt: None, due_at, tries: 0, failing_since: None, half_open: None }
     }
 
-    /// Looks `address` up ahead of need, since a failover has no time for that.
-    pub(crate) fn retarget(&mut self, address: &Address) {
-        (self.target, self.attempt) = (None, None);
-        self.look_up(address);
-    }
-
-    /// Takes the next step, and returns the connection once it is established.
+    /// Takes the next step towards `goal`.
     pub(crate) fn advance(
         &mut self,
         now: Instant,
-        controller: &Controller,
-        registry: &Registry,
-    ) -> Result<Option<Wire>, Trouble> {
-        let result = self.try_advance(now, controller, registry);
+        sockets: &mut dyn Sockets,
+        goal: Goal,
+    ) -> Result<Option<Handshake>, DialError> {
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.goal != goal) {
+            self.restart(sockets);
+        }
+        let result = self.try_advance(now, sockets, goal);
         if result.is_err() {
-            self.attempt = None;
-            self.back_off(now, now);
-            if now >= self.next_lookup_at && self.lookup.is_none() {
-                self.next_lookup_at = now + LOOKUP_INTERVAL;
-                self.look_up(&controller.address);
-            }
+            self.restart(sockets);
+            self.back_off(now);
+        }
+        // A port may stay taken for a moment after its socket has been closed.
+        if matches!(result, Err(DialError::SourceUnavailable(..))) {
+            self.due_at = self.due_at.max(now + 4 * ACK_POLL);
         }
         result
     }
 
-    /// Sets the time of the next attempt, after a failure that began at `since`.
+    /// Sets the time of the next attempt after a failure.
     ///
     /// The pause is a sixteenth of the outage so far, which is then all that it adds to it.
-    pub(crate) fn back_off(&mut self, now: Instant, since: Instant) {
-        let outage = now.since(*self.failing_since.get_or_insert(since));
-        self.due_at = now + (outage / 16).clamp(RETRY_MIN, RETRY_MAX);
+    pub(crate) fn back_off(&mut self, now: Instant) {
+        let outage = now.since(*self.failing_since.get_or_insert(now));
+        self.due_at = now + (outage / 16).clamp(ACK_POLL / 2, REACTION_MAX);
     }
 
     /// Forgets past failures, and any attempt under way.
-    pub(crate) fn rest(&mut self) {
-        (self.attempt, self.failing_since) = (None, None);
-        (self.due_at, self.silent_attempts) = (Instant::default(), 0);
+    pub(crate) fn reset(&mut self, sockets: &mut dyn Sockets) {
+        self.restart(sockets);
+        (self.tries, self.failing_since) = (0, None);
+    }
+
+    /// Has the next attempt come from `source`, whose connection has just been closed.
+    pub(crate) fn reuse(&mut self, source: SocketAddr, is_likely_half_open: bool) {
+        if is_likely_half_open || !self.suspects_half_open() {
+            self.half_open = Some(HalfOpen { source, is_likely: is_likely_half_open, misses: 0 });
+        }
+    }
+
+    pub(crate) fn suspects_half_open(&self) -> bool {
+        self.half_open.is_some_and(|it| it.is_likely)
     }
 
     pub(crate) fn due_at(&self) -> Instant {
         self.due_at
     }
 
-    /// Whether a connection made by way of `route` is still on the right way.
-    pub(crate) fn leads_by(&self, route: &Route) -> bool {
-        self.target.as_ref().is_some_and(|(_, cover)| cover.route() == *route)
+    fn restart(&mut self, sockets: &mut dyn Sockets) {
+        if self.attempt.take().is_some() {
+            sockets.close(self.socket);
+        }
+        self.due_at = Instant::default();
     }
 
     fn try_advance(
         &mut self,
         now: Instant,
-        controller: &Controller,
-        registry: &Registry,
-    ) -> Result<Option<Wire>, Trouble> {
+        sockets: &mut dyn Sockets,
+        goal: Goal,
+    ) -> Result<Option<Handshake>, DialError> {
         if self.attempt.is_none() && now >= self.due_at {
-            self.start(now, controller, registry)?;
+            self.start(now, sockets, goal)?;
         }
-        let Some(wire) = &self.attempt else { return Ok(None) };
-        if wire::is_established(&wire.stream).map_err(Trouble::Unreachable)? {
-            self.silent_attempts = 0;
-            return Ok(self.attempt.take());
+        let Some(Attempt { dial, began_at, path, .. }) = self.attempt else { return Ok(None) };
+        let end = match sockets.is_established(self.socket) {
+            Ok(true) if dial.is_ping => End::Accepted,
+            Ok(true) => End::Connected,
+            Ok(false) if now < self.due_at => return Ok(None),
+            Ok(false) => return Err(DialError::Failed(ErrorKind::TimedOut.into())),
+            Err(error) if error.kind() != ErrorKind::ConnectionRefused => return Err(error.into()),
+            Err(_) if dial.is_ping => End::Refused,
+            Err(error) => {
+                self.tries = 0;
+                return Err(error.into());
+            }
+        };
+        if end == End::Connected {
+            self.attempt = None;
         }
-        if now >= self.due_at {
-            self.silent_attempts += 1;
-            return Err(Trouble::Unreachable(io::ErrorKind::TimedOut.into()));
+        self.restart(sockets);
+        self.half_open.take_if(|old| {
+            old.misses += u8::from(dial.source.is_none());
+            old.source == path.source || old.misses >= MISSES_MAX
+        });
+        if self.half_open.is_none() || end == End::Connected {
+            self.tries = 0;
         }
-        Ok(None)
+        Ok(Some(Handshake { began_at, path, end }))
     }
 
     fn start(
         &mut self,
         now: Instant,
-        controller: &Controller,
-        registry: &Registry,
-    ) -> Result<(), Trouble> {
-        if let Some(found) = self.lookup.as_ref().and_then(|lookup| lookup.try_recv().ok()) {
-            self.lookup = None;
-            match found {
-                Ok(address) => self.aim_at(address),
-                Err(error) if self.target.is_none() => return Err(Trouble::Unresolved(error)),
-                Err(_) => {} // The last known address is a better bet than none.
-            }
-        }
-        let Some((address, cover)) = &self.target else {
-            return Err(Trouble::Unresolved(io::Error::other("no answer yet")));
-        };
-        let route = match cover.route() {
-            Route::Unknown => return Err(Trouble::NoRoute),
-            Route::Broken(why) => return Err(Trouble::FenceDown(why)),
-            route => route,
-        };
-        let wire = Wire::dial(*address, route, controller.timeout).map_err(Trouble::Unreachable)?;
-        let stream = &mut self.attempt.insert(wire).stream;
-        registry.register(stream, self.token, Interest::READABLE | Interest::WRITABLE)?;
-        // TCP would repeat a lost SYN only after a second. A slow device still gets its full time.
-        self.due_at = now
-            + match self.silent_attempts % 8 {
-                7 => controller.timeout.max(Duration::from_secs(1)),
-                round => FIRST_PATIENCE * (1 << (round / 2)),
-            };
+        sockets: &mut dyn Sockets,
+        goal: Goal,
+    ) -> Result<(), DialError> {
+        self.tries = self.tries.wrapping_add(1);
+        let dial = self.plan(goal);
+        let path = sockets.dial(self.socket, dial)?;
+        self.attempt = Some(Attempt { goal, dial, began_at: now, path });
+        // Most waits are short, so a mended path is found soon. Every second one is twice as long,
+        // every fourth four times, and so on, which gives a distant device its time too.
+        self.due_at = now + HANDSHAKE_WAIT * (1 << self.tries.trailing_zeros().min(6));
         Ok(())
     }
 
-    /// A name is resolved on a thread of its own, because the resolver blocks.
-    fn look_up(&mut self, address: &Address) {
-        self.lookup = None;
-        if let Ok(ip) = address.host.parse() {
-            return self.aim_at(SocketAddr::new(ip, address.port));
-        }
-        let (sender, receiver) = mpsc::channel();
-        let (address, fence) = (address.clone(), self.fence.clone());
-        let resolve = move || {
-            let found = address.resolve();
-            _ = sender.send(found.inspect(|address| drop(fence.cover(address.ip()))));
+    fn plan(&self, goal: Goal) -> Dial {
+        let old = self.half_open.map(|it| it.source);
+        let (source, is_ping) = match goal {
+            Goal::Connect(shared @ Some(_)) if !self.suspects_half_open() => (shared, false),
+            // A device or a firewall may ignore the old port, which only another port can show.
+            _ if old.is_some() && self.tries % 4 == 3 => (None, true),
+            Goal::Connect(None) => (old, false),
+            Goal::Connect(Some(_)) | Goal::Ping => (old, true),
         };
-        let thread = thread::Builder::new().name("resolver".to_owned()).spawn(resolve);
-        self.lookup = thread.is_ok().then_some(receiver);
-    }
-
-    fn aim_at(&mut self, address: SocketAddr) {
-        self.target = Some((address, self.fence.cover(address.ip())));
+        Dial { source, is_shared: source.is_some() && goal == Goal::Connect(source), is_ping }
     }
 }
-
-const RETRY_MIN: Duration = Duration::from_millis(1);
-const RETRY_MAX: Duration = Duration::from_millis(250);
-const FIRST_PATIENCE: Duration = Duration::from_millis(25);
-const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);

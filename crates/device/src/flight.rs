@@ -2,18 +2,19 @@
 
 use std::ops::Range;
 
-use qgate_cell::{Instant, Now, WriteResult};
-use qgate_chain::DropReason;
+use qgate_cell::{Instant, WriteResult};
+use qgate_modbus::Frame;
 
 use crate::queue::{Queue, Request};
+use crate::step::Step;
 
 /// Whose request it is.
 pub(crate) enum Job<Q: Queue> {
-    /// A write and its deadline.
+    /// A write, and the time by which it must leave to reach this controller by its deadline.
     Write(Q::Permit, Instant),
     Poll(Q::Poll),
-    /// A probe or keep-alive of the line's own: its unit and PDU.
-    Own(u8, [u8; 5]),
+    /// A read of the line's own: its unit and PDU.
+    Probe(u8, [u8; 5]),
 }
 
 /// A request that has been given to a socket.
@@ -23,15 +24,23 @@ pub(crate) struct Flight<Q: Queue> {
     /// Its place in the socket's stream.
     pub(crate) bytes: Range<u64>,
     pub(crate) sent_at: Instant,
+    /// When to stop waiting for its answer.
+    pub(crate) timeout_at: Instant,
+    /// The number of the latest demand for a read when it was sent.
+    pub(crate) demand: u64,
+    /// The last time that it was seen unacknowledged on a path that passed nothing.
+    pub(crate) stalled_at: Option<Instant>,
     /// Whether no answer is expected.
     pub(crate) is_broadcast: bool,
+    /// Whether a serial adapter has sent its bytes back.
+    pub(crate) is_echoed: bool,
     pub(crate) circumstance: Circumstance,
 }
 
 /// What was special about the moment of sending. If no answer comes, this hints at why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Circumstance {
-    /// The connection was young, and had yet to answer anything.
+    /// The connection had yet to answer anything.
     FreshConnection,
     /// Another request was in flight.
     Pipelined,
@@ -40,22 +49,12 @@ pub(crate) enum Circumstance {
     Ordinary,
 }
 
-/// How a request ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum End<'a> {
-    Answered(&'a [u8]),
-    /// Acknowledged, but not answered.
-    Delivered,
-    NotSent(DropReason),
-    Unknown,
-}
-
 impl<Q: Queue> Job<Q> {
     pub(crate) fn unit(&self) -> u8 {
         match self {
             Self::Write(permit, _) => permit.unit(),
             Self::Poll(poll) => poll.unit(),
-            Self::Own(unit, _) => *unit,
+            Self::Probe(unit, _) => *unit,
         }
     }
 
@@ -63,15 +62,15 @@ impl<Q: Queue> Job<Q> {
         match self {
             Self::Write(permit, _) => permit.pdu(),
             Self::Poll(poll) => poll.pdu(),
-            Self::Own(_, pdu) => pdu,
+            Self::Probe(_, pdu) => pdu,
         }
     }
 
-    /// A write's deadline. A read has [`Instant::NEVER`].
-    pub(crate) fn deadline(&self) -> Instant {
+    /// No byte may leave from this time on. A read has [`Instant::NEVER`].
+    pub(crate) fn send_by(&self) -> Instant {
         match self {
-            Self::Write(_, deadline) => *deadline,
-            Self::Poll(_) | Self::Own(..) => Instant::NEVER,
+            Self::Write(_, send_by) => *send_by,
+            Self::Poll(_) | Self::Probe(..) => Instant::NEVER,
         }
     }
 
@@ -79,27 +78,38 @@ impl<Q: Queue> Job<Q> {
         matches!(self, Self::Write(..))
     }
 
-    pub(crate) fn is_own(&self) -> bool {
-        matches!(self, Self::Own(..))
+    pub(crate) fn is_probe(&self) -> bool {
+        matches!(self, Self::Probe(..))
     }
 
-    /// Gives the request back to the queue.
-    pub(crate) fn finish(self, queue: &mut Q, now: Now, sent_at: Instant, end: End<'_>) {
-        match (self, end) {
-            (Self::Write(permit, _), end) => {
-                let result = match end {
-                    End::Answered(pdu) => WriteResult::Answered { sent_at, pdu },
-                    End::Delivered => WriteResult::Delivered { sent_at },
-                    End::NotSent(reason) => WriteResult::NotSent(reason),
-                    End::Unknown => WriteResult::Unknown,
-                };
-                queue.handle_write_result(now, permit, result);
+    /// Gives the request back to the queue. Of a poll, the queue hears only the answer.
+    pub(crate) fn finish(self, step: &mut Step<'_, Q>, result: WriteResult<'_>) {
+        match (self, result) {
+            (Self::Write(permit, _), _) => step.queue.handle_write_result(step.now, permit, result),
+            (Self::Poll(poll), WriteResult::Answered { pdu, .. }) => {
+                step.queue.handle_poll_result(step.now, poll, Some(pdu));
             }
-            (Self::Poll(poll), End::Answered(pdu)) => {
-                queue.handle_poll_result(now, poll, Some(pdu))
-            }
-            (Self::Poll(poll), _) => queue.handle_poll_result(now, poll, None),
-            (Self::Own(..), _) => {}
+            (Self::Poll(poll), _) => step.queue.handle_poll_result(step.now, poll, None),
+            (Self::Probe(..), _) => {}
         }
+    }
+}
+
+impl<Q: Queue> Flight<Q> {
+    pub(crate) fn request(&self) -> Frame<'_> {
+        Frame { transaction: self.transaction, unit: self.job.unit(), pdu: self.job.pdu() }
+    }
+
+    /// Gives back a request that reached the device, with its answer if one came.
+    pub(crate) fn finish_arrived(self, step: &mut Step<'_, Q>, answer: Option<&[u8]>) {
+        if let (Job::Write(permit, _), Some(stalled_at)) = (&self.job, self.stalled_at) {
+            let due_at = permit.deadline() + step.queue.timing_of(step.key).wire_margin();
+            if stalled_at > due_at {
+                step.queue.handle_late(step.now, step.key, permit, stalled_at.since(due_at));
+            }
+        }
+        let sent_at = self.sent_at;
+        let answered = |pdu| WriteResult::Answered { sent_at, pdu };
+        self.job.finish(step, answer.map_or(WriteResult::Delivered { sent_at }, answered));
     }
 }

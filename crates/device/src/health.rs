@@ -1,5 +1,6 @@
-//! What a line tells the operator.
+//! What a line tells the operator. Where a setting would help, it's named as `key = value`.
 
+use std::fmt;
 use std::io;
 use std::time::Duration;
 
@@ -8,6 +9,11 @@ use qgate_config::Controller;
 
 use crate::codec::Garbled;
 use crate::flight::Circumstance;
+use crate::sockets::DialError;
+use crate::timing::{RETEST_AFTER, TURNAROUND};
+
+const SHOWN_FOR: Duration = RETEST_AFTER.saturating_mul(30);
+const LOG_INTERVAL: Duration = RETEST_AFTER.saturating_mul(10);
 
 /// A line's state and counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,6 +22,10 @@ pub struct Report {
     pub state: LineState,
     /// What has been wrong lately, and the setting that would help.
     pub diagnosis: Option<String>,
+    /// How long ago the oldest request since the last answer was sent.
+    pub silent_for: Option<Duration>,
+    /// How long attempts to make the write connection have been failing.
+    pub failing_for: Option<Duration>,
     /// Connections made.
     pub connects: u64,
     /// Requests that got no answer in time.
@@ -30,53 +40,66 @@ pub enum LineState {
     /// This node needs no connection.
     #[default]
     Idle,
-    /// It has one.
+    /// It reaches the controller.
     Up,
-    /// It needs one, and has none.
+    /// It needs a connection, and has none that works.
     Down,
 }
 
 /// Something that went wrong, worded to follow the controller's name.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Trouble {
-    #[error("its name doesn't resolve: {0}; check address")]
-    Unresolved(io::Error),
-    #[error("there is no route to it; check address and this node's cable")]
-    NoRoute,
-    #[error("it gets no traffic while the fence is down: {0}")]
-    FenceDown(String),
-    #[error("connecting fails: {0}; check address, and that the device has a connection free")]
-    Unreachable(io::Error),
-    #[error("it closes new connections at once; stop its other clients, and set max_connections")]
+    #[error(transparent)]
+    Unreachable(#[from] DialError),
+    #[error(
+        "it closes new connections at once; stop its other clients, and set max_connections = 1"
+    )]
     TurnedAway,
-    #[error("it closed the connection while idle; set keep_alive_ms below {idle_ms}")]
-    ClosedIdle { idle_ms: u128 },
-    #[error("it closed the connection; if it does so for a newer client, set max_connections")]
+    #[error("it serves no more than {served} connections; set max_connections = {served}")]
+    TooFewConnections { served: usize },
+    #[error("it serves only one request on each connection; set reuse_connections = false")]
+    SingleUse,
+    #[error("it closed the connection while idle; set keep_alive_ms = {}", idle.as_millis() / 2)]
+    ClosedIdle { idle: Duration },
+    #[error("it closed the connection; if it does so for a newer client, set max_connections = 1")]
     Closed,
     #[error("the connection broke: {0}")]
     Broke(#[from] io::Error),
-    #[error("a request was never acknowledged; check the network, and that the device has power")]
+    #[error("a request went unacknowledged; check the network, and that the device has power")]
     Unacknowledged,
     #[error("it sent something that is not Modbus: {0}")]
     Garbled(#[from] Garbled),
     #[error("it keeps sending what nobody asked for; check address and protocol")]
     Babbling,
-    #[error("it stopped in the middle of an answer; if it is only slow, raise timeout_ms")]
-    CutShort,
+    #[error(
+        "it stopped in the middle of an answer; if it is only slow, set timeout_ms = {}",
+        ample(3 * *timeout)
+    )]
+    CutShort { timeout: Duration },
     #[error("it answered with the id {0}, which no request had; set match_replies = \"order\"")]
     WrongId(u16),
-    #[error("it answered after the timeout; raise timeout_ms")]
-    Late,
+    #[error("it answered after {} ms; set timeout_ms = {}", took.as_millis(), ample(2 * *took))]
+    Late { took: Duration },
     #[error("unit 0 didn't answer; if that is a broadcast here, set broadcast_unit_0 = true")]
     SilentUnitZero,
-    #[error("unit {unit} didn't answer {}", hint(*.circumstance))]
-    Silent { unit: u8, circumstance: Circumstance },
-    #[error("unit {0} doesn't answer while others do, so it is only tried now and then")]
-    UnitDown(u8),
+    #[error("unit {unit} didn't answer {hint}")]
+    Silent { unit: u8, hint: String },
     #[error(
-        "it ignored the probe, which can hold writes back; set probe and probe_unit to suit it"
+        "unit {0} doesn't answer while others do, so it is only tried now and then; to try it \
+         every time, set back_off_dead_units = false"
     )]
+    UnitDown(u8),
+    #[error("it didn't answer the probe; set probe and probe_unit to a read that it answers")]
     ProbeIgnored,
+}
+
+/// A write may have to wait for `turns` requests that take `each`, which is more than its deadline.
+#[derive(Clone, Copy)]
+pub(crate) struct TooSlow {
+    pub(crate) each: Duration,
+    pub(crate) turns: u32,
+    /// Whether further connections might help.
+    pub(crate) may_connect: bool,
 }
 
 /// Counts, and the latest trouble.
@@ -85,16 +108,19 @@ pub(crate) struct Health {
     pub(crate) connects: u64,
     pub(crate) timeouts: u64,
     pub(crate) bad_answers: u64,
+    /// When the first request since the last answer was sent.
+    pub(crate) silent_since: Option<Instant>,
     /// Why the last attempt to connect failed.
     outage: Option<Trouble>,
     /// What last went wrong on a connection, and when.
     latest: Option<(Trouble, Instant)>,
+    too_slow: Option<(TooSlow, Instant)>,
     quiet_until: Instant,
 }
 
 impl Health {
     pub(crate) fn note(&mut self, now: Instant, controller: &Controller, trouble: Trouble) {
-        if trouble.ends_with_a_connection() {
+        if trouble.is_outage() {
             // A failover brings a few refusals, which are worth a word only if they last.
             self.outage = Some(trouble);
             return;
@@ -106,55 +132,109 @@ impl Health {
         self.latest = Some((trouble, now));
     }
 
-    /// Logs why there is no connection.
-    pub(crate) fn note_unreachable(&self, controller: &Controller) {
-        self.outage.iter().for_each(|trouble| log(controller, trouble));
+    /// Keeps the longest wait that has been seen lately, so that the advice covers it.
+    pub(crate) fn note_too_slow(&mut self, now: Instant, too_slow: TooSlow) {
+        if recent(&self.too_slow, now).is_none_or(|known| known.wait() <= too_slow.wait()) {
+            self.too_slow = Some((too_slow, now));
+        }
     }
 
-    pub(crate) fn note_reached(&mut self) {
-        self.outage = None;
+    pub(crate) fn note_reach(&mut self, reached: bool, controller: &Controller) {
+        match reached {
+            true => self.outage = None,
+            false => self.outage.iter().for_each(|trouble| log(controller, trouble)),
+        }
     }
 
-    pub(crate) fn report(&self, now: Instant, state: LineState) -> Report {
-        let latest = self.latest.as_ref().filter(|(_, at)| now < *at + SHOWN_FOR).map(|it| &it.0);
-        let current = match state {
+    /// Forgets advice that new settings may have followed.
+    pub(crate) fn forget_advice(&mut self) {
+        (self.latest, self.too_slow) = (None, None);
+    }
+
+    pub(crate) fn report(&self, now: Instant, state: LineState, holds_writes: bool) -> Report {
+        let latest = recent(&self.latest, now);
+        let trouble = match state {
             LineState::Idle => None,
             LineState::Up => latest,
             LineState::Down => self.outage.as_ref().or(latest),
         };
+        let is_probe_in_vain = matches!(trouble, Some(Trouble::ProbeIgnored | Trouble::TurnedAway));
+        let held = (holds_writes && is_probe_in_vain).then_some(
+            "writes wait until it answers a read, so if it never answers any, set \
+             answers_reads = false",
+        );
+        let too_slow = recent(&self.too_slow, now).filter(|_| state == LineState::Up);
+        let parts = [
+            trouble.map(ToString::to_string),
+            held.map(Into::into),
+            too_slow.map(ToString::to_string),
+        ];
+        let diagnosis = parts.into_iter().flatten().reduce(|all, part| format!("{all}; {part}"));
         let Self { connects, timeouts, bad_answers, .. } = *self;
-        Report {
-            state,
-            diagnosis: current.map(Trouble::to_string),
-            connects,
-            timeouts,
-            bad_answers,
-        }
+        let silent_for =
+            self.silent_since.filter(|_| state != LineState::Idle).map(|it| now.since(it));
+        Report { state, diagnosis, silent_for, failing_for: None, connects, timeouts, bad_answers }
     }
 }
 
 impl Trouble {
-    fn ends_with_a_connection(&self) -> bool {
-        use Trouble::*;
-        matches!(self, Unresolved(_) | NoRoute | FenceDown(_) | Unreachable(_) | TurnedAway)
+    /// A request got no answer. The circumstances suggest what the device needs.
+    pub(crate) fn silence(unit: u8, circumstance: Circumstance, settings: &Controller) -> Self {
+        let hint = match circumstance {
+            Circumstance::FreshConnection => format!(
+                "on a new connection; if it needs time there, set settle_ms = {}; if it takes a \
+                 single id, set fixed_transaction = 0; if it is a serial gateway, set protocol = \
+                 \"rtu-over-tcp\"",
+                ample(2 * settings.settle.max(RETEST_AFTER)),
+            ),
+            Circumstance::Pipelined => {
+                "one of several requests in flight; set max_in_flight = 1".to_owned()
+            }
+            Circumstance::BackToBack => format!(
+                "a request that closely followed an answer; set gap_ms = {}",
+                ample(TURNAROUND.max(2 * settings.gap)),
+            ),
+            Circumstance::Ordinary => format!(
+                "in time; check the unit id, or set timeout_ms = {}",
+                ample(3 * settings.timeout),
+            ),
+        };
+        Self::Silent { unit, hint }
+    }
+
+    /// Whether it says why there is no connection.
+    pub(crate) fn is_outage(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::TurnedAway)
     }
 }
 
-const SHOWN_FOR: Duration = Duration::from_secs(30);
-const LOG_INTERVAL: Duration = Duration::from_secs(10);
+impl TooSlow {
+    fn wait(&self) -> Duration {
+        self.each.saturating_mul(self.turns)
+    }
+}
+
+impl fmt::Display for TooSlow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (each, deadline) = (self.each.as_millis(), Controller::deadline_for(self.wait()));
+        write!(f, "it takes {each} ms for a request, so writes may expire while they wait; ")?;
+        write!(f, "set deadline_ms = {}", deadline.as_millis())?;
+        if self.may_connect && self.turns == 1 {
+            write!(f, ", or max_connections = 2 or more if it serves connections side by side")?;
+        }
+        Ok(())
+    }
+}
+
+fn recent<T>(noted: &Option<(T, Instant)>, now: Instant) -> Option<&T> {
+    noted.as_ref().filter(|(_, at)| now < *at + SHOWN_FOR).map(|(noted, _)| noted)
+}
+
+/// Milliseconds, rounded up to a figure that a person would choose and the plant file allows.
+fn ample(span: Duration) -> u128 {
+    span.as_millis().next_multiple_of(50).min(600_000)
+}
 
 fn log(Controller { name, address, .. }: &Controller, trouble: &Trouble) {
     tracing::warn!(controller = name, %address, "{trouble}");
-}
-
-fn hint(circumstance: Circumstance) -> &'static str {
-    match circumstance {
-        Circumstance::FreshConnection => {
-            "on a new connection; a device that needs time there wants settle_ms, one that takes \
-             a single id fixed_transaction = 0, and a serial gateway protocol = \"rtu-over-tcp\""
-        }
-        Circumstance::Pipelined => "one of several requests in flight; lower max_in_flight",
-        Circumstance::BackToBack => "a request that closely followed an answer; try gap_ms",
-        Circumstance::Ordinary => "in time; check the unit id, or raise timeout_ms",
-    }
 }

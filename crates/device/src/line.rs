@@ -1,93 +1,92 @@
-//! One controller's line: when to connect, what to pull from the queue, and what to report.
+//! One controller's line: which connections should exist, and whether the controller is in reach.
 
-use std::io::ErrorKind;
-use std::time::Duration;
+use std::net::SocketAddr;
 
-use mio::event::Event;
-use mio::{Registry, Token};
 use qgate_cell::{Accepts, Instant, Now};
-use qgate_chain::DropReason;
 use qgate_config::Controller;
-use qgate_fence::Fence;
 
-use crate::connection::{Connection, Device};
-use crate::dialer::Dialer;
-use crate::flight::{End, Job};
-use crate::forsaken::Forsaken;
-use crate::fresh_clock;
-use crate::health::{Health, LineState, Report, Trouble};
-use crate::probe::Probe;
-use crate::queue::{Queue, Work};
-use crate::units::Units;
+use crate::channel::{Channel, Duty};
+use crate::codec::Codec;
+use crate::connection::Connection;
+use crate::device::{Device, Units};
+use crate::dialer::{Dialer, Goal};
+use crate::health::{LineState, Report, TooSlow, Trouble};
+use crate::pollers::Pollers;
+use crate::queue::Queue;
+use crate::sockets::{SocketId, Sockets};
+use crate::step::Step;
+use crate::timing::UNREACHABLE_AFTER;
 
-/// The connection to one controller, for as long as the queue wants one.
+/// The connections to one controller, for as long as the queue wants any.
 ///
-/// Call [`Self::drive`] after each [`Self::note_event`], whenever the queue has news for this
-/// controller, and at [`Self::wake_at`].
+/// Call [`Self::drive`] after each other call that takes `&mut self`, whenever the queue has news
+/// for this controller, and at [`Self::wake_at`].
 pub struct Line<Q: Queue> {
     key: Q::Key,
     device: Device,
-    dialer: Dialer,
-    connection: Option<Connection<Q>>,
-    forsaken: Option<Forsaken>,
-    /// Settings that apply as soon as the present connection has finished its work.
-    new_settings: Option<Controller>,
-    wanted: bool,
-    /// What the queue was last told.
-    reached: Option<bool>,
-    /// How long a new connection must last before it gets a write, if it answers nothing sooner.
-    probation: Duration,
-    batch: Vec<Job<Q>>,
+    connections: Connections<Q>,
     wake_at: Instant,
 }
 
+/// Where a line's writes come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WriteSource {
+    /// The node's own address.
+    #[default]
+    Own,
+    /// The cell's shared address, which this node can't use yet. Meanwhile only polls are sent.
+    Pending,
+    /// The cell's shared address and this controller's port. A handshake from there proves that
+    /// the controller has dropped every earlier leader's connection from there.
+    Shared(SocketAddr),
+}
+
+/// All of a line that [`Step`] doesn't borrow.
+struct Connections<Q: Queue> {
+    writes: Channel<Q>,
+    polls: Pollers<Q>,
+    ping: Dialer,
+    source: WriteSource,
+    /// Settings that apply as soon as the present connections have finished their work.
+    new_settings: Option<Controller>,
+    is_wanted: bool,
+    /// The connection was closed for being idle, and the next request will open another.
+    is_released: bool,
+    /// What the queue was last told, and how many connections had been made by then.
+    reached: Option<(bool, u64)>,
+    /// The counts of answers and of expired writes when the device's speed was last judged.
+    judged_at: (u64, u64),
+}
+
 impl<Q: Queue> Line<Q> {
-    /// An idle line, whose sockets will be registered under `token`.
-    pub fn new(key: Q::Key, settings: Controller, fence: Fence, token: Token) -> Self {
-        Self {
-            key,
-            dialer: Dialer::new(&settings.address, fence, token),
-            device: Device {
-                settings,
-                health: Health::default(),
-                units: Units::default(),
-                probe: None,
-            },
-            connection: None,
-            forsaken: None,
+    /// An idle line.
+    pub fn new(key: Q::Key, settings: Controller, sockets: &mut impl Sockets) -> Self {
+        sockets.configure(&settings);
+        let connections = Connections {
+            writes: Channel::new(SocketId::WRITES),
+            polls: Pollers::new(),
+            ping: Dialer::new(SocketId::PING),
+            source: WriteSource::Own,
             new_settings: None,
-            wanted: false,
+            is_wanted: false,
+            is_released: false,
             reached: None,
-            probation: Duration::ZERO,
-            batch: Vec::new(),
-            wake_at: Instant::default(),
-        }
+            judged_at: (0, 0),
+        };
+        let device = Device { settings, ..Device::default() };
+        Self { key, device, connections, wake_at: Instant::default() }
     }
 
-    /// Notes an event for this line's token.
-    pub fn note_event(&mut self, event: &Event) {
-        if let Some(connection) = &mut self.connection {
-            connection.note_event(event);
-        }
+    /// Notes that a socket has bytes to read, or that its stream has ended or failed.
+    pub fn handle_ready(&mut self, socket: SocketId, is_ending: bool) {
+        let found = self.connections.open_mut().find(|open| open.stream.socket == socket);
+        found.into_iter().for_each(|connection| connection.handle_ready(is_ending));
     }
 
     /// Does all that can be done now: reads, reports results, connects, pulls and sends.
-    pub fn drive(&mut self, now: Now, registry: &Registry, queue: &mut Q) {
-        self.set_wanted(now.instant, queue.wants_line(self.key));
-        self.serve(now, queue);
-        if self.connection.is_none() {
-            if let Some(settings) = self.new_settings.take() {
-                self.dialer.retarget(&settings.address);
-                self.device.settings = settings;
-            }
-            if self.wanted {
-                self.dial(now, registry, queue);
-                self.serve(now, queue);
-            }
-        }
-        self.forsaken.take_if(|it| it.clear(now.instant, registry, self.dialer.token));
-        let knock_at = self.forsaken.as_ref().map_or(Instant::NEVER, |it| it.due_at);
-        self.wake_at = self.next_timer(now.instant).min(knock_at);
+    pub fn drive(&mut self, now: Now, sockets: &mut impl Sockets, queue: &mut Q) {
+        let step = &mut Step { now, key: self.key, queue, sockets, device: &mut self.device };
+        self.wake_at = self.connections.drive(step);
     }
 
     /// When to call [`Self::drive`] if nothing else happens first.
@@ -97,261 +96,203 @@ impl<Q: Queue> Line<Q> {
 
     /// Changes the settings. If they differ, the line finishes its requests and connects anew.
     pub fn reconfigure(&mut self, settings: Controller) {
-        self.new_settings = (settings != self.device.settings).then_some(settings);
+        self.connections.new_settings = (settings != self.device.settings).then_some(settings);
         self.wake_at = Instant::default();
     }
 
-    /// Resets the connection at once, and gives back every request in flight.
-    pub fn close(&mut self, now: Now, queue: &mut Q) {
-        if let Some(connection) = self.connection.take() {
-            connection.close(now, false, &mut self.device, queue);
+    /// Changes where writes come from. The present connection finishes its requests first.
+    pub fn set_write_source(&mut self, source: WriteSource) {
+        if std::mem::replace(&mut self.connections.source, source) != source {
+            self.connections.writes.dialer.failing_since = None;
+            self.wake_at = Instant::default();
         }
-        self.dialer.rest();
+    }
+
+    /// Resets every connection at once, and gives back every request in flight.
+    pub fn close(&mut self, now: Now, sockets: &mut impl Sockets, queue: &mut Q) {
+        let step = &mut Step { now, key: self.key, queue, sockets, device: &mut self.device };
+        self.connections.close(step);
     }
 
     /// The line's state, diagnosis and counts.
-    pub fn report(&self) -> Report {
-        let state = match (self.wanted, self.connection.is_some()) {
-            (false, _) => LineState::Idle,
-            (true, true) if self.reached != Some(false) => LineState::Up,
-            (true, _) => LineState::Down,
+    pub fn report(&self, now: Instant) -> Report {
+        let Connections { is_wanted, is_released, reached, writes, .. } = &self.connections;
+        let state = match reached {
+            _ if !is_wanted => LineState::Idle,
+            Some((true, _)) => LineState::Up,
+            None if *is_released || writes.connection.is_some() => LineState::Up,
+            _ => LineState::Down,
         };
-        self.device.health.report(fresh_clock(), state)
-    }
-
-    fn set_wanted(&mut self, now: Instant, wanted: bool) {
-        if wanted == self.wanted {
-            return;
-        }
-        (self.wanted, self.reached, self.probation) = (wanted, None, Duration::ZERO);
-        self.dialer.rest();
-        if let Some(probe) = &mut self.device.probe {
-            probe.give_up_at = Instant::NEVER; // Time without a line is no sign that it is ignored.
-        }
-        if wanted && self.connection.is_none() {
-            self.doubt_next_connection(now);
-        }
-    }
-
-    /// A device that is short of connections may accept one that it won't read, or will close,
-    /// while it still holds another: a former leader's, or one that we have just reset.
-    fn doubt_next_connection(&mut self, now: Instant) {
-        if self.device.settings.max_connections.is_some_and(|limit| limit < 3) {
-            self.device.probe.get_or_insert(Probe::new(&self.device.settings, None, now));
-            self.probation = REFUSAL_TIME_MAX;
-        }
-    }
-
-    fn dial(&mut self, now: Now, registry: &Registry, queue: &mut Q) {
-        let settings = &self.device.settings;
-        match self.dialer.advance(now.instant, settings, registry) {
-            Ok(Some(wire)) => {
-                self.connection = Some(Connection::new(wire, now.instant, settings));
-                self.device.health.connects += 1;
-                self.reached.take_if(|reached| *reached); // The queue hears of every success.
-            }
-            Ok(None) => {}
-            Err(trouble) => self.note_failure(now, trouble, queue),
-        }
-    }
-
-    fn serve(&mut self, now: Now, queue: &mut Q) {
-        let Some(mut connection) = self.connection.take() else { return };
-        match self.exchange(now, &mut connection, queue) {
-            Ok(true) => self.connection = Some(connection),
-            Ok(false) => {
-                self.forsake(now.instant, &connection);
-                connection.close(now, false, &mut self.device, queue);
-                if self.wanted {
-                    self.doubt_next_connection(now.instant);
-                }
-            }
-            Err(trouble) => self.hang_up(now, connection, trouble, queue),
-        }
-    }
-
-    /// Takes answers and sends requests. Says whether the connection is still needed.
-    fn exchange(
-        &mut self,
-        now: Now,
-        connection: &mut Connection<Q>,
-        queue: &mut Q,
-    ) -> Result<bool, Trouble> {
-        connection.receive(now, &mut self.device, queue)?;
-        connection.handle_time(now, &mut self.device, queue)?;
-        if self.device.probe.take_if(|probe| now.instant >= probe.give_up_at).is_some() {
-            self.device.note(now, Trouble::ProbeIgnored);
-        }
-        let is_current =
-            self.new_settings.is_none() && self.dialer.leads_by(&connection.wire.route);
-        if !(self.wanted && is_current) {
-            return Ok(connection.flights().any(|flight| !flight.job.is_own()));
-        }
-        let is_accepted =
-            connection.has_answered || now.instant >= connection.opened_at + self.probation;
-        if connection.seems_cut() {
-            self.device.note(now, Trouble::Unacknowledged);
-            self.report_reach(now, false, queue);
-        } else if is_accepted {
-            self.report_reach(now, true, queue);
-        }
-        // A write that expires at the last moment leaves its room to the next request.
-        loop {
-            self.fill_batch(now, connection, is_accepted, queue);
-            if self.batch.is_empty() {
-                return Ok(true);
-            }
-            connection.send(now, &mut self.batch, &self.device, queue)?;
-        }
-    }
-
-    fn fill_batch(
-        &mut self,
-        now: Now,
-        connection: &mut Connection<Q>,
-        is_accepted: bool,
-        queue: &mut Q,
-    ) {
-        let head_start = connection.wire.head_start(&queue.timing());
-        let room = connection.room(now.instant, &self.device.settings);
-        while self.batch.len() < room {
-            if let Some(probe) = self.due_probe(now.instant, connection) {
-                self.batch.push(probe);
-                continue;
-            }
-            let takes_writes = is_accepted && self.device.probe.is_none();
-            let accepts = if takes_writes { Accepts::Anything } else { Accepts::Polls };
-            let job = match queue.next_request(now, self.key, accepts) {
-                Some(Work::Write(permit, deadline)) => Job::Write(permit, deadline - head_start),
-                Some(Work::Poll(poll)) => Job::Poll(poll),
-                Some(Work::Probe { unit }) => {
-                    let probe = Probe::new(&self.device.settings, Some(unit), now.instant);
-                    self.device.probe = Some(probe);
-                    continue;
-                }
-                None => break,
-            };
-            let is_broadcast = self.device.is_broadcast(job.unit());
-            if self.device.units.is_resting(job.unit(), now.instant)
-                || (is_broadcast && !job.is_write())
-            {
-                job.finish(queue, now, now.instant, End::NotSent(DropReason::ControllerDown));
-                continue;
-            }
-            self.batch.push(job);
-            if is_broadcast {
-                break;
-            }
-        }
-        if room > 0 && self.batch.is_empty() && now.instant >= self.keep_alive_at(connection) {
-            self.batch.push(Job::Own(self.probe_unit(None), self.device.settings.probe_pdu()));
-        }
-    }
-
-    /// The read to send, if writes are waiting for an answer and nothing under way would give it.
-    fn due_probe(&mut self, now: Instant, connection: &Connection<Q>) -> Option<Job<Q>> {
-        let probe = self.device.probe.as_mut().filter(|probe| now >= probe.not_before)?;
-        if self.batch.iter().any(Job::is_own)
-            || connection.flights().any(|it| it.job.is_own() && it.sent_at >= probe.not_before)
-        {
-            return None;
-        }
-        probe.give_up_at = probe.give_up_at.min(now + self.device.settings.timeout);
-        let Probe { unit, pdu, .. } = *probe;
-        Some(Job::Own(self.probe_unit(unit), pdu))
-    }
-
-    /// A unit that is likely to answer. The `suspect` may be the very one that doesn't.
-    fn probe_unit(&self, suspect: Option<u8>) -> u8 {
-        let choices = [self.device.settings.probe_unit, self.device.units.last_heard, suspect];
-        choices.into_iter().flatten().find(|&unit| !self.device.is_broadcast(unit)).unwrap_or(1)
-    }
-
-    fn keep_alive_at(&self, connection: &Connection<Q>) -> Instant {
-        let interval = self.device.settings.keep_alive;
-        let is_idle = !interval.is_zero() && connection.flights().next().is_none();
-        if is_idle { connection.active_at + interval } else { Instant::NEVER }
-    }
-
-    fn hang_up(&mut self, now: Now, connection: Connection<Q>, trouble: Trouble, queue: &mut Q) {
-        let peer_reset = matches!(&trouble, Trouble::Broke(error)
-            if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe));
-        let peer_closed = peer_reset || matches!(trouble, Trouble::Closed);
-        let age = now.instant.since(connection.opened_at);
-        let has_worked = connection.has_answered || age > REFUSAL_TIME_MAX;
-        let waiting_since = connection.flights().next().map(|flight| flight.sent_at);
-        let trouble = match (peer_closed, has_worked, waiting_since) {
-            (true, false, _) => Trouble::TurnedAway,
-            (true, true, None) => {
-                Trouble::ClosedIdle { idle_ms: now.instant.since(connection.active_at).as_millis() }
-            }
-            _ => trouble,
-        };
-        if !peer_closed {
-            self.forsake(now.instant, &connection);
-        }
-        connection.close(now, peer_reset, &mut self.device, queue);
-
-        self.probation = Duration::ZERO;
-        if has_worked {
-            self.dialer.rest();
-            if matches!(trouble, Trouble::Unacknowledged) {
-                self.dialer.failing_since = waiting_since;
-            }
-            if !peer_closed {
-                self.doubt_next_connection(now.instant);
-            }
-            self.device.note(now, trouble);
-        } else {
-            self.probation = (2 * age).max(PROBATION_MIN);
-            self.dialer.back_off(now.instant, now.instant);
-            self.note_failure(now, trouble, queue);
-        }
-    }
-
-    /// Remembers a connection that we are about to reset, in case the device never hears of that.
-    fn forsake(&mut self, now: Instant, connection: &Connection<Q>) {
-        let Some(mut forsaken) = Forsaken::new(&connection.wire, now) else { return };
-        if connection.wire.is_unacknowledged() {
-            forsaken.suspect(now);
-        }
-        if forsaken.is_suspected() || !self.forsaken.as_ref().is_some_and(Forsaken::is_suspected) {
-            self.forsaken = Some(forsaken);
-        }
-    }
-
-    fn note_failure(&mut self, now: Now, trouble: Trouble, queue: &mut Q) {
-        self.device.note(now, trouble);
-        if self.dialer.failing_since.is_some_and(|since| now.instant >= since + UNREACHABLE_AFTER) {
-            self.report_reach(now, false, queue);
-            self.forsaken.iter_mut().for_each(|forsaken| forsaken.suspect(now.instant));
-        }
-    }
-
-    fn report_reach(&mut self, now: Now, reached: bool, queue: &mut Q) {
-        if self.reached.replace(reached) != Some(reached) {
-            queue.handle_reach(now, self.key, reached);
-            match reached {
-                true => self.device.health.note_reached(),
-                false => self.device.health.note_unreachable(&self.device.settings),
-            }
-        }
-    }
-
-    fn next_timer(&self, now: Instant) -> Instant {
-        let Some(connection) = &self.connection else {
-            return if self.wanted { self.dialer.due_at() } else { Instant::NEVER };
-        };
-        let probe = self.device.probe.iter().flat_map(|it| [it.not_before, it.give_up_at]);
-        probe
-            .chain([connection.opened_at + self.probation, self.keep_alive_at(connection)])
-            .filter(|&at| at > now)
-            .fold(connection.wake_at(now, &self.device.settings), Instant::min)
+        let failing_for = writes.dialer.failing_since.map(|since| now.since(since));
+        Report { failing_for, ..self.device.health.report(now, state, self.device.holds_writes()) }
     }
 }
 
-/// A connection that the device ends this soon, having answered nothing, was in truth refused.
-const REFUSAL_TIME_MAX: Duration = Duration::from_millis(250);
-const PROBATION_MIN: Duration = Duration::from_millis(5);
-/// Longer than it takes an old leader to give up a device's only connection.
-const UNREACHABLE_AFTER: Duration = Duration::from_millis(100);
+impl<Q: Queue> Connections<Q> {
+    /// Returns when to do this again.
+    fn drive(&mut self, step: &mut Step<'_, Q>) -> Instant {
+        self.set_wanted(step, step.queue.wants_line(step.key));
+        let duty = loop {
+            let duty = self.duty(step);
+            self.writes.drive(step, duty);
+            let asked = (step.device.probe.latest_demand(), step.device.must_reconnect);
+            let is_serving = duty != Duty::Rest && self.writes.has_been_accepted();
+            self.polls.drive(step, is_serving);
+            // Either part may have learnt something that changes the other's work.
+            let is_settled =
+                asked == (step.device.probe.latest_demand(), step.device.must_reconnect);
+            if !self.apply_settings(step) && is_settled && self.duty(step) == duty {
+                break duty;
+            }
+        };
+        let ping_at = self.drive_ping(step);
+        self.report_reach(step);
+        self.judge_speed(step, duty);
+
+        let (now, device) = (step.instant(), &*step.device);
+        let release_at = Some(self.release_at(device)).filter(|&at| at > now);
+        let channels = self.writes.wake_at(now, device, duty).min(self.polls.wake_at(now, device));
+        channels.min(ping_at).min(release_at.unwrap_or(Instant::NEVER))
+    }
+
+    fn set_wanted(&mut self, step: &mut Step<'_, Q>, is_wanted: bool) {
+        if std::mem::replace(&mut self.is_wanted, is_wanted) == is_wanted {
+            return;
+        }
+        (self.reached, self.is_released) = (None, false);
+        step.device.health.silent_since = None;
+        if self.writes.connection.is_none() {
+            self.writes.close(step);
+            if is_wanted {
+                meet(step.device);
+            }
+        }
+    }
+
+    /// What the write connection should do.
+    fn duty(&mut self, step: &Step<'_, Q>) -> Duty {
+        if self.is_released || step.instant() >= self.release_at(step.device) {
+            let backlog = step.backlog();
+            self.is_released = backlog.writes + backlog.polls == 0;
+        }
+        if !self.is_wanted || self.is_released || self.new_settings.is_some() {
+            return Duty::Rest;
+        }
+        let accepts = if self.polls.take_polls(step) { Accepts::Writes } else { Accepts::Anything };
+        match self.source {
+            WriteSource::Own => Duty::Serve(accepts, None),
+            WriteSource::Pending => Duty::Serve(Accepts::Polls, None),
+            WriteSource::Shared(source) => Duty::Serve(accepts, Some(source)),
+        }
+    }
+
+    /// When to let the device have its connections back.
+    fn release_at(&self, device: &Device) -> Instant {
+        if device.settings.idle_close.is_zero() || self.writes.connection.is_none() {
+            return Instant::NEVER;
+        }
+        self.open().map(Connection::idle_since).max().unwrap_or_default()
+            + device.settings.idle_close
+    }
+
+    /// Takes on new settings if the old ones are done with, and says whether it did.
+    fn apply_settings(&mut self, step: &mut Step<'_, Q>) -> bool {
+        if self.new_settings.is_none() || self.open().next().is_some() {
+            return false;
+        }
+        self.close(step);
+        step.device.settings = self.new_settings.take().expect("there are new settings");
+        step.sockets.configure(&step.device.settings);
+        step.device.health.forget_advice();
+        step.device.units = Units::default();
+        meet(step.device);
+        true
+    }
+
+    /// Pings the device while a connection wants to know if the path works. Returns when it's due.
+    fn drive_ping(&mut self, step: &mut Step<'_, Q>) -> Instant {
+        if !self.open().any(Connection::wants_ping) {
+            self.ping.reset(step.sockets);
+            return Instant::NEVER;
+        }
+        let now = step.instant();
+        if let Ok(Some(_)) = self.ping.advance(now, step.sockets, Goal::Ping) {
+            self.open_mut().for_each(|connection| connection.handle_ping_answered(now));
+        }
+        self.ping.due_at()
+    }
+
+    /// Tells the queue of each new connection, and of each change in reach.
+    fn report_reach(&mut self, step: &mut Step<'_, Q>) {
+        let (now, failing_since) = (step.instant(), self.writes.dialer.failing_since);
+        let reached = if !self.is_wanted {
+            return;
+        } else if self.open().any(Connection::is_stalled) {
+            step.note(Trouble::Unacknowledged);
+            false
+        } else if self.writes.is_accepted(now, step.device) {
+            true
+        } else if failing_since.is_some_and(|since| now >= since + UNREACHABLE_AFTER) {
+            false
+        } else {
+            return;
+        };
+        let news = (reached, if reached { step.device.health.connects } else { 0 });
+        if self.reached.replace(news) != Some(news) {
+            step.queue.handle_reach(step.now, step.key, reached);
+            step.device.health.note_reach(reached, &step.device.settings);
+            if !reached && step.device.codec() == Codec::Rtu {
+                meet(step.device);
+            }
+        }
+    }
+
+    /// After each answer of a slow device, checks whether writes can meet their deadline.
+    fn judge_speed(&mut self, step: &mut Step<'_, Q>, duty: Duty) {
+        let (answers, settings) = (step.device.speed.answers(), step.settings());
+        if answers == self.judged_at.0 || !step.device.speed.is_slow() && settings.gap.is_zero() {
+            return;
+        }
+        let backlog = step.backlog();
+        let (_, expired) =
+            std::mem::replace(&mut self.judged_at, (answers, backlog.expired_writes));
+        let queued = backlog.writes as u64 + backlog.expired_writes.saturating_sub(expired);
+        let waits_out_polls = !matches!(duty, Duty::Serve(Accepts::Writes, _));
+        let turns = u32::try_from(queued).unwrap_or(u32::MAX).max(waits_out_polls.into());
+        let each = step.device.speed.answer_time() + settings.gap;
+        let timing = step.queue.timing_of(step.key);
+        if each.saturating_mul(turns) > timing.cutoff() - timing.wire_margin() {
+            let may_connect = settings.max_connections.is_none()
+                && step.device.codec() == Codec::Ids
+                && settings.gap.is_zero();
+            let too_slow = TooSlow { each, turns, may_connect };
+            step.device.health.note_too_slow(step.now.instant, too_slow);
+        }
+    }
+
+    fn close(&mut self, step: &mut Step<'_, Q>) {
+        self.writes.close(step);
+        self.polls.pollers.iter_mut().for_each(|poller| poller.channel.close(step));
+        self.ping.reset(step.sockets);
+    }
+
+    fn open(&self) -> impl Iterator<Item = &Connection<Q>> {
+        let polls = self.polls.pollers.iter().map(|poller| &poller.channel);
+        [&self.writes].into_iter().chain(polls).filter_map(|channel| channel.connection.as_ref())
+    }
+
+    fn open_mut(&mut self) -> impl Iterator<Item = &mut Connection<Q>> {
+        let polls = self.polls.pollers.iter_mut().map(|poller| &mut poller.channel);
+        [&mut self.writes].into_iter().chain(polls).filter_map(|it| it.connection.as_mut())
+    }
+}
+
+/// Prepares for a device that others have had since this line last did.
+///
+/// One that is short of connections must show that it serves ours. An RTU gateway must show
+/// whether it echoes, since the echo of a write looks just like its confirmation.
+fn meet(device: &mut Device) {
+    if device.is_short_of_connections() || device.codec() == Codec::Rtu {
+        device.probe.demand(None);
+    }
+}

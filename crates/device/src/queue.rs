@@ -1,8 +1,10 @@
 //! What a line needs from whoever decides the order of requests.
 
+use std::time::Duration;
+
 use qgate_cell::{
-    Accepts, ControllerId, Dispatch, Engine, Instant, Journal, Now, Permit, Poll, Timing,
-    WriteResult,
+    Accepts, Backlog, ControllerId, Dispatch, Engine, Instant, Journal, Now, Permit, Poll,
+    Supersedes, Timing, WriteResult,
 };
 
 /// The source of a line's requests: the [`Engine`] in a node, and a script in tests.
@@ -17,11 +19,19 @@ pub trait Queue {
     /// A read.
     type Poll: Request;
 
-    fn timing(&self) -> Timing;
+    fn timing_of(&self, key: Self::Key) -> Timing;
     fn wants_line(&self, key: Self::Key) -> bool;
-    fn next_request(&mut self, now: Now, key: Self::Key, accepts: Accepts) -> Option<Work<Self>>;
+    fn backlog(&self, key: Self::Key) -> Backlog;
+    fn next_request(
+        &mut self,
+        now: Now,
+        key: Self::Key,
+        accepts: Accepts,
+    ) -> Option<Dispatch<Self::Permit, Self::Poll>>;
     fn handle_write_result(&mut self, now: Now, permit: Self::Permit, result: WriteResult<'_>);
     fn handle_poll_result(&mut self, now: Now, poll: Self::Poll, answer: Option<&[u8]>);
+    fn handle_late(&mut self, now: Now, key: Self::Key, permit: &Self::Permit, late_by: Duration);
+    fn handle_handshake(&mut self, now: Now, key: Self::Key, began_at: Instant, what: Supersedes);
     fn handle_reach(&mut self, now: Now, key: Self::Key, reached: bool);
 }
 
@@ -31,19 +41,8 @@ pub trait Request {
     fn unit(&self) -> u8;
     /// The function code and its data.
     fn pdu(&self) -> &[u8];
-}
-
-/// A [`Dispatch`] from any queue.
-pub enum Work<Q: Queue + ?Sized> {
-    /// A write, and the time after which no byte of it may leave.
-    Write(Q::Permit, Instant),
-    /// A read.
-    Poll(Q::Poll),
-    /// Take no write until the device has answered a read sent from now on.
-    Probe {
-        /// The unit to ask.
-        unit: u8,
-    },
+    /// No byte of it may leave after this. A read has [`Instant::NEVER`].
+    fn deadline(&self) -> Instant;
 }
 
 impl<J: Journal> Queue for Engine<J> {
@@ -51,29 +50,20 @@ impl<J: Journal> Queue for Engine<J> {
     type Permit = Permit;
     type Poll = Poll;
 
-    fn timing(&self) -> Timing {
-        self.timing()
+    fn timing_of(&self, key: ControllerId) -> Timing {
+        self.timing_of(key)
     }
 
     fn wants_line(&self, key: ControllerId) -> bool {
         self.wants_line(key)
     }
 
-    fn next_request(
-        &mut self,
-        now: Now,
-        key: ControllerId,
-        accepts: Accepts,
-    ) -> Option<Work<Self>> {
-        Some(match self.next_request(now, key, accepts)? {
-            Dispatch::Write(permit) => {
-                let deadline = permit.deadline();
-                Work::Write(permit, deadline)
-            }
-            Dispatch::Poll(poll) => Work::Poll(poll),
-            Dispatch::Reconnect => return Queue::next_request(self, now, key, accepts),
-            Dispatch::Probe { unit } => Work::Probe { unit },
-        })
+    fn backlog(&self, key: ControllerId) -> Backlog {
+        self.backlog(key)
+    }
+
+    fn next_request(&mut self, now: Now, key: ControllerId, accepts: Accepts) -> Option<Dispatch> {
+        self.next_request(now, key, accepts)
     }
 
     fn handle_write_result(&mut self, now: Now, permit: Permit, result: WriteResult<'_>) {
@@ -82,6 +72,20 @@ impl<J: Journal> Queue for Engine<J> {
 
     fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
         self.handle_poll_result(now, poll, answer);
+    }
+
+    fn handle_late(&mut self, now: Now, key: ControllerId, permit: &Permit, late_by: Duration) {
+        self.handle_late(now, key, permit.write(), late_by);
+    }
+
+    fn handle_handshake(
+        &mut self,
+        now: Now,
+        key: ControllerId,
+        began_at: Instant,
+        what: Supersedes,
+    ) {
+        self.handle_handshake(now, key, began_at, what);
     }
 
     fn handle_reach(&mut self, now: Now, key: ControllerId, reached: bool) {
@@ -97,6 +101,10 @@ impl Request for Permit {
     fn pdu(&self) -> &[u8] {
         self.pdu()
     }
+
+    fn deadline(&self) -> Instant {
+        self.deadline()
+    }
 }
 
 impl Request for Poll {
@@ -106,5 +114,9 @@ impl Request for Poll {
 
     fn pdu(&self) -> &[u8] {
         self.pdu()
+    }
+
+    fn deadline(&self) -> Instant {
+        Instant::NEVER
     }
 }

@@ -70,7 +70,7 @@ fn ports(node: &Node, controllers: &[&Controller]) -> Finding {
 }
 
 fn fence(plant: &Plant, node: &Node) -> Finding {
-    let (verdict, detail) = match qgate_device::raise_fence(plant, &node.name) {
+    let (verdict, detail) = match qgate_device_io::raise_fence(plant, &node.name) {
         Err(error) => return Finding::new(Verdict::Fail, "fence", error),
         Ok(fence) => match fence.mode() {
             Mode::On => (Verdict::Pass, "it is up on the way to the controllers"),

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -13,7 +14,8 @@ use mio::Registry;
 use mio::event::Event;
 use qgate_cell::{ControllerId, Instant};
 use qgate_config::Controller;
-use qgate_device::{Line, Report};
+use qgate_device::{Line, Report, SocketId};
+use qgate_device_io::TcpSockets;
 use qgate_fence::Fence;
 use slab::Slab;
 
@@ -23,7 +25,7 @@ use crate::{Engine, clock};
 
 /// One event loop's connections to controllers.
 pub(crate) struct Lines {
-    registry: Registry,
+    registry: Arc<Registry>,
     fence: Fence,
     lines: Slab<Entry>,
     slots: HashMap<ControllerId, usize>,
@@ -38,6 +40,7 @@ pub(crate) struct Lines {
 struct Entry {
     controller: ControllerId,
     line: Line<Engine>,
+    sockets: TcpSockets,
     queued: bool,
     /// Kept if the device takes one request at a time.
     streak: Option<Streak>,
@@ -46,6 +49,7 @@ struct Entry {
 impl Lines {
     pub(crate) fn new(registry: Registry, fence: Fence) -> Self {
         let (lines, slots, stirred, to_drive) = Default::default();
+        let registry = Arc::new(registry);
         Self { registry, fence, lines, slots, stirred, to_drive, timers_from: Instant::NEVER }
     }
 
@@ -56,7 +60,8 @@ impl Lines {
         controllers: &HashMap<ControllerId, &Controller>,
     ) {
         for (_, slot) in self.slots.extract_if(|id, _| !controllers.contains_key(id)) {
-            self.lines.remove(slot).line.close(clock::now(), engine);
+            let Entry { mut line, mut sockets, .. } = self.lines.remove(slot);
+            line.close(clock::now(), &mut sockets, engine);
             self.stirred.retain(|&queued| queued != slot);
             self.to_drive.retain(|&Reverse((_, queued))| queued != slot);
         }
@@ -64,9 +69,12 @@ impl Lines {
             if let Some(&slot) = self.slots.get(&id) {
                 self.lines[slot].line.reconfigure(settings.clone());
             } else {
-                let token = Source::Line(self.lines.vacant_key()).into();
-                let line = Line::new(id, settings.clone(), self.fence.clone(), token);
-                let entry = Entry { controller: id, line, queued: false, streak: None };
+                let first = self.lines.vacant_key() * SocketId::COUNT_MAX;
+                let token_of = move |SocketId(socket)| Source::Line(first + socket).into();
+                let mut sockets =
+                    TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of);
+                let line = Line::new(id, settings.clone(), &mut sockets);
+                let entry = Entry { controller: id, line, sockets, queued: false, streak: None };
                 self.slots.insert(id, self.lines.insert(entry));
             }
             self.lines[self.slots[&id]].streak =
@@ -75,9 +83,10 @@ impl Lines {
         }
     }
 
-    pub(crate) fn handle_event(&mut self, slot: usize, event: &Event, pace: &mut Pace) {
+    pub(crate) fn handle_event(&mut self, number: usize, event: &Event, pace: &mut Pace) {
+        let (slot, socket) = (number / SocketId::COUNT_MAX, SocketId(number % SocketId::COUNT_MAX));
         if let Some(entry) = self.lines.get_mut(slot) {
-            entry.line.note_event(event);
+            entry.line.handle_ready(socket, event.is_read_closed() || event.is_error());
             entry.streak.iter_mut().for_each(|streak| pace.handle_answer(streak));
             entry.queue(slot, &mut self.stirred);
         }
@@ -120,7 +129,7 @@ impl Lines {
         {
             let entry = &mut self.lines[slot];
             entry.queued = false;
-            entry.line.drive(now, &self.registry, engine);
+            entry.line.drive(now, &mut entry.sockets, engine);
             self.timers_from = self.timers_from.min(entry.line.wake_at());
             now = clock::now();
         }
@@ -136,7 +145,7 @@ impl Lines {
     }
 
     pub(crate) fn report(&self, controller: ControllerId) -> Report {
-        self.lines[self.slots[&controller]].line.report()
+        self.lines[self.slots[&controller]].line.report(clock::instant())
     }
 }
 

@@ -13,7 +13,7 @@ pub(crate) enum Source {
     Station(usize),
     /// The connections to a peer.
     Peer(usize),
-    /// The connection to a controller.
+    /// One of the sockets of a controller's line.
     Line(usize),
     /// A probe of another machine.
     Probe(usize),

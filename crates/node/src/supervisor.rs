@@ -68,7 +68,7 @@ impl Supervisor {
             node: setup.name.clone(),
             memo_dir: None,
         })?;
-        let fence = qgate_device::raise_fence(&setup.plant, &setup.name)?;
+        let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = TcpListener::bind(address).map_err(|cause| Error::Listen {
             address,
@@ -138,7 +138,7 @@ impl Supervisor {
         let (old, new) = (self.surroundings.setup.current(), Arc::new(Setup::load(&self.options)?));
         old.check_change(&new)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
-        qgate_device::raise_fence(&new.plant, &new.name)?;
+        qgate_device_io::raise_fence(&new.plant, &new.name)?;
         self.apply(&new)?;
         if let Err(error) = self.admin.reload(new.plant.clone()) {
             tracing::error!("the admin port keeps its old keys: {error}");

@@ -6,10 +6,11 @@ use qgate_chain::WriteRef;
 
 use super::Engine;
 use crate::config::{CellId, ControllerId};
-use crate::dispatch::{Accepts, Dispatch, Permit, Poll, Supersedes, WriteResult};
+use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 use crate::journal::Journal;
 use crate::replica::Replica;
 use crate::time::{Instant, Now};
+use crate::timing::Timing;
 
 impl<J: Journal> Engine<J> {
     /// Looks up a controller.
@@ -21,6 +22,18 @@ impl<J: Journal> Engine<J> {
     /// is in flight and close: the device may take only one.
     pub fn wants_line(&self, ControllerId { cell, slot }: ControllerId) -> bool {
         self.cells.get(cell).is_some_and(|replica| replica.gate.controllers().wants_line(slot))
+    }
+
+    /// The times that follow from a controller's own deadline.
+    pub fn timing_of(&self, ControllerId { cell, slot }: ControllerId) -> Timing {
+        self.cells.get(cell).map_or(self.host.timing, |it| it.gate.controllers().timing(slot))
+    }
+
+    /// What waits for a controller.
+    pub fn backlog(&self, ControllerId { cell, slot }: ControllerId) -> Backlog {
+        let backlog =
+            |it: &Replica| Backlog { leads: false, ..it.gate.controllers().backlog(slot) };
+        self.cells.get(cell).map(backlog).unwrap_or_default()
     }
 
     /// How urgent a controller is: the deadline of its next write, or else of one that came now.

@@ -11,11 +11,13 @@ use super::reach::Reach;
 use super::relay::Route;
 use crate::config::{CellId, ControllerConfig, ControllerId, PEERS};
 use crate::consensus::{Consensus, Log};
+use crate::dispatch::Backlog;
 use crate::host::Host;
 use crate::report::Phase;
 use crate::request::Event;
 use crate::status::ControllerSet;
 use crate::time::{Instant, drift, micros};
+use crate::timing::Timing;
 use crate::wire::UnansweredWrite;
 
 /// Indexed by *slot*. Slots are never reused, so that a number given out stays good.
@@ -73,6 +75,14 @@ impl Controllers {
 
     pub(crate) fn wants_line(&self, slot: usize) -> bool {
         self.slots[slot].is_wanted
+    }
+
+    pub(crate) fn timing(&self, slot: usize) -> Timing {
+        self.slots[slot].config.timing()
+    }
+
+    pub(crate) fn backlog(&self, slot: usize) -> Backlog {
+        self.slots[slot].queue.backlog()
     }
 
     pub(crate) fn next_deadline(&self, slot: usize) -> Option<Instant> {

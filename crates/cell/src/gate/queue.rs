@@ -12,7 +12,7 @@ use qgate_chain::{DropReason, WriteRef};
 use super::holds::Holds;
 use super::service_time::ServiceTime;
 use crate::config::ControllerId;
-use crate::dispatch::{Accepts, Dispatch, Permit, Poll, Requester};
+use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Requester};
 use crate::time::Instant;
 
 /// Writes waiting for one controller: a whole deadline's worth at 180,000 a second.
@@ -30,6 +30,8 @@ pub(super) struct Queue {
     polls: VecDeque<(Turn, WaitingPoll)>,
     last_turn: Turn,
     write_streak: u32,
+    expired_writes: u64,
+    last_unit: Option<u8>,
     service_time: ServiceTime,
     /// Something may have become ready since the node was last told.
     has_news: bool,
@@ -88,6 +90,17 @@ impl Queue {
         !self.polls.is_empty()
     }
 
+    pub(super) fn backlog(&self) -> Backlog {
+        let Self { expired_writes, last_unit, .. } = *self;
+        let (writes, polls) = (self.writes.len(), self.polls.len());
+        Backlog { writes, polls, expired_writes, last_unit, leads: false }
+    }
+
+    /// Counts a write that ran out of time for no reason but the requests before it.
+    pub(super) fn count_expired_write(&mut self) {
+        self.expired_writes += 1;
+    }
+
     /// The earliest deadline among the first writes. Those that came by a slower way are older.
     pub(super) fn next_deadline(&self) -> Option<Instant> {
         self.writes.iter().take(LOOKAHEAD).map(|(_, queued)| queued.deadline).min()
@@ -107,6 +120,7 @@ impl Queue {
             return Err(DropReason::Overload);
         }
         self.last_turn += 1;
+        self.last_unit = Some(write.unit);
         self.writes.push_back((self.last_turn, write));
         Ok(())
     }
@@ -124,6 +138,7 @@ impl Queue {
             queued.earlier.committed = queued.earlier.committed.max(earlier.write.index + 1);
         }
         self.last_turn += 1;
+        self.last_unit = Some(queued.poll.unit);
         self.polls.push_back((self.last_turn, WaitingPoll { queued, after }));
         self.has_news = true;
         None

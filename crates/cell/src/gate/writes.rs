@@ -288,6 +288,7 @@ impl Gate {
                 // A running node would have swept it up by now.
                 DropReason::Late
             } else {
+                self.controllers[slot].queue.count_expired_write();
                 DropReason::ControllerBusy
             };
             self.settle(host, log, queued.write, queued.requester, Outcome::Dropped(reason));

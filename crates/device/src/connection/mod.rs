@@ -1,95 +1,99 @@
 //! The requests in flight on one socket.
 //!
-//! This file sends them and ends them. `answers` reads what comes back, and `timers` decides what
+//! This file sends them and ends them. `replies` reads what comes back, and `timers` decides what
 //! to do when nothing does.
 
-mod answers;
+mod replies;
 mod timers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use qgate_cell::{Instant, Now};
+use qgate_cell::{Instant, WriteResult};
 use qgate_chain::DropReason;
-use qgate_config::Controller;
 use qgate_modbus::{FRAME_LEN_MAX, Frame};
 
+use self::timers::Overdue;
 use crate::codec::Codec;
-use crate::flight::{Circumstance, End, Flight, Job};
-use crate::fresh_clock;
-use crate::health::{Health, Trouble};
-use crate::probe::{Probe, WIRE_MARGIN};
+use crate::device::Device;
+use crate::flight::{Circumstance, Flight, Job};
+use crate::health::Trouble;
 use crate::queue::Queue;
-use crate::units::Units;
-use crate::wire::Wire;
+use crate::sockets::{Path, SocketId};
+use crate::step::Step;
+use crate::stream::Stream;
+use crate::timing::{ACK_POLL, TURNAROUND, part};
+
+/// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
+const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
 
 /// An established connection. After any error it must be given to [`Self::close`].
 pub(crate) struct Connection<Q: Queue> {
-    pub(crate) wire: Wire,
+    pub(crate) stream: Stream,
     pub(crate) opened_at: Instant,
     /// When a request was last sent or answered.
     pub(crate) active_at: Instant,
-    pub(crate) has_answered: bool,
+    pub(crate) first_answer_at: Option<Instant>,
+    /// How many requests have been sent, and how many answered.
+    pub(crate) requests: u64,
+    pub(crate) answers: u64,
     codec: Codec,
     /// Oldest first.
     flights: VecDeque<Flight<Q>>,
     last_transaction: u16,
+    /// What was last sent.
     output: Vec<u8>,
     input: Vec<u8>,
-    readable: bool,
+    is_readable: bool,
     /// The socket reported its end, so a short read doesn't mean that there is nothing more.
-    ending: bool,
-    /// Nothing is sent before this.
-    ready_at: Instant,
+    is_ending: bool,
+    /// How many bytes of padding the last reply may still be followed by.
+    padding: usize,
+    /// When a reply that is short by its own layout is passed on as it is.
+    short_reply_at: Instant,
     acknowledgements_checked_at: Instant,
-    slowest_answer: Duration,
+    overdue: Option<Overdue>,
     /// Timeouts since the last answer.
     silences: u32,
     /// Bytes since the last answer that belonged to no request.
     stray_bytes: usize,
     /// The id of the last such frame that we don't recall having sent.
     stray_transaction: Option<u16>,
-    /// The ids of the latest requests that were given up, whose answers may yet come.
-    abandoned: VecDeque<u16>,
-    /// A write that was given up, with no answer to anything since.
-    unanswered_write: Option<Probe>,
+    /// The ids and times of the latest requests that were given up, whose answers may yet come.
+    abandoned: VecDeque<(u16, Instant)>,
+    /// The unit and the end in the stream of the last write that was given up, until a later
+    /// request is answered.
+    unanswered_write: Option<(u8, u64)>,
 }
 
-/// What outlives a connection.
-pub(crate) struct Device {
-    pub(crate) settings: Controller,
-    pub(crate) health: Health,
-    pub(crate) units: Units,
-    pub(crate) probe: Option<Probe>,
-}
-
-impl Device {
-    pub(crate) fn note(&mut self, now: Now, trouble: Trouble) {
-        self.health.note(now.instant, &self.settings, trouble);
-    }
-
-    pub(crate) fn is_broadcast(&self, unit: u8) -> bool {
-        unit == 0 && self.settings.broadcast_unit_0
-    }
+/// What a closed connection leaves behind.
+pub(crate) struct Closed {
+    /// The device had yet to acknowledge something, so it may have missed the reset too.
+    pub(crate) was_unacknowledged: bool,
+    /// A write on it ended as [`WriteResult::Unknown`].
+    pub(crate) has_unknown_write: bool,
 }
 
 impl<Q: Queue> Connection<Q> {
-    pub(crate) fn new(wire: Wire, now: Instant, settings: &Controller) -> Self {
+    pub(crate) fn new(socket: SocketId, path: Path, now: Instant, device: &Device) -> Self {
         Self {
-            wire,
+            stream: Stream::new(socket, path),
             opened_at: now,
-            active_at: now + settings.settle,
-            has_answered: false,
-            codec: Codec::of(settings),
+            active_at: now + device.settings.settle,
+            first_answer_at: None,
+            requests: 0,
+            answers: 0,
+            codec: device.codec(),
             flights: VecDeque::new(),
             last_transaction: 0,
             output: Vec::new(),
-            input: Vec::with_capacity((settings.max_in_flight.min(64) + 1) * FRAME_LEN_MAX),
-            readable: true,
-            ending: false,
-            ready_at: now + settings.settle,
+            input: Vec::with_capacity(2 * FRAME_LEN_MAX),
+            is_readable: true,
+            is_ending: false,
+            padding: 0,
+            short_reply_at: Instant::NEVER,
             acknowledgements_checked_at: now,
-            slowest_answer: Duration::ZERO,
+            overdue: None,
             silences: 0,
             stray_bytes: 0,
             stray_transaction: None,
@@ -99,40 +103,55 @@ impl<Q: Queue> Connection<Q> {
     }
 
     /// How many more requests may be sent now.
-    pub(crate) fn room(&self, now: Instant, settings: &Controller) -> usize {
-        // The mark belongs to the socket, so a new request would either revive an expiring write
+    pub(crate) fn room(&self, now: Instant, device: &Device) -> usize {
+        // The fence covers the whole socket, so a new request would either revive an expiring write
         // or be stopped with it.
-        if now < self.ready_at || self.fence_limit() <= now + timers::ACKNOWLEDGEMENT_POLL {
+        if now < self.ready_at(device) || self.fence_limit() <= now + ACK_POLL {
             return 0;
         }
-        let one_at_a_time = self.codec != Codec::Ids || !settings.gap.is_zero();
-        let limit = if one_at_a_time { 1 } else { settings.max_in_flight };
-        limit.saturating_sub(self.flights.iter().filter(|flight| !flight.is_broadcast).count())
+        let settings = &device.settings;
+        let is_alone =
+            self.codec != Codec::Ids || !settings.gap.is_zero() || device.is_single_use();
+        let limit = if is_alone { 1 } else { settings.max_in_flight };
+        let takes_room = |flight: &&Flight<Q>| !flight.is_broadcast || self.codec == Codec::Rtu;
+        limit.saturating_sub(self.flights.iter().filter(takes_room).count())
     }
 
     pub(crate) fn flights(&self) -> impl Iterator<Item = &Flight<Q>> {
         self.flights.iter()
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.flights.is_empty()
+    }
+
+    /// Since when it has had nothing to do, or [`Instant::NEVER`].
+    pub(crate) fn idle_since(&self) -> Instant {
+        if self.is_idle() { self.active_at } else { Instant::NEVER }
+    }
+
+    /// Whether a request has timed out before the device has answered any.
+    pub(crate) fn is_unserved(&self) -> bool {
+        self.answers == 0 && self.silences > 0
+    }
+
     /// Sends all of `jobs` in one system call, except for writes whose time has run out.
     pub(crate) fn send(
         &mut self,
-        now: Now,
+        step: &mut Step<'_, Q>,
         jobs: &mut Vec<Job<Q>>,
-        device: &Device,
-        queue: &mut Q,
     ) -> Result<(), Trouble> {
-        let sent_at = fresh_clock();
+        let sent_at = step.sockets.now();
         self.output.clear();
         for job in jobs.drain(..) {
-            match sent_at < job.deadline() {
-                true => self.stage(job, sent_at, device),
-                false => job.finish(queue, now, sent_at, End::NotSent(DropReason::Late)),
+            match sent_at < job.send_by() {
+                true => self.stage(job, sent_at, step.device),
+                false => job.finish(step, WriteResult::NotSent(DropReason::Late)),
             }
         }
         if !self.output.is_empty() {
-            self.wire.fence_by(self.fence_limit(), sent_at)?;
-            self.wire.send(&self.output)?;
+            self.stream.fence_by(step.sockets, self.fence_limit(), sent_at)?;
+            self.stream.send(step.sockets, &self.output)?;
             self.active_at = sent_at;
         }
         Ok(())
@@ -142,78 +161,107 @@ impl<Q: Queue> Connection<Q> {
     ///
     /// `peer_reset` says that the device got there first, and so may have thrown away bytes that
     /// its TCP stack had acknowledged.
-    pub(crate) fn close(mut self, now: Now, peer_reset: bool, device: &mut Device, queue: &mut Q) {
+    pub(crate) fn close(mut self, step: &mut Step<'_, Q>, peer_reset: bool) -> Closed {
         // Bytes that are unsent now may leave before the reset, unless something stops them.
-        let shut = self.wire.is_fenced() && self.wire.fence_by(now.instant, now.instant).is_ok();
-        let departed = if shut || peer_reset { self.wire.departed() } else { self.wire.written };
-        self.wire.refresh_acknowledged();
-        let acknowledged = self.wire.acknowledged;
-        drop(self.wire);
+        let is_shut =
+            !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now.instant));
+        let departed =
+            if is_shut { self.stream.departed(step.sockets) } else { self.stream.written };
+        self.stream.refresh_acknowledged(step.sockets);
+        let Stream { socket, acknowledged, written, .. } = self.stream;
+        step.sockets.close(socket);
 
-        let mut doubt = self.unanswered_write;
-        for Flight { job, bytes, sent_at, .. } in self.flights {
-            let end = match (bytes.start >= departed, bytes.end <= acknowledged && !peer_reset) {
-                (true, _) => End::NotSent(DropReason::ControllerDown),
-                (false, true) => End::Delivered,
-                (false, false) => End::Unknown,
-            };
-            let could_be_mistaken = self.codec != Codec::Ids && !job.is_own();
-            if bytes.start < departed && (job.is_write() || could_be_mistaken) {
-                let under_way = job.is_write() && bytes.end > acknowledged && !peer_reset;
-                let not_before = match under_way {
-                    true => now.instant + WIRE_MARGIN,
-                    false => doubt.map_or(now.instant, |doubt| doubt.not_before),
-                };
-                let probe = Probe::new(&device.settings, Some(job.unit()), not_before);
-                doubt = Some(match could_be_mistaken {
-                    true => probe.unlike(&device.settings, job.pdu()),
-                    false => probe,
-                });
+        let mut has_unknown_write = false;
+        let mut unanswered_unit = self.unanswered_write.map(|(unit, _)| unit);
+        for flight in self.flights {
+            let job = &flight.job;
+            if flight.bytes.start >= departed {
+                flight.job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
+                continue;
             }
-            job.finish(queue, now, sent_at, end);
+            if self.codec != Codec::Ids && !flight.is_broadcast && !step.device.is_single_use() {
+                step.device.probe.note_lost(job.pdu(), job.is_probe());
+            }
+            unanswered_unit = job.is_write().then(|| job.unit()).or(unanswered_unit);
+            if flight.bytes.end <= acknowledged && !peer_reset {
+                flight.finish_arrived(step, None);
+            } else {
+                has_unknown_write |= job.is_write();
+                flight.job.finish(step, WriteResult::Unknown);
+            }
         }
-        device.probe = doubt.or(device.probe);
+        if unanswered_unit.is_some() {
+            step.device.probe.demand(unanswered_unit);
+        }
+        Closed { was_unacknowledged: acknowledged < written, has_unknown_write }
     }
 
-    fn stage(&mut self, job: Job<Q>, sent_at: Instant, device: &Device) {
+    fn stage(&mut self, job: Job<Q>, sent_at: Instant, device: &mut Device) {
         let transaction = self.codec.next_transaction(self.last_transaction);
         self.last_transaction = transaction;
-        let start = self.wire.written + self.output.len() as u64;
-        self.codec
-            .encode(Frame { transaction, unit: job.unit(), pdu: job.pdu() }, &mut self.output);
-        let bytes = start..self.wire.written + self.output.len() as u64;
+        let start = self.stream.written + self.output.len() as u64;
+        let frame = Frame { transaction, unit: job.unit(), pdu: job.pdu() };
+        self.codec.encode(frame, &mut self.output);
+        let bytes = start..self.stream.written + self.output.len() as u64;
 
         let circumstance = if !self.flights.is_empty() {
             Circumstance::Pipelined
-        } else if !self.has_answered {
+        } else if self.answers == 0 {
             Circumstance::FreshConnection
-        } else if self.silences == 0 && sent_at < self.active_at + BACK_TO_BACK {
+        } else if self.silences == 0 && sent_at < self.active_at + device.settings.gap + TURNAROUND
+        {
             Circumstance::BackToBack
         } else {
             Circumstance::Ordinary
         };
-        let is_broadcast = device.is_broadcast(job.unit());
-        if is_broadcast {
-            let pause = if self.codec == Codec::Rtu { SERIAL_TURNAROUND } else { TURNAROUND };
-            self.ready_at = sent_at + pause.max(device.settings.gap);
+        // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
+        let is_trial = self.requests > 0 && device.is_single_use();
+        let patience = if is_trial { device.speed.ack_patience() } else { Duration::MAX };
+        let flight = Flight {
+            transaction,
+            bytes,
+            sent_at,
+            timeout_at: sent_at + patience.min(device.settings.timeout),
+            demand: device.probe.latest_demand(),
+            stalled_at: None,
+            is_broadcast: device.is_broadcast(job.unit()),
+            is_echoed: false,
+            circumstance,
+            job,
+        };
+        if flight.is_broadcast {
+            self.pause_after_broadcast(&flight, sent_at, device);
+        } else {
+            device.health.silent_since.get_or_insert(sent_at);
         }
-        let flight = Flight { job, transaction, bytes, sent_at, is_broadcast, circumstance };
         self.flights.push_back(flight);
+        self.requests += 1;
+    }
+
+    /// Keeps the line quiet until the units have had a broadcast that reached the device `at`.
+    fn pause_after_broadcast(&self, flight: &Flight<Q>, at: Instant, device: &mut Device) {
+        let pause = match self.codec {
+            Codec::Rtu => {
+                let bytes = (flight.bytes.end - flight.bytes.start) as u32;
+                let on_the_line = device.speed.serial_time(bytes, &device.settings);
+                on_the_line + TURNAROUND.max(device.settings.gap)
+            }
+            Codec::Ids | Codec::Order(_) => TCP_TURNAROUND.max(device.settings.gap),
+        };
+        device.quiet_until = device.quiet_until.max(at + pause);
+    }
+
+    /// Nothing is sent before this.
+    fn ready_at(&self, device: &Device) -> Instant {
+        device.quiet_until.max(self.opened_at + device.settings.settle)
     }
 
     fn unacknowledged(&self) -> impl Iterator<Item = &Flight<Q>> {
-        self.flights.iter().filter(|flight| flight.bytes.end > self.wire.acknowledged)
+        self.flights.iter().filter(|flight| flight.bytes.end > self.stream.acknowledged)
     }
 
     /// The earliest deadline of a write that TCP might still send, or [`Instant::NEVER`].
     fn fence_limit(&self) -> Instant {
-        self.unacknowledged().map(|flight| flight.job.deadline()).min().unwrap_or(Instant::NEVER)
+        self.unacknowledged().map(|flight| flight.job.send_by()).min().unwrap_or(Instant::NEVER)
     }
 }
-
-/// The longest pause that devices are reported to need between requests.
-const BACK_TO_BACK: Duration = Duration::from_millis(100);
-/// The pause after a broadcast, which keeps it and the next request out of one read by the device.
-const TURNAROUND: Duration = Duration::from_millis(5);
-/// The same on a serial line, where the Modbus specification leaves units 100 ms to obey.
-const SERIAL_TURNAROUND: Duration = Duration::from_millis(100);

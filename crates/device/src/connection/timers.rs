@@ -1,181 +1,211 @@
 //! What a connection does when acknowledgements or answers fail to come.
+//!
+//! A missing acknowledgement has three causes: the device delays it, the request was lost, or it
+//! lies in a stalled link. A reset would lose the answer in the first case, and the knowledge that
+//! the write came late in the third. So the line keeps the connection, and pings the device. While
+//! no ping is answered, the path is stalled. Once one is, a request that is still missing was lost.
 
 use std::time::Duration;
 
-use qgate_cell::{Instant, Now};
-use qgate_config::Controller;
-use qgate_fence::Route;
+use qgate_cell::Instant;
 
-use super::{Connection, Device};
+use super::Connection;
 use crate::codec::Codec;
-use crate::flight::{End, Flight};
+use crate::device::Device;
+use crate::flight::Flight;
 use crate::health::Trouble;
-use crate::probe::Probe;
 use crate::queue::Queue;
+use crate::sockets::Guard;
+use crate::step::Step;
+use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL};
 
-/// No event tells of an acknowledgement, so while one matters we ask this often.
-pub(super) const ACKNOWLEDGEMENT_POLL: Duration = Duration::from_millis(2);
+/// Linux repeats a lone segment no sooner than 200 ms after sending it.
+const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
+/// How long a ping has to be answered before the path counts as stalled.
+const PING_GRACE: Duration = ACK_POLL.saturating_mul(4);
+/// A device's Modbus task can hang while its TCP stack lives, and a new connection often cures it.
+const SILENCES_MAX: u32 = 3;
+const ABANDONED_MAX: usize = 16;
+
+/// A request has gone unacknowledged for longer than its device usually needs.
+#[derive(Clone, Copy)]
+pub(super) struct Overdue {
+    /// Its end in the stream.
+    end: u64,
+    since: Instant,
+    ping_answered_at: Option<Instant>,
+}
 
 impl<Q: Queue> Connection<Q> {
     /// When the connection next needs attention, given that it has had some at `now`.
-    pub(crate) fn wake_at(&self, now: Instant, settings: &Controller) -> Instant {
-        let ready_at = if now < self.ready_at { self.ready_at } else { Instant::NEVER };
-        match self.flights.is_empty() {
+    pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
+        let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
+        match self.is_idle() {
             true => ready_at,
             false => {
-                ready_at.min(self.due_at(settings)).min(self.wire.mark_due_at(self.fence_limit()))
+                ready_at.min(self.due_at(device)).min(self.stream.fence_due_at(self.fence_limit()))
             }
         }
     }
 
-    pub(crate) fn handle_time(
-        &mut self,
-        now: Now,
-        device: &mut Device,
-        queue: &mut Q,
-    ) -> Result<(), Trouble> {
-        if now.instant >= self.due_at(&device.settings) {
+    pub(crate) fn handle_time(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        let now = step.instant();
+        if now >= self.due_at(step.device) {
             // If this process was paused, the answer may have come with no event seen yet.
-            self.readable = true;
-            self.receive(now, device, queue)?;
-            self.check_acknowledgements(now, device, queue)?;
-            let timeout = device.settings.timeout;
-            while self.flights.front().is_some_and(|it| now.instant >= it.sent_at + timeout) {
-                self.time_out_oldest(now, device, queue)?;
+            self.is_readable = true;
+            self.receive(step)?;
+            let is_timed_out = |flight: &Flight<Q>| now >= flight.timeout_at;
+            if now >= self.short_reply_at || self.flights.front().is_some_and(is_timed_out) {
+                self.take_short_reply(step)?;
+            }
+            self.check_acknowledgements(step)?;
+            while self.flights.front().is_some_and(is_timed_out) {
+                self.time_out_oldest(step)?;
             }
         }
-        if !self.flights.is_empty() {
-            self.wire.fence_by(self.fence_limit(), now.instant)?;
+        if !self.is_idle() {
+            self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
         }
         Ok(())
     }
 
-    /// Whether the device has ignored a request and its retransmissions, so the cable is likely cut.
-    ///
-    /// That is too little to reset on, but enough to let another node try.
-    pub(crate) fn seems_cut(&self) -> bool {
-        self.acknowledgements_checked_at >= self.seems_cut_at()
+    /// Whether a ping would show why an acknowledgement is missing.
+    pub(crate) fn wants_ping(&self) -> bool {
+        self.overdue().is_some_and(|overdue| overdue.ping_answered_at.is_none())
     }
 
-    fn seems_cut_at(&self) -> Instant {
-        let oldest = self.unacknowledged().next();
-        let telling = oldest.filter(|_| self.wire.retransmits_early && self.is_prompt());
-        telling.map_or(Instant::NEVER, |flight| flight.sent_at + TWO_EARLY_RETRANSMISSIONS)
+    pub(crate) fn handle_ping_answered(&mut self, now: Instant) {
+        self.overdue.iter_mut().for_each(|it| _ = it.ping_answered_at.get_or_insert(now));
     }
 
-    fn is_prompt(&self) -> bool {
-        self.has_answered && self.slowest_answer < PROMPT_ANSWER
+    /// Whether the path passes nothing. That is too little to reset on, but enough to let another
+    /// node try.
+    pub(crate) fn is_stalled(&self) -> bool {
+        let has_had_time = |it: Overdue| self.acknowledgements_checked_at >= it.since + PING_GRACE;
+        self.wants_ping() && self.overdue.is_some_and(has_had_time)
+    }
+
+    fn overdue(&self) -> Option<Overdue> {
+        self.overdue.filter(|overdue| overdue.end > self.stream.acknowledged)
     }
 
     /// When the oldest request times out, or an acknowledgement starts to matter.
-    fn due_at(&self, settings: &Controller) -> Instant {
+    fn due_at(&self, device: &Device) -> Instant {
         let Some(oldest) = self.flights.front() else { return Instant::NEVER };
-        let poll_at = self.acknowledgements_checked_at + ACKNOWLEDGEMENT_POLL;
+        let poll_at = self.acknowledgements_checked_at + ACK_POLL;
         let matters_at = |flight: &Flight<Q>| match flight.is_broadcast {
             true => poll_at,
-            false if flight.bytes.end <= self.wire.acknowledged => Instant::NEVER,
-            false => (flight.job.deadline() - ACKNOWLEDGEMENT_POLL)
-                .max(poll_at)
-                .min(self.give_up_at(flight, settings)),
+            false if flight.bytes.end <= self.stream.acknowledged => Instant::NEVER,
+            false => {
+                let overdue_at = flight.sent_at + device.speed.ack_patience();
+                let check_at = overdue_at.min(flight.job.send_by() - ACK_POLL).max(poll_at);
+                check_at.min(self.give_up_at(flight, device))
+            }
         };
-        let seems_cut_at = if self.seems_cut() { Instant::NEVER } else { self.seems_cut_at() };
-        let first = seems_cut_at.min(oldest.sent_at + settings.timeout);
+        let first = oldest.timeout_at.min(self.short_reply_at);
         self.flights.iter().map(matters_at).fold(first, Instant::min)
     }
 
-    fn check_acknowledgements(
-        &mut self,
-        now: Now,
-        device: &mut Device,
-        queue: &mut Q,
-    ) -> Result<(), Trouble> {
-        self.wire.refresh_acknowledged();
-        self.acknowledgements_checked_at = now.instant;
+    fn check_acknowledgements(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        let now = step.instant();
+        self.stream.refresh_acknowledged(step.sockets);
+        let checked_before = std::mem::replace(&mut self.acknowledgements_checked_at, now);
         let is_lost = |flight: &Flight<Q>| {
-            let expired_unsent =
-                now.instant >= flight.job.deadline() && flight.bytes.end > self.wire.departed();
-            expired_unsent || now.instant >= self.give_up_at(flight, &device.settings)
+            let has_expired = now >= flight.job.send_by();
+            now >= self.give_up_at(flight, step.device)
+                || has_expired && flight.bytes.end > self.stream.departed(step.sockets)
         };
         if self.unacknowledged().any(is_lost) {
             return Err(Trouble::Unacknowledged);
         }
+
+        let patience = step.device.speed.ack_patience();
+        let oldest = self.unacknowledged().next().filter(|flight| now >= flight.sent_at + patience);
+        let anew =
+            oldest.map(|it| Overdue { end: it.bytes.end, since: now, ping_answered_at: None });
+        self.overdue = self.overdue().or(anew);
+        let acknowledged = self.stream.acknowledged;
+        if self.is_stalled() {
+            let missing = self.flights.iter_mut().filter(|flight| flight.bytes.end > acknowledged);
+            missing.for_each(|flight| flight.stalled_at = Some(now));
+        }
+
         // An acknowledgement is all that a broadcast will get.
-        let acknowledged = self.wire.acknowledged;
         let is_done = |flight: &Flight<Q>| flight.is_broadcast && flight.bytes.end <= acknowledged;
         while let Some(done) = self.flights.iter().position(is_done) {
-            self.abandon(now, done, queue);
+            let arrived_at = checked_before - ACK_DELAY_USUAL;
+            self.pause_after_broadcast(&self.flights[done], arrived_at, step.device);
+            self.abandon(step, done);
         }
         Ok(())
     }
 
     /// When to reset the connection if `flight` is still unacknowledged.
-    ///
-    /// Not at its deadline, if that can be helped: a slow device delays its acknowledgement, and
-    /// its answer would be lost.
-    fn give_up_at(&self, flight: &Flight<Q>, settings: &Controller) -> Instant {
-        let patience =
-            if self.is_prompt() { DELAYED_ACKNOWLEDGEMENT_MAX } else { settings.timeout };
-        let give_up_at = flight.sent_at + patience.min(settings.timeout);
-        let deadline = flight.job.deadline();
-        give_up_at.min(match self.wire.route {
+    fn give_up_at(&self, flight: &Flight<Q>, device: &Device) -> Instant {
+        let send_by = flight.job.send_by();
+        let is_pipelined = device.settings.max_in_flight > 1 || self.flights.len() > 1;
+        let unguarded_until = match self.stream.path.guard {
+            Guard::Fence => Instant::NEVER,
             // With several segments out, TCP probes for a lost tail after two round trips.
-            Route::Unfenced if settings.max_in_flight > 1 || self.flights.len() > 1 => deadline,
-            Route::Unfenced | Route::Loopback => deadline.max(flight.sent_at + BEFORE_RETRANSMIT),
-            _ => Instant::NEVER,
-        })
+            Guard::None if is_pipelined => send_by,
+            Guard::None | Guard::Loopback => send_by.max(flight.sent_at + BEFORE_RETRANSMIT),
+        };
+        let lost_at = self.overdue().and_then(|it| it.ping_answered_at).map(|answered_at| {
+            // A device that delays acknowledgements still acknowledges a repeated segment at once.
+            let repeats = self.stream.path.retransmit_after;
+            let was_repeated = repeats.is_some_and(|after| flight.sent_at + 3 * after < send_by);
+            let acknowledged_by =
+                (flight.sent_at + ACK_DELAY_MAX).max(answered_at + ACK_DELAY_USUAL);
+            match flight.job.is_write() {
+                true if was_repeated && flight.stalled_at.is_some() => send_by.max(answered_at),
+                true => send_by.max(acknowledged_by),
+                false => acknowledged_by,
+            }
+        });
+        flight.timeout_at.min(unguarded_until).min(lost_at.unwrap_or(Instant::NEVER))
     }
 
     /// The oldest request has been acknowledged, but not answered in time.
-    fn time_out_oldest(
-        &mut self,
-        now: Now,
-        device: &mut Device,
-        queue: &mut Q,
-    ) -> Result<(), Trouble> {
-        let flight = &self.flights[0];
-        let (unit, sent) = (flight.job.unit(), flight.transaction);
-        let rests = device.units.note_failure(unit, now.instant, device.settings.timeout);
-        let trouble = match self.stray_transaction {
-            _ if !self.input.is_empty() => Trouble::CutShort,
-            Some(got) if got != sent => Trouble::WrongId(got),
-            _ if flight.job.is_own() => Trouble::ProbeIgnored,
-            _ if unit == 0 && device.units.last_heard != Some(0) => Trouble::SilentUnitZero,
-            _ if rests => Trouble::UnitDown(unit),
-            _ => Trouble::Silent { unit, circumstance: flight.circumstance },
-        };
-        device.health.timeouts += 1;
+    fn time_out_oldest(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
         self.silences += 1;
+        let flight = &self.flights[0];
+        if self.answers == 1 && (step.device.is_single_use() || self.silences >= SILENCES_MAX) {
+            return Err(Trouble::SingleUse);
+        }
+        let (unit, timeout) = (flight.job.unit(), step.settings().timeout);
+        let backs_off = Self::note_unit_failure(step, flight);
+        let trouble = match self.stray_transaction {
+            _ if !self.input.is_empty() => Trouble::CutShort { timeout },
+            Some(got) if got != flight.transaction => Trouble::WrongId(got),
+            _ if flight.job.is_probe() => Trouble::ProbeIgnored,
+            _ if unit == 0 && step.device.units.last_heard != Some(0) => Trouble::SilentUnitZero,
+            _ if backs_off => Trouble::UnitDown(unit),
+            _ => Trouble::silence(unit, flight.circumstance, step.settings()),
+        };
+        step.device.health.timeouts += 1;
         // Without ids, the late answer would pass for the next one.
         if self.codec != Codec::Ids || !self.input.is_empty() || self.silences >= SILENCES_MAX {
             return Err(trouble);
         }
-        device.note(now, trouble);
-        if flight.job.is_write() {
-            self.unanswered_write = Some(Probe::new(&device.settings, Some(unit), now.instant));
-        }
-        self.abandon(now, 0, queue);
+        step.note(trouble);
+        self.abandon(step, 0);
         Ok(())
     }
 
     /// Stops waiting for the answer to an acknowledged request.
-    fn abandon(&mut self, now: Now, position: usize, queue: &mut Q) {
+    fn abandon(&mut self, step: &mut Step<'_, Q>, position: usize) {
         let flight = self.flights.remove(position).expect("the caller found it");
-        assert!(flight.bytes.end <= self.wire.acknowledged, "the mark must keep covering it");
+        assert!(flight.bytes.end <= self.stream.acknowledged, "the fence must keep covering it");
         if self.codec == Codec::Ids {
             self.abandoned.truncate(ABANDONED_MAX - 1);
-            self.abandoned.push_front(flight.transaction);
+            self.abandoned.push_front((flight.transaction, flight.sent_at));
         }
-        flight.job.finish(queue, now, flight.sent_at, End::Delivered);
+        if flight.job.is_write() {
+            self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
+        } else if flight.job.is_probe() {
+            step.device.probe.note_failure();
+            step.device.probe.note_silence();
+        }
+        flight.finish_arrived(step, None);
     }
 }
-
-/// The bound in RFC 9293, section 3.8.6.3.
-const DELAYED_ACKNOWLEDGEMENT_MAX: Duration = Duration::from_millis(500);
-/// A device that has always answered this fast is held to that bound.
-const PROMPT_ANSWER: Duration = Duration::from_millis(100);
-const TWO_EARLY_RETRANSMISSIONS: Duration = Duration::from_millis(50);
-/// Linux repeats a lone segment no sooner than 200 ms after sending it.
-const BEFORE_RETRANSMIT: Duration = Duration::from_millis(150);
-/// A device's Modbus task can hang while its TCP stack lives, and a new connection often cures it.
-const SILENCES_MAX: u32 = 3;
-const ABANDONED_MAX: usize = 16;

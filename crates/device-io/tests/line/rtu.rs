@@ -5,7 +5,7 @@ use std::thread::sleep;
 
 use qgate_config::Protocol::RtuOverTcp;
 
-use crate::device::{Device, Received, answer_to};
+use crate::device::{Device, PROBE, Received, answer_to};
 use crate::rig::{AMPLE, Fate, MS, Rig};
 
 fn rig_for(gateway: &Device) -> Rig {
@@ -23,14 +23,14 @@ fn answers_are_found_among_noise_and_in_pieces() {
     let mut rig = rig_for(&gateway);
     let fates = [rig.write(7), rig.read(7), rig.write_pdu(&[65, 1, 2])];
     assert_eq!(fates, [Fate::Answered, Fate::Answered, Fate::Answered]);
-    assert_eq!(rig.line.report().connects, 1);
+    assert_eq!(rig.report().connects, 1);
 }
 
 #[test]
 fn a_damaged_answer_is_never_relayed() {
     let gateway = Device::speaking(RtuOverTcp, |peer, request| {
         let mut frame = peer.frame(&request, &answer_to(&request.pdu));
-        frame[3] ^= u8::from(peer.number == 0);
+        frame[3] ^= u8::from(peer.number == 0 && request.pdu != PROBE);
         peer.send(&frame);
     });
     let mut rig = rig_for(&gateway);
@@ -48,7 +48,7 @@ fn a_late_answer_that_comes_on_the_next_connection_reaches_nobody() {
             sleep(20 * MS);
         }
         match peer.number {
-            0 => *owed.lock().unwrap() = Some(request),
+            0 if request.pdu != PROBE => *owed.lock().unwrap() = Some(request),
             _ => peer.answer(&request),
         }
     });
@@ -57,17 +57,49 @@ fn a_late_answer_that_comes_on_the_next_connection_reaches_nobody() {
 }
 
 #[test]
-fn the_serial_line_gets_its_turnaround_after_a_broadcast() {
+fn the_turnaround_starts_when_the_serial_line_has_carried_the_broadcast() {
     let gateway = Device::speaking(RtuOverTcp, |peer, request| {
         if request.unit != 0 {
             peer.answer(&request);
         }
     });
-    let mut rig = rig_for(&gateway);
-    let start = crate::rig::now().instant;
-    let (broadcast, next) = (rig.queue_write(0, AMPLE), rig.queue_write(1, AMPLE));
-    assert_eq!((rig.fate(&broadcast), rig.fate(&next)), (Fate::Delivered, Fate::Answered));
-    assert!(gateway.receipts(&next)[0].at >= start + 100 * MS);
+    // With its unit and CRC it has 209 bytes, of 11 bits each.
+    let long_write = [vec![16, 0, 0, 0, 100, 200], vec![0; 200]].concat();
+    for (baud, on_the_line) in [(None, 239 * MS), (Some(4_800), 478 * MS)] {
+        let mut rig = Rig::new(gateway.address, |it| {
+            (it.protocol, it.broadcast_unit_0, it.baud) = (RtuOverTcp, true, baud);
+        });
+        assert_eq!(rig.read(1), Fate::Answered);
+        let start = crate::rig::now().instant;
+        let (broadcast, next) = (rig.queue_pdu(0, &long_write), rig.queue_write(1, AMPLE));
+        assert_eq!((rig.fate(&broadcast), rig.fate(&next)), (Fate::Delivered, Fate::Answered));
+        assert!(gateway.receipts(&next).last().unwrap().at >= start + on_the_line + 100 * MS);
+    }
+}
+
+#[test]
+fn an_adapter_s_echo_is_never_taken_for_a_confirmation() {
+    const REFUSES: u8 = 7;
+    const DEAD: u8 = 8;
+    for in_pieces in [false, true] {
+        let gateway = Device::speaking(RtuOverTcp, move |peer, request| {
+            let echo = peer.frame(&request, &request.pdu);
+            for piece in echo.chunks(if in_pieces { 1 } else { echo.len() }) {
+                peer.send(piece);
+                sleep(MS);
+            }
+            match request.unit {
+                REFUSES => peer.answer_with(&request, &[request.pdu[0] | 0x80, 2]),
+                DEAD => {}
+                _ => peer.answer(&request),
+            }
+        });
+        let mut rig = rig_for(&gateway);
+        assert_eq!(rig.write(REFUSES), Fate::AnsweredWith(vec![0x86, 2]), "even the very first");
+        assert_eq!([rig.write(1), rig.read(1)], [Fate::Answered, Fate::Answered]);
+        assert_eq!(rig.write_pdu(&[16, 0, 1, 0, 1, 2, 0, 9]), Fate::Answered);
+        assert_eq!(rig.write(DEAD), Fate::Delivered);
+    }
 }
 
 #[test]

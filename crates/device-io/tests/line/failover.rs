@@ -1,15 +1,17 @@
 //! Taking a device over from another node, and from an earlier connection.
 
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 
+use qgate_cell::{Dispatch, Supersedes};
 use qgate_config::{Controller, MatchReplies};
-use qgate_device::{LineState, Work};
+use qgate_device::{LineState, WriteSource};
 use qgate_netlab::Host;
 
 use crate::device::{Device, PROBE};
-use crate::rig::{AMPLE, Fate, MS, Rig, now};
+use crate::rig::{AMPLE, Fate, MS, Rig};
 
 fn with_one_connection(device: &Device) -> Rig {
     Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(1), AMPLE))
@@ -26,7 +28,7 @@ fn no_write_is_risked_on_a_connection_that_the_device_turns_away() {
 
     old.queue.wanted = false;
     old.drive();
-    assert_eq!(old.line.report().state, LineState::Idle);
+    assert_eq!(old.report().state, LineState::Idle);
     assert_eq!(new.fate(&write), Fate::Answered);
     assert_eq!(new.queue.reached, Some(true));
 }
@@ -88,7 +90,7 @@ fn an_evicted_line_that_is_no_longer_wanted_stays_away() {
     old.queue.wanted = false;
     old.run_for(50 * MS);
     assert_eq!(new.write(2), Fate::Answered);
-    assert_eq!((old.line.report().connects, new.line.report().connects), (1, 1));
+    assert_eq!((old.report().connects, new.report().connects), (1, 1));
 }
 
 #[test]
@@ -150,11 +152,11 @@ fn a_closed_port_is_reported_and_tried_until_it_opens() {
     let address = TcpListener::bind("127.77.0.1:0").unwrap().local_addr().unwrap();
     let mut rig = Rig::new(address, |_| {});
     rig.run_until(|rig| rig.queue.reached == Some(false));
-    assert_eq!(rig.line.report().state, LineState::Down);
+    assert_eq!(rig.report().state, LineState::Down);
     rig.assert_advice("refused");
     Device::on_connection(&address.to_string(), |peer| peer.behave());
     assert_eq!(rig.write(1), Fate::Answered);
-    assert_eq!((rig.queue.reached, rig.line.report().diagnosis), (Some(true), None));
+    assert_eq!((rig.queue.reached, rig.report().diagnosis), (Some(true), None));
 }
 
 /// A stalled device reads its connections in whatever order it likes when it wakes.
@@ -181,27 +183,91 @@ fn the_queue_can_ask_for_a_probe_and_an_exception_is_answer_enough() {
         false => peer.answer(&request),
     });
     let mut rig = Rig::new(device.address, |_| {});
-    rig.queue.waiting.push_back(Work::Probe { unit: 9 });
+    rig.queue.waiting.push_back(Dispatch::Probe { unit: 9 });
     assert_eq!(rig.write(1), Fate::Answered);
     assert_eq!(device.log().iter().map(|it| it.unit).collect::<Vec<_>>(), [9, 1]);
-    assert_eq!(rig.line.report().timeouts, 0);
+    assert_eq!(rig.report().timeouts, 0);
+}
+
+/// A successor can't tell a stalled device from one that ignores the probe.
+#[test]
+fn no_length_of_silence_lets_a_write_past_an_unanswered_one() {
+    let is_stalled = Arc::new(AtomicBool::new(true));
+    let stalled = is_stalled.clone();
+    let device = Device::on_request(move |peer, request| {
+        if !stalled.load(SeqCst) {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |it| it.timeout = 100 * MS);
+    rig.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+    let write = rig.queue_write(1, AMPLE);
+    rig.run_until(|rig| rig.report().timeouts == 7);
+    assert!(device.receipts(&write).is_empty());
+    is_stalled.store(false, SeqCst);
+    assert_ne!(rig.fate(&write), Fate::Unknown);
+    assert_eq!(device.receipts(&write).len(), 1);
 }
 
 #[test]
-fn a_device_that_ignores_the_probe_or_hangs_up_on_it_gets_writes_after_one_timeout() {
-    for hangs_up in [false, true] {
+fn a_device_that_ignores_the_probe_or_hangs_up_on_it_gets_writes_after_a_poll_or_with_the_advice() {
+    for (hangs_up, is_polled) in [(false, false), (false, true), (true, false), (true, true)] {
         let device = Device::on_request(move |peer, request| match request.pdu == PROBE {
             true if hangs_up => _ = peer.stream.shutdown(Shutdown::Both),
             true => {}
             false => peer.answer(&request),
         });
         let mut rig = Rig::new(device.address, |_| {});
-        rig.queue.waiting.push_back(Work::Probe { unit: 1 });
-        let start = now().instant;
-        assert_eq!(rig.write(1), Fate::Answered);
-        assert!(now().instant >= start + crate::rig::TIMEOUT);
-        rig.assert_advice("probe_unit");
+        rig.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+        let write = rig.queue_write(1, AMPLE);
+        rig.run_until(|rig| rig.report().diagnosis.is_some());
+        assert!(device.receipts(&write).is_empty());
+        match is_polled {
+            true => assert_eq!(rig.read(1), Fate::Answered),
+            false => rig.follow_advice("answers_reads"),
+        }
+        assert_eq!(rig.fate(&write), Fate::Answered);
     }
+}
+
+#[test]
+fn a_probe_of_a_dead_unit_moves_on_to_one_that_stations_use() {
+    let device = Device::on_request(|peer, request| {
+        if request.unit == 7 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.waiting.push_back(Dispatch::Probe { unit: 2 });
+    assert_eq!(rig.write(7), Fate::Answered);
+    assert_eq!(device.log().iter().map(|it| it.unit).collect::<Vec<_>>(), [2, 7, 7]);
+}
+
+#[test]
+fn writes_come_from_the_shared_port_and_each_handshake_from_there_is_reported() {
+    let device = Device::on_request(|peer, request| {
+        let [high, low] = peer.stream.peer_addr().unwrap().port().to_be_bytes();
+        peer.answer_with(&request, &[65, high, low]);
+    });
+    let shared = TcpListener::bind("127.77.0.2:0").unwrap().local_addr().unwrap();
+    let from_shared = Fate::AnsweredWith([&[65], &shared.port().to_be_bytes()[..]].concat());
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.line.set_write_source(WriteSource::Pending);
+    let write = rig.queue_write(1, AMPLE);
+    assert_ne!(rig.read(1), from_shared);
+    assert!(device.receipts(&write).is_empty() && rig.queue.handshakes.is_empty());
+
+    rig.line.set_write_source(WriteSource::Shared(shared));
+    assert_eq!(rig.fate(&write), from_shared);
+    rig.queue.waiting.push_back(Dispatch::Reconnect);
+    assert_eq!(rig.write(1), from_shared);
+    assert_eq!(rig.queue.handshakes, [Supersedes::AllConnections; 2]);
+
+    rig.line.set_write_source(WriteSource::Own);
+    assert_ne!(rig.write(1), from_shared);
+    rig.queue.waiting.push_back(Dispatch::Reconnect);
+    assert_ne!(rig.write(1), from_shared);
+    assert_eq!((rig.queue.handshakes.len(), rig.report().connects), (2, 4));
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn a_slow_answer_comes_back_when_nothing_acknowledges_the_write_before_it() {
         node.lose("tcp flags & (psh | syn) == 0");
         let write = rig.queue_write(SLOW_UNIT, DEADLINE);
         assert_eq!((rig.fate(&write), rig.read(1)), (Fate::Answered, Fate::Answered));
-        assert_eq!(rig.line.report().connects, 1);
+        assert_eq!(rig.report().connects, 1);
     });
 }
 
@@ -160,7 +160,7 @@ fn a_pulled_cable_is_noticed_and_mended_without_waiting_for_tcp() {
         assert_eq!(rig.queue.reached, Some(true));
 
         rig.run_until(|rig| rig.line.wake_at() == qgate_cell::Instant::NEVER);
-        rig.line.close(now(), &mut rig.queue);
+        rig.close();
         assert_eq!(rig.read(1), Fate::Answered);
         let connection = device.log().last().unwrap().connection;
         assert_eq!(connection, 2, "freeing the old connection's slot is no connection");

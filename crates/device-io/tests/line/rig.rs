@@ -2,13 +2,15 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use qgate_cell::{Accepts, Instant, Now, Timing, WriteResult};
+use qgate_cell::{Accepts, Backlog, Dispatch, Instant, Now, Supersedes, Timing, WriteResult};
 use qgate_chain::DropReason;
 use qgate_config::Controller;
-use qgate_device::{Line, Queue, Request, Work};
+use qgate_device::{Line, Queue, Report, Request, SocketId};
+use qgate_device_io::TcpSockets;
 use qgate_fence::{Fence, Policy, now_ns};
 
 use crate::device::answer_to;
@@ -22,6 +24,8 @@ pub(crate) const AMPLE: Duration = Duration::from_secs(15);
 pub(crate) struct Rig {
     pub(crate) line: Line<Script>,
     pub(crate) queue: Script,
+    settings: Controller,
+    sockets: TcpSockets,
     poll: Poll,
     /// Each request has an address of its own, so its answer is unlike any other.
     last_address: u16,
@@ -30,8 +34,11 @@ pub(crate) struct Rig {
 #[derive(Default)]
 pub(crate) struct Script {
     pub(crate) wanted: bool,
-    pub(crate) waiting: VecDeque<Work<Self>>,
+    pub(crate) waiting: VecDeque<Dispatch<Permit, Order>>,
     pub(crate) reached: Option<bool>,
+    pub(crate) handshakes: Vec<Supersedes>,
+    pub(crate) late: HashMap<Order, Duration>,
+    last_unit: Option<u8>,
     /// Stands in for a pause of the process just after it has taken a write from the queue.
     pub(crate) pause_on_write: Duration,
     fates: HashMap<Order, Fate>,
@@ -42,6 +49,9 @@ pub(crate) struct Order {
     pub(crate) unit: u8,
     pub(crate) pdu: Vec<u8>,
 }
+
+/// A write and its deadline.
+pub(crate) struct Permit(Order, Instant);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -70,27 +80,37 @@ impl Rig {
         adjust(&mut settings);
         let fence = Fence::raise(policy, [address.ip()]).unwrap();
         let queue = Script { wanted: true, ..Script::default() };
-        let line = Line::new((), settings, fence, Token(0));
-        Self { line, queue, poll: Poll::new().unwrap(), last_address: 100 }
+        let poll = Poll::new().unwrap();
+        let registry = Arc::new(poll.registry().try_clone().unwrap());
+        let mut sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket));
+        let line = Line::new((), settings.clone(), &mut sockets);
+        Self { line, queue, settings, sockets, poll, last_address: 100 }
     }
 
     pub(crate) fn queue_write(&mut self, unit: u8, within: Duration) -> Order {
         let order = self.order(unit, 6, 7);
-        self.queue.waiting.push_back(Work::Write(order.clone(), now().instant + within));
+        self.queue
+            .waiting
+            .push_back(Dispatch::Write(Permit(order.clone(), now().instant + within)));
         order
     }
 
     pub(crate) fn queue_poll(&mut self, unit: u8, registers: u8) -> Order {
         let order = self.order(unit, 3, registers);
-        self.queue.waiting.push_back(Work::Poll(order.clone()));
+        self.queue.waiting.push_back(Dispatch::Poll(order.clone()));
         order
     }
 
     /// Sends any PDU as a write, and waits for its fate.
     pub(crate) fn write_pdu(&mut self, pdu: &[u8]) -> Fate {
-        let order = Order { unit: 1, pdu: pdu.to_vec() };
-        self.queue.waiting.push_back(Work::Write(order.clone(), now().instant + AMPLE));
+        let order = self.queue_pdu(1, pdu);
         self.fate(&order)
+    }
+
+    pub(crate) fn queue_pdu(&mut self, unit: u8, pdu: &[u8]) -> Order {
+        let order = Order { unit, pdu: pdu.to_vec() };
+        self.queue.waiting.push_back(Dispatch::Write(Permit(order.clone(), now().instant + AMPLE)));
+        order
     }
 
     pub(crate) fn write(&mut self, unit: u8) -> Fate {
@@ -110,7 +130,7 @@ impl Rig {
 
     pub(crate) fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
         let finished = self.run(AMPLE, done);
-        assert!(finished, "the line hangs: {:?}", self.line.report());
+        assert!(finished, "the line hangs: {:?}", self.report());
     }
 
     pub(crate) fn run_for(&mut self, span: Duration) {
@@ -119,12 +139,33 @@ impl Rig {
 
     #[track_caller]
     pub(crate) fn assert_advice(&self, setting: &str) {
-        let diagnosis = self.line.report().diagnosis.unwrap_or_default();
+        let diagnosis = self.report().diagnosis.unwrap_or_default();
         assert!(diagnosis.contains(setting), "{diagnosis:?} should name {setting}");
     }
 
+    /// Does what the diagnosis says about `key`, by way of the plant file's own syntax.
+    #[track_caller]
+    pub(crate) fn follow_advice(&mut self, key: &str) {
+        self.assert_advice(&format!("{key} = "));
+        let diagnosis = self.report().diagnosis.unwrap();
+        let value =
+            diagnosis.split(&format!("{key} = ")).nth(1).unwrap().split([' ', ';', ',']).next();
+        let mut table = toml::Table::try_from(&self.settings).unwrap();
+        table.extend(format!("{key} = {}", value.unwrap()).parse::<toml::Table>().unwrap());
+        self.settings = table.try_into().unwrap();
+        self.line.reconfigure(self.settings.clone());
+    }
+
+    pub(crate) fn report(&self) -> Report {
+        self.line.report(now().instant)
+    }
+
     pub(crate) fn drive(&mut self) {
-        self.line.drive(now(), self.poll.registry(), &mut self.queue);
+        self.line.drive(now(), &mut self.sockets, &mut self.queue);
+    }
+
+    pub(crate) fn close(&mut self) {
+        self.line.close(now(), &mut self.sockets, &mut self.queue);
     }
 
     /// Drives the line only when it asks, so that a forgotten timer shows as a hang.
@@ -135,7 +176,10 @@ impl Rig {
         while !done(self) {
             let pause = self.line.wake_at().min(end).since(now().instant);
             self.poll.poll(&mut events, Some(pause)).unwrap();
-            events.iter().for_each(|event| self.line.note_event(event));
+            for event in &events {
+                let is_ending = event.is_read_closed() || event.is_error();
+                self.line.handle_ready(SocketId(event.token().0), is_ending);
+            }
             if now().instant >= end {
                 return false;
             }
@@ -146,6 +190,7 @@ impl Rig {
 
     fn order(&mut self, unit: u8, function: u8, last_byte: u8) -> Order {
         self.last_address += 1;
+        self.queue.last_unit = Some(unit);
         let [high, low] = self.last_address.to_be_bytes();
         Order { unit, pdu: vec![function, high, low, 0, last_byte] }
     }
@@ -161,10 +206,10 @@ impl Script {
 
 impl Queue for Script {
     type Key = ();
-    type Permit = Order;
+    type Permit = Permit;
     type Poll = Order;
 
-    fn timing(&self) -> Timing {
+    fn timing_of(&self, (): ()) -> Timing {
         Timing::new(50 * MS)
     }
 
@@ -172,17 +217,39 @@ impl Queue for Script {
         self.wanted
     }
 
-    fn next_request(&mut self, _: Now, (): (), accepts: Accepts) -> Option<Work<Self>> {
-        let is_write = |work: &Work<Self>| matches!(work, Work::Write(..));
-        let allowed = |work: &Work<Self>| accepts == Accepts::Anything || !is_write(work);
-        let work = self.waiting.remove(self.waiting.iter().position(allowed)?)?;
-        if is_write(&work) {
-            std::thread::sleep(self.pause_on_write);
-        }
-        Some(work)
+    fn backlog(&self, (): ()) -> Backlog {
+        let polls = self.waiting.iter().filter(|it| matches!(it, Dispatch::Poll(_))).count();
+        let (writes, last_unit) = (self.waiting.len() - polls, self.last_unit);
+        Backlog { writes, polls, last_unit, leads: true, ..Backlog::default() }
     }
 
-    fn handle_write_result(&mut self, _: Now, order: Order, result: WriteResult<'_>) {
+    fn next_request(
+        &mut self,
+        _: Now,
+        (): (),
+        accepts: Accepts,
+    ) -> Option<Dispatch<Permit, Order>> {
+        let allowed = |dispatch: &Dispatch<Permit, Order>| match dispatch {
+            Dispatch::Write(_) => accepts != Accepts::Polls,
+            Dispatch::Poll(_) => accepts != Accepts::Writes,
+            Dispatch::Probe { .. } | Dispatch::Reconnect => true,
+        };
+        let dispatch = self.waiting.remove(self.waiting.iter().position(allowed)?)?;
+        if matches!(dispatch, Dispatch::Write(_)) {
+            std::thread::sleep(self.pause_on_write);
+        }
+        Some(dispatch)
+    }
+
+    fn handle_late(&mut self, _: Now, (): (), Permit(order, _): &Permit, late_by: Duration) {
+        self.late.insert(order.clone(), late_by);
+    }
+
+    fn handle_handshake(&mut self, _: Now, (): (), _: Instant, superseded: Supersedes) {
+        self.handshakes.push(superseded);
+    }
+
+    fn handle_write_result(&mut self, _: Now, Permit(order, _): Permit, result: WriteResult<'_>) {
         let fate = match result {
             WriteResult::Answered { pdu, .. } => Fate::AnsweredWith(pdu.to_vec()),
             WriteResult::Delivered { .. } => Fate::Delivered,
@@ -208,6 +275,24 @@ impl Request for Order {
 
     fn pdu(&self) -> &[u8] {
         &self.pdu
+    }
+
+    fn deadline(&self) -> Instant {
+        Instant::NEVER
+    }
+}
+
+impl Request for Permit {
+    fn unit(&self) -> u8 {
+        self.0.unit
+    }
+
+    fn pdu(&self) -> &[u8] {
+        &self.0.pdu
+    }
+
+    fn deadline(&self) -> Instant {
+        self.1
     }
 }
 

@@ -1,7 +1,10 @@
 //! What Modbus TCP devices in the field are reported to do.
 
 use std::net::Shutdown;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::sleep;
+use std::time::Duration;
 
 use qgate_chain::DropReason;
 use qgate_config::MatchReplies;
@@ -20,7 +23,7 @@ fn a_healthy_device_gets_one_connection_and_only_what_was_queued() {
     }
     let seen: Vec<_> = device.log().iter().map(|it| (it.connection, it.unit)).collect();
     assert_eq!(seen, [(0, 0), (0, 0), (0, 1), (0, 1), (0, 255), (0, 255)]);
-    assert_eq!(rig.line.report().diagnosis, None);
+    assert_eq!(rig.report().diagnosis, None);
 }
 
 #[test]
@@ -46,9 +49,7 @@ fn a_device_that_is_deaf_at_first_needs_settle_ms() {
     });
     let mut rig = Rig::new(device.address, |_| {});
     assert_eq!(rig.read(1), Fate::Silence);
-    rig.assert_advice("settle_ms");
-
-    let mut rig = Rig::new(device.address, |it| it.settle = 600 * MS);
+    rig.follow_advice("settle_ms");
     let early = rig.queue_write(1, 45 * MS);
     assert_eq!(rig.read(1), Fate::Answered);
     assert_eq!(rig.fate(&early), Fate::NotSent(DropReason::Late), "dropped, not held");
@@ -67,7 +68,10 @@ fn a_device_that_needs_a_pause_needs_gap_ms() {
     });
     let mut rig = Rig::new(device.address, |_| {});
     assert_eq!((rig.read(1), rig.read(1)), (Fate::Answered, Fate::Silence));
-    rig.assert_advice("gap_ms");
+    rig.follow_advice("gap_ms");
+    assert_eq!((rig.read(1), rig.read(1)), (Fate::Answered, Fate::Silence));
+    rig.follow_advice("gap_ms");
+    assert_eq!((rig.read(1), rig.read(1)), (Fate::Answered, Fate::Answered));
 
     let mut rig = Rig::new(device.address, |it| (it.gap, it.max_in_flight) = (200 * MS, 4));
     for poll in [rig.queue_poll(1, 1), rig.queue_poll(1, 1), rig.queue_poll(1, 1)] {
@@ -82,14 +86,16 @@ fn an_idle_close_is_mended_ahead_of_demand_and_keep_alive_prevents_it() {
         peer.behave();
     });
     let mut rig = Rig::new(device.address, |_| {});
-    rig.run_until(|rig| rig.line.report().connects == 2);
-    rig.assert_advice("keep_alive_ms");
+    rig.run_until(|rig| rig.report().connects == 2);
     assert_eq!(rig.write(1), Fate::Answered);
+    rig.follow_advice("keep_alive_ms");
+    rig.run_for(1000 * MS);
+    assert_eq!((rig.report().connects, rig.report().diagnosis), (3, None));
 
     let mut rig =
         Rig::new(device.address, |it| (it.keep_alive, it.probe_unit) = (50 * MS, Some(9)));
     rig.run_for(1000 * MS);
-    assert_eq!(rig.line.report().connects, 1);
+    assert_eq!(rig.report().connects, 1);
     assert!(device.log().iter().filter(|it| it.unit == 9 && it.pdu == PROBE).count() > 2);
 }
 
@@ -103,8 +109,8 @@ fn a_late_answer_is_discarded_and_the_write_is_not_sent_again() {
     });
     let mut rig = Rig::new(device.address, |_| {});
     assert_eq!((rig.write(1), rig.write(1)), (Fate::Delivered, Fate::Answered));
-    rig.assert_advice("raise timeout_ms");
-    let report = rig.line.report();
+    rig.assert_advice("timeout_ms = ");
+    let report = rig.report();
     assert_eq!((report.connects, report.timeouts, report.bad_answers), (1, 1, 1));
     assert_eq!(device.log().len(), 2);
 }
@@ -117,9 +123,7 @@ fn a_device_that_answers_with_the_next_id_needs_match_replies() {
     let mut rig = Rig::new(device.address, |it| it.max_in_flight = 2);
     let (first, second) = (rig.queue_poll(1, 1), rig.queue_poll(1, 1));
     assert_eq!((rig.fate(&first), rig.fate(&second)), (Fate::Silence, Fate::Silence));
-    rig.assert_advice("match_replies");
-
-    let mut rig = Rig::new(device.address, |it| it.match_replies = MatchReplies::Order);
+    rig.follow_advice("match_replies");
     assert_eq!((rig.write(1), rig.read(1)), (Fate::Answered, Fate::Answered));
 }
 
@@ -135,12 +139,10 @@ fn a_device_that_takes_only_id_0_needs_fixed_transaction_and_reconnects_after_a_
     });
     let mut rig = Rig::new(device.address, |_| {});
     assert_eq!(rig.read(1), Fate::Silence);
-    rig.assert_advice("fixed_transaction");
-
-    let mut rig = Rig::new(device.address, |it| it.fixed_transaction = Some(0));
+    rig.follow_advice("fixed_transaction");
     let fates = [rig.write(1), rig.read(2), rig.read(1)];
     assert_eq!(fates, [Fate::Answered, Fate::Silence, Fate::Answered]);
-    assert_eq!(rig.line.report().connects, 2);
+    assert_eq!(rig.report().connects, 3);
 }
 
 #[test]
@@ -154,7 +156,9 @@ fn a_device_that_takes_one_frame_a_segment_gets_them_singly_by_default() {
         let (first, second) = (rig.queue_write(1, AMPLE), rig.queue_write(1, AMPLE));
         assert_eq!((rig.fate(&first), rig.fate(&second)), (Fate::Answered, second_fate));
         if max_in_flight > 1 {
-            rig.assert_advice("max_in_flight");
+            rig.follow_advice("max_in_flight");
+            let (first, second) = (rig.queue_write(1, AMPLE), rig.queue_write(1, AMPLE));
+            assert_eq!((rig.fate(&first), rig.fate(&second)), (Fate::Answered, Fate::Answered));
         }
     }
 }
@@ -187,7 +191,7 @@ fn an_answer_may_come_in_pieces_or_with_padding_or_under_another_unit() {
     });
     let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
     assert!([1, 2, 2, 1].into_iter().all(|unit| rig.read(unit) == Fate::Answered));
-    assert_eq!(rig.line.report().connects, 1);
+    assert_eq!(rig.report().connects, 1);
 }
 
 #[test]
@@ -231,17 +235,18 @@ fn a_broadcast_is_sent_once_and_its_silence_is_no_fault() {
     let fates = [rig.write(0), rig.write(1), rig.write(0), rig.read(0), rig.read(1)];
     use Fate::{Answered, Delivered, Silence};
     assert_eq!(fates, [Delivered, Answered, Delivered, Silence, Answered]);
-    let report = rig.line.report();
+    let report = rig.report();
     assert_eq!((report.connects, report.timeouts, report.diagnosis), (1, 0, None));
     assert_eq!(device.log().len(), 1 + 4);
 }
 
 #[test]
-fn a_dead_unit_rests_while_its_neighbours_work_and_is_tried_again() {
+fn a_dead_unit_is_backed_off_from_while_its_neighbours_work_and_is_tried_again() {
     for gateway_replies in [false, true] {
-        let revived_at = now().instant + 4 * TIMEOUT;
+        let is_revived = Arc::new(AtomicBool::new(false));
+        let revived = is_revived.clone();
         let device = Device::on_request(move |peer, request| {
-            if request.unit == 1 || request.at > revived_at {
+            if request.unit == 1 || revived.load(SeqCst) {
                 peer.answer(&request);
             } else if gateway_replies {
                 sleep(TIMEOUT / 2);
@@ -254,10 +259,17 @@ fn a_dead_unit_rests_while_its_neighbours_work_and_is_tried_again() {
             assert_eq!(rig.write(1), Fate::Answered);
         }
         assert_eq!(device.log().iter().filter(|it| it.unit == 2).count(), 2);
+        let write = rig.queue_write(2, AMPLE);
+        assert_ne!(rig.fate(&write), Fate::Answered);
+        assert_eq!(device.receipts(&write).len(), 1, "missed polls cost no write");
         assert_eq!(rig.write(2), Fate::NotSent(DropReason::ControllerDown));
-        rig.assert_advice("unit 2");
-        rig.run_for(4 * TIMEOUT);
-        assert_eq!(rig.write(2), Fate::Answered);
+        is_revived.store(true, SeqCst);
+        if gateway_replies {
+            rig.run_for(8 * TIMEOUT);
+        } else {
+            rig.follow_advice("back_off_dead_units");
+        }
+        assert_eq!((rig.write(2), rig.read(2)), (Fate::Answered, Fate::Answered));
     }
 }
 
@@ -293,16 +305,64 @@ fn a_hung_connection_is_replaced_after_three_silent_requests() {
 }
 
 #[test]
-fn a_device_that_closes_after_each_answer_is_served() {
+fn a_device_that_serves_one_request_a_connection_costs_one_write_and_with_the_advice_none() {
+    for closes_after in [Duration::ZERO, 2 * MS, 20 * MS, AMPLE] {
+        let device = Device::on_connection("127.0.0.1:0", move |mut peer| {
+            peer.request().inspect(|request| peer.answer(request));
+            sleep(closes_after);
+        });
+        let mut rig = Rig::new(device.address, |_| {});
+        let lost = (0..30).filter(|_| rig.write(1) != Fate::Answered).count();
+        assert!(lost <= if closes_after == AMPLE { 3 } else { 1 }, "{closes_after:?}: {lost} lost");
+        while rig.report().diagnosis.is_none_or(|it| !it.contains("reuse_connections")) {
+            assert_eq!(rig.write(1), Fate::Answered);
+            rig.run_for(50 * MS);
+        }
+        rig.follow_advice("reuse_connections");
+        assert!((0..30).all(|_| rig.write(1) == Fate::Answered && rig.read(1) == Fate::Answered));
+        assert_eq!(rig.report().diagnosis, None);
+    }
+}
+
+#[test]
+fn one_early_close_does_not_cost_a_connection_a_request_for_long() {
     let device = Device::on_request(|peer, request| {
         peer.answer(&request);
-        _ = peer.stream.shutdown(Shutdown::Both);
+        if peer.number == 0 {
+            _ = peer.stream.shutdown(Shutdown::Both);
+        }
     });
     let mut rig = Rig::new(device.address, |_| {});
-    for round in 1..=5 {
-        rig.run_until(|rig| rig.line.report().connects == round);
-        assert_eq!(rig.write(1), Fate::Answered);
+    assert_eq!(rig.read(1), Fate::Answered);
+    rig.run_for(1500 * MS);
+    assert!((0..50).all(|_| rig.write(1) == Fate::Answered));
+    assert!(rig.report().connects < 10, "{:?}", rig.report());
+}
+
+#[test]
+fn an_idle_connection_is_released_and_the_next_request_opens_another() {
+    let device = Device::refusing_a_second_client("127.0.0.1:0");
+    let mut rig = Rig::new(device.address, |it| it.idle_close = 100 * MS);
+    for round in 1..=2 {
+        assert_eq!((rig.write(1), rig.report().connects), (Fate::Answered, round));
+        rig.run_for(300 * MS);
+        assert_eq!(Rig::new(device.address, |_| {}).read(1), Fate::Answered);
+        assert_eq!(rig.report().state, LineState::Up);
+        rig.run_for(100 * MS);
     }
+}
+
+#[test]
+fn a_hung_device_is_reported_as_silent() {
+    let device = Device::on_request(|peer, request| {
+        if request.unit == 1 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    assert_eq!((rig.read(2), rig.read(2)), (Fate::Silence, Fate::Silence));
+    assert!(rig.report().silent_for >= Some(2 * TIMEOUT));
+    assert_eq!((rig.read(1), rig.report().silent_for), (Fate::Answered, None));
 }
 
 #[test]
@@ -314,8 +374,8 @@ fn a_device_that_babbles_is_cut_off_and_diagnosed() {
         peer.behave();
     });
     let mut rig = Rig::new(device.address, |_| {});
-    rig.run_until(|rig| rig.line.report().connects == 2);
+    rig.run_until(|rig| rig.report().connects == 2);
     rig.assert_advice("protocol");
     assert_eq!(rig.write(1), Fate::Answered);
-    assert_eq!(rig.line.report().state, LineState::Up);
+    assert_eq!(rig.report().state, LineState::Up);
 }

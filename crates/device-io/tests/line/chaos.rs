@@ -95,7 +95,8 @@ fn misbehave(peer: &mut Peer, request: &Received, has_ids: bool, rng: &mut Rng) 
         5 => peer.send(&[frame, noise].concat()),
         6 => peer.send(&[noise, frame].concat()),
         7 => peer.send(&frame.repeat(2)),
-        8 => peer.answer_with(request, &[answer[0] ^ 8, 2, 0xde, 0xad]),
+        // With ids, a reply with another function code is the device's own answer.
+        8 if !has_ids => peer.answer_with(request, &[answer[0] ^ 8, 2, 0xde, 0xad]),
         // Without ids, nothing can tell a well-shaped extra answer from the true one.
         9 if has_ids => {
             let transaction = request.transaction.wrapping_add(rng.u16(1..100));

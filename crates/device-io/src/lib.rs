@@ -1,0 +1,26 @@
+//! The kernel's sockets, for a [`Line`](qgate_device::Line).
+//!
+//! [`TcpSockets`] makes the system calls and decides nothing. The line's logic is all in
+//! `qgate-device`, which the simulator runs too.
+
+mod resolver;
+mod sockets;
+mod sys;
+
+use qgate_config::{FencePolicy, Plant};
+use qgate_fence::{Fence, Policy};
+pub use sockets::TcpSockets;
+
+/// Raises the fence on the way to each controller that `node` guards. This blocks.
+///
+/// A controller whose name doesn't resolve yet is fenced when it does, before it gets any traffic.
+pub fn raise_fence(plant: &Plant, node: &str) -> Result<Fence, qgate_fence::Error> {
+    let policy = match plant.fence {
+        FencePolicy::Auto => Policy::Auto,
+        FencePolicy::On => Policy::On,
+        FencePolicy::Off => Policy::Off,
+    };
+    let controllers = plant.cells_of(node).flat_map(|cell| &cell.controllers);
+    let addresses = controllers.filter_map(|controller| controller.address.resolve().ok());
+    Fence::raise(policy, addresses.map(|address| address.ip()))
+}

@@ -1,0 +1,180 @@
+//! Non-blocking TCP sockets to one controller.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use qgate_cell::Instant;
+use qgate_config::Controller;
+use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
+use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
+use rustix::buffer::spare_capacity;
+use rustix::net::RecvFlags;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+use crate::resolver::Resolver;
+use crate::sys;
+
+/// `TC_PRIO_INTERACTIVE`: the first band of `pfifo_fast`, `prio` and `fq`.
+const PRIORITY_INTERACTIVE: u32 = 6;
+const IDLE_CHECK: Duration = Duration::from_secs(2);
+/// Gives a lost request two more chances inside the default deadline.
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
+
+/// Sockets that reset, and never linger, when they are closed or their process dies.
+pub struct TcpSockets {
+    registry: Arc<Registry>,
+    token_of: Box<dyn Fn(SocketId) -> Token + Send>,
+    resolver: Resolver,
+    timeout: Duration,
+    /// By their ids.
+    open: Vec<Option<Open>>,
+}
+
+struct Open {
+    stream: TcpStream,
+    route: Route,
+    is_established: bool,
+}
+
+impl TcpSockets {
+    /// Sockets that will each be registered under the token that `token_of` gives it.
+    pub fn new(
+        fence: Fence,
+        registry: Arc<Registry>,
+        token_of: impl Fn(SocketId) -> Token + Send + 'static,
+    ) -> Self {
+        let (token_of, resolver) = (Box::new(token_of), Resolver::new(fence));
+        Self { registry, token_of, resolver, timeout: Duration::ZERO, open: Vec::new() }
+    }
+
+    fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
+        let (address, route) = self.resolver.target()?;
+        let guard = match &route {
+            Route::Fenced(_) | Route::FencedLoopback => Guard::Fence,
+            Route::Loopback => Guard::Loopback,
+            Route::Unfenced => Guard::None,
+            Route::Unknown => return Err(DialError::NoRoute),
+            Route::Broken(why) => return Err(DialError::FenceDown(why.clone())),
+        };
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        self.set_options(&socket)?;
+        let mut retransmit_after = None;
+        if let Route::Fenced(interface) = route {
+            socket.bind_device_by_index_v4(Some(interface))?; // On Linux this serves IPv6 too.
+            retransmit_after =
+                Some(RETRANSMIT_AFTER).filter(|&it| sys::retransmit_after(&socket, it));
+        }
+        if dial.is_ping {
+            socket.set_tcp_quickack(false)?; // This holds back the handshake's last segment.
+        }
+        if let Some(source) = dial.source {
+            // Loopback has all its addresses. On Linux the option serves IPv6 too.
+            if dial.is_shared && !source.ip().is_loopback() {
+                socket
+                    .set_ip_transparent_v4(true)
+                    .map_err(|it| DialError::SourceUnavailable(source, it))?;
+            }
+            socket.bind(&source.into()).map_err(|it| DialError::SourceUnavailable(source, it))?;
+        }
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => {
+                return Err(error.into());
+            }
+            _ => {}
+        }
+        let mut stream = TcpStream::from_std(socket.into());
+        let source = stream.local_addr()?;
+        // Retries at a closed port of this machine can draw that very port, and connect to themselves.
+        if source == address {
+            return Err(DialError::Failed(io::ErrorKind::ConnectionRefused.into()));
+        }
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut stream, (self.token_of)(id), interest)?;
+        self.open.resize_with(self.open.len().max(id.0 + 1), || None);
+        self.open[id.0] = Some(Open { stream, route, is_established: false });
+        Ok(Path { source, guard, retransmit_after })
+    }
+
+    fn set_options(&self, socket: &Socket) -> io::Result<()> {
+        socket.set_linger(Some(Duration::ZERO))?;
+        socket.set_reuse_address(true)?;
+        socket.set_tcp_nodelay(true)?;
+        socket.set_priority(PRIORITY_INTERACTIVE)?;
+        // These notice a pulled cable on an idle line, and end the socket of a paused process
+        // before its mark can wrap around.
+        let keepalive = TcpKeepalive::new().with_time(IDLE_CHECK).with_interval(IDLE_CHECK / 2);
+        socket.set_tcp_keepalive(&keepalive)?;
+        socket.set_tcp_user_timeout(Some(self.timeout + 2 * IDLE_CHECK))
+    }
+
+    fn get(&self, id: SocketId) -> &Open {
+        self.open[id.0].as_ref().expect("a line uses only the sockets that it has dialled")
+    }
+}
+
+impl Sockets for TcpSockets {
+    fn now(&self) -> Instant {
+        Instant(now_ns())
+    }
+
+    fn configure(&mut self, settings: &Controller) {
+        self.resolver.set_address(&settings.address);
+        self.timeout = settings.timeout;
+    }
+
+    fn dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
+        self.try_dial(id, dial).inspect_err(|_| self.resolver.note_failure())
+    }
+
+    fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
+        let open = self.open[id.0].as_mut().expect("the socket has been dialled");
+        open.is_established = open.stream.peer_addr().is_ok();
+        open.stream.take_error()?.map_or(Ok(open.is_established), Err)
+    }
+
+    fn is_current(&self, id: SocketId) -> bool {
+        self.resolver.leads_by(&self.get(id).route)
+    }
+
+    fn least_round_trip(&self, id: SocketId) -> Duration {
+        sys::least_round_trip(&self.get(id).stream)
+    }
+
+    fn fence(&mut self, id: SocketId, limit: Instant) -> io::Result<Instant> {
+        let socket = SockRef::from(&self.get(id).stream);
+        if limit == Instant::NEVER {
+            return socket.set_mark(Mark::NONE.bits()).map(|()| limit);
+        }
+        let passes_until = limit - slew_max(limit.since(self.now()));
+        socket.set_mark(Mark::until(limit.0).bits()).map(|()| passes_until)
+    }
+
+    fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
+        (&self.get(id).stream).write(bytes)
+    }
+
+    fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
+        Ok(rustix::net::recv(&self.get(id).stream, spare_capacity(input), RecvFlags::empty())?.0)
+    }
+
+    fn acknowledge(&mut self, id: SocketId) -> io::Result<()> {
+        SockRef::from(&self.get(id).stream).set_tcp_quickack(true)
+    }
+
+    fn unacknowledged_bytes(&self, id: SocketId) -> u64 {
+        sys::unacknowledged_bytes(&self.get(id).stream)
+    }
+
+    fn unsent_bytes(&self, id: SocketId) -> u64 {
+        sys::unsent_bytes(&self.get(id).stream)
+    }
+
+    fn close(&mut self, id: SocketId) {
+        if self.open[id.0].take().is_some_and(|open| !open.is_established) {
+            self.resolver.note_failure();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Replies whose header, byte count or function code is wrong reach the station whole.
+
+use std::thread::sleep;
+
+use qgate_config::MatchReplies;
+
+use crate::device::Device;
+use crate::rig::{AMPLE, Fate, MS, Rig};
+
+/// A request, the length that the reply's header states, and the reply's PDU.
+const CASES: [(&[u8], u16, &[u8]); 11] = [
+    (&[6, 0, 1, 0, 1], 2, &[0x86, 2]),
+    (&[6, 0, 2, 0, 1], 4, &[0x86, 2]),
+    (&[6, 0, 3, 0, 1], 6, &[0x86, 2]),
+    (&[6, 0, 4, 0, 1], 2, &[0x86]),
+    (&[3, 0, 5, 0, 3], 6, &[3, 6, 0, 1, 0, 1, 0, 1]),
+    (&[3, 0, 6, 0, 1], 0, &[3, 2, 0, 9]),
+    (&[3, 0, 7, 0, 1], 0x0500, &[3, 2, 0, 9]),
+    (&[3, 0, 8, 0, 2], 7, &[3, 2, 0, 1, 0, 2]),
+    (&[3, 0, 9, 0, 1], 5, &[3, 8, 0, 1]),
+    (&[16, 0, 10, 0, 1, 2, 0, 1], 9, &[16, 0, 10, 0, 1]),
+    (&[16, 0, 11, 0, 1, 2, 0, 1], 4, &[16, 0, 11]),
+];
+
+fn device(piece_len: usize) -> Device {
+    Device::on_request(move |peer, request| {
+        let Some(&(_, stated, pdu)) = CASES.iter().find(|case| case.0 == request.pdu) else {
+            return peer.answer(&request);
+        };
+        let mut frame = peer.frame(&request, pdu);
+        frame[4..6].copy_from_slice(&stated.to_be_bytes());
+        // Eight bytes are what an exception under a length of 2 claims to have.
+        for piece in frame.chunks(piece_len) {
+            peer.send(piece);
+            sleep(MS);
+        }
+    })
+}
+
+#[test]
+fn a_reply_is_sized_by_what_fits_its_request() {
+    for (piece_len, matching) in
+        [(99, MatchReplies::Id), (8, MatchReplies::Id), (99, MatchReplies::Order)]
+    {
+        let device = device(piece_len);
+        let mut rig =
+            Rig::new(device.address, |it| (it.match_replies, it.timeout) = (matching, AMPLE));
+        for (request, _, reply) in CASES {
+            let fate = rig.write_pdu(request);
+            let is_usual = fate == Fate::Answered && reply == crate::device::answer_to(request);
+            assert!(
+                is_usual || fate == Fate::AnsweredWith(reply.to_vec()),
+                "{request:?}: {fate:?}"
+            );
+            assert_eq!(rig.read(1), Fate::Answered);
+        }
+        assert_eq!((rig.report().connects, rig.report().diagnosis), (1, None));
+    }
+}
+
+#[test]
+fn padding_that_the_header_counts_may_come_late() {
+    let device = Device::on_request(|peer, request| {
+        // Each reply's two bytes of padding come only with the next.
+        let padding: &[u8] = if request.unit == 1 { &[] } else { &[0, 0] };
+        let mut frame = peer.frame(&request, &crate::device::answer_to(&request.pdu));
+        frame[5] += 2;
+        peer.send(&[padding, &frame].concat());
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    assert!([1, 2, 2].into_iter().all(|unit| rig.read(unit) == Fate::Answered));
+    assert_eq!(rig.report().connects, 1);
+}
+
+#[test]
+fn a_reply_with_another_function_code_is_passed_on_by_its_id() {
+    for reply in [&[4, 2, 0, 9][..], &[0x80, 1], &[0x90, 2]] {
+        let device = Device::on_request(move |peer, request| peer.answer_with(&request, reply));
+        assert_eq!(Rig::new(device.address, |_| {}).read(1), Fate::AnsweredWith(reply.to_vec()));
+    }
+}
+
+#[test]
+fn part_of_the_data_that_was_asked_for_is_no_answer() {
+    let device = Device::on_request(|peer, request| peer.answer_with(&request, &[3, 4, 0, 1]));
+    let mut rig = Rig::new(device.address, |_| {});
+    let poll = rig.queue_poll(1, 2);
+    assert_eq!(rig.fate(&poll), Fate::Silence);
+}

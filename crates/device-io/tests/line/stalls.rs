@@ -1,0 +1,69 @@
+//! A write that lies in a stalled link, and one that is lost in a cut one.
+
+use std::thread::sleep;
+
+use qgate_cell::Supersedes;
+use qgate_fence::Policy;
+use qgate_netlab::{Paths, Switch};
+
+use crate::device::{Device, Peer};
+use crate::rig::{AMPLE, Fate, MS, Rig};
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_stalled_write_is_reported_late_and_keeps_its_place_and_its_answer() {
+    on_a_switch(|rig, switch, paths| {
+        switch.stall(&paths[..1]).unwrap();
+        let write = rig.queue_write(1, 45 * MS);
+        rig.run_until(|rig| rig.queue.reached == Some(false));
+        rig.run_for(300 * MS);
+        switch.heal().unwrap();
+        assert_eq!((rig.fate(&write), rig.write(1)), (Fate::Answered, Fate::Answered));
+        assert!(rig.queue.late.keys().eq([&write]) && rig.queue.late[&write] > 250 * MS);
+        assert_eq!((rig.report().connects, rig.queue.reached), (1, Some(true)));
+    });
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_lost_write_s_connection_is_proved_dead_whether_or_not_another_is_wanted() {
+    for is_wanted in [true, false] {
+        on_a_switch(|rig, switch, paths| {
+            switch.cut(paths, 100).unwrap();
+            let write = rig.queue_write(1, 45 * MS);
+            rig.run_until(|rig| rig.queue.reached == Some(false));
+            rig.queue.wanted = is_wanted;
+            switch.heal().unwrap();
+            // The timeout is longer than the test's patience, so only the ping can have ended it.
+            assert_eq!(rig.fate(&write), Fate::Unknown);
+            rig.run_until(|rig| rig.queue.handshakes == [Supersedes::OwnConnections]);
+            assert_eq!(rig.report().connects, 1 + u64::from(is_wanted));
+            assert!(rig.queue.late.is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_device_that_is_slow_for_once_is_neither_late_nor_out_of_reach() {
+    let device = Device::on_request(|peer, request| {
+        sleep(if request.unit == 2 { 300 * MS } else { MS });
+        peer.answer(&request);
+    });
+    let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
+    assert!((0..20).all(|_| rig.read(1) == Fate::Answered));
+    assert_eq!((rig.write(2), rig.queue.reached), (Fate::Answered, Some(true)));
+    assert!(rig.queue.late.is_empty());
+}
+
+/// Runs `test` on a node with a healthy device, and gives it the paths there and back.
+fn on_a_switch(test: impl Fn(&mut Rig, &Switch, &[Paths; 2]) + Sync) {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let (node, near) = switch.add_host("10.0.0.1/24").unwrap();
+    let (controller, far) = switch.add_host("10.0.0.2/24").unwrap();
+    let device = controller.run(|| Device::on_connection("10.0.0.2:502", Peer::behave));
+    node.run(|| {
+        let mut rig = Rig::fenced(Policy::Auto, device.address, |it| it.timeout = 2 * AMPLE);
+        assert_eq!(rig.read(1), Fate::Answered);
+        test(&mut rig, &switch, &Paths::between(&[near], &[far]));
+    });
+}

@@ -1,0 +1,226 @@
+//! Reads a connection, and gives each reply to its own request or to none.
+
+use std::io::ErrorKind;
+use std::mem;
+use std::time::Duration;
+
+use qgate_cell::Instant;
+use qgate_modbus::{Exception, Frame, may_confirm_itself};
+
+use super::Connection;
+use crate::codec::{self, Codec, Garbled, Parsed};
+use crate::flight::Flight;
+use crate::health::Trouble;
+use crate::queue::Queue;
+use crate::sockets::SocketId;
+use crate::step::Step;
+use crate::timing::{ACK_DELAY_USUAL, HANDSHAKE_WAIT};
+
+/// Far more than the late answers that a device can owe.
+const STRAY_BYTES_MAX: usize = 64 << 10;
+/// A gateway that gives up on a unit faster than this holds nobody up.
+const COSTLY: Duration = HANDSHAKE_WAIT;
+
+impl<Q: Queue> Connection<Q> {
+    pub(crate) fn handle_ready(&mut self, is_ending: bool) {
+        self.is_ending |= is_ending;
+        self.is_readable = true;
+    }
+
+    /// Reads what has arrived. Each round uses up a request or stray bytes, so the work is bounded.
+    pub(crate) fn receive(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        let socket = self.stream.socket;
+        while self.is_readable {
+            match step.sockets.receive(socket, &mut self.input) {
+                Ok(0) => return self.take_short_reply(step).and(Err(Trouble::Closed)),
+                // A short read has drained the socket, which saves the call that would say so.
+                Ok(_) => {
+                    self.is_readable = self.is_ending || self.input.len() == self.input.capacity()
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return self.take_short_reply(step).and(Err(error.into())),
+            }
+            self.take_input(step, false)?;
+            if self.stray_bytes > STRAY_BYTES_MAX {
+                return Err(Trouble::Babbling);
+            }
+            if !self.input.is_empty() {
+                // The device may be holding back the rest of a frame until this part is acknowledged.
+                step.sockets.acknowledge(socket)?;
+            }
+        }
+        self.is_readable = false;
+        Ok(())
+    }
+
+    /// Stops waiting for the rest of a reply that its header calls complete.
+    pub(super) fn take_short_reply(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        self.take_input(step, true)
+    }
+
+    fn take_input(&mut self, step: &mut Step<'_, Q>, is_all: bool) -> Result<(), Trouble> {
+        self.short_reply_at = Instant::NEVER;
+        let mut input = mem::take(&mut self.input);
+        let used = self.take_frames(step, &input, is_all);
+        input.drain(..used.inspect_err(|_| step.device.health.bad_answers += 1)?);
+        self.input = input;
+        Ok(())
+    }
+
+    /// Handles the whole frames in `input`, and says how many bytes are done with.
+    fn take_frames(
+        &mut self,
+        step: &mut Step<'_, Q>,
+        input: &[u8],
+        is_all: bool,
+    ) -> Result<usize, Garbled> {
+        let mut rest = input;
+        while !rest.is_empty() {
+            // With nothing owed, padding or noise can't be the start of anything.
+            let is_owed = !self.flights.is_empty() || !self.abandoned.is_empty();
+            let length = match self.parse(rest, step.device.echoes) {
+                Ok(Parsed::Reply { frame, length, padding }) => {
+                    // A frame that was cut short ends with the start of the next, and garbage follows.
+                    let is_next_owed = self.flights.len() + self.abandoned.len() > 1;
+                    if self.codec == Codec::Ids && is_next_owed && padding == 0 {
+                        Frame::parse(&rest[length..])?;
+                    }
+                    self.padding = padding;
+                    self.take_reply(step, frame, length)
+                }
+                Ok(Parsed::Short(frame)) if is_all => {
+                    self.take_reply(step, frame, frame.wire_len())
+                }
+                Ok(Parsed::Short(_)) => {
+                    self.short_reply_at = step.instant() + ACK_DELAY_USUAL;
+                    break;
+                }
+                Ok(Parsed::Echo(length)) => {
+                    step.device.echoes = true;
+                    self.flights.iter_mut().for_each(|flight| flight.is_echoed = true);
+                    length
+                }
+                Ok(Parsed::Noise(length)) => self.discard(step, length),
+                Ok(Parsed::Incomplete) | Err(_) if !is_owed => self.discard(step, rest.len()),
+                Ok(Parsed::Incomplete) => break,
+                Err(garbled) => return Err(garbled),
+            };
+            rest = &rest[length..];
+        }
+        Ok(input.len() - rest.len())
+    }
+
+    fn parse<'a>(&self, input: &'a [u8], echoes: bool) -> Result<Parsed<'a>, Garbled> {
+        let mut awaited = self.flights.iter().filter(|flight| !flight.is_broadcast);
+        let flight = match (self.codec, input) {
+            (Codec::Ids, &[high, low, ..]) => {
+                awaited.find(|flight| flight.transaction == u16::from_be_bytes([high, low]))
+            }
+            _ => awaited.next(),
+        };
+        match (self.codec, flight) {
+            (Codec::Rtu, None) => Ok(Parsed::Noise(input.len())),
+            (Codec::Rtu, Some(flight)) => {
+                codec::parse_rtu(input, flight.request(), &self.output, echoes && !flight.is_echoed)
+            }
+            _ if self.padding > 0 && !codec::starts_frame(input) => Ok(Parsed::Noise(1)),
+            _ => codec::parse_tcp(input, flight.map(|flight| flight.job.pdu())),
+        }
+    }
+
+    /// Gives a frame of `length` bytes to its request, if it has one, and returns that length.
+    fn take_reply(&mut self, step: &mut Step<'_, Q>, reply: Frame<'_>, length: usize) -> usize {
+        if let Some(flight) = self.take_owner(step, reply) {
+            self.note_answer(step, &flight, reply.pdu);
+            flight.finish_arrived(step, Some(reply.pdu));
+            return length;
+        }
+        if self.codec == Codec::Ids {
+            let position = self.abandoned.iter().position(|&(id, _)| id == reply.transaction);
+            match position.and_then(|position| self.abandoned.remove(position)) {
+                Some(_) if step.device.is_broadcast(reply.unit) => self.silences = 0,
+                Some((_, sent_at)) => {
+                    self.silences = 0;
+                    step.note(Trouble::Late { took: step.instant().since(sent_at) });
+                }
+                None => self.stray_transaction = Some(reply.transaction),
+            }
+        }
+        self.discard(step, length)
+    }
+
+    /// Removes the request that `reply` belongs to.
+    fn take_owner(&mut self, step: &Step<'_, Q>, reply: Frame<'_>) -> Option<Flight<Q>> {
+        let by_id = self.codec == Codec::Ids;
+        let owns = |flight: &Flight<Q>| {
+            (by_id || !flight.is_broadcast) && self.codec.answers(flight.request(), reply)
+        };
+        let position = self.flights.iter().position(owns)?;
+        let end = self.flights[position].bytes.end;
+        if by_id {
+            // The id came back, so the request and all before it have arrived.
+            self.stream.acknowledged = self.stream.acknowledged.max(end);
+        } else {
+            self.stream.refresh_acknowledged(step.sockets);
+        }
+        (end <= self.stream.acknowledged).then(|| self.flights.remove(position))?
+    }
+
+    /// Learns all that an answer shows about the connection and the device.
+    fn note_answer(&mut self, step: &mut Step<'_, Q>, flight: &Flight<Q>, pdu: &[u8]) {
+        let (now, job) = (step.instant(), &flight.job);
+        self.answers += 1;
+        self.active_at = now;
+        self.first_answer_at.get_or_insert(now);
+        (self.silences, self.stray_bytes, self.stray_transaction) = (0, 0, None);
+        self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
+
+        let device = &mut *step.device;
+        device.health.silent_since = self.flights.front().map(|_| now);
+        if self.stream.socket == SocketId::WRITES {
+            device.probe.note_answer(flight.demand);
+        }
+        if job.is_probe() {
+            device.probe.note_success();
+        }
+        if self.answers == 2 {
+            device.reuse.note_second_answer();
+        }
+        if self.codec == Codec::Rtu && !may_confirm_itself(job.pdu()) {
+            device.echoes = flight.is_echoed;
+        }
+        if !device.settings.gap.is_zero() {
+            device.quiet_until = device.quiet_until.max(step.sockets.now() + device.settings.gap);
+        }
+        let took = now.since(flight.sent_at);
+        if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
+            if took > COSTLY && Self::note_unit_failure(step, flight) {
+                step.note(Trouble::UnitDown(job.unit()));
+            }
+            return;
+        }
+        device.units.note_answer(job.unit());
+        if flight.stalled_at.is_none() {
+            device.speed.note_answer(
+                took,
+                (job.pdu().len() + pdu.len() + 6) as u32,
+                job.is_write(),
+            );
+        }
+    }
+
+    /// Notes that a unit has held the line in vain, and says whether the line now backs off.
+    pub(super) fn note_unit_failure(step: &mut Step<'_, Q>, flight: &Flight<Q>) -> bool {
+        let (now, job) = (step.instant(), &flight.job);
+        let waited = now.since(flight.sent_at).min(step.settings().timeout);
+        step.settings().back_off_dead_units
+            && step.device.units.note_failure(job.unit(), job.is_write(), now, waited)
+    }
+
+    fn discard(&mut self, step: &mut Step<'_, Q>, length: usize) -> usize {
+        self.stray_bytes += length;
+        step.device.health.bad_answers += u64::from(self.padding == 0);
+        self.padding = self.padding.saturating_sub(length);
+        length
+    }
+}

@@ -1,0 +1,82 @@
+//! What a line knows about its controller. It outlives every connection.
+
+mod probe;
+mod reuse;
+mod speed;
+mod units;
+
+use qgate_cell::Instant;
+use qgate_config::Controller;
+
+pub(crate) use self::probe::Probe;
+pub(crate) use self::reuse::Reuse;
+pub(crate) use self::speed::Speed;
+pub(crate) use self::units::Units;
+use crate::codec::Codec;
+use crate::health::Health;
+
+#[derive(Default)]
+pub(crate) struct Device {
+    pub(crate) settings: Controller,
+    pub(crate) health: Health,
+    pub(crate) probe: Probe,
+    pub(crate) reuse: Reuse,
+    pub(crate) speed: Speed,
+    pub(crate) units: Units,
+    /// Whether its serial adapter sends each request back before the reply.
+    pub(crate) echoes: bool,
+    /// Nothing is sent before this: the device needs a pause, or its serial line is busy.
+    pub(crate) quiet_until: Instant,
+    /// The queue has asked for a new handshake on the write connection.
+    pub(crate) must_reconnect: bool,
+}
+
+impl Device {
+    pub(crate) fn codec(&self) -> Codec {
+        Codec::of(&self.settings)
+    }
+
+    pub(crate) fn is_broadcast(&self, unit: u8) -> bool {
+        unit == 0 && self.settings.broadcast_unit_0
+    }
+
+    /// Such a device may accept a connection that it won't read, or will close, while it still
+    /// holds another: a former leader's, or one that we have just reset.
+    pub(crate) fn is_short_of_connections(&self) -> bool {
+        self.settings.max_connections.is_some_and(|limit| limit < 3)
+    }
+
+    /// Whether a connection gets only one request.
+    pub(crate) fn is_single_use(&self) -> bool {
+        // A new connection for each request would leave a device that needs to settle unusable.
+        !self.settings.reuse_connections
+            || self.reuse.is_doubted() && self.settings.settle.is_zero()
+    }
+
+    /// Whether a probe can show that a further connection is served, and leave it of use.
+    pub(crate) fn can_vet_connections(&self) -> bool {
+        self.settings.answers_reads && !self.is_single_use() && !self.probe.is_ignored()
+    }
+
+    /// Whether writes must wait until the device has answered a read.
+    pub(crate) fn holds_writes(&self) -> bool {
+        self.settings.answers_reads && self.probe.is_demanded()
+    }
+
+    /// Whether nothing but a probe may be sent.
+    pub(crate) fn holds_polls(&self) -> bool {
+        self.settings.answers_reads && self.probe.is_out_of_step()
+    }
+
+    /// The unit to probe. Each failure moves on to the next of those that might answer.
+    pub(crate) fn probe_unit(&self, last_asked_for: Option<u8>) -> Option<u8> {
+        let known =
+            [self.settings.probe_unit, self.units.last_heard, self.probe.suspect, last_asked_for];
+        let is_new = |place: usize| !known[..place].contains(&known[place]);
+        let choices = (0..known.len()).filter(|&place| is_new(place)).filter_map(|it| known[it]);
+        let mut choices = choices.filter(|&unit| !self.is_broadcast(unit)).cycle();
+        // On a serial line a wrong guess costs a whole timeout, so there we wait for a hint.
+        let guess = (self.codec() != Codec::Rtu || last_asked_for.is_some()).then_some(1);
+        choices.nth(usize::from(self.probe.failures)).or(guess)
+    }
+}

@@ -1,0 +1,43 @@
+//! Whether a device serves a second request on a connection.
+//!
+//! Some close each connection a few milliseconds after answering, and some just stop reading it.
+//! A write that is sent in between ends in doubt. Once the line has seen that, it uses each
+//! connection once, and now and then tries a probe as the second request.
+
+use qgate_cell::Instant;
+
+use crate::timing::RETEST_AFTER;
+
+/// The pause between trials doubles this many times.
+const DOUBLINGS_MAX: u32 = 6;
+
+#[derive(Default)]
+pub(crate) struct Reuse {
+    /// Connections in a row that were good for only a moment.
+    failures: u32,
+    trial_at: Instant,
+}
+
+impl Reuse {
+    pub(super) fn is_doubted(&self) -> bool {
+        self.failures > 0
+    }
+
+    /// Whether it has happened often enough to tell the operator.
+    pub(crate) fn is_disproved(&self) -> bool {
+        self.failures > 1
+    }
+
+    pub(crate) fn is_trial_due(&self, now: Instant) -> bool {
+        self.is_doubted() && now >= self.trial_at
+    }
+
+    pub(crate) fn note_failure(&mut self, now: Instant) {
+        self.trial_at = now + RETEST_AFTER * (1 << self.failures.min(DOUBLINGS_MAX));
+        self.failures = self.failures.saturating_add(1);
+    }
+
+    pub(crate) fn note_second_answer(&mut self) {
+        self.failures = 0;
+    }
+}

@@ -1,0 +1,76 @@
+//! How long a device takes to answer, and what follows from that.
+
+use std::time::Duration;
+
+use qgate_config::Controller;
+
+use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL};
+
+/// A device that takes less is served as well by one connection as by several.
+const SLOW_ANSWER: Duration = ACK_POLL;
+/// Each answer adds how many times it took [`SLOW_ANSWER`], up to this, or takes one away. A
+/// device is slow from when the sum passes this until it is back at zero.
+const SLOWNESS_STEP_MAX: u32 = 4;
+/// Start, data, parity and stop bits.
+const BITS_PER_BYTE: u32 = 11;
+/// The usual speed of a serial line, and the slowest that is taken on evidence alone.
+const BAUD_USUAL: u32 = 9_600;
+const BAUD_MIN: u32 = 1_200;
+
+#[derive(Default)]
+pub(crate) struct Speed {
+    /// The slowest recent answer to a read, and to a write. Each fades with later answers.
+    slowest: [Option<Duration>; 2],
+    /// The last two answers' times.
+    latest: [Duration; 2],
+    answers: u64,
+    slowness: u32,
+    is_slow: bool,
+    /// No byte takes longer on the serial line, or some exchange could not have been so quick.
+    byte_time_max: Option<Duration>,
+}
+
+impl Speed {
+    /// Notes an exchange of `bytes` in both directions together.
+    pub(crate) fn note_answer(&mut self, took: Duration, bytes: u32, was_write: bool) {
+        let slowest = self.slowest[usize::from(was_write)].get_or_insert(took);
+        *slowest = took.max(*slowest - *slowest / 16);
+        self.answers += 1;
+        self.latest = [took, self.latest[0]];
+        self.byte_time_max = Some(self.byte_time_max.unwrap_or(took).min(took / bytes));
+
+        let steps = (1..=SLOWNESS_STEP_MAX).take_while(|&steps| took >= SLOW_ANSWER * steps).last();
+        self.slowness = match steps {
+            Some(steps) => (self.slowness + steps).min(4 * SLOWNESS_STEP_MAX),
+            None => self.slowness.saturating_sub(1),
+        };
+        self.is_slow = self.slowness > if self.is_slow { 0 } else { SLOWNESS_STEP_MAX };
+    }
+
+    pub(crate) fn answers(&self) -> u64 {
+        self.answers
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    /// What an answer takes at present, leaving out a single hiccup.
+    pub(crate) fn answer_time(&self) -> Duration {
+        self.latest[0].min(self.latest[1])
+    }
+
+    /// How long a request may go unacknowledged before that is a sign of trouble. A device may
+    /// save its acknowledgement for its answer.
+    pub(crate) fn ack_patience(&self) -> Duration {
+        let slowest = self.slowest.into_iter().flatten().max();
+        slowest.map_or(ACK_DELAY_MAX, |it| (2 * it).clamp(ACK_DELAY_USUAL, ACK_DELAY_MAX))
+    }
+
+    /// How long `bytes` may take on the serial line.
+    pub(crate) fn serial_time(&self, bytes: u32, settings: &Controller) -> Duration {
+        let at = |baud| Duration::from_secs(BITS_PER_BYTE.into()) / baud;
+        let inferred = self.byte_time_max.unwrap_or_default().clamp(at(BAUD_USUAL), at(BAUD_MIN));
+        settings.baud.map_or(inferred, at) * bytes
+    }
+}

@@ -1,0 +1,137 @@
+//! The further connections that carry a slow controller's polls.
+//!
+//! A controller that serves one request on each connection in each scan gets through as many polls
+//! as it has connections, and a write never waits out a poll on a connection that carries none.
+//! A fast controller gains nothing, so it keeps its other slots free for a successor.
+
+use std::time::Duration;
+
+use qgate_cell::{Accepts, Instant};
+
+use crate::channel::{Channel, Duty};
+use crate::codec::Codec;
+use crate::device::Device;
+use crate::health::Trouble;
+use crate::queue::Queue;
+use crate::sockets::SocketId;
+use crate::step::Step;
+use crate::timing::{HANDSHAKE_WAIT, RETEST_AFTER};
+
+/// A connection that has had no poll for this long is closed.
+const IDLE_MAX: Duration = RETEST_AFTER.saturating_mul(30);
+/// A connection that can't be had for this long is given up. It's soon, because polls wait for it.
+const DIAL_TIME_MAX: Duration = HANDSHAKE_WAIT;
+
+pub(crate) struct Pollers<Q: Queue> {
+    pub(crate) pollers: Vec<Poller<Q>>,
+    /// No connection is added before this, because the last one failed.
+    grow_at: Instant,
+    /// Connections in a row that failed without having served a poll.
+    failures: u32,
+}
+
+pub(crate) struct Poller<Q: Queue> {
+    pub(crate) channel: Channel<Q>,
+    duty: Duty,
+}
+
+impl<Q: Queue> Pollers<Q> {
+    pub(crate) fn new() -> Self {
+        Self { pollers: Vec::new(), grow_at: Instant::default(), failures: 0 }
+    }
+
+    /// Whether polls have, or are about to get, connections of their own.
+    pub(crate) fn take_polls(&self, step: &Step<'_, Q>) -> bool {
+        limit(step) > 0 && (self.serving() > 0 || step.instant() >= self.grow_at)
+    }
+
+    /// Drives the connections, adds one while polls wait for want of it, and drops idle ones.
+    pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, is_wanted: bool) {
+        let limit = if is_wanted { limit(step) } else { 0 };
+        for place in 0..self.pollers.len() {
+            self.drive_one(step, place, place < limit);
+        }
+        let is_waiting = |it: &Poller<Q>| {
+            it.duty != Duty::Rest
+                && it
+                    .channel
+                    .connection
+                    .as_ref()
+                    .is_none_or(|it| it.is_idle() || it.flights().all(|it| it.job.is_probe()))
+        };
+        if self.serving() < limit
+            && step.instant() >= self.grow_at
+            && !self.pollers.iter().any(is_waiting)
+            && step.backlog().polls > 0
+        {
+            let place = self.pollers.iter().position(|it| it.duty == Duty::Rest);
+            let place = place.unwrap_or_else(|| {
+                let channel = Channel::new(SocketId(SocketId::POLLS.0 + self.pollers.len()));
+                self.pollers.push(Poller { channel, duty: Duty::Rest });
+                self.pollers.len() - 1
+            });
+            self.pollers[place].duty = Duty::Serve(Accepts::Polls, None);
+            self.drive_one(step, place, true);
+        }
+    }
+
+    pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
+        let due_at = |poller: &Poller<Q>| {
+            let idle_at = Some(poller.idle_at(device)).filter(|&at| at > now);
+            poller.channel.wake_at(now, device, poller.duty).min(idle_at.unwrap_or(Instant::NEVER))
+        };
+        self.pollers.iter().map(due_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn serving(&self) -> usize {
+        self.pollers.iter().filter(|poller| poller.duty != Duty::Rest).count()
+    }
+
+    fn drive_one(&mut self, step: &mut Step<'_, Q>, place: usize, is_allowed: bool) {
+        let (now, poller) = (step.instant(), &mut self.pollers[place]);
+        if !is_allowed || now >= poller.idle_at(step.device) {
+            poller.duty = Duty::Rest;
+        }
+        let had_answered = poller.has_answered();
+        poller.channel.drive(step, poller.duty);
+        if poller.has_answered() && !had_answered {
+            self.failures = 0;
+        }
+        let is_unserved = poller.channel.connection.as_ref().is_some_and(|it| it.is_unserved());
+        let failing_for = poller.channel.dialer.failing_since.map(|since| now.since(since));
+        let has_failed = poller.channel.was_turned_away() || failing_for > Some(DIAL_TIME_MAX);
+        if poller.duty != Duty::Rest && (is_unserved || has_failed) {
+            poller.duty = Duty::Rest;
+            poller.channel.close(step);
+            self.grow_at = now + RETEST_AFTER * (1 << self.failures.min(6));
+            self.failures += 1;
+            if self.failures > 1 {
+                step.note(Trouble::TooFewConnections { served: self.serving() + 1 });
+            }
+        }
+    }
+}
+
+impl<Q: Queue> Poller<Q> {
+    fn has_answered(&self) -> bool {
+        self.channel.connection.as_ref().is_some_and(|connection| connection.answers > 0)
+    }
+
+    fn idle_at(&self, device: &Device) -> Instant {
+        let idle_close = Some(device.settings.idle_close).filter(|span| !span.is_zero());
+        self.channel.idle_since() + idle_close.unwrap_or(IDLE_MAX)
+    }
+}
+
+/// How many connections polls may have to themselves.
+fn limit<Q: Queue>(step: &Step<'_, Q>) -> usize {
+    let further = step.settings().max_connections.unwrap_or(1) - 1;
+    // On a serial line, or with a pause between requests, more would only queue ahead of a write.
+    // Without ids, a late reply might come on any of them.
+    let could_help = further > 0
+        && step.device.speed.is_slow()
+        && step.device.codec() == Codec::Ids
+        && step.settings().gap.is_zero()
+        && step.backlog().leads;
+    if could_help { further.min(SocketId::COUNT_MAX - SocketId::POLLS.0) } else { 0 }
+}

@@ -1,0 +1,119 @@
+//! What a line needs from the kernel.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use qgate_cell::Instant;
+use qgate_config::Controller;
+
+/// The TCP sockets from this node to one controller. No method blocks.
+///
+/// When a socket has news, whether its handshake, bytes or its end, the owner of the line tells it
+/// with [`Line::handle_ready`](crate::Line::handle_ready).
+pub trait Sockets {
+    /// The time at this very moment. The caller's reading may be from before a pause.
+    fn now(&self) -> Instant;
+
+    /// Applies to all later calls of [`Self::dial`]. No socket is open at this point.
+    fn configure(&mut self, settings: &Controller);
+
+    /// Starts a handshake on a socket that is closed.
+    fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<Path, DialError>;
+
+    /// Whether the handshake is over, or why it failed.
+    fn is_established(&mut self, socket: SocketId) -> io::Result<bool>;
+
+    /// Whether the socket's [`Path`] is still the way to the controller.
+    fn is_current(&self, socket: SocketId) -> bool;
+
+    /// The shortest round trip that TCP has seen of late, starting with its handshake.
+    fn least_round_trip(&self, socket: SocketId) -> Duration;
+
+    /// Lets no payload leave from `limit` on, not even a retransmission. [`Instant::NEVER`] lifts
+    /// that. Returns the time, no later than `limit`, until which payload is sure to pass.
+    fn fence(&mut self, socket: SocketId, limit: Instant) -> io::Result<Instant>;
+
+    /// Takes some of `bytes` for sending, and says how many.
+    fn send(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize>;
+
+    /// Reads into the spare capacity of `input`. Zero bytes are the end of the stream.
+    fn receive(&mut self, socket: SocketId, input: &mut Vec<u8>) -> io::Result<usize>;
+
+    /// Sends the acknowledgement that the kernel is delaying.
+    fn acknowledge(&mut self, socket: SocketId) -> io::Result<()>;
+
+    /// How many of the bytes taken for sending the controller has not acknowledged.
+    fn unacknowledged_bytes(&self, socket: SocketId) -> u64;
+
+    /// How many of the bytes taken for sending have never left the socket.
+    fn unsent_bytes(&self, socket: SocketId) -> u64;
+
+    /// Resets the connection. What it has not sent is never sent.
+    fn close(&mut self, socket: SocketId);
+}
+
+/// One of a line's sockets. The number is below [`Self::COUNT_MAX`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SocketId(pub usize);
+
+impl SocketId {
+    /// The most sockets that a line has.
+    pub const COUNT_MAX: usize = 64;
+    /// The one connection that carries writes.
+    pub const WRITES: Self = Self(0);
+    /// Tests the path while a request goes unacknowledged.
+    pub(crate) const PING: Self = Self(1);
+    /// The first of the connections that carry only polls.
+    pub(crate) const POLLS: Self = Self(2);
+}
+
+/// How to make a handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dial {
+    /// The address and port to come from, unless the kernel may choose.
+    pub source: Option<SocketAddr>,
+    /// Whether that is the cell's shared address, which no interface of this machine need have.
+    pub is_shared: bool,
+    /// Whether to hold back the handshake's last segment. The device then answers as usual, but
+    /// doesn't get a new client, for which it might evict another.
+    pub is_ping: bool,
+}
+
+/// The way that a socket takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    /// The socket's own address and port.
+    pub source: SocketAddr,
+    /// What keeps its bytes from leaving late.
+    pub guard: Guard,
+    /// How soon TCP repeats a lost segment, if that is within milliseconds.
+    pub retransmit_after: Option<Duration>,
+}
+
+/// What keeps a socket's bytes from leaving late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guard {
+    /// The fence does.
+    Fence,
+    /// Loopback loses nothing, so it repeats nothing.
+    Loopback,
+    /// Only a reset does.
+    None,
+}
+
+/// Why there is no connection, worded to follow the controller's name.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum DialError {
+    #[error("its name doesn't resolve: {0}; check address")]
+    Unresolved(io::Error),
+    #[error("there is no route to it; check address and this node's cable")]
+    NoRoute,
+    #[error("it gets no traffic while the fence is down: {0}")]
+    FenceDown(String),
+    #[error("this node can't connect to it from {0}: {1}")]
+    SourceUnavailable(SocketAddr, io::Error),
+    #[error("connecting fails: {0}; check address, and that the device has a connection free")]
+    Failed(#[from] io::Error),
+}

@@ -1,0 +1,28 @@
+//! The line's times. Three facts about TCP and Modbus give the rest.
+
+use std::time::Duration;
+
+/// Linux delays an acknowledgement by 40 ms and a tick. Most devices are at least as prompt.
+pub(crate) const ACK_DELAY_USUAL: Duration = Duration::from_millis(50);
+/// No TCP may delay one for longer (RFC 9293, section 3.8.6.3).
+pub(crate) const ACK_DELAY_MAX: Duration = Duration::from_millis(500);
+/// The time that the serial line specification gives units to obey a broadcast.
+pub(crate) const TURNAROUND: Duration = Duration::from_millis(100);
+
+/// No event tells of an acknowledgement, so while one matters we ask this often.
+pub(crate) const ACK_POLL: Duration = part(ACK_DELAY_USUAL, 25);
+/// The first wait for a handshake. TCP would repeat a lost SYN only after a second.
+pub(crate) const HANDSHAKE_WAIT: Duration = part(ACK_DELAY_USUAL, 2);
+/// A device that closes a connection this soon after opening it, or after answering on it, does so
+/// because of that.
+pub(crate) const REACTION_MAX: Duration = part(ACK_DELAY_MAX, 2);
+/// How long connecting must fail before the controller counts as out of reach. An old leader
+/// gives up a device's only connection sooner.
+pub(crate) const UNREACHABLE_AFTER: Duration = ACK_DELAY_USUAL.saturating_mul(2);
+/// How long the line keeps to a conclusion about its device before it tests it again.
+pub(crate) const RETEST_AFTER: Duration = ACK_DELAY_MAX.saturating_mul(2);
+
+/// One of `parts` equal parts of `span`.
+pub(crate) const fn part(span: Duration, parts: u32) -> Duration {
+    span.checked_div(parts).expect("there is at least one part")
+}
