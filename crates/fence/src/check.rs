@@ -4,12 +4,10 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::{fs, io};
 
-use netlink_packet_core::NLM_F_DUMP;
-use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
+use qgate_netlink::rule::{RuleAttribute, RuleMessage};
+use qgate_netlink::{Message, NLM_F_DUMP, Netlink, family};
 use socket2::{Domain, Socket, Type};
 
-use crate::netlink::{Netlink, family};
 use crate::{Error, Mark, now_ns, sys};
 
 /// The filter reads the host's clock, whatever time namespace the sender is in.
@@ -47,7 +45,10 @@ pub(crate) fn marks_keep_the_route(
         // Try a mark on each side of the rule, since it may be the unmarked packets that it picks.
         let sides = [Mark::matching(value, mask), Mark::matching(!value, 0)];
         for mark in sides.into_iter().flatten().filter(|_| mask != 0) {
-            if netlink.interface_to(controller, mark) != Some(interface) {
+            if netlink
+                .next_hop(controller, mark.bits())
+                .is_none_or(|hop| hop.interface != interface)
+            {
                 return Err(Error::MarkRouted { priority, mark: mark.bits(), controller });
             }
         }

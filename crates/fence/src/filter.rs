@@ -5,14 +5,12 @@
 
 use std::os::fd::AsRawFd;
 
-use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
-use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::tc::{
+use qgate_netlink::tc::{
     TcAttribute, TcBpfFlags, TcFilterBpf, TcFilterBpfOption, TcHandle, TcMessage, TcOption,
 };
+use qgate_netlink::{Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE, Netlink};
 
 use crate::mark::TAG;
-use crate::netlink::Netlink;
 use crate::{Error, program, sys};
 
 /// A fence that stands on an interface.
@@ -27,12 +25,15 @@ pub struct Installed {
 
 /// Lists the fences in this network namespace. This needs no privilege.
 pub fn installed() -> Result<Vec<Installed>, Error> {
-    Ok(find(&Netlink::open()?)?.into_iter().map(|(_, fence)| fence).collect())
+    Ok(find(&Netlink::open().map_err(Error::of("open a netlink socket"))?)?
+        .into_iter()
+        .map(|(_, fence)| fence)
+        .collect())
 }
 
 /// Removes every fence in this network namespace, and lists them. Running nodes put theirs back.
 pub fn remove() -> Result<Vec<Installed>, Error> {
-    let netlink = Netlink::open()?;
+    let netlink = Netlink::open().map_err(Error::of("open a netlink socket"))?;
     let take_off = |(interface, fence)| {
         let failed = Error::of("remove the fence");
         netlink.request(Message::DelFilter(filter(interface)), 0).map_err(&failed)?;

@@ -11,8 +11,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
+use qgate_netlink::{LOOPBACK_INDEX, Netlink};
+
 use crate::check::Stopped;
-use crate::netlink::Netlink;
 use crate::{Error, Mark, check, filter, tunnel};
 
 /// Which controllers get a fence.
@@ -81,7 +82,8 @@ impl Fence {
         if policy == Policy::Off {
             return Ok(fence);
         }
-        let (routes, netlink) = (fence.routes.clone(), Netlink::open()?);
+        let (routes, netlink) =
+            (fence.routes.clone(), Netlink::open().map_err(Error::of("open a netlink socket"))?);
         let mut keeper = Keeper { policy, routes, netlink, tests: HashMap::new() };
         let mut seen = Seen::new();
         for address in controllers.into_iter().map(|address| address.to_canonical()) {
@@ -158,8 +160,6 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 const SURVEY_INTERVAL_WHILE_UNKNOWN: Duration = Duration::from_millis(100);
 /// A firewall can start to rewrite marks at any time, and not every kind announces its changes.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
-/// Linux gives loopback this index in every network namespace.
-const LOOPBACK_INDEX: u32 = 1;
 
 type Routes = Mutex<HashMap<IpAddr, Cover>>;
 /// The interfaces that one survey has seen to, each with the reason if its fence is down.
@@ -201,7 +201,7 @@ impl Keeper {
     fn survey(&mut self, address: IpAddr, old: &Route, seen: &mut Seen) -> Result<Route, Error> {
         let interface = match address.is_loopback() {
             true => Some(LOOPBACK_INDEX),
-            false => self.netlink.interface_to(address, Mark::NONE),
+            false => self.netlink.next_hop(address, Mark::NONE.bits()).map(|hop| hop.interface),
         };
         let Some(interface) = interface.and_then(NonZeroU32::new) else {
             // A link that goes down keeps its filter, so its sockets can carry on when it returns.

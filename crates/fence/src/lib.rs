@@ -15,7 +15,6 @@ mod error;
 mod filter;
 mod keeper;
 mod mark;
-mod netlink;
 mod program;
 mod sys;
 mod tunnel;

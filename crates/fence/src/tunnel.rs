@@ -3,12 +3,10 @@
 //! A tunnel wraps a packet and sends it out by another interface, where it may wait for ARP. Most
 //! tunnels leave the mark on the wrapped packet, so a second fence on that interface stops it.
 
-use netlink_packet_core::NLM_F_DUMP;
-use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
+use qgate_netlink::link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
+use qgate_netlink::{Message, NLM_F_DUMP, Netlink};
 
 use crate::Error;
-use crate::netlink::Netlink;
 
 /// The other interfaces that need a fence if packets leave by `interface`.
 ///

@@ -6,22 +6,36 @@ use std::net::IpAddr;
 use netlink_packet_core::{
     Emitable, NLM_F_ACK, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
 };
-use netlink_packet_route::route::{RouteAttribute, RouteMessage};
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+pub use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
+use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage};
+pub use netlink_packet_route::{
+    AddressFamily, IpProtocol, RouteNetlinkMessage as Message, address, link, route, rule, tc,
+};
 use netlink_sys::Socket;
 
-use crate::{Error, Mark};
+/// Linux gives loopback this index in every network namespace.
+pub const LOOPBACK_INDEX: u32 = 1;
+
+/// How a packet leaves this machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NextHop {
+    /// The index of the interface.
+    pub interface: u32,
+    /// The router that it goes to, unless its destination is on the interface's own network.
+    pub gateway: Option<IpAddr>,
+}
 
 /// A blocking connection to the kernel, in the network namespace of the thread that opened it.
-pub(crate) struct Netlink(Socket);
+pub struct Netlink(Socket);
 
 impl Netlink {
-    pub(crate) fn open() -> Result<Self, Error> {
-        Socket::new(libc::NETLINK_ROUTE).map(Self).map_err(Error::of("open a netlink socket"))
+    /// Connects. This needs no privilege, though most orders do.
+    pub fn open() -> io::Result<Self> {
+        Socket::new(libc::NETLINK_ROUTE).map(Self)
     }
 
     /// Sends one request and collects its answers.
-    pub(crate) fn request(&self, message: Message, flags: u16) -> io::Result<Vec<Message>> {
+    pub fn request(&self, message: Message, flags: u16) -> io::Result<Vec<Message>> {
         let mut header = NetlinkHeader::default();
         header.flags = NLM_F_REQUEST | NLM_F_ACK | flags;
         let mut bytes = Vec::new();
@@ -47,30 +61,37 @@ impl Netlink {
         }
     }
 
-    /// The index of the interface by which a packet with `mark` would leave for `address`.
-    pub(crate) fn interface_to(&self, address: IpAddr, mark: Mark) -> Option<u32> {
+    /// How a packet with `mark` would leave for `address`, if there is a route.
+    pub fn next_hop(&self, address: IpAddr, mark: u32) -> Option<NextHop> {
         let mut query = RouteMessage::default();
         query.header.address_family = family(address);
         query.header.destination_prefix_length = if address.is_ipv4() { 32 } else { 128 };
         query.attributes =
-            vec![RouteAttribute::Destination(address.into()), RouteAttribute::Mark(mark.bits())];
+            vec![RouteAttribute::Destination(address.into()), RouteAttribute::Mark(mark)];
         let Message::NewRoute(route) = self.request(Message::GetRoute(query), 0).ok()?.pop()?
         else {
             return None;
         };
-        route.attributes.iter().find_map(|attribute| match attribute {
-            RouteAttribute::Oif(index) => Some(*index),
-            _ => None,
-        })
+        let (mut interface, mut gateway) = (None, None);
+        for attribute in route.attributes {
+            match attribute {
+                RouteAttribute::Oif(index) => interface = Some(index),
+                RouteAttribute::Gateway(RouteAddress::Inet(ip)) => gateway = Some(ip.into()),
+                RouteAttribute::Gateway(RouteAddress::Inet6(ip)) => gateway = Some(ip.into()),
+                _ => {}
+            }
+        }
+        Some(NextHop { interface: interface?, gateway })
     }
 
     /// An interface's name, or its number if it has just vanished.
-    pub(crate) fn name_of(&self, interface: u32) -> String {
+    pub fn name_of(&self, interface: u32) -> String {
         rustix::net::netdevice::index_to_name(&self.0, interface)
             .unwrap_or_else(|_| format!("interface {interface}"))
     }
 }
 
-pub(crate) fn family(address: IpAddr) -> AddressFamily {
+/// The kernel's name for the kind of `address`.
+pub fn family(address: IpAddr) -> AddressFamily {
     if address.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
 }

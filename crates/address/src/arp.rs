@@ -1,0 +1,153 @@
+//! The packets that move an address: ARP, and the TCP segment that wakes a station.
+//!
+//! An ARP request has no use for its target hardware address (RFC 5227, section 2.1.1). In
+//! announcements and probes a node puts a tag and its epoch there. That tells nodes from other
+//! hosts, and tells a former holder that it has a successor even if it is cut off from its peers.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use etherparse::{ArpEthIpv4Packet, ArpOperation, ArpPacket, EtherType, PacketBuilder};
+
+const TAG: u64 = 0xb6 << EPOCH_BITS;
+const EPOCH_BITS: u32 = 40;
+const EPOCH_MAX: u64 = (1 << EPOCH_BITS) - 1;
+
+/// An Ethernet hardware address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mac(pub(crate) [u8; 6]);
+
+/// An ARP packet for IPv4 over Ethernet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Arp {
+    pub(crate) sender_mac: Mac,
+    /// Unspecified in a probe.
+    pub(crate) sender: Ipv4Addr,
+    pub(crate) target: Ipv4Addr,
+    pub(crate) operation: Operation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Request { epoch: Option<u64> },
+    Reply { target_mac: Mac },
+}
+
+/// What a frame carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Packet {
+    Arp(Arp),
+    /// An acknowledgement outside any window. A station answers it with the numbers of its
+    /// connection, and the new holder's kernel, which has no such connection, resets it.
+    Tickle {
+        from: SocketAddrV4,
+        to: SocketAddrV4,
+    },
+}
+
+/// Makes packets on behalf of one address.
+pub(crate) struct Outbox<'a> {
+    pub(crate) address: Ipv4Addr,
+    pub(crate) mac: Mac,
+    pub(crate) packets: &'a mut Vec<(Mac, Packet)>,
+}
+
+impl Mac {
+    pub(crate) const BROADCAST: Self = Self([0xff; 6]);
+}
+
+impl fmt::Display for Mac {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0.map(|byte| format!("{byte:02x}")).join(":"))
+    }
+}
+
+impl Arp {
+    pub(crate) fn parse(bytes: &[u8]) -> Option<Self> {
+        let packet = ArpPacket::from_slice(bytes).ok()?.try_eth_ipv4().ok()?;
+        let operation = match packet.operation {
+            ArpOperation::REQUEST => {
+                let field = packet.target_mac.iter().fold(0, |sum, &b| sum << 8 | u64::from(b));
+                Operation::Request {
+                    epoch: (field & !EPOCH_MAX == TAG).then_some(field & EPOCH_MAX),
+                }
+            }
+            ArpOperation::REPLY => Operation::Reply { target_mac: Mac(packet.target_mac) },
+            _ => return None,
+        };
+        let (sender, target) = (packet.sender_ipv4_addr(), packet.target_ipv4_addr());
+        Some(Self { sender_mac: Mac(packet.sender_mac), sender, target, operation })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let (operation, target_mac) = match self.operation {
+            Operation::Request { epoch } => {
+                let [_, _, field @ ..] = epoch.map_or(0, |e| TAG | e.min(EPOCH_MAX)).to_be_bytes();
+                (ArpOperation::REQUEST, field)
+            }
+            Operation::Reply { target_mac } => (ArpOperation::REPLY, target_mac.0),
+        };
+        let (sender_ipv4, target_ipv4) = (self.sender.octets(), self.target.octets());
+        let sender_mac = self.sender_mac.0;
+        ArpEthIpv4Packet { operation, sender_mac, sender_ipv4, target_mac, target_ipv4 }
+            .to_bytes()
+            .into()
+    }
+}
+
+impl Packet {
+    pub(crate) fn encode(&self) -> (EtherType, Vec<u8>) {
+        const TIME_TO_LIVE: u8 = 64;
+        match self {
+            Self::Arp(arp) => (EtherType::ARP, arp.encode()),
+            Self::Tickle { from, to } => {
+                let mut bytes = Vec::new();
+                let ip = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), TIME_TO_LIVE);
+                let segment = ip.tcp(from.port(), to.port(), 0, u16::MAX).ack(0);
+                segment.write(&mut bytes, &[]).expect("an empty segment fits in a packet");
+                (EtherType::IPV4, bytes)
+            }
+        }
+    }
+}
+
+impl Outbox<'_> {
+    pub(crate) fn reply(&mut self, to: Mac, target: Ipv4Addr) {
+        self.push(to, Operation::Reply { target_mac: to }, self.address, target);
+    }
+
+    pub(crate) fn announce(&mut self, to: Mac, epoch: u64) {
+        self.push(to, Operation::Request { epoch: Some(epoch) }, self.address, self.address);
+    }
+
+    pub(crate) fn push(
+        &mut self,
+        to: Mac,
+        operation: Operation,
+        sender: Ipv4Addr,
+        target: Ipv4Addr,
+    ) {
+        self.packets
+            .push((to, Packet::Arp(Arp { sender_mac: self.mac, sender, target, operation })));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epoch_survives_the_wire_and_other_hosts_have_none() {
+        let address = Ipv4Addr::new(10, 0, 0, 9);
+        for epoch in [None, Some(0), Some(EPOCH_MAX)] {
+            let (sender_mac, operation) = (Mac([2; 6]), Operation::Request { epoch });
+            let arp = Arp { sender_mac, sender: address, target: address, operation };
+            let mut bytes = arp.encode();
+            assert_eq!(Arp::parse(&bytes), Some(arp));
+            // Some hosts fill the unused field with ones.
+            bytes[18..24].fill(0xff);
+            assert_eq!(Arp::parse(&bytes).unwrap().operation, Operation::Request { epoch: None });
+            assert_eq!(Arp::parse(&bytes[..27]), None);
+        }
+    }
+}

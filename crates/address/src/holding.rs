@@ -1,0 +1,119 @@
+//! What the holder of an address says: announcements, answers and introductions.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::{Duration, Instant};
+
+use crate::arp::{Arp, Mac, Operation, Outbox};
+use crate::introduction::Introduction;
+
+/// The pauses between a holder's announcements. The last one repeats.
+const ANNOUNCEMENT_GAPS_MS: [u64; 4] = [20, 200, 1000, 10_000];
+/// Two hosts that each defend an address must not flood the network (RFC 5227, section 2.4).
+const DEFENCE_GAP: Duration = Duration::from_secs(10);
+/// How long a holder that may have missed its successor's announcement listens before it speaks.
+const DOUBT: Duration = Duration::from_millis(20);
+/// Requests that wait for an answer. A host whose request is ignored repeats it.
+const REQUESTS_MAX: usize = 256;
+
+pub(crate) struct Holding {
+    pub(crate) epoch: u64,
+    announcements: usize,
+    announce_at: Instant,
+    defend_from: Instant,
+    silent_until: Instant,
+    /// Requests are answered only after all that came with them has been heard.
+    requests: Vec<Arp>,
+    introductions: BTreeMap<Ipv4Addr, Introduction>,
+}
+
+impl Holding {
+    /// Each of the former holder's `stations` comes with its next hop.
+    pub(crate) fn new(
+        now: Instant,
+        epoch: u64,
+        controllers: &[Ipv4Addr],
+        stations: &[(Ipv4Addr, SocketAddrV4)],
+    ) -> Self {
+        let mut introductions = BTreeMap::new();
+        let stations = stations.iter().map(|&(hop, station)| (hop, Some(station)));
+        for (hop, station) in controllers.iter().map(|&hop| (hop, None)).chain(stations) {
+            let introduction = introductions.entry(hop).or_insert(Introduction::new(now, hop));
+            introduction.stations.extend(station);
+        }
+        Self {
+            epoch,
+            announcements: 0,
+            announce_at: now,
+            defend_from: now,
+            silent_until: now,
+            requests: Vec::new(),
+            introductions,
+        }
+    }
+
+    /// Takes a packet for the address.
+    pub(crate) fn handle_arp(&mut self, now: Instant, arp: Arp, outbox: &mut Outbox) {
+        match (arp.operation, self.introductions.get_mut(&arp.sender)) {
+            (Operation::Request { epoch: Some(1..) }, _) => self.repeat(now),
+            (Operation::Request { .. }, _) if self.requests.len() < REQUESTS_MAX => {
+                self.requests.push(arp);
+            }
+            (Operation::Reply { .. }, Some(asked)) => {
+                asked.handle_answer(now, arp.sender_mac, outbox)
+            }
+            _ => {}
+        }
+    }
+
+    /// Says nothing until a successor, if there is one, has had time to answer a probe.
+    pub(crate) fn doubt(&mut self, now: Instant) {
+        self.silent_until = now + DOUBT;
+    }
+
+    /// Announces the address again, after a host that isn't a node has used it.
+    pub(crate) fn defend(&mut self, now: Instant) {
+        if now >= self.defend_from {
+            (self.announce_at, self.defend_from) = (now, now + DEFENCE_GAP);
+        }
+    }
+
+    pub(crate) fn speak(&mut self, now: Instant, outbox: &mut Outbox) {
+        if now < self.silent_until {
+            return;
+        }
+        if now >= self.announce_at {
+            outbox.announce(Mac::BROADCAST, self.epoch);
+            let gap = ANNOUNCEMENT_GAPS_MS[self.announcements.min(ANNOUNCEMENT_GAPS_MS.len() - 1)];
+            self.announce_at = now + Duration::from_millis(gap);
+            self.announcements += 1;
+        }
+        for request in self.requests.drain(..) {
+            match request.operation {
+                Operation::Request { epoch: Some(_) } => {
+                    outbox.announce(request.sender_mac, self.epoch)
+                }
+                _ => outbox.reply(request.sender_mac, request.sender),
+            }
+        }
+        self.introductions.values_mut().for_each(|it| it.advance(now, outbox));
+    }
+
+    /// Says everything again, after a former holder has spoken.
+    pub(crate) fn repeat(&mut self, now: Instant) {
+        self.announce_at = now;
+        self.introductions.values_mut().for_each(|it| it.restart(now));
+    }
+
+    pub(crate) fn is_introduced(&self) -> bool {
+        self.introductions.values().all(Introduction::is_settled)
+    }
+
+    pub(crate) fn wake_at(&self) -> Instant {
+        let due = self.introductions.values().filter_map(Introduction::due_at);
+        match self.requests.is_empty() {
+            true => due.fold(self.announce_at, Ord::min).max(self.silent_until),
+            false => self.silent_until,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Tells one neighbour that an address has moved here, and wakes the stations behind it.
+//!
+//! Small TCP stacks ignore announcements, but every stack learns from a request or a reply that is
+//! directed at it. Its answer also shows that it has heard.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::{Duration, Instant};
+
+use qgate_config::FLOATING_PORT;
+
+use crate::arp::{Mac, Operation, Outbox, Packet};
+
+/// The pauses between requests to a silent neighbour. One that is still silent after them is down
+/// or cut off, and asks for the address itself when its entry proves stale.
+const REQUEST_GAPS_MS: [u64; 10] = [5, 10, 20, 40, 80, 160, 320, 640, 1000, 1000];
+/// A connection attempt waits for no more than this many requests to go unanswered.
+const REQUESTS_AWAITED: usize = 3;
+/// The pauses between tickles. Linux answers at most one in half a second.
+const TICKLE_GAPS_MS: [u64; 3] = [20, 600, 1000];
+
+pub(crate) struct Introduction {
+    neighbour: Ipv4Addr,
+    /// The former holder's connections that come through this neighbour.
+    pub(crate) stations: Vec<SocketAddrV4>,
+    mac: Option<Mac>,
+    /// Requests so far, or tickles once the neighbour has answered.
+    sent: usize,
+    due_at: Option<Instant>,
+}
+
+impl Introduction {
+    pub(crate) fn new(now: Instant, neighbour: Ipv4Addr) -> Self {
+        Self { neighbour, stations: Vec::new(), mac: None, sent: 0, due_at: Some(now) }
+    }
+
+    pub(crate) fn restart(&mut self, now: Instant) {
+        (self.mac, self.sent, self.due_at) = (None, 0, Some(now));
+    }
+
+    /// Whether a connection attempt has nothing to gain by waiting longer.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.mac.is_some() || self.sent > REQUESTS_AWAITED
+    }
+
+    pub(crate) fn due_at(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    pub(crate) fn handle_answer(&mut self, now: Instant, mac: Mac, outbox: &mut Outbox) {
+        if self.mac.replace(mac).is_none() {
+            outbox.reply(mac, self.neighbour);
+            (self.sent, self.due_at) = (0, (!self.stations.is_empty()).then_some(now));
+        }
+    }
+
+    pub(crate) fn advance(&mut self, now: Instant, outbox: &mut Outbox) {
+        if self.due_at.is_none_or(|due_at| now < due_at) {
+            return;
+        }
+        let gaps: &[u64] = if let Some(mac) = self.mac {
+            let from = SocketAddrV4::new(outbox.address, FLOATING_PORT);
+            outbox
+                .packets
+                .extend(self.stations.iter().map(|&to| (mac, Packet::Tickle { from, to })));
+            &TICKLE_GAPS_MS
+        } else {
+            let request = Operation::Request { epoch: None };
+            outbox.push(Mac::BROADCAST, request, outbox.address, self.neighbour);
+            &REQUEST_GAPS_MS
+        };
+        self.due_at = gaps.get(self.sent).map(|&gap| now + Duration::from_millis(gap));
+        self.sent += 1;
+    }
+}

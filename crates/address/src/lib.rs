@@ -1,0 +1,26 @@
+//! Holds and announces the addresses that move between a cell's nodes.
+//!
+//! An address is never assigned to a network interface, because the kernel would then answer ARP
+//! for it while the node is paused or dead. Instead, routing rules make the kernel of each node
+//! accept TCP for the address, and only the holder's *process* answers ARP. So a takeover changes
+//! nothing in any kernel, and takes one announcement.
+//!
+//! Who should hold an address is decided elsewhere. A node gives [`Addresses`] its plant file, tells
+//! it each [`Claim`], and reads back each [`State`].
+
+mod arp;
+mod holding;
+mod introduction;
+mod kernel;
+mod packet_socket;
+mod plan;
+mod responder;
+mod service;
+mod speaker;
+mod state;
+mod survey;
+mod trouble;
+
+pub use service::{Addresses, Watch, check};
+pub use state::{Claim, Readiness, State};
+pub use trouble::Trouble;

@@ -1,0 +1,51 @@
+//! The part of the plant file that concerns one node's addresses.
+
+use std::net::IpAddr;
+
+use qgate_config::{Address, Plant};
+
+/// What an address is for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Stations reach a controller at it.
+    Floating,
+    /// The same, and the controller has it too, on a network of its own.
+    Retrofit,
+    /// A cell's leader reaches these controllers from it.
+    Source { controllers: Vec<IpAddr> },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Plan {
+    pub(crate) addresses: Vec<(IpAddr, Purpose)>,
+    /// Other nodes' hosts. Stations reach those too, so the way there is the stations' interface.
+    pub(crate) peers: Vec<IpAddr>,
+}
+
+impl Plan {
+    /// This looks names up, so it can block. A name that doesn't resolve is left out.
+    pub(crate) fn of(plant: &Plant, node: &str) -> Self {
+        let ip = |address: &Address| Some(address.resolve().ok()?.ip().to_canonical());
+        let mut plan = Self::default();
+        for cell in plant.cells_of(node) {
+            for controller in &cell.controllers {
+                let Some(floating) = controller.floating_address else { continue };
+                let floating = floating.to_canonical();
+                let is_shared = ip(&controller.address) == Some(floating);
+                let purpose = if is_shared { Purpose::Retrofit } else { Purpose::Floating };
+                plan.addresses.push((floating, purpose));
+            }
+            // This comes after the routes that a retrofit adds.
+            if let Some(source) = cell.source_address {
+                let controllers =
+                    cell.controllers.iter().filter_map(|it| ip(&it.address)).collect();
+                plan.addresses.push((source.to_canonical(), Purpose::Source { controllers }));
+            }
+        }
+        if plan.addresses.iter().any(|(_, purpose)| *purpose == Purpose::Retrofit) {
+            let peers = plant.peers_of(node);
+            plan.peers.extend(peers.filter_map(|peer| ip(&peer.address(peer.peer_port))));
+        }
+        plan
+    }
+}

@@ -1,0 +1,180 @@
+//! A node's handle on its addresses, and the threads behind it.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use mio::{Poll, Token, Waker};
+use parking_lot::Mutex;
+use qgate_config::Plant;
+
+use crate::plan::Plan;
+use crate::responder::{Order, Responder};
+use crate::survey::Surveyor;
+use crate::{Claim, Readiness, State};
+
+/// How often interfaces are looked at. The kernel's own reports of a lost carrier can take a second.
+const LOOK_GAP: Duration = Duration::from_millis(40);
+/// How often routes are looked at, and settings that other software has removed are put back.
+const SURVEY_GAP: Duration = Duration::from_secs(2);
+
+/// A node's addresses. Dropping the last handle stops it speaking for them.
+#[derive(Clone)]
+pub struct Addresses(Arc<Shared>);
+
+/// One event loop's view of the states.
+pub struct Watch {
+    board: Arc<Board>,
+    seen: u64,
+}
+
+struct Shared {
+    surveyor: Mutex<Surveyor>,
+    orders: Sender<Order>,
+    waker: Waker,
+    board: Arc<Board>,
+}
+
+/// Where the responder posts the states.
+#[derive(Default)]
+pub(crate) struct Board {
+    states: Mutex<BTreeMap<IpAddr, State>>,
+    version: AtomicU64,
+    watchers: Mutex<Vec<Box<dyn Fn() + Send>>>,
+}
+
+impl Addresses {
+    /// Starts with no addresses, which needs no privilege.
+    pub fn start() -> io::Result<Self> {
+        let (poll, (orders, inbox), board) =
+            (Poll::new()?, mpsc::channel(), Arc::<Board>::default());
+        let waker = Waker::new(poll.registry(), Token(0))?;
+        let responder = Responder::new(poll, inbox, board.clone())?;
+        let shared = Arc::new(Shared { surveyor: Surveyor::new()?.into(), orders, waker, board });
+        let weak = Arc::downgrade(&shared);
+        thread::Builder::new().name("arp".to_owned()).spawn(|| responder.run())?;
+        thread::Builder::new().name("addresses".to_owned()).spawn(move || keep_up(&weak))?;
+        Ok(Self(shared))
+    }
+
+    /// Prepares the kernel for the addresses that `plant` gives `node`, and gives up all others.
+    ///
+    /// This blocks. Once it returns, a plain socket reaches a controller that shares its address
+    /// with the gate. What goes wrong with an address is reported in its [`State`].
+    pub fn set_plant(&self, plant: &Plant, node: &str) {
+        self.0.set_plan(Plan::of(plant, node));
+    }
+
+    /// Gives up every address, and takes them out of the kernel.
+    pub fn clear(&self) {
+        self.0.set_plan(Plan::default());
+    }
+
+    /// Says what this node now wants of `address`, without blocking. If it comes to hold it, the
+    /// connections of these `stations` to the former holder are reset.
+    pub fn claim(&self, address: IpAddr, claim: Claim, stations: Vec<SocketAddr>) {
+        self.0.order(Order::Claim { address, claim, stations });
+    }
+
+    /// Has `wake` called, on another thread, whenever a state changes.
+    pub fn watch(&self, wake: impl Fn() + Send + 'static) -> Watch {
+        self.0.board.watchers.lock().push(Box::new(wake));
+        Watch { board: self.0.board.clone(), seen: u64::MAX }
+    }
+}
+
+impl Watch {
+    /// Whether any state may have changed since the last call.
+    pub fn has_news(&mut self) -> bool {
+        let version = self.board.version.load(Ordering::Acquire);
+        std::mem::replace(&mut self.seen, version) != version
+    }
+
+    /// How `address` stands.
+    pub fn state(&self, address: IpAddr) -> State {
+        self.board.states.lock().get(&address).cloned().unwrap_or_default()
+    }
+}
+
+/// Sets `node`'s addresses up as a node would, and gives each one's state once it has been probed.
+///
+/// This claims nothing, so it is safe beside a running node. The settings stay in the kernel, where
+/// they do nothing until a node holds an address.
+pub fn check(plant: &Plant, node: &str) -> io::Result<Vec<(IpAddr, State)>> {
+    let (addresses, plan) = (Addresses::start()?, Plan::of(plant, node));
+    let (wake, woken) = mpsc::channel();
+    let watch = addresses.watch(move || _ = wake.send(()));
+    addresses.0.set_plan(plan.clone());
+    loop {
+        let states = Vec::from_iter(plan.addresses.iter().map(|&(ip, _)| (ip, watch.state(ip))));
+        if states.iter().all(|(_, state)| state.readiness != Readiness::Probing) {
+            return Ok(states);
+        }
+        woken.recv().map_err(io::Error::other)?;
+    }
+}
+
+impl Shared {
+    fn set_plan(&self, plan: Plan) {
+        let mut surveyor = self.surveyor.lock();
+        surveyor.set_plan(plan);
+        self.order(Order::Sites(surveyor.survey()));
+    }
+
+    fn order(&self, order: Order) {
+        self.orders.send(order).expect("the responder runs until the last handle is dropped");
+        self.waker.wake().expect("an eventfd takes any write");
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        _ = self.orders.send(Order::Stop);
+        _ = self.waker.wake();
+    }
+}
+
+impl Board {
+    pub(crate) fn publish(&self, states: impl Iterator<Item = (IpAddr, State)>) {
+        let new = BTreeMap::from_iter(states);
+        let old = std::mem::replace(&mut *self.states.lock(), new.clone());
+        if old == new {
+            return;
+        }
+        self.version.fetch_add(1, Ordering::Release);
+        self.watchers.lock().iter().for_each(|wake| wake());
+        // One cause often concerns all of a node's addresses.
+        let mut troubles = BTreeMap::<String, Vec<_>>::new();
+        for (address, State { trouble, .. }) in &new {
+            if old.get(address).is_none_or(|old| old.trouble != *trouble) {
+                trouble
+                    .iter()
+                    .for_each(|it| troubles.entry(it.to_string()).or_default().push(address));
+            }
+        }
+        for (trouble, addresses) in troubles {
+            tracing::error!(others = addresses.len() - 1, "the address {} {trouble}", addresses[0]);
+        }
+    }
+}
+
+/// Follows changes to interfaces and routes. Netlink calls can wait for a lock of the kernel's, so
+/// they get a thread of their own.
+fn keep_up(shared: &Weak<Shared>) {
+    let mut surveyed_at = Instant::now();
+    loop {
+        thread::sleep(LOOK_GAP);
+        let Some(shared) = shared.upgrade() else { return };
+        let mut surveyor = shared.surveyor.lock();
+        if surveyor.has_addresses()
+            && (surveyed_at.elapsed() >= SURVEY_GAP || surveyor.is_outdated())
+        {
+            shared.order(Order::Sites(surveyor.survey()));
+            surveyed_at = Instant::now();
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Works out which interface each address belongs on, and keeps the kernel set up for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr};
+
+use qgate_netlink::address::{AddressAttribute, AddressMessage};
+use qgate_netlink::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
+use qgate_netlink::{LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
+
+use crate::Trouble;
+use crate::arp::Mac;
+use crate::kernel::Setting;
+use crate::plan::{Plan, Purpose};
+
+/// Where an address is on this machine.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Site {
+    pub(crate) port: Result<Port, Trouble>,
+    /// Other software has assigned it to an interface, so the kernel answers ARP for it.
+    pub(crate) is_assigned: bool,
+}
+
+/// An interface that can carry an address.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Port {
+    pub(crate) interface: u32,
+    pub(crate) mac: Mac,
+    /// The controllers, or their routers, that must hear of each move.
+    pub(crate) neighbours: Vec<Ipv4Addr>,
+}
+
+pub(crate) type Sites = BTreeMap<IpAddr, Site>;
+
+pub(crate) struct Surveyor {
+    netlink: Netlink,
+    plan: Plan,
+    /// What this process has put in the kernel.
+    settings: BTreeSet<Setting>,
+    /// The interfaces as the last survey found them.
+    interfaces: Vec<Interface>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Interface {
+    index: u32,
+    name: String,
+    /// None unless it is Ethernet with ARP.
+    mac: Option<Mac>,
+    is_up: bool,
+    has_carrier: bool,
+    /// Its addresses, each with the length of its prefix.
+    addresses: Vec<(IpAddr, u8)>,
+}
+
+impl Surveyor {
+    pub(crate) fn new() -> io::Result<Self> {
+        let (plan, settings, interfaces) = Default::default();
+        Ok(Self { netlink: Netlink::open()?, plan, settings, interfaces })
+    }
+
+    pub(crate) fn set_plan(&mut self, plan: Plan) {
+        self.plan = plan;
+    }
+
+    pub(crate) fn has_addresses(&self) -> bool {
+        !self.plan.addresses.is_empty()
+    }
+
+    /// Whether an interface has changed since the last survey. This is much cheaper than a survey.
+    pub(crate) fn is_outdated(&self) -> bool {
+        interfaces(&self.netlink).is_ok_and(|now| now != self.interfaces)
+    }
+
+    /// Finds each address's site, puts back any setting that is missing, and removes the unwanted.
+    pub(crate) fn survey(&mut self) -> Sites {
+        if let Ok(interfaces) = interfaces(&self.netlink) {
+            self.interfaces = interfaces;
+        }
+        let (mut sites, mut wanted) = (Sites::new(), BTreeSet::new());
+        for (address, purpose) in &self.plan.addresses {
+            let has_it = |it: &Interface| it.addresses.iter().any(|(own, _)| own == address);
+            let is_assigned = self.interfaces.iter().any(has_it);
+            let port = match address {
+                IpAddr::V4(address) => self.prepare(*address, purpose, &mut wanted),
+                IpAddr::V6(_) => Err(Trouble::Ipv6),
+            };
+            sites.insert(*address, Site { port, is_assigned });
+        }
+        // A site that is lost for a moment keeps its settings, since its connections may outlast that.
+        let is_planned = |address: &Ipv4Addr| sites.contains_key(&(*address).into());
+        let is_unwanted = |setting: &Setting| match setting {
+            Setting::Rule { .. } => sites.is_empty(),
+            Setting::Deliver(address) | Setting::Own(address) => !is_planned(address),
+            Setting::Device { address, .. } | Setting::NowhereElse(address) => {
+                !self.plan.addresses.contains(&((*address).into(), Purpose::Retrofit))
+            }
+        };
+        // Rules sort first, and can go only after the routes.
+        let unwanted = Vec::from_iter(self.settings.extract_if(.., is_unwanted));
+        unwanted.iter().rev().for_each(|setting| setting.remove(&self.netlink));
+        self.settings.append(&mut wanted);
+        sites
+    }
+
+    fn prepare(
+        &self,
+        address: Ipv4Addr,
+        purpose: &Purpose,
+        done: &mut BTreeSet<Setting>,
+    ) -> Result<Port, Trouble> {
+        let mut ensure = |setting: Setting| match done.insert(setting.clone()) {
+            true => setting.ensure(&self.netlink),
+            false => Ok(()),
+        };
+        let mut neighbours = Vec::new();
+        let interface = match purpose {
+            Purpose::Floating => self.on_link(address)?,
+            Purpose::Retrofit => {
+                let stations = self.towards_stations()?;
+                let interface = self.towards_device(address, stations)?.index;
+                ensure(Setting::Device { address, interface })?;
+                ensure(Setting::NowhereElse(address))?;
+                stations
+            }
+            Purpose::Source { controllers } => {
+                let interface = self.towards_controllers(controllers, &mut neighbours)?;
+                interface.mac()?;
+                self.on_link(address)?;
+                interface
+            }
+        };
+        let mac = interface.mac()?;
+        ensure(Setting::Deliver(address))?;
+        Setting::rules(&interface.name).into_iter().try_for_each(&mut ensure)?;
+        // A former leader's kernel must not be able to reset its successor's connections.
+        if !matches!(purpose, Purpose::Source { .. }) {
+            ensure(Setting::Own(address))?;
+        }
+        match interface.has_carrier {
+            true => Ok(Port { interface: interface.index, mac, neighbours }),
+            false => Err(Trouble::NoCarrier(interface.name.clone())),
+        }
+    }
+
+    /// The interface whose own network has `address`.
+    fn on_link(&self, address: Ipv4Addr) -> Result<&Interface, Trouble> {
+        if address.is_loopback() {
+            return Err(Trouble::NotEthernet("lo".to_owned()));
+        }
+        let routed = self.next_hop(address.into()).filter(|hop| hop.gateway.is_none());
+        let routed = routed.and_then(|hop| self.interface(hop.interface));
+        // An address that other software has assigned to this machine is routed to loopback.
+        let by_subnet = || self.interfaces.iter().find(|it| it.has_on_link(address));
+        routed.or_else(by_subnet).ok_or(Trouble::NotOnLink)
+    }
+
+    fn towards_stations(&self) -> Result<&Interface, Trouble> {
+        let mut hops = self.plan.peers.iter().filter_map(|&peer| self.next_hop(peer));
+        hops.find_map(|hop| self.interface(hop.interface)).ok_or(Trouble::NotOnLink)
+    }
+
+    /// The interface of a controller whose address is also in use on that of the `stations`.
+    fn towards_device(
+        &self,
+        device: Ipv4Addr,
+        stations: &Interface,
+    ) -> Result<&Interface, Trouble> {
+        let routed = self.next_hop(device.into()).map(|hop| hop.interface);
+        let is_other = |it: &&Interface| it.index != stations.index && it.is_up && it.mac.is_some();
+        let others = Vec::from_iter(self.interfaces.iter().filter(is_other));
+        let by_route = others.iter().find(|it| Some(it.index) == routed);
+        let by_subnet = others.iter().find(|it| it.has_on_link(device));
+        let only_one = others.first().filter(|_| others.len() == 1);
+        by_route.or(by_subnet).or(only_one).copied().ok_or(Trouble::NoSecondInterface)
+    }
+
+    /// The one interface that leads to `controllers`. Their next hops are added to `neighbours`.
+    fn towards_controllers(
+        &self,
+        controllers: &[IpAddr],
+        neighbours: &mut Vec<Ipv4Addr>,
+    ) -> Result<&Interface, Trouble> {
+        let mut found: Option<&Interface> = None;
+        for &controller in controllers {
+            let Some(hop) = self.next_hop(controller) else { continue };
+            if hop.interface == LOOPBACK_INDEX {
+                return Err(Trouble::NotEthernet("lo".to_owned()));
+            }
+            let Some(interface) = self.interface(hop.interface) else { continue };
+            let first = *found.get_or_insert(interface);
+            if first != interface {
+                return Err(Trouble::TwoInterfaces(first.name.clone(), interface.name.clone()));
+            }
+            if let IpAddr::V4(neighbour) = hop.gateway.unwrap_or(controller) {
+                neighbours.push(neighbour);
+            }
+        }
+        found.ok_or(Trouble::NoRoute)
+    }
+
+    fn next_hop(&self, address: IpAddr) -> Option<NextHop> {
+        self.netlink.next_hop(address, 0)
+    }
+
+    fn interface(&self, index: u32) -> Option<&Interface> {
+        self.interfaces.iter().find(|interface| interface.index == index)
+    }
+}
+
+impl Interface {
+    fn parse(link: LinkMessage) -> Self {
+        let flags = link.header.flags;
+        let has_arp = link.header.link_layer_type == LinkLayerType::Ether
+            && !flags.contains(LinkFlags::NoArp);
+        let (mut name, mut mac) = (String::new(), None);
+        for attribute in link.attributes {
+            match attribute {
+                LinkAttribute::IfName(text) => name = text,
+                LinkAttribute::Address(bytes) if has_arp => mac = bytes.try_into().ok().map(Mac),
+                _ => {}
+            }
+        }
+        let (is_up, has_carrier) =
+            (flags.contains(LinkFlags::Up), flags.contains(LinkFlags::LowerUp));
+        Self { index: link.header.index, name, mac, is_up, has_carrier, addresses: Vec::new() }
+    }
+
+    fn mac(&self) -> Result<Mac, Trouble> {
+        self.mac.ok_or_else(|| Trouble::NotEthernet(self.name.clone()))
+    }
+
+    fn has_on_link(&self, address: Ipv4Addr) -> bool {
+        self.addresses.iter().any(|&(own, prefix)| match own {
+            IpAddr::V4(own) => (own.to_bits() ^ address.to_bits()).leading_zeros() >= prefix.into(),
+            IpAddr::V6(_) => false,
+        })
+    }
+}
+
+/// Every interface but loopback.
+fn interfaces(netlink: &Netlink) -> io::Result<Vec<Interface>> {
+    let mut interfaces = Vec::new();
+    for answer in netlink.request(Message::GetLink(LinkMessage::default()), NLM_F_DUMP)? {
+        match answer {
+            Message::NewLink(link) if link.header.index != LOOPBACK_INDEX => {
+                interfaces.push(Interface::parse(link));
+            }
+            _ => {}
+        }
+    }
+    for answer in netlink.request(Message::GetAddress(AddressMessage::default()), NLM_F_DUMP)? {
+        let Message::NewAddress(AddressMessage { header, attributes, .. }) = answer else {
+            continue;
+        };
+        let Some(owner) = interfaces.iter_mut().find(|it| it.index == header.index) else {
+            continue;
+        };
+        owner.addresses.extend(attributes.iter().filter_map(|attribute| match attribute {
+            AddressAttribute::Address(address) => Some((*address, header.prefix_len)),
+            _ => None,
+        }));
+    }
+    Ok(interfaces)
+}

@@ -1,0 +1,60 @@
+//! Why a node can't hold an address.
+
+use std::io;
+
+use crate::arp::Mac;
+
+/// A reason, worded for the operator. It reads as a sentence after the address.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum Trouble {
+    #[error(
+        "is in use by the host with the hardware address {0}. Give the cell a free address. If \
+         that host is the controller, move it to the controllers' network; if it runs keepalived, \
+         stop that once all three nodes are upgraded"
+    )]
+    Taken(Mac),
+    #[error("can't be held without CAP_NET_ADMIN and CAP_NET_RAW. Grant both, or run as root")]
+    Unprivileged,
+    #[error(
+        "is an IPv6 address, and nodes move only IPv4 addresses. Use one of those, or have other \
+         software assign this one to a node"
+    )]
+    Ipv6,
+    #[error(
+        "is on none of this node's networks. Choose an address in the subnet of one of its \
+         interfaces"
+    )]
+    NotOnLink,
+    #[error(
+        "belongs on {0}, which is not an Ethernet interface with ARP. Addresses can't move on \
+         loopback, on a routed tunnel or on most cloud networks, so remove this one from the plant \
+         file"
+    )]
+    NotEthernet(String),
+    #[error("belongs on {0}, which has no carrier. Check its cable")]
+    NoCarrier(String),
+    #[error(
+        "is also the controller's own address, so the node needs a second interface on the \
+         controllers' network. If it has several, add a route to the controller by the right one"
+    )]
+    NoSecondInterface,
+    #[error(
+        "would have to serve controllers behind both {0} and {1}. Put them in separate cells, or \
+         behind one interface"
+    )]
+    TwoInterfaces(String, String),
+    #[error("can't be used until the node has a route to one of the cell's controllers")]
+    NoRoute,
+    #[error("can't be set up in the kernel: {0}")]
+    Kernel(String),
+}
+
+impl From<io::Error> for Trouble {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::PermissionDenied => Self::Unprivileged,
+            _ => Self::Kernel(error.to_string()),
+        }
+    }
+}

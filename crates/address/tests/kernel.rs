@@ -1,0 +1,214 @@
+//! Addresses in real kernels, on a switch between network namespaces.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use qgate_address::{Addresses, Claim, Readiness, State, Trouble, Watch, check};
+use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
+use qgate_netlab::{Host, Switch};
+use socket2::{Domain, Socket, Type};
+
+const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
+const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 100));
+const CONTROLLER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 10));
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_move_resets_the_stations_of_the_former_holder() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let plant = plant(FLOATING, None);
+    let [old, new] = [1, 2].map(|number| Node::start(host(&mut switch, number), &plant));
+    let station = host(&mut switch, 20);
+    let [old_port, new_port] = [&old, &new].map(|node| node.listen(FLOATING));
+
+    old.hold(FLOATING, 1, Vec::new());
+    let mut connection = station.run(|| connect(FLOATING)).unwrap();
+    let _served = old_port.accept().unwrap();
+    new.hold(FLOATING, 2, vec![connection.local_addr().unwrap()]);
+    assert_eq!(connection.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    old.await_state(FLOATING, |state| !state.is_held);
+    let _again = station.run(|| connect(FLOATING)).unwrap();
+    new_port.accept().unwrap();
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_dead_holder_refuses_its_stations_and_answers_no_arp() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let node = Node::start(host(&mut switch, 1), &plant(FLOATING, None));
+    let station = host(&mut switch, 20);
+    node.hold(FLOATING, 1, Vec::new());
+    let attempt = || station.run(|| connect(FLOATING)).unwrap_err().kind();
+    assert_eq!(attempt(), ErrorKind::ConnectionRefused);
+
+    drop(node.addresses);
+    sleep(Duration::from_millis(200));
+    assert_eq!(attempt(), ErrorKind::ConnectionRefused);
+    station.sh("ip neigh flush all");
+    assert_ne!(attempt(), ErrorKind::ConnectionRefused);
+    assert!(!station.sh("ip neigh").contains("lladdr"));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_successors_handshake_ends_the_old_connection_at_the_controller() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let plant = plant(FLOATING, Some(SOURCE));
+    let [old, new] = [1, 2].map(|number| Node::start(host(&mut switch, number), &plant));
+    let controller = host(&mut switch, 10);
+    let device = controller.run(|| TcpListener::bind((CONTROLLER, FLOATING_PORT))).unwrap();
+
+    old.hold(SOURCE, 1, Vec::new());
+    let mut stale = old.connect_from_source();
+    let mut first = device.accept().unwrap().0;
+    new.hold(SOURCE, 2, Vec::new());
+    let mut fresh = new.connect_from_source();
+    let mut second = device.accept().unwrap().0;
+
+    // Even when the old node has to ask for the controller, it doesn't ask as the source address.
+    old.host.sh("ip neigh flush all");
+    stale.write_all(b"stale").unwrap();
+    assert_eq!(first.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    drop(stale);
+    sleep(Duration::from_millis(50));
+    fresh.write_all(b"f").unwrap();
+    let mut received = [0; 8];
+    assert_eq!((second.read(&mut received).unwrap(), received[0]), (1, b'f'));
+    second.write_all(b"a").unwrap();
+    fresh.read_exact(&mut [0]).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_retrofit_takes_the_controllers_address_once_it_has_left_the_stations_network() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let (gate, station, controller) =
+        (host(&mut switch, 1), host(&mut switch, 20), host(&mut switch, 10));
+    gate.plug("isolated", &controller, "isolated");
+    gate.sh("ip addr add 10.0.0.201/32 dev isolated; sysctl -w net.ipv4.conf.all.rp_filter=1");
+    let before = gate.sh("ip rule; ip -4 route show table all; ip -4 addr");
+    let node = Node::start(gate, &plant(CONTROLLER, Some(SOURCE)));
+    let (port, device) =
+        (node.listen(CONTROLLER), controller.run(|| TcpListener::bind("0.0.0.0:502")).unwrap());
+    node.addresses.claim(CONTROLLER, Claim::Holder { epoch: 1 }, Vec::new());
+    node.await_state(CONTROLLER, |state| {
+        matches!(state.readiness, Readiness::Unable(Trouble::Taken(_)))
+    });
+
+    controller.sh("ip link del eth0; ip addr add 10.0.0.10/24 dev isolated");
+    node.await_state(CONTROLLER, |state| state.is_held);
+    let _station = station.run(|| connect(CONTROLLER)).unwrap();
+    port.accept().unwrap();
+    let _own = node.host.run(|| connect(CONTROLLER)).unwrap();
+    device.accept().unwrap();
+    node.hold(SOURCE, 1, Vec::new());
+    let _shared = node.connect_from_source();
+    assert_eq!(device.accept().unwrap().1.ip(), SOURCE);
+
+    node.addresses.clear();
+    assert_eq!(node.host.sh("ip rule; ip -4 route show table all; ip -4 addr"), before);
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn each_obstacle_is_named() {
+    use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
+    let (node, _other) = Host::pair();
+    let readiness = |address: &str, set: CapabilitySet| {
+        node.run(|| {
+            let inheritable = CapabilitySet::empty();
+            set_capabilities(None, CapabilitySets { effective: set, permitted: set, inheritable })
+                .unwrap();
+            check(&plant(address.parse().unwrap(), None), "a").unwrap().remove(0).1.readiness
+        })
+    };
+    let (enough, unable) = (CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW, Readiness::Unable);
+    assert_eq!(readiness("10.0.0.50", enough), Readiness::Ready);
+    assert_eq!(readiness("10.0.0.50", CapabilitySet::NET_ADMIN), unable(Trouble::Unprivileged));
+    assert_eq!(readiness("10.0.0.50", CapabilitySet::NET_RAW), unable(Trouble::Unprivileged));
+    assert!(matches!(readiness("10.0.0.2", enough), Readiness::Unable(Trouble::Taken(_))));
+    assert_eq!(readiness("10.7.0.50", enough), unable(Trouble::NotOnLink));
+    assert_eq!(readiness("127.0.0.9", enough), unable(Trouble::NotEthernet("lo".into())));
+    assert_eq!(readiness("fd00::50", enough), unable(Trouble::Ipv6));
+    assert_eq!(readiness("10.0.0.10", enough), unable(Trouble::NoSecondInterface));
+    node.sh("ip addr add 10.0.0.51/32 dev wire");
+    assert_eq!(readiness("10.0.0.51", CapabilitySet::empty()), Readiness::Assigned);
+}
+
+struct Node {
+    host: Host,
+    addresses: Addresses,
+    watch: Watch,
+}
+
+impl Node {
+    fn start(host: Host, plant: &Plant) -> Self {
+        let addresses = host.run(Addresses::start).unwrap();
+        addresses.set_plant(plant, "a");
+        Self { host, watch: addresses.watch(|| ()), addresses }
+    }
+
+    fn hold(&self, address: IpAddr, epoch: u64, stations: Vec<SocketAddr>) {
+        self.addresses.claim(address, Claim::Holder { epoch }, stations);
+        self.await_state(address, |state| state.is_introduced);
+    }
+
+    fn await_state(&self, address: IpAddr, wanted: fn(&State) -> bool) {
+        let start = Instant::now();
+        while !wanted(&self.watch.state(address)) {
+            assert!(start.elapsed() < PATIENCE, "{:?}", self.watch.state(address));
+            sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn socket(&self, address: SocketAddr) -> Socket {
+        let socket = self.host.run(|| Socket::new(Domain::IPV4, Type::STREAM, None)).unwrap();
+        socket.set_ip_transparent_v4(true).unwrap();
+        socket.set_linger(Some(Duration::ZERO)).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.bind(&address.into()).unwrap();
+        socket
+    }
+
+    fn listen(&self, address: IpAddr) -> TcpListener {
+        let socket = self.socket((address, FLOATING_PORT).into());
+        socket.listen(8).unwrap();
+        socket.into()
+    }
+
+    fn connect_from_source(&self) -> TcpStream {
+        let socket = self.socket((SOURCE, 20_000).into());
+        socket
+            .connect_timeout(&SocketAddr::new(CONTROLLER, FLOATING_PORT).into(), PATIENCE)
+            .unwrap();
+        socket.into()
+    }
+}
+
+fn host(switch: &mut Switch, number: u8) -> Host {
+    switch.add_host(&format!("10.0.0.{number}/24")).unwrap().0
+}
+
+fn connect(address: IpAddr) -> std::io::Result<TcpStream> {
+    let address = SocketAddr::new(address, FLOATING_PORT);
+    let stream = TcpStream::connect_timeout(&address, Duration::from_secs(2))?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    Ok(stream)
+}
+
+fn plant(floating: IpAddr, source_address: Option<IpAddr>) -> Plant {
+    let nodes = ["a", "b", "c"].map(String::from);
+    let node = |(name, number): (&String, u8)| qgate_config::Node {
+        name: name.clone(),
+        host: format!("10.0.0.{number}"),
+        ..Default::default()
+    };
+    let address = qgate_config::Address { host: CONTROLLER.to_string(), port: FLOATING_PORT };
+    let controller = Controller { address, floating_address: Some(floating), ..Default::default() };
+    let machines = nodes.iter().zip(1..).map(node).collect();
+    let cell = Cell { nodes, source_address, controllers: vec![controller], ..Default::default() };
+    Plant { nodes: machines, cells: vec![cell], ..Default::default() }
+}
