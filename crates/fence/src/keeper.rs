@@ -19,7 +19,7 @@ use crate::{Error, Mark, check, filter, tunnel};
 /// Which controllers get a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Policy {
-    /// All but those on this machine, since loopback loses no packets to retransmit.
+    /// All, except that a node without the privilege may still serve those on its own machine.
     Auto,
     /// All.
     On,
@@ -32,7 +32,7 @@ pub enum Policy {
 pub enum Mode {
     /// The fence stands wherever the policy wants it.
     On,
-    /// Every controller is on this machine, so the policy wants no fence.
+    /// Every controller is on this machine, and the node lacks the privilege to fence them.
     Loopback,
     /// The plant file turns the fence off.
     Off,
@@ -60,6 +60,7 @@ pub enum Route {
 /// A node's handle on the fence. Dropping it stops the watch, but leaves the filters in place.
 #[derive(Clone)]
 pub struct Fence {
+    /// Still `Auto` only if the node lacks the privilege.
     policy: Policy,
     routes: Arc<Routes>,
     wake_keeper: Sender<()>,
@@ -77,6 +78,10 @@ impl Fence {
         policy: Policy,
         controllers: impl IntoIterator<Item = IpAddr>,
     ) -> Result<Self, Error> {
+        let policy = match policy {
+            Policy::Auto if filter::load().is_ok() => Policy::On,
+            policy => policy,
+        };
         let (wake_keeper, woken) = mpsc::channel();
         let fence = Self { policy, routes: Arc::default(), wake_keeper };
         if policy == Policy::Off {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use qgate_fence::{Error, Fence, HORIZON, Mark, Mode, Policy, Route, installed, now_ns, remove};
 use qgate_netlab::Host;
+use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use socket2::SockRef;
 
 const CONTROLLER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 2));
@@ -19,10 +20,12 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const MS: u64 = 1_000_000;
 
 #[test]
-fn loopback_controllers_need_no_fence_and_no_privilege() {
+fn loopback_controllers_need_no_privilege() {
+    keep_only(CapabilitySet::empty());
     let fence = Fence::raise(Policy::Auto, [LOCALHOST]).unwrap();
     assert_eq!(fence.mode(), Mode::Loopback);
     assert_eq!(fence.cover(LOCALHOST).route(), Route::Loopback);
+    assert!(!fence.is_fenced_loopback(LOCALHOST));
 }
 
 #[test]
@@ -269,14 +272,19 @@ fn a_firewall_that_blocks_the_test_packet_stops_no_controller() {
 
 #[test]
 #[ignore = "needs root, ip and nft"]
-fn loopback_is_fenced_only_on_request() {
+fn loopback_is_fenced_by_default() {
     let (node, _controller) = Host::pair();
     let own = [LOCALHOST, "10.0.0.1".parse().unwrap()];
-    assert_eq!(node.run(|| Fence::raise(Policy::Auto, own)).unwrap().mode(), Mode::Loopback);
-    assert_eq!(node.run(|| Fence::raise(Policy::Off, [CONTROLLER])).unwrap().mode(), Mode::Off);
+    assert_eq!(node.run(|| Fence::raise(Policy::Off, own)).unwrap().mode(), Mode::Off);
     assert_eq!(node.run(installed).unwrap(), []);
-    assert_eq!(node.run(|| Fence::raise(Policy::On, own)).unwrap().mode(), Mode::On);
-    assert_eq!(node.run(installed).unwrap()[0].interface, "lo");
+    let fence = node.run(|| Fence::raise(Policy::Auto, own)).unwrap();
+    assert_eq!(own.map(|address| fence.is_fenced_loopback(address)), [true, false]);
+    for address in own {
+        let (mut near, mut far) = connect(&node, &node, address);
+        SockRef::from(&near).set_mark(Mark::until(now_ns()).bits()).unwrap();
+        near.write_all(b"w").unwrap();
+        assert!(!arrives(&mut far));
+    }
 }
 
 #[test]
@@ -301,13 +309,10 @@ fn start_up_names_whatever_would_defeat_the_fence() {
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn two_capabilities_are_needed_and_enough() {
-    use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
     let (node, _controller) = Host::pair();
     let raise_with = |set: CapabilitySet, policy| {
         node.run(|| {
-            let inheritable = CapabilitySet::empty();
-            set_capabilities(None, CapabilitySets { effective: set, permitted: set, inheritable })
-                .unwrap();
+            keep_only(set);
             Fence::raise(policy, [CONTROLLER]).map(|fence| fence.mode())
         })
     };
@@ -339,6 +344,12 @@ fn tunnelled_pair(is_bridged: bool) -> (Host, Host) {
         host.sh(&format!("ip addr add 10.1.0.{own}/24 dev {top}"));
     }
     (node, controller)
+}
+
+/// Gives up the calling thread's other capabilities.
+fn keep_only(set: CapabilitySet) {
+    let inheritable = CapabilitySet::empty();
+    set_capabilities(None, CapabilitySets { effective: set, permitted: set, inheritable }).unwrap();
 }
 
 fn all_become(fence: &Fence, addresses: &[IpAddr], wanted: fn(&Route) -> bool) {
