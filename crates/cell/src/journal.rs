@@ -84,8 +84,6 @@ pub(crate) enum PeerEpoch {
 pub struct Restored {
     /// The fold of the cell's sealed history.
     pub base: Summary,
-    /// Unused.
-    pub last_sealed: Vec<Box<[u8]>>,
     /// The bodies of the records that follow it, flushed.
     pub records: Vec<Box<[u8]>>,
     /// How many records of the chain, sealed ones included, were marked as committed.

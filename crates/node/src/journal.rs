@@ -8,11 +8,11 @@ use foldhash::HashMap;
 use qgate_admin::Histogram;
 use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::{Hash, Outcome, WriteRef};
-use qgate_store::{Log, Notice};
+use qgate_store::{LogWriter, Notice};
 
-/// The store's [`Log`], which also measures how long flushes take and forwarded writes wait.
+/// The store's [`LogWriter`], which also measures how long flushes take and forwarded writes wait.
 pub(crate) struct MeteredLog {
-    log: Log,
+    log: LogWriter,
     /// Who awaits each flush that is under way. `None` is the engine.
     flushes: VecDeque<Option<Sender<()>>>,
     flush_times: Histogram,
@@ -20,7 +20,7 @@ pub(crate) struct MeteredLog {
 }
 
 impl MeteredLog {
-    pub(crate) fn new(log: Log) -> Self {
+    pub(crate) fn new(log: LogWriter) -> Self {
         let (flushes, flush_times, waits) = Default::default();
         Self { log, flushes, flush_times, waits }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use qgate_cell::{Ballot, CellId, Progress, Restored};
 use qgate_chain::{Hash, Record, Summary, WriteRef};
-use qgate_store::format::{self, Checkpoint, Position, SECTOR_BYTES};
+use qgate_store::format::{self, Checkpoint, LogPosition, SECTOR_BYTES};
 
 use crate::history::Entry;
 
@@ -48,7 +48,7 @@ impl Disk {
             log.restore(self.sealed.entry(*cell).or_default().summary.clone())
         };
         let restored = cells.iter().map(restore).collect();
-        state.position = Position { run: rng.u64(..), batches: 0, ..state.position.next_file() };
+        state.position = LogPosition { run: rng.u64(..), batches: 0, ..state.position.next_file() };
         (self.checkpoint, self.flushed) = (state.clone(), state);
         restored
     }
@@ -130,8 +130,8 @@ impl Disk {
 
 /// The records that a batch appends.
 pub(crate) fn appended(batch: &[u8]) -> impl Iterator<Item = (CellId, WriteRef, &[u8])> {
-    format::Entries(batch).filter_map(|entry| match entry.expect("the journal encoded it") {
-        (cell, format::Entry::Append { index, hash, body }) => {
+    format::LogEntries(batch).filter_map(|entry| match entry.expect("the journal encoded it") {
+        (cell, format::LogEntry::Append { index, hash, body }) => {
             Some((cell, WriteRef { index, tag: hash.tag() }, body))
         }
         _ => None,
@@ -148,23 +148,23 @@ impl Sealed {
 
 impl qgate_cell::Journal for Journal {
     fn append(&mut self, cell: CellId, index: u64, hash: Hash, body: &[u8]) {
-        format::Entry::Append { index, hash, body }.encode(cell, &mut self.batch);
+        format::LogEntry::Append { index, hash, body }.encode(cell, &mut self.batch);
     }
 
     fn truncate(&mut self, cell: CellId, len: u64) {
-        format::Entry::Truncate { len }.encode(cell, &mut self.batch);
+        format::LogEntry::Truncate { len }.encode(cell, &mut self.batch);
     }
 
     fn commit(&mut self, cell: CellId, len: u64) {
-        format::Entry::Commit { len }.encode(cell, &mut self.batch);
+        format::LogEntry::Commit { len }.encode(cell, &mut self.batch);
     }
 
     fn restart_at(&mut self, cell: CellId, len: u64) {
-        format::Entry::RestartAt { len }.encode(cell, &mut self.batch);
+        format::LogEntry::RestartAt { len }.encode(cell, &mut self.batch);
     }
 
     fn ballot(&mut self, cell: CellId, ballot: &Ballot) {
-        format::Entry::Ballot(*ballot).encode(cell, &mut self.batch);
+        format::LogEntry::Ballot(*ballot).encode(cell, &mut self.batch);
     }
 
     fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {

@@ -12,7 +12,7 @@ use hdrhistogram::Histogram;
 use qgate_cell::{CellId, Journal};
 use qgate_chain::Hash;
 use qgate_history::synthetic::Traffic;
-use qgate_store::{Log, Notice, Options, Store};
+use qgate_store::{LogWriter, Notice, Options, Store};
 use rustix::time::{ClockId, clock_gettime};
 
 const CELLS: usize = 42;
@@ -73,14 +73,14 @@ fn cpu_seconds(clock: ClockId) -> f64 {
     Duration::try_from(clock_gettime(clock)).map_or(0.0, |time| time.as_secs_f64())
 }
 
-fn open(options: &Options) -> Result<(Store, Log), Box<dyn Error>> {
+fn open(options: &Options) -> Result<(Store, LogWriter), Box<dyn Error>> {
     let (store, this) = (Store::open(options.clone())?, thread::current());
     let log = store.log(move || this.unpark());
-    (0..CELLS).try_for_each(|cell| store.restore(&format!("c{cell}"), log.mailbox()).map(drop))?;
+    (0..CELLS).try_for_each(|cell| store.restore(&format!("c{cell}"), log.notifier()).map(drop))?;
     Ok((store, log))
 }
 
-fn flush(log: &mut Log, cells: &mut [Cell]) -> Result<(), Box<dyn Error>> {
+fn flush(log: &mut LogWriter, cells: &mut [Cell]) -> Result<(), Box<dyn Error>> {
     log.flush();
     loop {
         match log.poll_notice() {
@@ -103,7 +103,7 @@ impl Cell {
     }
 
     /// Logs two records, which is about one write and its outcome.
-    fn write(&mut self, log: &mut Log) {
+    fn write(&mut self, log: &mut LogWriter) {
         log.commit(self.id, self.len);
         for body in self.traffic.by_ref().take(2) {
             self.head = self.head.link(&body);

@@ -9,10 +9,10 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use crate::error::{Context, Error};
-use crate::format::Position;
-use crate::log::{Mailbox, Notice};
+use crate::file_pool::FILE_BYTES;
+use crate::format::LogPosition;
 use crate::shared::Shared;
-use crate::spares::FILE_BYTES;
+use crate::writer::{Notice, NoticeSender};
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;
@@ -21,19 +21,19 @@ const SLOW_FLUSH: Duration = Duration::from_millis(1);
 /// but of no more than this.
 const REST_MAX: Duration = Duration::from_micros(600);
 
-pub(crate) enum Order {
-    Flush(Vec<u8>, Mailbox),
+pub(crate) enum FlushRequest {
+    Flush(Vec<u8>, NoticeSender),
     Stop,
 }
 
 pub(crate) struct Flusher {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) orders: Receiver<Order>,
+    pub(crate) orders: Receiver<FlushRequest>,
     pub(crate) file: File,
     pub(crate) spares: Receiver<File>,
-    pub(crate) position: Position,
+    pub(crate) position: LogPosition,
     /// Tells those who read the log back how far they may.
-    pub(crate) flushed: Sender<Position>,
+    pub(crate) flushed: Sender<LogPosition>,
     pub(crate) sealer: Thread,
 }
 
@@ -41,16 +41,16 @@ impl Flusher {
     /// Batches clock themselves: each holds what all the loops ordered during the one before.
     pub(crate) fn run(mut self) -> Result<(), Error> {
         let (mut framed, mut waiting) = (Vec::new(), Vec::new());
-        while let Ok(Order::Flush(mut payload, mailbox)) = self.orders.recv() {
-            waiting.push(mailbox);
+        while let Ok(FlushRequest::Flush(mut payload, notifier)) = self.orders.recv() {
+            waiting.push(notifier);
             let mut stop = false;
             for order in self.orders.try_iter() {
                 match order {
-                    Order::Flush(more, mailbox) => {
+                    FlushRequest::Flush(more, notifier) => {
                         payload.extend_from_slice(&more);
-                        waiting.push(mailbox);
+                        waiting.push(notifier);
                     }
-                    Order::Stop => stop = true,
+                    FlushRequest::Stop => stop = true,
                 }
             }
             let mut took = Duration::ZERO;
@@ -61,7 +61,7 @@ impl Flusher {
             if self.shared.failure().is_some() {
                 break;
             }
-            waiting.drain(..).for_each(|mailbox| mailbox.post(Notice::Flushed));
+            waiting.drain(..).for_each(|notifier| notifier.post(Notice::Flushed));
             if stop {
                 break;
             }
@@ -76,7 +76,7 @@ impl Flusher {
 
     /// Makes one batch durable, and says how long the disk took.
     fn write(&mut self, payload: &[u8], framed: &mut Vec<u8>) -> Result<Duration, Error> {
-        let end = self.position.offset + Position::framed_len(payload) as u64;
+        let end = self.position.offset + LogPosition::framed_len(payload) as u64;
         // Without a spare the file grows, which is slower than overwriting but needs no waiting.
         if end > FILE_BYTES
             && self.position.offset > 0
@@ -85,7 +85,7 @@ impl Flusher {
             (self.file, self.position) = (spare, self.position.next_file());
             self.sealer.unpark();
         }
-        let Position { file, offset, .. } = self.position;
+        let LogPosition { file, offset, .. } = self.position;
         framed.clear();
         self.position.frame(payload, framed);
         let began = Instant::now();

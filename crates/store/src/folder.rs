@@ -17,11 +17,11 @@ use std::time::Duration;
 use qgate_durable::{self as durable, if_present};
 
 use crate::error::{Context, Error};
-use crate::format::{Checkpoint, CheckpointError, Damage, Owner, Position};
+use crate::format::{Checkpoint, CheckpointError, LogDamage, LogPosition, Owner};
 
 /// The place of a data folder.
 #[derive(Clone, Debug)]
-pub(crate) struct Folder(pub(crate) PathBuf);
+pub(crate) struct DataFolder(pub(crate) PathBuf);
 
 /// What a reading of the log found.
 #[derive(Default)]
@@ -29,13 +29,13 @@ pub(crate) struct Reading {
     /// Unknown if the folder is new, or both its copies of the name are damaged.
     pub(crate) owner: Option<Owner>,
     /// The checkpoint's own position.
-    pub(crate) start: Position,
+    pub(crate) start: LogPosition,
     /// The state after the last good batch.
     pub(crate) state: Checkpoint,
-    pub(crate) damage: Option<Damage>,
+    pub(crate) damage: Option<LogDamage>,
 }
 
-impl Folder {
+impl DataFolder {
     pub(crate) fn log(&self) -> PathBuf {
         self.0.join("log")
     }
@@ -69,7 +69,7 @@ impl Folder {
     }
 
     /// Where the checkpoint says that the log goes on.
-    pub(crate) fn start(&self) -> Result<Position, Error> {
+    pub(crate) fn start(&self) -> Result<LogPosition, Error> {
         Ok(self.read_checkpoint()?.unwrap_or_default().position)
     }
 
@@ -77,7 +77,7 @@ impl Folder {
     pub(crate) fn read(&self) -> Result<Reading, Error> {
         let Some(mut state) = self.read_checkpoint()? else {
             let owner = self.read_owner()?;
-            let damage = self.was_used()?.then_some(Damage::Checkpoint);
+            let damage = self.was_used()?.then_some(LogDamage::Checkpoint);
             return Ok(Reading { owner, damage, ..Reading::default() });
         };
         let (start, mut files, mut damage) = (state.position, BTreeMap::new(), None);
@@ -106,7 +106,7 @@ impl Folder {
     }
 
     /// Links the log's files into a folder of evidence, and reports that.
-    pub(crate) fn keep_log(&self, damage: Damage) -> Result<String, Error> {
+    pub(crate) fn keep_log(&self, damage: LogDamage) -> Result<String, Error> {
         let evidence = self.evidence("log")?;
         for name in names_in(&self.log())? {
             link(&self.log().join(&name), &evidence.join(&name))?;
@@ -142,7 +142,7 @@ impl Folder {
 
 /// Where the data folder `dir` keeps the history of `cell`.
 pub fn history_of(dir: &Path, cell: &str) -> PathBuf {
-    Folder(dir.to_owned()).histories().join(cell)
+    DataFolder(dir.to_owned()).histories().join(cell)
 }
 
 /// Says whether this process now has `file` to itself.

@@ -2,7 +2,7 @@
 //! it, and the sealer that moves committed records on into each cell's history.
 //!
 //! ```text
-//! event loops ── Log ──► flush thread ──► log files ──► sealer ──► histories
+//! event loops ── LogWriter ──► flush thread ──► log files ──► sealer ──► histories
 //!      ▲                      │                           │
 //!      └────── Notice ────────┴───────────────────────────┘
 //! ```
@@ -13,32 +13,34 @@
 pub mod format;
 
 mod error;
+mod file_pool;
 mod flusher;
 mod folder;
-mod ledger;
-mod log;
 mod memo;
 mod read_back;
 mod sealer;
 mod services;
 mod shared;
-mod spares;
 mod startup;
 mod stats;
 mod store;
+mod stored_cell;
 mod tail;
+mod writer;
 
 pub use error::Error;
 pub use folder::history_of;
-pub use format::{Damage, Owner};
-pub use log::{Log, Mailbox, Notice};
+pub use format::LogDamage as Damage;
+pub use format::{LogDamage, Owner};
 pub use services::{Network, Services, Stream};
 pub use stats::{CellStats, Scrubs, Stats};
 pub use store::{MEMO_DIR_VARIABLE, Options, Store};
 pub use tail::{CellTail, Tail, read_tail};
+pub use writer::NoticeSender as Mailbox;
+pub use writer::{LogWriter, Notice, NoticeSender};
 
 /// Puts the calling thread behind the event loops and the flush thread when a core is contended.
-fn yield_to_loops(niceness: i32) {
+fn lower_priority(niceness: i32) {
     // On Linux this affects one thread. Failing only leaves the thread as eager as it was.
     let _ = rustix::process::setpriority_process(None, niceness);
 }

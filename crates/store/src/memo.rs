@@ -17,10 +17,10 @@ use qgate_chain::{Answer, DropReason, Hash, Outcome, WriteRef};
 use rustix::fs::{FallocateFlags, OFlags};
 
 use crate::error::{Context, Error};
-use crate::format::{Owner, Position};
+use crate::format::{LogPosition, Owner};
 
 /// The newest note on each write, by cell.
-pub(crate) type Notes = HashMap<CellId, Vec<(WriteRef, Progress)>>;
+pub(crate) type MemoNotes = HashMap<CellId, Vec<(WriteRef, Progress)>>;
 
 pub(crate) struct Memo {
     map: MmapRaw,
@@ -32,7 +32,7 @@ pub(crate) struct Memo {
 
 /// What the memo says of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
+pub(crate) enum MemoCheck {
     /// It holds all that was reported as flushed under this boot number.
     Vouched(u64),
     /// It's an older state of the node's log, or another log.
@@ -115,24 +115,24 @@ impl Memo {
     }
 
     /// Judges a log that ends at `end`.
-    pub(crate) fn judge(&self, end: Position) -> Verdict {
+    pub(crate) fn check(&self, end: LogPosition) -> MemoCheck {
         let holds_all = (end.run == self.load(RUN) && end.batches >= self.load(BATCHES))
             || (end.run == self.load(NEXT_RUN) && end.run != 0);
         match self.load(BOOT) {
-            0 => Verdict::Unknown,
-            boot if holds_all => Verdict::Vouched(boot),
-            _ => Verdict::Behind,
+            0 => MemoCheck::Unknown,
+            boot if holds_all => MemoCheck::Vouched(boot),
+            _ => MemoCheck::Behind,
         }
     }
 
     /// Extends the memo's word to a run that is about to take over from a vouched one, so that a
     /// crash during start-up costs no recovery.
-    pub(crate) fn expect(&self, next: Position) {
+    pub(crate) fn expect(&self, next: LogPosition) {
         self.store(NEXT_RUN, next.run);
     }
 
     /// Vouches for the log that ends at `end`, and for no other.
-    pub(crate) fn vouch(&self, boot: u64, end: Position) {
+    pub(crate) fn vouch(&self, boot: u64, end: LogPosition) {
         if self.load(BOOT) != boot {
             self.erase();
         }
@@ -142,7 +142,7 @@ impl Memo {
         self.store(BOOT, boot);
     }
 
-    pub(crate) fn flushed(&self, end: Position) {
+    pub(crate) fn flushed(&self, end: LogPosition) {
         self.store(BATCHES, end.batches);
     }
 
@@ -167,12 +167,12 @@ impl Memo {
         self.store(NOTES, count + 1);
     }
 
-    pub(crate) fn notes(&self) -> Notes {
+    pub(crate) fn notes(&self) -> MemoNotes {
         let mut newest = HashMap::new();
         for [cell, index, tag, code, answer @ ..] in self.copy_ring() {
             newest.insert((CellId(cell), WriteRef { index, tag }), (code, answer));
         }
-        let mut notes = Notes::new();
+        let mut notes = MemoNotes::new();
         for ((cell, write), (code, answer)) in newest {
             let progress = unpack(code, answer.map(u64::to_le_bytes).as_flattened());
             notes.entry(cell).or_default().extend(progress.map(|progress| (write, progress)));

@@ -7,18 +7,18 @@ use std::io::{Read, Seek, SeekFrom};
 use std::sync::mpsc::Receiver;
 
 use crate::error::{Context, Error};
-use crate::folder::Folder;
-use crate::format::{Checkpoint, Position};
+use crate::folder::DataFolder;
+use crate::format::{Checkpoint, LogPosition};
 
 pub(crate) struct ReadBack {
     pub(crate) state: Checkpoint,
-    pub(crate) flushed: Receiver<Position>,
+    pub(crate) flushed: Receiver<LogPosition>,
 }
 
 impl ReadBack {
     /// Applies every batch that has been reported as flushed.
-    pub(crate) fn catch_up(&mut self, folder: &Folder) -> Result<(), Error> {
-        let ends: Vec<Position> = self.flushed.try_iter().collect();
+    pub(crate) fn catch_up(&mut self, folder: &DataFolder) -> Result<(), Error> {
+        let ends: Vec<LogPosition> = self.flushed.try_iter().collect();
         for end in ends.chunk_by(|a, b| a.file == b.file).filter_map(<[_]>::last) {
             if end.file != self.state.position.file {
                 self.state.position = self.state.position.next_file();

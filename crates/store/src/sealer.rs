@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 use qgate_history::UNSIGNED_SECONDS_MAX;
 
 use crate::error::Error;
+use crate::file_pool::FilePool;
 use crate::folder;
-use crate::format::{Checkpoint, Damage, Position};
+use crate::format::{Checkpoint, LogDamage, LogPosition};
 use crate::shared::Shared;
-use crate::spares::Spares;
-use crate::stats::Usage;
+use crate::stats::DiskUsage;
 
 pub(crate) const GO_ON: u8 = 0;
 pub(crate) const FINISH: u8 = 1;
@@ -44,9 +44,9 @@ const NICENESS: i32 = 5;
 
 pub(crate) struct Sealer {
     shared: Arc<Shared>,
-    spares: Spares,
+    spares: FilePool,
     order: Arc<AtomicU8>,
-    checkpointed: Position,
+    checkpointed: LogPosition,
     /// What the last round could not seal. It doesn't count towards the next.
     bytes_left: usize,
 }
@@ -54,15 +54,15 @@ pub(crate) struct Sealer {
 impl Sealer {
     pub(crate) fn new(
         shared: Arc<Shared>,
-        spares: Spares,
-        start: Position,
+        spares: FilePool,
+        start: LogPosition,
         order: Arc<AtomicU8>,
     ) -> Self {
         Self { shared, spares, order, checkpointed: start, bytes_left: 0 }
     }
 
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        crate::yield_to_loops(NICENESS);
+        crate::lower_priority(NICENESS);
         let mut thorough_at = Instant::now() + ROUND_INTERVAL;
         loop {
             thread::park_timeout(LOOK_INTERVAL);
@@ -72,7 +72,7 @@ impl Sealer {
                 FINISH => return self.finish(),
                 _ => {}
             }
-            Usage::sample(&self.shared)?;
+            DiskUsage::sample(&self.shared)?;
             let (_, bytes) = self.look()?;
             if Instant::now() >= thorough_at {
                 thorough_at = Instant::now() + ROUND_INTERVAL;
@@ -88,7 +88,7 @@ impl Sealer {
     }
 
     /// Where the log ends, and how many bytes of records it holds.
-    fn look(&self) -> Result<(Position, usize), Error> {
+    fn look(&self) -> Result<(LogPosition, usize), Error> {
         let state = &self.shared.flushed()?.state;
         Ok((state.position, state.size()))
     }
@@ -115,8 +115,8 @@ impl Sealer {
         if self.shared.folder.start()? == self.checkpointed {
             return Ok(());
         }
-        let report = self.shared.folder.keep_log(Damage::Checkpoint)?;
-        self.shared.ledgers().iter().for_each(|ledger| ledger.note(report.clone()));
+        let report = self.shared.folder.keep_log(LogDamage::Checkpoint)?;
+        self.shared.cells().iter().for_each(|stored| stored.note(report.clone()));
         self.save(&self.seal(0)?)
     }
 
@@ -130,14 +130,15 @@ impl Sealer {
 
     /// Works on a copy of the state, so that what arrives meanwhile doesn't swell the checkpoint.
     fn seal(&self, cell_bytes_min: usize) -> Result<Checkpoint, Error> {
-        let ledgers = self.shared.ledgers.lock().clone();
+        let cells = self.shared.cells.lock().clone();
         let mut checkpoint = self.shared.flushed()?.state.clone();
         let helpers = (checkpoint.size() / THREAD_BYTES).clamp(1, THREADS_MAX) - 1;
-        let due = checkpoint.cells.iter_mut().filter(|(_, log)| log.run.size() >= cell_bytes_min);
-        let due = Mutex::new(due.filter_map(|(cell, log)| Some((ledgers.get(cell)?, log))));
+        let due =
+            checkpoint.cells.iter_mut().filter(|(_, log)| log.records.size() >= cell_bytes_min);
+        let due = Mutex::new(due.filter_map(|(cell, log)| Some((cells.get(cell)?, log))));
         let work = || {
             std::iter::from_fn(|| due.lock().next())
-                .try_for_each(|(ledger, log)| ledger.seal(&self.shared, log))
+                .try_for_each(|(stored, log)| stored.seal(&self.shared, log))
         };
         thread::scope(|scope| {
             let helpers: Vec<_> = (0..helpers).map(|_| scope.spawn(work)).collect();

@@ -11,27 +11,27 @@ use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 
 use crate::error::Error;
-use crate::flusher::Order;
-use crate::folder::Folder;
-use crate::ledger::Ledger;
-use crate::log::{Mailbox, Notice};
+use crate::flusher::FlushRequest;
+use crate::folder::DataFolder;
 use crate::memo::Memo;
 use crate::read_back::ReadBack;
-use crate::stats::{Scrubs, Usage};
+use crate::stats::{DiskUsage, Scrubs};
+use crate::stored_cell::StoredCell;
+use crate::writer::{Notice, NoticeSender};
 
 pub(crate) struct Shared {
-    pub(crate) folder: Folder,
+    pub(crate) folder: DataFolder,
     pub(crate) memo: Memo,
     pub(crate) last_flush_us: AtomicU64,
     /// How much of the log follows the checkpoint.
     pub(crate) backlog_bytes: AtomicU64,
-    pub(crate) usage: Mutex<Usage>,
+    pub(crate) usage: Mutex<DiskUsage>,
     pub(crate) scrubs: Mutex<Scrubs>,
     /// The cells that this process has opened.
-    pub(crate) ledgers: Mutex<BTreeMap<CellId, Arc<Ledger>>>,
+    pub(crate) cells: Mutex<BTreeMap<CellId, Arc<StoredCell>>>,
     read_back: Mutex<ReadBack>,
-    orders: Sender<Order>,
-    mailboxes: Mutex<Vec<Mailbox>>,
+    orders: Sender<FlushRequest>,
+    subscribers: Mutex<Vec<NoticeSender>>,
     failure: OnceLock<Arc<Error>>,
     /// Keeps other processes out for as long as any thread could write.
     _lock: File,
@@ -39,11 +39,11 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub(crate) fn new(
-        folder: Folder,
+        folder: DataFolder,
         lock: File,
         memo: Memo,
         log: ReadBack,
-        orders: Sender<Order>,
+        orders: Sender<FlushRequest>,
     ) -> Self {
         Self {
             folder,
@@ -52,10 +52,10 @@ impl Shared {
             backlog_bytes: AtomicU64::new(0),
             usage: Mutex::default(),
             scrubs: Mutex::default(),
-            ledgers: Mutex::default(),
+            cells: Mutex::default(),
             read_back: Mutex::new(log),
             orders,
-            mailboxes: Mutex::default(),
+            subscribers: Mutex::default(),
             failure: OnceLock::new(),
             _lock: lock,
         }
@@ -68,21 +68,21 @@ impl Shared {
         Ok(read_back)
     }
 
-    pub(crate) fn ledgers(&self) -> Vec<Arc<Ledger>> {
-        self.ledgers.lock().values().cloned().collect()
+    pub(crate) fn cells(&self) -> Vec<Arc<StoredCell>> {
+        self.cells.lock().values().cloned().collect()
     }
 
-    pub(crate) fn order(&self, order: Order) {
+    pub(crate) fn order(&self, order: FlushRequest) {
         // The flush thread is gone only after a failure or a close, when no flush may finish.
         let _ = self.orders.send(order);
     }
 
-    pub(crate) fn subscribe(&self, mailbox: Mailbox) {
-        let mut mailboxes = self.mailboxes.lock();
+    pub(crate) fn subscribe(&self, notifier: NoticeSender) {
+        let mut subscribers = self.subscribers.lock();
         if let Some(failure) = self.failure.get() {
-            mailbox.post(Notice::Failed(Arc::clone(failure)));
+            notifier.post(Notice::Failed(Arc::clone(failure)));
         }
-        mailboxes.push(mailbox);
+        subscribers.push(notifier);
     }
 
     /// Starts a thread whose failure is the store's.
@@ -100,9 +100,11 @@ impl Shared {
     /// Stops trusting the disk, for good, and tells every loop to stop the node.
     fn fail(&self, error: Error) {
         self.memo.erase();
-        let (mailboxes, error) = (self.mailboxes.lock(), Arc::new(error));
+        let (subscribers, error) = (self.subscribers.lock(), Arc::new(error));
         if self.failure.set(Arc::clone(&error)).is_ok() {
-            mailboxes.iter().for_each(|mailbox| mailbox.post(Notice::Failed(Arc::clone(&error))));
+            subscribers
+                .iter()
+                .for_each(|notifier| notifier.post(Notice::Failed(Arc::clone(&error))));
         }
     }
 

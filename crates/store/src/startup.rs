@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use crate::error::Error;
-use crate::folder::{self, Folder, Reading};
-use crate::format::{Checkpoint, Damage, Owner, Position};
-use crate::memo::{Memo, Verdict};
+use crate::folder::{self, DataFolder, Reading};
+use crate::format::{Checkpoint, LogDamage, LogPosition, Owner};
+use crate::memo::{Memo, MemoCheck};
 
 pub(crate) struct Start {
     /// Durable, with no batch after it.
@@ -16,7 +16,7 @@ pub(crate) struct Start {
     pub(crate) report: Option<String>,
 }
 
-pub(crate) fn start(folder: &Folder, owner: Owner, memo_dir: PathBuf) -> Result<Start, Error> {
+pub(crate) fn start(folder: &DataFolder, owner: Owner, memo_dir: PathBuf) -> Result<Start, Error> {
     // After a crash of the process, what can be read may not be durable yet.
     for name in folder::names_in(&folder.log())? {
         folder::sync(&folder.log().join(name))?;
@@ -26,9 +26,9 @@ pub(crate) fn start(folder: &Folder, owner: Owner, memo_dir: PathBuf) -> Result<
         return Err(Error::Foreign { dir: folder.0.clone(), found, wanted: owner });
     }
     let memo = Memo::open(&memo_dir, &owner)?;
-    let (vouched, damage) = match (damage, memo.judge(state.position)) {
-        (None, Verdict::Vouched(boot)) => (Some(boot), None),
-        (None, Verdict::Behind) if !state.cells.is_empty() => (None, Some(Damage::Behind)),
+    let (vouched, damage) = match (damage, memo.check(state.position)) {
+        (None, MemoCheck::Vouched(boot)) => (Some(boot), None),
+        (None, MemoCheck::Behind) if !state.cells.is_empty() => (None, Some(LogDamage::Behind)),
         (damage, _) => (None, damage),
     };
 
@@ -37,7 +37,7 @@ pub(crate) fn start(folder: &Folder, owner: Owner, memo_dir: PathBuf) -> Result<
     state.cells.values_mut().for_each(|cell| cell.damaged |= damage.is_some());
     // Nothing is ever written after a torn tail, so no part of one can come back to life.
     let file = folder.file_numbers()?.into_iter().fold(state.position.file, u64::max) + 1;
-    let next = Position { run: random(), file, offset: 0, batches: 0 };
+    let next = LogPosition { run: random(), file, offset: 0, batches: 0 };
     if let Some(boot) = vouched {
         memo.vouch(boot, state.position);
         memo.expect(next);

@@ -46,7 +46,7 @@ pub struct Scrubs {
 
 /// The file system's free space, now and over the last day.
 #[derive(Default)]
-pub(crate) struct Usage {
+pub(crate) struct DiskUsage {
     total_bytes: u64,
     free_bytes: u64,
     samples: VecDeque<(Instant, u64)>,
@@ -58,9 +58,9 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 impl Stats {
     pub(crate) fn of(shared: &Shared) -> Self {
-        let cells = shared.ledgers().into_iter().map(|ledger| {
-            let signed = ledger.signed.load(Ordering::Relaxed);
-            (ledger.name.clone(), CellStats { signed, trouble: ledger.trouble() })
+        let cells = shared.cells().into_iter().map(|stored| {
+            let signed = stored.signed.load(Ordering::Relaxed);
+            (stored.name.clone(), CellStats { signed, trouble: stored.trouble() })
         });
         let cells = cells.collect();
         let usage = shared.usage.lock();
@@ -74,7 +74,7 @@ impl Stats {
     }
 }
 
-impl Usage {
+impl DiskUsage {
     pub(crate) fn sample(shared: &Shared) -> Result<(), Error> {
         let dir = &shared.folder.0;
         let found = rustix::fs::statvfs(dir).context("measure", dir)?;
@@ -108,7 +108,7 @@ mod tests {
     use super::*;
 
     fn days_left(minutes: u32, free_at: impl Fn(u64) -> u64) -> Option<f64> {
-        let (start, mut usage) = (Instant::now(), Usage::default());
+        let (start, mut usage) = (Instant::now(), DiskUsage::default());
         (0..=minutes).for_each(|n| usage.record(start + n * SAMPLE_INTERVAL, free_at(n.into())));
         usage.days_left()
     }

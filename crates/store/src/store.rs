@@ -10,18 +10,18 @@ use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
 
 use crate::error::{Context, Error};
-use crate::flusher::{Flusher, Order};
-use crate::folder::Folder;
+use crate::file_pool::FilePool;
+use crate::flusher::{FlushRequest, Flusher};
+use crate::folder::DataFolder;
 use crate::format::Owner;
-use crate::ledger::Ledger;
-use crate::log::{Log, Mailbox};
-use crate::memo::Notes;
+use crate::memo::MemoNotes;
 use crate::read_back::ReadBack;
 use crate::sealer::{self, Sealer};
 use crate::shared::Shared;
-use crate::spares::Spares;
 use crate::startup::{self, Start};
-use crate::stats::{Stats, Usage};
+use crate::stats::{DiskUsage, Stats};
+use crate::stored_cell::StoredCell;
+use crate::writer::{LogWriter, NoticeSender};
 
 /// The environment variable that names the boot memo's folder.
 pub const MEMO_DIR_VARIABLE: &str = "QGATE_MEMO_DIR";
@@ -51,7 +51,7 @@ struct Inner {
     boot: u64,
     /// What start-up found wrong with the log.
     report: Option<String>,
-    notes: Mutex<Notes>,
+    notes: Mutex<MemoNotes>,
     threads: Mutex<Option<[JoinHandle<()>; 2]>>,
     sealer_order: Arc<AtomicU8>,
 }
@@ -61,7 +61,7 @@ impl Store {
     ///
     /// A damaged log is no error: it's kept as evidence, and [`Self::restore`] reports it.
     pub fn open(Options { dir, plant, node, memo_dir }: Options) -> Result<Self, Error> {
-        let folder = Folder(std::path::absolute(&dir).context("find", &dir)?);
+        let folder = DataFolder(std::path::absolute(&dir).context("find", &dir)?);
         let lock = folder.lock()?;
         let memo_dir = memo_dir
             .or_else(|| {
@@ -72,7 +72,7 @@ impl Store {
             startup::start(&folder, Owner { plant, node }, memo_dir)?;
 
         let position = state.position;
-        let (mut spares, files) = Spares::new(folder.clone(), position.file);
+        let (mut spares, files) = FilePool::new(folder.clone(), position.file);
         spares.recycle(position.file, position.file)?;
         spares.top_up(position.file)?;
         let file = files.recv().expect("the first file is ready");
@@ -82,7 +82,7 @@ impl Store {
         let (flushed, flushes) = channel();
         let shared =
             Arc::new(Shared::new(folder, lock, memo, ReadBack { state, flushed: flushes }, order));
-        Usage::sample(&shared)?;
+        DiskUsage::sample(&shared)?;
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
         let sealer = Sealer::new(Arc::clone(&shared), spares, position, Arc::clone(&sealer_order));
         let sealer = shared.spawn("seal", move || sealer.run());
@@ -106,39 +106,39 @@ impl Store {
     }
 
     /// A journal for one event loop. Other threads call `wake` when it has a notice.
-    pub fn log(&self, wake: impl Fn() + Send + Sync + 'static) -> Log {
-        Log::new(Arc::clone(&self.0.shared), Arc::new(wake))
+    pub fn log(&self, wake: impl Fn() + Send + Sync + 'static) -> LogWriter {
+        LogWriter::new(Arc::clone(&self.0.shared), Arc::new(wake))
     }
 
-    /// Opens a cell, whose notices go to `mailbox` from now on. This waits for the disk.
+    /// Opens a cell, whose notices go to `notifier` from now on. This waits for the disk.
     ///
     /// To open a cell again after [`Self::release`], let its old journal finish a flush first.
-    pub fn restore(&self, name: &str, mailbox: Mailbox) -> Result<Restored, Error> {
+    pub fn restore(&self, name: &str, notifier: NoticeSender) -> Result<Restored, Error> {
         let shared = &self.0.shared;
         let cell = CellId::of(name);
-        let known = shared.ledgers.lock().get(&cell).cloned();
+        let known = shared.cells.lock().get(&cell).cloned();
         // A cell that comes back must learn what became of the writes it had when it was released.
         let notes = match known {
             Some(_) => shared.memo.notes().remove(&cell),
             None => self.0.notes.lock().remove(&cell),
         };
-        let (ledger, damage) = match known {
-            Some(ledger) => (ledger, None),
+        let (stored, damage) = match known {
+            Some(stored) => (stored, None),
             None => {
-                Ledger::open(shared, name).map(|(ledger, damage)| (Arc::new(ledger), damage))?
+                StoredCell::open(shared, name).map(|(stored, damage)| (Arc::new(stored), damage))?
             }
         };
-        let mut restored = ledger.restore(shared, mailbox)?;
+        let mut restored = stored.restore(shared, notifier)?;
         restored.notes = notes.unwrap_or_default();
-        self.0.report.iter().for_each(|report| ledger.note(report.clone()));
-        damage.into_iter().for_each(|damage| ledger.report(damage));
-        shared.ledgers.lock().insert(cell, ledger);
+        self.0.report.iter().for_each(|report| stored.note(report.clone()));
+        damage.into_iter().for_each(|damage| stored.report(damage));
+        shared.cells.lock().insert(cell, stored);
         Ok(restored)
     }
 
     /// Stops the notices about a cell that has left the engine. All that is stored of it stays.
     pub fn release(&self, cell: CellId) {
-        self.0.shared.ledgers.lock().get(&cell).inspect(|ledger| ledger.release());
+        self.0.shared.cells.lock().get(&cell).inspect(|stored| stored.release());
     }
 
     /// How the disk is doing. This doesn't wait for it.
@@ -160,7 +160,7 @@ impl Store {
 impl Inner {
     fn stop(&self, sealer_order: u8) {
         let Some([flusher, sealer]) = self.threads.lock().take() else { return };
-        self.shared.order(Order::Stop);
+        self.shared.order(FlushRequest::Stop);
         flusher.join().expect("the flush thread doesn't panic");
         self.sealer_order.store(sealer_order, Ordering::Release);
         sealer.thread().unpark();

@@ -7,8 +7,8 @@ use qgate_cell::CellId;
 use qgate_chain::Hash;
 
 use crate::error::Error;
-use crate::folder::{Folder, Reading};
-use crate::format::{Checkpoint, Damage, Owner};
+use crate::folder::{DataFolder, Reading};
+use crate::format::{Checkpoint, LogDamage, Owner};
 
 /// What the log of a data folder holds beyond the cells' histories.
 #[derive(Clone, Debug)]
@@ -16,7 +16,7 @@ pub struct Tail {
     /// Whose folder it is.
     pub owner: Owner,
     /// Set if the log is not intact. The cells then end where the damage begins.
-    pub damage: Option<Damage>,
+    pub damage: Option<LogDamage>,
     /// Every cell that the log knows.
     pub cells: BTreeMap<CellId, CellTail>,
 }
@@ -37,7 +37,7 @@ const OVERTAKEN_MAX: usize = 3;
 ///
 /// Call it before opening the histories, which only grow, and skip the records that they hold.
 pub fn read_tail(dir: &Path) -> Result<Tail, Error> {
-    let folder = Folder(dir.to_owned());
+    let folder = DataFolder(dir.to_owned());
     let (mut readings, mut previous) = (0, None);
     loop {
         let Reading { owner, start, state, damage } = folder.read()?;
@@ -60,7 +60,7 @@ pub fn read_tail(dir: &Path) -> Result<Tail, Error> {
 
 fn committed(state: &Checkpoint) -> BTreeMap<CellId, CellTail> {
     let tails = state.cells.iter().map(|(&cell, log)| {
-        let first = log.run.first();
+        let first = log.records.first();
         let records = log.committed_from(first).map(|(hash, body)| (hash, body.into())).collect();
         (cell, CellTail { first, records })
     });

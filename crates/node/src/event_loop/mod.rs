@@ -88,13 +88,13 @@ impl EventLoop {
         number: usize,
         Surroundings { setup, store, fence, history }: Surroundings,
         connections_max: usize,
-    ) -> io::Result<(Self, LoopHandle, qgate_store::Mailbox)> {
+    ) -> io::Result<(Self, LoopHandle, qgate_store::NoticeSender)> {
         let (poll, now) = (Poll::new()?, clock::now());
         let registry = poll.registry();
         let (handle, inbox) = LoopHandle::new(number, Waker::new(registry, Source::Wakeup.into())?);
         let waker = handle.clone();
         let log = store.log(move || waker.wake());
-        let notices = log.mailbox();
+        let notices = log.notifier();
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };

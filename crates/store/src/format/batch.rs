@@ -17,7 +17,7 @@ const HEADER_BYTES: usize = 16;
 /// All of it is mixed into that batch's checksum. So what a reused file held before is never
 /// taken for a batch, and neither is a station's PDU that was made to look like one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Position {
+pub struct LogPosition {
     /// Drawn at random each time the log is opened for writing.
     pub run: u64,
     /// The file's number. A reused file gets a new one.
@@ -28,7 +28,7 @@ pub struct Position {
     pub batches: u64,
 }
 
-impl Position {
+impl LogPosition {
     /// Appends the batch with this payload to `out`, to be written here, and moves past it.
     pub fn frame(&mut self, payload: &[u8], out: &mut Vec<u8>) {
         let start = out.len();

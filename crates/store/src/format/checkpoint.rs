@@ -10,8 +10,8 @@ use std::fmt;
 use qgate_cell::CellId;
 use serde::{Deserialize, Serialize};
 
-use super::batch::Position;
-use super::entry::Entries;
+use super::batch::LogPosition;
+use super::entry::LogEntries;
 use super::state::CellLog;
 
 /// The version of the data folder's layout, its checkpoint and its batches.
@@ -28,7 +28,7 @@ pub struct Checkpoint {
     /// Whose log this is.
     pub owner: Owner,
     /// Where the next batch is.
-    pub position: Position,
+    pub position: LogPosition,
     /// Every cell that ever had an entry.
     pub cells: BTreeMap<CellId, CellLog>,
 }
@@ -55,7 +55,7 @@ pub enum CheckpointError {
 
 /// Proof that a log has lost something that was flushed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Damage {
+pub enum LogDamage {
     /// The checkpoint is missing or has changed.
     #[error("the log's checkpoint is missing or damaged")]
     Checkpoint,
@@ -101,9 +101,9 @@ impl Checkpoint {
     /// A batch is begun only once the one before it is flushed. So a bad batch with nothing after
     /// it is a torn tail, whatever holes it has, and one with a whole batch after it is damage.
     /// Either way the state is that before the bad batch. Write the next batch under a new
-    /// [`Position::run`], with a new checkpoint.
-    pub fn replay(&mut self, files: &BTreeMap<u64, impl AsRef<[u8]>>) -> Result<(), Damage> {
-        let rest = |from: Position| {
+    /// [`LogPosition::run`], with a new checkpoint.
+    pub fn replay(&mut self, files: &BTreeMap<u64, impl AsRef<[u8]>>) -> Result<(), LogDamage> {
+        let rest = |from: LogPosition| {
             let file = files.get(&from.file).map_or(&[][..], AsRef::as_ref);
             file.get(usize::try_from(from.offset).unwrap_or(usize::MAX)..).unwrap_or_default()
         };
@@ -117,7 +117,7 @@ impl Checkpoint {
         }
         let end = self.position;
         let later = files.range(end.file..).map(|(&file, _)| {
-            if file == end.file { end } else { Position { file, offset: 0, ..end } }
+            if file == end.file { end } else { LogPosition { file, offset: 0, ..end } }
         });
         if later.into_iter().any(|from| from.has_survivor(rest(from))) {
             return Err(self.damage());
@@ -126,26 +126,26 @@ impl Checkpoint {
     }
 
     /// Applies the whole batches at the front of `bytes`, which start at [`Self::position`].
-    pub fn advance(&mut self, mut bytes: &[u8]) -> Result<(), Damage> {
+    pub fn advance(&mut self, mut bytes: &[u8]) -> Result<(), LogDamage> {
         while let Some(payload) = self.position.unframe(bytes) {
-            for entry in Entries(payload) {
+            for entry in LogEntries(payload) {
                 let (cell, entry) = entry.map_err(|_| self.damage())?;
                 self.cells.entry(cell).or_default().apply(entry);
             }
             self.position.pass(payload);
-            bytes = bytes.get(Position::framed_len(payload)..).unwrap_or_default();
+            bytes = bytes.get(LogPosition::framed_len(payload)..).unwrap_or_default();
         }
         Ok(())
     }
 
     /// The size of all the records' hashes and bodies.
     pub fn size(&self) -> usize {
-        self.cells.values().map(|log| log.run.size()).sum()
+        self.cells.values().map(|log| log.records.size()).sum()
     }
 
     /// The damage of a batch that should be at [`Self::position`] and isn't.
-    pub fn damage(&self) -> Damage {
-        Damage::Batch { file: self.position.file, offset: self.position.offset }
+    pub fn damage(&self) -> LogDamage {
+        LogDamage::Batch { file: self.position.file, offset: self.position.offset }
     }
 }
 

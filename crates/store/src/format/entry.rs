@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// One call of a [`Journal`](qgate_cell::Journal), which describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants mirror the trait's methods")]
-pub enum Entry<'a> {
+pub enum LogEntry<'a> {
     Append {
         index: u64,
         #[serde(with = "whole_hash")]
@@ -27,19 +27,19 @@ pub enum Entry<'a> {
     Ballot(Ballot),
 }
 
-/// Takes apart the bytes that [`Entry::encode`] made.
+/// Takes apart the bytes that [`LogEntry::encode`] made.
 #[derive(Clone, Debug)]
-pub struct Entries<'a>(pub &'a [u8]);
+pub struct LogEntries<'a>(pub &'a [u8]);
 
-impl Entry<'_> {
+impl LogEntry<'_> {
     /// Appends this change of `cell` to a batch's payload.
     pub fn encode(&self, cell: CellId, payload: &mut Vec<u8>) {
         postcard::to_io(&(cell, self), payload).expect("a vector takes any entry");
     }
 }
 
-impl<'a> Iterator for Entries<'a> {
-    type Item = Result<(CellId, Entry<'a>), postcard::Error>;
+impl<'a> Iterator for LogEntries<'a> {
+    type Item = Result<(CellId, LogEntry<'a>), postcard::Error>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let bytes = Some(std::mem::take(&mut self.0)).filter(|bytes| !bytes.is_empty())?;

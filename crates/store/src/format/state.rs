@@ -4,13 +4,13 @@ use qgate_cell::{Ballot, Restored};
 use qgate_chain::{Hash, Summary};
 use serde::{Deserialize, Serialize};
 
-use super::entry::Entry;
+use super::entry::LogEntry;
 
 /// One cell's ballot, and its records that are not sealed yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellLog {
     /// The records. Those before them are in the cell's history.
-    pub run: Run,
+    pub records: RecordBuffer,
     /// How many records of the chain are committed.
     pub committed: u64,
     /// The last ballot.
@@ -21,8 +21,8 @@ pub struct CellLog {
 
 /// Consecutive records of a chain with their hashes, in one allocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "UncheckedRun")]
-pub struct Run {
+#[serde(try_from = "UncheckedBuffer")]
+pub struct RecordBuffer {
     first: u64,
     /// Each record's hash, then its body.
     #[serde(with = "serde_bytes")]
@@ -32,7 +32,7 @@ pub struct Run {
 }
 
 #[derive(Deserialize)]
-struct UncheckedRun {
+struct UncheckedBuffer {
     first: u64,
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
@@ -46,31 +46,35 @@ impl CellLog {
     ///
     /// An append needn't follow the last record: after [`Self::restore`] has found the history
     /// ahead of the log or behind it, the engine goes on from the history's end.
-    pub fn apply(&mut self, entry: Entry<'_>) {
+    pub fn apply(&mut self, entry: LogEntry<'_>) {
         match entry {
-            Entry::Append { index, hash, body } => {
+            LogEntry::Append { index, hash, body } => {
                 self.cut(index);
-                self.run.push(hash, body);
+                self.records.push(hash, body);
             }
-            Entry::Truncate { len } => self.cut(len),
-            Entry::Commit { len } => self.committed = self.committed.max(len.min(self.run.end())),
-            Entry::RestartAt { len } => (self.run, self.committed) = (Run::starting_at(len), len),
-            Entry::Ballot(ballot) => (self.ballot, self.damaged) = (ballot, false),
+            LogEntry::Truncate { len } => self.cut(len),
+            LogEntry::Commit { len } => {
+                self.committed = self.committed.max(len.min(self.records.end()))
+            }
+            LogEntry::RestartAt { len } => {
+                (self.records, self.committed) = (RecordBuffer::starting_at(len), len)
+            }
+            LogEntry::Ballot(ballot) => (self.ballot, self.damaged) = (ballot, false),
         }
     }
 
     /// Joins the log to the history that `base` sums up, and gives the engine the result.
     pub fn restore(&mut self, base: Summary) -> Restored {
-        self.damaged |= base.len() < self.run.first;
-        if (self.run.first..=self.run.end()).contains(&base.len()) {
-            self.run.forget_before(base.len());
+        self.damaged |= base.len() < self.records.first;
+        if (self.records.first..=self.records.end()).contains(&base.len()) {
+            self.records.forget_before(base.len());
         } else {
-            self.run = Run::starting_at(base.len());
+            self.records = RecordBuffer::starting_at(base.len());
         }
         // Installed history may have overtaken uncommitted records that contradict it.
         let mut head = base.head();
         let linked = self
-            .run
+            .records
             .iter()
             .take_while(|&(hash, body)| std::mem::replace(&mut head, hash).link(body) == hash);
         let records: Vec<Box<[u8]>> = linked.map(|(_, body)| body.into()).collect();
@@ -84,28 +88,28 @@ impl CellLog {
 
     /// The hash and body of each committed record from index `from` on, if that one is held.
     pub fn committed_from(&self, from: u64) -> impl Iterator<Item = (Hash, &[u8])> {
-        (from..self.committed).map_while(|index| self.run.get(index))
+        (from..self.committed).map_while(|index| self.records.get(index))
     }
 
     /// Lets go of the committed records that a history of `len` records has made durable.
     pub fn forget_sealed(&mut self, len: u64) {
-        self.run.forget_before(len.min(self.committed));
+        self.records.forget_before(len.min(self.committed));
     }
 
     /// Makes `len` the index of the next record.
     fn cut(&mut self, len: u64) {
         self.committed = self.committed.min(len);
-        match self.run.slot(len).filter(|&slot| slot <= self.run.ends.len()) {
+        match self.records.slot(len).filter(|&slot| slot <= self.records.ends.len()) {
             Some(kept) => {
-                self.run.bytes.truncate(self.run.start(kept));
-                self.run.ends.truncate(kept);
+                self.records.bytes.truncate(self.records.start(kept));
+                self.records.ends.truncate(kept);
             }
-            None => self.run = Run::starting_at(len),
+            None => self.records = RecordBuffer::starting_at(len),
         }
     }
 }
 
-impl Run {
+impl RecordBuffer {
     /// The index of the first record.
     pub fn first(&self) -> u64 {
         self.first
@@ -166,10 +170,12 @@ impl Run {
     }
 }
 
-impl TryFrom<UncheckedRun> for Run {
+impl TryFrom<UncheckedBuffer> for RecordBuffer {
     type Error = &'static str;
 
-    fn try_from(UncheckedRun { first, bytes, ends }: UncheckedRun) -> Result<Self, Self::Error> {
+    fn try_from(
+        UncheckedBuffer { first, bytes, ends }: UncheckedBuffer,
+    ) -> Result<Self, Self::Error> {
         let last = ends.iter().try_fold(0, |start: usize, &end| {
             (end.checked_sub(start)? >= HASH_BYTES).then_some(end)
         });

@@ -11,32 +11,32 @@ use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_chain::Summary;
 
-use super::Context;
+use super::ServiceState;
 use super::fetcher::Fetcher;
-use super::wire::Fault;
+use super::wire::PeerError;
 use crate::error::Error;
-use crate::ledger::{Concern, Ledger};
-use crate::log::Notice;
+use crate::stored_cell::{FindingKind, StoredCell};
+use crate::writer::Notice;
 
 /// The cells to fetch from each peer. The first is being worked on.
-pub(super) type Queues = Mutex<HashMap<String, VecDeque<Job>>>;
+pub(super) type Queues = Mutex<HashMap<String, VecDeque<FetchJob>>>;
 
 #[derive(Clone, Copy)]
-pub(super) struct Job {
+pub(super) struct FetchJob {
     pub(super) cell: CellId,
     /// The other peer's copy was of no use.
     pub(super) is_second_try: bool,
 }
 
 /// What came of one turn.
-enum Step {
+enum Turn {
     More,
-    Done(Arc<Ledger>, Summary),
+    Done(Arc<StoredCell>, Summary),
     /// The peer can't help, but these might.
     Useless(Vec<String>),
 }
 
-pub(super) fn request(context: &Arc<Context>, peer: &str, job: Job) {
+pub(super) fn request(context: &Arc<ServiceState>, peer: &str, job: FetchJob) {
     let mut queues = context.fetches.lock();
     let rivals = queues.iter().filter(|(other, _)| !job.is_second_try || *other == peer);
     if rivals.flat_map(|(_, queue)| queue).any(|queued| queued.cell == job.cell) {
@@ -50,14 +50,14 @@ pub(super) fn request(context: &Arc<Context>, peer: &str, job: Job) {
     }
 }
 
-fn work(context: &Arc<Context>, peer: &str, mut job: Job) -> Result<(), Error> {
+fn work(context: &Arc<ServiceState>, peer: &str, mut job: FetchJob) -> Result<(), Error> {
     let mut fetcher = Fetcher::new(context, peer);
     while context.rest(Duration::ZERO) {
         let step = match take_turn(context, &mut fetcher, peer, job.cell) {
             Ok(step) => step,
-            Err(Fault::Local(error)) => return Err(error),
-            Err(fault) => {
-                tracing::warn!(peer, "can't catch up from the peer: {fault}");
+            Err(PeerError::Local(error)) => return Err(error),
+            Err(error) => {
+                tracing::warn!(peer, "can't catch up from the peer: {error}");
                 // The engine asks again for each cell, perhaps naming another peer.
                 context.fetches.lock().remove(peer);
                 break;
@@ -67,20 +67,19 @@ fn work(context: &Arc<Context>, peer: &str, mut job: Job) -> Result<(), Error> {
             let mut queues = context.fetches.lock();
             let queue = queues.entry(peer.to_owned()).or_default();
             queue.pop_front();
-            queue.extend(matches!(step, Step::More).then_some(job));
+            queue.extend(matches!(step, Turn::More).then_some(job));
             queue.front().copied()
         };
         // Only now, or a request made in answer to this would pass for a repeat.
         match step {
-            Step::Done(ledger, summary) => {
-                let last_sealed = ledger.last_sealed(summary.len());
-                ledger.post(Notice::Installed { cell: job.cell, summary, last_sealed })
+            Turn::Done(stored, summary) => {
+                stored.post(Notice::Installed { cell: job.cell, summary })
             }
-            Step::Useless(others) if !job.is_second_try => {
-                let again = Job { is_second_try: true, ..job };
+            Turn::Useless(others) if !job.is_second_try => {
+                let again = FetchJob { is_second_try: true, ..job };
                 others.iter().for_each(|other| request(context, other, again));
             }
-            Step::More | Step::Useless(_) => {}
+            Turn::More | Turn::Useless(_) => {}
         }
         let Some(next) = next else { break };
         job = next;
@@ -89,29 +88,31 @@ fn work(context: &Arc<Context>, peer: &str, mut job: Job) -> Result<(), Error> {
 }
 
 fn take_turn(
-    context: &Context,
+    context: &ServiceState,
     fetcher: &mut Fetcher<'_>,
     peer: &str,
     cell: CellId,
-) -> Result<Step, Fault> {
-    let Some(ledger) = context.ledger_with(peer, cell) else { return Ok(Step::Useless(vec![])) };
-    let mut peers = context.network.peers(&ledger.name);
-    let concern = |peer: &str| Concern::Unvouched(peer.to_owned());
-    match fetcher.fetch(&ledger) {
+) -> Result<Turn, PeerError> {
+    let Some(stored) = context.cell_shared_with(peer, cell) else {
+        return Ok(Turn::Useless(vec![]));
+    };
+    let mut peers = context.network.peers(&stored.name);
+    let kind = |peer: &str| FindingKind::Unvouched(peer.to_owned());
+    match fetcher.fetch(&stored) {
         Ok(Some(summary)) => {
-            peers.iter().for_each(|peer| _ = ledger.set_trouble(concern(peer), None));
-            return Ok(Step::Done(ledger, summary));
+            peers.iter().for_each(|peer| _ = stored.set_finding(kind(peer), None));
+            return Ok(Turn::Done(stored, summary));
         }
-        Ok(None) => return Ok(Step::More),
-        Err(fault @ Fault::BadCopy(_)) => {
-            tracing::warn!(cell = ledger.name, peer, "can't catch up from the peer: {fault}");
+        Ok(None) => return Ok(Turn::More),
+        Err(error @ PeerError::BadCopy(_)) => {
+            tracing::warn!(cell = stored.name, peer, "can't catch up from the peer: {error}");
         }
-        Err(Fault::Unproven(why)) => {
+        Err(PeerError::Unproven(why)) => {
             let trouble = format!("won't copy {peer}'s history: {why}; run `qgate verify` on it");
-            ledger.set_trouble(concern(peer), Some(trouble));
+            stored.set_finding(kind(peer), Some(trouble));
         }
-        Err(fault) => return Err(fault),
+        Err(error) => return Err(error),
     }
     peers.retain(|other| other != peer);
-    Ok(Step::Useless(peers))
+    Ok(Turn::Useless(peers))
 }

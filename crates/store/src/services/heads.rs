@@ -9,91 +9,99 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use super::wire::{Connection, Fault, Wish};
-use super::{Context, Stream};
+use super::wire::{HistoryConnection, PeerError, SignRequest};
+use super::{ServiceState, Stream};
 use crate::error::Error;
-use crate::ledger::{Concern, Ledger};
+use crate::stored_cell::{FindingKind, StoredCell};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A peer may close a connection that has been quiet for much longer than this.
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
-pub(super) fn run(context: &Arc<Context>) -> Result<(), Error> {
+pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
     let node = context.node()?;
     // A thread for each peer, so that a silent one delays nobody else's signatures.
-    let mut askers: HashMap<String, SyncSender<Vec<Wish>>> = HashMap::new();
+    let mut askers: HashMap<String, SyncSender<Vec<SignRequest>>> = HashMap::new();
     while context.rest(INTERVAL) {
-        let mut wishes: HashMap<String, Vec<Wish>> = HashMap::new();
-        for ledger in context.ledgers() {
-            let len = ledger.committed(&context.shared)?;
-            if signed_by(&ledger, &node) < len
-                && let Some(hash) = ledger.hash_at(&context.shared, len)?
+        let mut requests: HashMap<String, Vec<SignRequest>> = HashMap::new();
+        for stored in context.cells() {
+            let len = stored.committed(&context.shared)?;
+            if signed_by(&stored, &node) < len
+                && let Some(hash) = stored.hash_at(&context.shared, len)?
             {
-                let head = context.network.sign(&ledger.name, len, hash);
-                ledger.history.lock().add_heads(&[head])?;
+                let head = context.network.sign(&stored.name, len, hash);
+                stored.history.lock().add_heads(&[head])?;
             }
-            let mut reaches = vec![signed_by(&ledger, &node)];
-            for peer in context.network.peers(&ledger.name) {
-                let known = signed_by(&ledger, &peer);
+            let mut reaches = vec![signed_by(&stored, &node)];
+            for peer in context.network.peers(&stored.name) {
+                let known = signed_by(&stored, &peer);
                 reaches.push(known);
                 if known < len {
-                    wishes.entry(peer).or_default().push(Wish { cell: ledger.cell, len, known });
+                    requests.entry(peer).or_default().push(SignRequest {
+                        cell: stored.cell,
+                        len,
+                        known,
+                    });
                 }
             }
             reaches.sort_unstable();
-            ledger.signed.store(reaches.into_iter().nth_back(1).unwrap_or(0), Ordering::Relaxed);
+            stored.signed.store(reaches.into_iter().nth_back(1).unwrap_or(0), Ordering::Relaxed);
         }
-        for (peer, wishes) in wishes {
+        for (peer, requests) in requests {
             let asker = askers.entry(peer).or_insert_with_key(|peer| {
-                let (asker, errands) = sync_channel(1);
+                let (asker, rounds) = sync_channel(1);
                 let peer = peer.clone();
-                context.spawn("ask", move |context| keep_asking(context, &peer, &errands));
+                context.spawn("ask", move |context| keep_asking(context, &peer, &rounds));
                 asker
             });
             // If it's still busy, the next round asks for newer heads.
-            let _ = asker.try_send(wishes);
+            let _ = asker.try_send(requests);
         }
     }
     Ok(())
 }
 
 /// How many records the newest stored head of `node` covers.
-fn signed_by(ledger: &Ledger, node: &str) -> u64 {
-    let history = ledger.history.lock();
+fn signed_by(stored: &StoredCell, node: &str) -> u64 {
+    let history = stored.history.lock();
     history.newest_heads().iter().find(|head| head.node == node).map_or(0, |head| head.len)
 }
 
-fn keep_asking(context: &Context, peer: &str, errands: &Receiver<Vec<Wish>>) -> Result<(), Error> {
-    while let Ok(first) = errands.recv() {
-        let more = std::iter::from_fn(|| errands.recv_timeout(IDLE_MAX).ok());
-        let result = context.connect(peer).map_err(Fault::from).and_then(|mut connection| {
+fn keep_asking(
+    context: &ServiceState,
+    peer: &str,
+    rounds: &Receiver<Vec<SignRequest>>,
+) -> Result<(), Error> {
+    while let Ok(first) = rounds.recv() {
+        let more = std::iter::from_fn(|| rounds.recv_timeout(IDLE_MAX).ok());
+        let result = context.connect(peer).map_err(PeerError::from).and_then(|mut connection| {
             let mut all = std::iter::once(first).chain(more);
-            all.try_for_each(|wishes| ask(context, peer, wishes, &mut connection))
+            all.try_for_each(|requests| ask(context, peer, requests, &mut connection))
         });
         match result {
             Ok(()) => {}
-            Err(Fault::Local(error)) => return Err(error),
-            Err(fault) => tracing::debug!(peer, "can't get the peer's signatures: {fault}"),
+            Err(PeerError::Local(error)) => return Err(error),
+            Err(error) => tracing::debug!(peer, "can't get the peer's signatures: {error}"),
         }
     }
     Ok(())
 }
 
 fn ask(
-    context: &Context,
+    context: &ServiceState,
     peer: &str,
-    wishes: Vec<Wish>,
-    connection: &mut Connection<impl Stream>,
-) -> Result<(), Fault> {
-    for (cell, head) in connection.sign(wishes)? {
-        let Some(ledger) = context.ledger_with(peer, cell) else { continue };
-        let Some(ours) = ledger.hash_at(&context.shared, head.len)? else { continue };
-        if head.node != peer || !context.network.is_genuine(&ledger.name, &head) {
+    requests: Vec<SignRequest>,
+    connection: &mut HistoryConnection<impl Stream>,
+) -> Result<(), PeerError> {
+    for (cell, head) in connection.sign(requests)? {
+        let Some(stored) = context.cell_shared_with(peer, cell) else { continue };
+        let Some(ours) = stored.hash_at(&context.shared, head.len)? else { continue };
+        if head.node != peer || !context.network.is_genuine(&stored.name, &head) {
             tracing::debug!(peer, "a head isn't signed with a key in this node's key folder");
             continue;
         }
         let trouble = if head.hash == ours {
-            ledger.history.lock().add_heads(&[head])?;
+            stored.history.lock().add_heads(&[head])?;
             None
         } else {
             let (len, theirs) = (head.len, head.hash);
@@ -102,7 +110,7 @@ fn ask(
                  run `qgate verify` on all three folders"
             ))
         };
-        ledger.set_trouble(Concern::Fork(peer.to_owned()), trouble);
+        stored.set_finding(FindingKind::Fork(peer.to_owned()), trouble);
     }
     Ok(())
 }

@@ -5,9 +5,9 @@
 mod catch_up;
 mod fetcher;
 mod heads;
-mod intake;
 mod scrub;
 mod server;
+mod staging;
 mod wire;
 
 use std::io::{self, Read, Write};
@@ -21,9 +21,9 @@ use qgate_cell::CellId;
 use qgate_chain::Hash;
 use qgate_history::SignedHead;
 
-use crate::ledger::Ledger;
 use crate::shared::Shared;
 use crate::store::Store;
+use crate::stored_cell::StoredCell;
 
 /// What the services must know of the plant. Answers may change as its file is reloaded.
 pub trait Network: Send + Sync + 'static {
@@ -53,11 +53,11 @@ impl<T: Read + Write + Send> Stream for T {}
 
 /// A node's running services. Dropping it asks them to stop.
 pub struct Services {
-    context: Arc<Context>,
+    context: Arc<ServiceState>,
     fetches: Sender<(CellId, String)>,
 }
 
-struct Context {
+struct ServiceState {
     shared: Arc<Shared>,
     network: Box<dyn Network>,
     fetches: catch_up::Queues,
@@ -71,7 +71,7 @@ const NICENESS: i32 = 10;
 impl Services {
     /// Starts signing and scrubbing the cells that have been restored, and any that follow.
     pub fn start(store: &Store, network: impl Network) -> Self {
-        let context = Arc::new(Context {
+        let context = Arc::new(ServiceState {
             shared: store.shared(),
             network: Box::new(network),
             fetches: Default::default(),
@@ -84,7 +84,11 @@ impl Services {
         let (fetches, requests) = channel::<(CellId, String)>();
         context.spawn("orders", move |context| {
             for (cell, peer) in requests {
-                catch_up::request(context, &peer, catch_up::Job { cell, is_second_try: false });
+                catch_up::request(
+                    context,
+                    &peer,
+                    catch_up::FetchJob { cell, is_second_try: false },
+                );
             }
             Ok(())
         });
@@ -99,9 +103,9 @@ impl Services {
 
     /// Answers `peer` until the connection ends. It lowers the calling thread's priority for good.
     pub fn serve(&self, peer: &str, stream: impl Stream) {
-        crate::yield_to_loops(NICENESS);
-        let Err(fault) = server::serve(&self.context, peer, wire::Connection(stream));
-        tracing::debug!(peer, "a history connection ended: {fault}");
+        crate::lower_priority(NICENESS);
+        let Err(error) = server::serve(&self.context, peer, wire::HistoryConnection(stream));
+        tracing::debug!(peer, "a history connection ended: {error}");
     }
 }
 
@@ -112,7 +116,7 @@ impl Drop for Services {
     }
 }
 
-impl Context {
+impl ServiceState {
     /// Starts a thread whose failure is the store's.
     fn spawn(
         self: &Arc<Self>,
@@ -121,7 +125,7 @@ impl Context {
     ) -> JoinHandle<()> {
         let context = Arc::clone(self);
         self.shared.spawn(name, move || {
-            crate::yield_to_loops(NICENESS);
+            crate::lower_priority(NICENESS);
             work(&context)
         })
     }
@@ -134,14 +138,14 @@ impl Context {
     }
 
     /// The cells that this node guards.
-    fn ledgers(&self) -> impl Iterator<Item = Arc<Ledger>> {
-        self.shared.ledgers().into_iter().filter(|ledger| ledger.is_guarded())
+    fn cells(&self) -> impl Iterator<Item = Arc<StoredCell>> {
+        self.shared.cells().into_iter().filter(|stored| stored.is_guarded())
     }
 
     /// A cell that this node guards together with `peer`.
-    fn ledger_with(&self, peer: &str, cell: CellId) -> Option<Arc<Ledger>> {
-        let ledger = self.shared.ledgers.lock().get(&cell).cloned()?;
-        self.network.peers(&ledger.name).iter().any(|other| other == peer).then_some(ledger)
+    fn cell_shared_with(&self, peer: &str, cell: CellId) -> Option<Arc<StoredCell>> {
+        let stored = self.shared.cells.lock().get(&cell).cloned()?;
+        self.network.peers(&stored.name).iter().any(|other| other == peer).then_some(stored)
     }
 
     /// This node's name.
@@ -150,12 +154,12 @@ impl Context {
     }
 
     /// Brings a cell's history up to all that this node knows to be committed.
-    fn seal(&self, ledger: &Ledger) -> Result<(), crate::Error> {
-        let log = self.shared.flushed()?.state.cells.get(&ledger.cell).cloned();
-        ledger.seal(&self.shared, &mut log.unwrap_or_default())
+    fn seal(&self, stored: &StoredCell) -> Result<(), crate::Error> {
+        let log = self.shared.flushed()?.state.cells.get(&stored.cell).cloned();
+        stored.seal(&self.shared, &mut log.unwrap_or_default())
     }
 
-    fn connect(&self, peer: &str) -> io::Result<wire::Connection<Box<dyn Stream>>> {
-        self.network.connect(peer).map(wire::Connection)
+    fn connect(&self, peer: &str) -> io::Result<wire::HistoryConnection<Box<dyn Stream>>> {
+        self.network.connect(peer).map(wire::HistoryConnection)
     }
 }

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use qgate_history::{BLOCK_RECORDS, SEGMENT_RECORDS, Snapshot};
 
-use super::Context;
-use super::wire::Fault;
+use super::ServiceState;
+use super::wire::PeerError;
 use crate::error::Error;
-use crate::ledger::{Concern, Ledger};
+use crate::stored_cell::{FindingKind, StoredCell};
 
 const FIRST_PASS_AFTER: Duration = Duration::from_secs(2);
 const REST_MIN: Duration = Duration::from_secs(10);
@@ -18,17 +18,17 @@ const PAUSE_FACTOR: u32 = 50;
 const STEP_MAX: Duration = Duration::from_millis(10);
 
 struct Scrubber<'a> {
-    context: &'a Context,
+    context: &'a ServiceState,
     resumed: Instant,
     is_stopping: bool,
 }
 
-pub(super) fn run(context: &Arc<Context>) -> Result<(), Error> {
+pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
     let mut rest = FIRST_PASS_AFTER;
     while context.rest(rest) {
         let began = Instant::now();
         let mut scrubber = Scrubber { context, resumed: began, is_stopping: false };
-        context.ledgers().try_for_each(|ledger| scrubber.scrub(&ledger))?;
+        context.cells().try_for_each(|stored| scrubber.scrub(&stored))?;
         context.shared.scrubs.lock().passes += 1;
         rest = began.elapsed().max(REST_MIN);
     }
@@ -36,88 +36,90 @@ pub(super) fn run(context: &Arc<Context>) -> Result<(), Error> {
 }
 
 impl Scrubber<'_> {
-    fn scrub(&mut self, ledger: &Ledger) -> Result<(), Error> {
+    fn scrub(&mut self, stored: &StoredCell) -> Result<(), Error> {
         if self.is_stopping {
             return Ok(());
         }
-        let damage = ledger.history.lock().mend_tail()?;
+        let damage = stored.history.lock().mend_tail()?;
         if let Some(damage) = damage {
             self.count(1, 1);
-            ledger.report(format!("history was damaged at {damage}; it's rewritten from memory"));
+            stored.report(format!("history was damaged at {damage}; it's rewritten from memory"));
         }
         self.pause();
-        let snapshot = Snapshot::open(&ledger.path)?;
-        ledger.note_archived(snapshot.range().start);
+        let snapshot = Snapshot::open(&stored.path)?;
+        stored.note_archived(snapshot.range().start);
         // Only the newest hash is known to agree with the peers, and each repair leads up to it.
         for first in snapshot.segments().rev() {
             if self.is_stopping {
                 break;
             }
-            self.mend_heads(ledger, first);
+            self.mend_heads(stored, first);
             let checked = snapshot.check(first, || self.pause());
             self.context.shared.scrubs.lock().checked += 1;
             match checked {
                 Ok(()) | Err(qgate_history::Error::Archived(_)) => {
-                    ledger.set_trouble(Concern::Segment(first), None);
+                    stored.set_finding(FindingKind::Segment(first), None);
                 }
-                Err(damage) => self.mend(ledger, first, &damage)?,
+                Err(damage) => self.mend(stored, first, &damage)?,
             }
         }
         Ok(())
     }
 
-    fn mend_heads(&self, ledger: &Ledger, first: u64) {
-        let mended = ledger.history.lock().mend_heads(first);
+    fn mend_heads(&self, stored: &StoredCell, first: u64) {
+        let mended = stored.history.lock().mend_heads(first);
         match mended {
             Ok(None) => {}
             Ok(Some(damage)) => {
                 self.count(1, 1);
-                ledger.report(format!("history was damaged at {damage}; its sound heads are kept"));
+                stored.report(format!("history was damaged at {damage}; its sound heads are kept"));
             }
-            Err(error) => tracing::warn!(cell = ledger.name, "can't check old heads: {error}"),
+            Err(error) => tracing::warn!(cell = stored.name, "can't check old heads: {error}"),
         }
     }
 
     fn mend(
         &self,
-        ledger: &Ledger,
+        stored: &StoredCell,
         first: u64,
         damage: &qgate_history::Error,
     ) -> Result<(), Error> {
         let trouble = format!("history is damaged at {damage}; it needs a peer with a good copy");
-        let is_news = ledger.set_trouble(Concern::Segment(first), Some(trouble));
+        let is_news = stored.set_finding(FindingKind::Segment(first), Some(trouble));
         self.count(is_news.into(), 0);
-        for peer in self.context.network.peers(&ledger.name) {
-            match self.repair(ledger, first, &peer) {
+        for peer in self.context.network.peers(&stored.name) {
+            match self.repair(stored, first, &peer) {
                 Ok(()) => {
                     self.count(0, 1);
-                    ledger.set_trouble(Concern::Segment(first), None);
+                    stored.set_finding(FindingKind::Segment(first), None);
                     let text =
                         format!("repaired the segment from record {first} with {peer}'s copy");
-                    tracing::info!(cell = ledger.name, "{text}");
-                    ledger.note(text);
+                    tracing::info!(cell = stored.name, "{text}");
+                    stored.note(text);
                     break;
                 }
-                Err(Fault::Local(error)) => return Err(error),
-                Err(fault) => tracing::warn!(cell = ledger.name, peer, "can't repair: {fault}"),
+                Err(PeerError::Local(error)) => return Err(error),
+                Err(error) => tracing::warn!(cell = stored.name, peer, "can't repair: {error}"),
             }
         }
         Ok(())
     }
 
-    fn repair(&self, ledger: &Ledger, first: u64, peer: &str) -> Result<(), Fault> {
+    fn repair(&self, stored: &StoredCell, first: u64, peer: &str) -> Result<(), PeerError> {
         let mut connection = self.context.connect(peer)?;
-        let segment = connection.segment(ledger.cell, first)?;
+        let segment = connection.segment(stored.cell, first)?;
         if segment.start.len() != first {
-            return Err(Fault::BadCopy("it doesn't hold the segment".to_owned()));
+            return Err(PeerError::BadCopy("it doesn't hold the segment".to_owned()));
         }
         let blocks = std::iter::from_fn(|| connection.next_block().transpose());
         let blocks: Vec<_> =
             blocks.take((SEGMENT_RECORDS / BLOCK_RECORDS) as usize).collect::<Result<_, _>>()?;
-        let mut history = ledger.history.lock();
+        let mut history = stored.history.lock();
         history.sync()?;
         // An old file that can't be read or replaced is no reason to stop guarding the plant.
-        history.repair(&segment.start, &blocks).map_err(|error| Fault::BadCopy(error.to_string()))
+        history
+            .repair(&segment.start, &blocks)
+            .map_err(|error| PeerError::BadCopy(error.to_string()))
     }
 
     fn pause(&mut self) {

@@ -8,19 +8,19 @@ use qgate_cell::CellId;
 use qgate_chain::Summary;
 use qgate_history::{SignedHead, Snapshot, segment_of};
 
-use super::wire::{Connection, Fault, Request, Segment, Wish};
-use super::{Context, Stream};
-use crate::ledger::Ledger;
+use super::wire::{HistoryConnection, HistoryRequest, PeerError, SegmentHeader, SignRequest};
+use super::{ServiceState, Stream};
+use crate::stored_cell::StoredCell;
 
 pub(super) fn serve(
-    context: &Arc<Context>,
+    context: &Arc<ServiceState>,
     peer: &str,
-    mut connection: Connection<impl Stream>,
-) -> Result<Infallible, Fault> {
+    mut connection: HistoryConnection<impl Stream>,
+) -> Result<Infallible, PeerError> {
     loop {
         match connection.receive()? {
-            Request::Sign(wishes) => connection.send(&sign(context, peer, &wishes)?)?,
-            Request::Segment { cell, from } => {
+            HistoryRequest::Sign(requests) => connection.send(&sign(context, peer, &requests)?)?,
+            HistoryRequest::Segment { cell, from } => {
                 send_segment(context, peer, cell, from, &mut connection)?
             }
         }
@@ -29,34 +29,34 @@ pub(super) fn serve(
 
 /// Signs only what this node's own disk holds as committed. The asker names no hash.
 fn sign(
-    context: &Context,
+    context: &ServiceState,
     peer: &str,
-    wishes: &[Wish],
-) -> Result<Vec<(CellId, SignedHead)>, Fault> {
+    requests: &[SignRequest],
+) -> Result<Vec<(CellId, SignedHead)>, PeerError> {
     let mut heads = Vec::new();
-    for wish in wishes {
-        let Some(ledger) = context.ledger_with(peer, wish.cell) else { continue };
-        let len = ledger.committed(&context.shared)?.min(wish.len);
-        if len > wish.known
-            && let Some(hash) = ledger.hash_at(&context.shared, len)?
+    for request in requests {
+        let Some(stored) = context.cell_shared_with(peer, request.cell) else { continue };
+        let len = stored.committed(&context.shared)?.min(request.len);
+        if len > request.known
+            && let Some(hash) = stored.hash_at(&context.shared, len)?
         {
-            heads.push((wish.cell, context.network.sign(&ledger.name, len, hash)));
+            heads.push((request.cell, context.network.sign(&stored.name, len, hash)));
         }
     }
     Ok(heads)
 }
 
 fn send_segment(
-    context: &Arc<Context>,
+    context: &Arc<ServiceState>,
     peer: &str,
     cell: CellId,
     from: u64,
-    connection: &mut Connection<impl Stream>,
-) -> Result<(), Fault> {
-    let ledger = context.ledger_with(peer, cell);
-    ledger.iter().for_each(|ledger| seal_last_segment(context, ledger, from));
-    let opened = match ledger {
-        Some(ledger) => Snapshot::open(&ledger.path)
+    connection: &mut HistoryConnection<impl Stream>,
+) -> Result<(), PeerError> {
+    let stored = context.cell_shared_with(peer, cell);
+    stored.iter().for_each(|stored| seal_last_segment(context, stored, from));
+    let opened = match stored {
+        Some(stored) => Snapshot::open(&stored.path)
             .and_then(|snapshot| Ok((describe(&snapshot, from)?, snapshot)))
             .map_err(|error| error.to_string()),
         None => Err("it doesn't share the cell with this node".to_owned()),
@@ -77,19 +77,19 @@ fn send_segment(
 
 /// A node's newest head replaces its earlier ones in the same block, and is ahead of the history.
 /// The asker needs the records up to it, or it would find that whole block unsigned.
-fn seal_last_segment(context: &Arc<Context>, ledger: &Arc<Ledger>, from: u64) {
-    let len = ledger.history.lock().summary().len();
+fn seal_last_segment(context: &Arc<ServiceState>, stored: &Arc<StoredCell>, from: u64) {
+    let len = stored.history.lock().summary().len();
     if segment_of(len) <= segment_of(from) && context.rest(Duration::ZERO) {
-        let ledger = Arc::clone(ledger);
+        let stored = Arc::clone(stored);
         // A failure here must stop the node, and not just this connection.
-        let sealing = context.spawn("seal", move |context| context.seal(&ledger));
+        let sealing = context.spawn("seal", move |context| context.seal(&stored));
         sealing.join().expect("sealing doesn't panic");
     }
 }
 
-fn describe(snapshot: &Snapshot, from: u64) -> Result<Segment, qgate_history::Error> {
+fn describe(snapshot: &Snapshot, from: u64) -> Result<SegmentHeader, qgate_history::Error> {
     let range = snapshot.range();
     let first = segment_of(from.clamp(range.start, range.end));
     let start = if first == 0 { Summary::default() } else { snapshot.summary_at(first)? };
-    Ok(Segment { start, heads: snapshot.heads(first)?, history_len: range.end })
+    Ok(SegmentHeader { start, heads: snapshot.heads(first)?, history_len: range.end })
 }

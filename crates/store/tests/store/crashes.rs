@@ -82,7 +82,7 @@ impl Examiner {
         }
         for ((cell, chain), promised) in CELLS.iter().zip(&self.chains).zip(promised) {
             let found =
-                node.store.restore(cell, node.log.mailbox()).map_err(|error| error.to_string())?;
+                node.store.restore(cell, node.log.notifier()).map_err(|error| error.to_string())?;
             let len = found.base.len() as usize + found.records.len();
             let head = found.records.iter().fold(found.base.head(), |head, body| head.link(body));
             let is_prefix = head == chain[..len].last().map_or(Hash::ZERO, |last| last.0);

@@ -7,7 +7,9 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use qgate_cell::{Ballot, CellId};
 use qgate_chain::{Hash, Record, Summary};
-use qgate_store::format::{CellLog, Checkpoint, CheckpointError, Entry, Position, SECTOR_BYTES};
+use qgate_store::format::{
+    CellLog, Checkpoint, CheckpointError, LogEntry, LogPosition, SECTOR_BYTES,
+};
 
 use crate::rig::{assert_holds, chain};
 
@@ -25,20 +27,20 @@ struct Written {
 impl Written {
     fn new(run: u64, sizes: &[usize], files: BTreeMap<u64, Vec<u8>>) -> Self {
         let mut state = Checkpoint {
-            position: Position { run, ..Position::default() },
+            position: LogPosition { run, ..LogPosition::default() },
             ..Checkpoint::default()
         };
         let mut written = Self { files, states: vec![state.clone()], batches: Vec::new() };
         for (index, &size) in (0..).zip(sizes) {
             let (mut payload, mut framed, body) = (Vec::new(), Vec::new(), vec![run as u8; size]);
             for entry in [
-                Entry::Append { index, hash: Hash([9; 32]), body: &body },
-                Entry::Commit { len: index },
+                LogEntry::Append { index, hash: Hash([9; 32]), body: &body },
+                LogEntry::Commit { len: index },
             ] {
                 entry.encode(CellId(1), &mut payload);
                 state.cells.entry(CellId(1)).or_default().apply(entry);
             }
-            if state.position.offset as usize + Position::framed_len(&payload) > FILE_BYTES {
+            if state.position.offset as usize + LogPosition::framed_len(&payload) > FILE_BYTES {
                 state.position = state.position.next_file();
             }
             let (file, offset) = (state.position.file, state.position.offset as usize);
@@ -66,14 +68,14 @@ fn sizes() -> impl Strategy<Value = Vec<usize>> {
     vec(0..1800usize, 2..20)
 }
 
-fn entry() -> impl Strategy<Value = Entry<'static>> {
+fn entry() -> impl Strategy<Value = LogEntry<'static>> {
     let len = || prop_oneof![0..8u64, u64::MAX - 2..=u64::MAX];
     prop_oneof![
-        len().prop_map(|index| Entry::Append { index, hash: Hash::ZERO.link(b"x"), body: b"x" }),
-        len().prop_map(|len| Entry::Truncate { len }),
-        len().prop_map(|len| Entry::Commit { len }),
-        len().prop_map(|len| Entry::RestartAt { len }),
-        Just(Entry::Ballot(Ballot::default())),
+        len().prop_map(|index| LogEntry::Append { index, hash: Hash::ZERO.link(b"x"), body: b"x" }),
+        len().prop_map(|len| LogEntry::Truncate { len }),
+        len().prop_map(|len| LogEntry::Commit { len }),
+        len().prop_map(|len| LogEntry::RestartAt { len }),
+        Just(LogEntry::Ballot(Ballot::default())),
     ]
 }
 
@@ -124,7 +126,7 @@ proptest! {
         entries.iter().for_each(|entry| entry.encode(CellId(1), &mut payload));
         payload.extend((payload.is_empty()).then_some(1));
         noise.iter().for_each(|(place, byte)| *place.get_mut(&mut payload) = *byte);
-        Position::default().frame(&payload, &mut file);
+        LogPosition::default().frame(&payload, &mut file);
         let _ = state.replay(&BTreeMap::from([(0, file)]));
         prop_assert_eq!(Checkpoint::decode(&state.encode()), Ok(state.clone()));
         for log in state.cells.values_mut() {
@@ -160,9 +162,9 @@ fn installed_history_replaces_the_uncommitted_records_that_it_contradicts() {
     let (truth, rival) = (chain("c", 10, 1), chain("c", 15, 2));
     let (mut log, mut base) = (CellLog::default(), Summary::default());
     for (index, (hash, body)) in (0..).zip(&rival) {
-        log.apply(Entry::Append { index, hash: *hash, body });
+        log.apply(LogEntry::Append { index, hash: *hash, body });
     }
-    log.apply(Entry::Commit { len: 2 });
+    log.apply(LogEntry::Commit { len: 2 });
     truth.iter().for_each(|(hash, body)| base.apply(&Record::decode(body).unwrap(), *hash));
     let restored = log.restore(base);
     assert_holds(&restored, &truth);

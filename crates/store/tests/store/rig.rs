@@ -10,7 +10,7 @@ use qgate_cell::{CellId, Journal, Restored};
 use qgate_chain::Hash;
 use qgate_history::Snapshot;
 use qgate_history::synthetic::Traffic;
-use qgate_store::{Log, Notice, Options, Store, read_tail};
+use qgate_store::{LogWriter, Notice, Options, Store, read_tail};
 use tempfile::TempDir;
 
 pub(crate) const PLANT: &str = "test";
@@ -26,7 +26,7 @@ pub(crate) struct Machine {
 
 pub(crate) struct Node {
     pub(crate) store: Store,
-    pub(crate) log: Log,
+    pub(crate) log: LogWriter,
     woken: Receiver<()>,
     /// The notices so far, less the flushes.
     pub(crate) notices: Vec<Notice>,
@@ -87,7 +87,7 @@ impl Node {
     }
 
     pub(crate) fn restore(&self, cell: &str) -> Restored {
-        self.store.restore(cell, self.log.mailbox()).unwrap()
+        self.store.restore(cell, self.log.notifier()).unwrap()
     }
 
     /// Appends `chain` from `first` on, without a flush.

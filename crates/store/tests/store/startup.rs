@@ -2,16 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::time::SystemTime;
 
 use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::{Answer, DropReason, Outcome, WriteRef};
-use qgate_chain::{Record, WallTime, Write};
-use qgate_history::synthetic::Traffic;
 use qgate_store::format::SECTOR_BYTES;
-use qgate_store::{Damage, Error, Options, Store, read_tail};
+use qgate_store::{Error, LogDamage, Options, Store, read_tail};
 
-use crate::rig::{Chain, Machine, assert_holds, audit, chain, files_in, flip, hashes, link};
+use crate::rig::{Chain, Machine, assert_holds, audit, chain, files_in, flip, hashes};
 
 /// A killed node that flushed `chain` of the cell `c` one record to a batch. Gives its boot.
 fn killed_with(chain: &Chain) -> (Machine, u64) {
@@ -42,30 +39,6 @@ fn a_killed_or_closed_node_keeps_its_records_and_its_boot() {
         }
     }
     assert_eq!(audit(&machine.data(), "c", 0), hashes(&chain));
-}
-
-#[test]
-fn the_last_sealed_records_come_back_only_while_they_may_be_resent() {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
-    for (hours_from_now, expected) in [(1, 4096), (-1, 0)] {
-        let time = WallTime(now + hours_from_now * 3_600_000_000);
-        let chain = link(Traffic::new("c", u64::MAX, 1).take(10_000).map(|body| {
-            match Record::decode(&body).unwrap() {
-                Record::Write(write) => Record::Write(Write { time, ..write }).to_body(),
-                Record::Term { term, leader, .. } => Record::Term { term, time, leader }.to_body(),
-                _ => body,
-            }
-        }));
-        let machine = Machine::new("a");
-        let mut node = machine.start();
-        node.restore("c");
-        node.commit("c", &chain, 0);
-        node.store.close().unwrap();
-        drop(node);
-
-        let last = chain[chain.len() - expected..].iter().map(|(_, body)| body);
-        assert!(machine.start().restore("c").last_sealed.iter().eq(last));
-    }
 }
 
 #[test]
@@ -130,7 +103,10 @@ fn damage_is_kept_as_evidence_and_remembered_until_a_ballot() {
     flip(&file, 4 * SECTOR_BYTES + 70);
     let damaged = fs::read(&file).unwrap();
     let offset = 4 * SECTOR_BYTES as u64;
-    assert_eq!(read_tail(&machine.data()).unwrap().damage, Some(Damage::Batch { file: 1, offset }));
+    assert_eq!(
+        read_tail(&machine.data()).unwrap().damage,
+        Some(LogDamage::Batch { file: 1, offset })
+    );
 
     let mut node = machine.start();
     let restored = node.restore("c");
@@ -176,7 +152,7 @@ fn a_lost_checkpoint_leaves_the_history() {
     node.store.close().unwrap();
     drop(node);
     flip(&machine.data().join("log/checkpoint"), 20);
-    assert_eq!(read_tail(&machine.data()).unwrap().damage, Some(Damage::Checkpoint));
+    assert_eq!(read_tail(&machine.data()).unwrap().damage, Some(LogDamage::Checkpoint));
     let node = machine.start();
     assert_holds(&node.restore("c"), &chain);
     assert_ne!(node.store.boot(), boot);

@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use crate::error::{Context, Error};
-use crate::folder::{self, Folder};
+use crate::folder::{self, DataFolder};
 
 /// The size of a log file. One grows past it only when no spare is ready.
 pub(crate) const FILE_BYTES: u64 = 4 << 20;
@@ -20,14 +20,14 @@ const SPARES_MAX: u64 = 10;
 const FILL_BYTES: usize = 256 << 10;
 
 /// Prepares files in the order of their numbers, for the flush thread to take.
-pub(crate) struct Spares {
-    folder: Folder,
+pub(crate) struct FilePool {
+    folder: DataFolder,
     next: u64,
     ready: Sender<File>,
 }
 
-impl Spares {
-    pub(crate) fn new(folder: Folder, first: u64) -> (Self, Receiver<File>) {
+impl FilePool {
+    pub(crate) fn new(folder: DataFolder, first: u64) -> (Self, Receiver<File>) {
         let (ready, files) = channel();
         (Self { folder, next: first, ready }, files)
     }

@@ -3,23 +3,19 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use qgate_cell::{CellId, RESEND_WINDOW, Restored};
-use qgate_chain::{Hash, Topic, WallTime};
+use qgate_cell::{CellId, Restored};
+use qgate_chain::{Hash, Topic};
 use qgate_history::{Folder, History, Snapshot};
 
 use crate::error::Error;
 use crate::folder;
 use crate::format::CellLog;
-use crate::log::{Mailbox, Notice};
 use crate::shared::Shared;
+use crate::writer::{Notice, NoticeSender};
 
-/// With their outcomes, these records hold about as many writes as an engine remembers.
-const LAST_SEALED_MAX: u64 = 4096;
-
-pub(crate) struct Ledger {
+pub(crate) struct StoredCell {
     pub(crate) cell: CellId,
     pub(crate) name: String,
     pub(crate) path: PathBuf,
@@ -29,14 +25,14 @@ pub(crate) struct Ledger {
     /// Where the history starts, as far as the chain has been told.
     first: AtomicU64,
     /// Set while an engine guards the cell.
-    mailbox: Mutex<Option<Mailbox>>,
+    notifier: Mutex<Option<NoticeSender>>,
     /// Damage that has been found and not yet put right.
-    troubles: Mutex<BTreeMap<Concern, String>>,
+    findings: Mutex<BTreeMap<FindingKind, String>>,
 }
 
 /// What a trouble is about, worst first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Concern {
+pub(crate) enum FindingKind {
     /// This peer has signed another chain.
     Fork(String),
     /// This peer offered a history that no other node has signed.
@@ -45,30 +41,34 @@ pub(crate) enum Concern {
     Segment(u64),
 }
 
-impl Ledger {
+impl StoredCell {
     /// Opens the history, and says what was wrong with it.
     pub(crate) fn open(shared: &Shared, name: &str) -> Result<(Self, Option<String>), Error> {
         let path = shared.folder.histories().join(name);
         let (history, damage) = History::open(&path)?;
-        let ledger = Self {
+        let stored = Self {
             cell: CellId::of(name),
             name: name.to_owned(),
             first: Folder(path.clone()).released()?.into(),
             path,
             history: Mutex::new(history),
-            mailbox: Mutex::default(),
+            notifier: Mutex::default(),
             signed: AtomicU64::default(),
-            troubles: Mutex::default(),
+            findings: Mutex::default(),
         };
-        Ok((ledger, damage.map(|damage| format!("history is damaged at {damage}"))))
+        Ok((stored, damage.map(|damage| format!("history is damaged at {damage}"))))
     }
 
-    /// Joins the history and the log, for the engine behind `mailbox`.
-    pub(crate) fn restore(&self, shared: &Shared, mailbox: Mailbox) -> Result<Restored, Error> {
+    /// Joins the history and the log, for the engine behind `notifier`.
+    pub(crate) fn restore(
+        &self,
+        shared: &Shared,
+        notifier: NoticeSender,
+    ) -> Result<Restored, Error> {
         let mut history = self.history.lock();
         history.sync()?;
-        *self.mailbox.lock() = Some(mailbox);
-        let (committed, mut restored) = {
+        *self.notifier.lock() = Some(notifier);
+        let (committed, restored) = {
             let mut flushed = shared.flushed()?;
             let log = flushed.state.cells.entry(self.cell).or_default();
             (log.committed, log.restore(history.summary().clone()))
@@ -82,34 +82,15 @@ impl Ledger {
                 "only {kept} of {committed} committed records are left; see {place}"
             ));
         }
-        restored.last_sealed = self.last_sealed(restored.base.len());
         Ok(restored)
     }
 
-    /// The records before `end` whose writes may yet be resent. Damage just leaves the list empty,
-    /// since only labels depend on it, and the scrubber will report it.
-    pub(crate) fn last_sealed(&self, end: u64) -> Vec<Box<[u8]>> {
-        let Ok(snapshot) = Snapshot::open(&self.path) else { return Vec::new() };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let oldest = WallTime(now.saturating_sub(RESEND_WINDOW).as_micros() as i64);
-        let from = end.saturating_sub(LAST_SEALED_MAX).max(snapshot.range().start);
-        let blocks = snapshot.blocks(from).map_while(Result::ok);
-        let recent = blocks.skip_while(|block| block.scope().latest < oldest);
-        let (mut bodies, mut reached) = (Vec::new(), from);
-        for records in recent.map_while(|block| block.decode().ok()) {
-            let wanted = records.iter().filter(|linked| (from..end).contains(&linked.index));
-            bodies.extend(wanted.map(|linked| linked.body.into()));
-            reached = records.range().end;
-        }
-        if reached >= end { bodies } else { Vec::new() }
-    }
-
     pub(crate) fn release(&self) {
-        *self.mailbox.lock() = None;
+        *self.notifier.lock() = None;
     }
 
     pub(crate) fn is_guarded(&self) -> bool {
-        self.mailbox.lock().is_some()
+        self.notifier.lock().is_some()
     }
 
     /// Makes the committed records of `log` durable in the history, and lets go of them there and
@@ -118,7 +99,7 @@ impl Ledger {
         let mut history = self.history.lock();
         let (start, head) = (history.summary().len(), history.summary().head());
         if start < log.committed {
-            if log.run.get(start).is_none_or(|(hash, body)| head.link(body) != hash) {
+            if log.records.get(start).is_none_or(|(hash, body)| head.link(body) != hash) {
                 // The log could only grow. A restart keeps the evidence, and recovers the cell.
                 return Err(Error::Unsealable { cell: self.name.clone(), index: start });
             }
@@ -142,9 +123,9 @@ impl Ledger {
     /// The hash of the first `len` records, if this disk holds them as committed and can read it.
     pub(crate) fn hash_at(&self, shared: &Shared, len: u64) -> Result<Option<Hash>, Error> {
         match shared.flushed()?.state.cells.get(&self.cell) {
-            Some(log) if len <= log.committed && len <= log.run.first() => {}
+            Some(log) if len <= log.committed && len <= log.records.first() => {}
             Some(log) if len <= log.committed => {
-                return Ok(log.run.get(len - 1).map(|last| last.0));
+                return Ok(log.records.get(len - 1).map(|last| last.0));
             }
             _ => return Ok(None),
         }
@@ -157,16 +138,16 @@ impl Ledger {
     }
 
     pub(crate) fn trouble(&self) -> Option<String> {
-        self.troubles.lock().values().next().cloned()
+        self.findings.lock().values().next().cloned()
     }
 
     /// Sets what `status` shows of one concern. If it's news, reports it and says so.
-    pub(crate) fn set_trouble(&self, concern: Concern, trouble: Option<String>) -> bool {
+    pub(crate) fn set_finding(&self, kind: FindingKind, trouble: Option<String>) -> bool {
         let Some(trouble) = trouble else {
-            self.troubles.lock().remove(&concern);
+            self.findings.lock().remove(&kind);
             return false;
         };
-        let is_news = self.troubles.lock().insert(concern, trouble.clone()).is_none();
+        let is_news = self.findings.lock().insert(kind, trouble.clone()).is_none();
         if is_news {
             self.report(trouble);
         }
@@ -179,8 +160,8 @@ impl Ledger {
             let text = format!("the records before {first} are now only in the archive");
             self.post(Notice::Note { cell: self.cell, topic: Topic::Archived, text });
             let is_gone =
-                |concern: &Concern| matches!(*concern, Concern::Segment(at) if at < first);
-            self.troubles.lock().retain(|concern, _| !is_gone(concern));
+                |kind: &FindingKind| matches!(*kind, FindingKind::Segment(at) if at < first);
+            self.findings.lock().retain(|kind, _| !is_gone(kind));
         }
     }
 
@@ -195,8 +176,8 @@ impl Ledger {
     }
 
     pub(crate) fn post(&self, notice: Notice) {
-        if let Some(mailbox) = &*self.mailbox.lock() {
-            mailbox.post(notice);
+        if let Some(notifier) = &*self.notifier.lock() {
+            notifier.post(notice);
         }
     }
 }

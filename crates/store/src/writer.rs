@@ -9,22 +9,22 @@ use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::{Hash, Summary, Topic, WriteRef};
 
 use crate::error::Error;
-use crate::flusher::Order;
-use crate::format::Entry;
+use crate::flusher::FlushRequest;
+use crate::format::LogEntry;
 use crate::shared::Shared;
 
 /// The [`Journal`] of one event loop. None of its methods waits for the disk.
-pub struct Log {
+pub struct LogWriter {
     shared: Arc<Shared>,
     /// The entries that the next flush will take.
     payload: Vec<u8>,
-    mailbox: Mailbox,
+    notifier: NoticeSender,
     notices: Receiver<Notice>,
 }
 
-/// Where the store's threads leave [`Notice`]s for one [`Log`].
+/// Where the store's threads leave [`Notice`]s for one [`LogWriter`].
 #[derive(Clone)]
-pub struct Mailbox {
+pub struct NoticeSender {
     notices: Sender<Notice>,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
@@ -32,7 +32,7 @@ pub struct Mailbox {
 /// Something that the event loop must pass on to its engine.
 #[derive(Debug)]
 pub enum Notice {
-    /// What [`Log::flush`] was given is on disk, and the boot memo says so.
+    /// What [`LogWriter::flush`] was given is on disk, and the boot memo says so.
     Flushed,
     /// The start of a cell's chain is durable in its history.
     Sealed {
@@ -47,8 +47,6 @@ pub enum Notice {
         cell: CellId,
         /// The fold of all its history.
         summary: Summary,
-        /// See [`Restored::last_sealed`](qgate_cell::Restored::last_sealed).
-        last_sealed: Vec<Box<[u8]>>,
     },
     /// Something belongs in a cell's chain.
     Note {
@@ -63,19 +61,19 @@ pub enum Notice {
     Failed(Arc<Error>),
 }
 
-impl Log {
+impl LogWriter {
     pub(crate) fn new(shared: Arc<Shared>, wake: Arc<dyn Fn() + Send + Sync>) -> Self {
         let (sender, notices) = channel();
-        let mailbox = Mailbox { notices: sender, wake };
-        shared.subscribe(mailbox.clone());
-        Self { shared, payload: Vec::new(), mailbox, notices }
+        let notifier = NoticeSender { notices: sender, wake };
+        shared.subscribe(notifier.clone());
+        Self { shared, payload: Vec::new(), notifier, notices }
     }
 
     /// Starts flushing all the entries so far. One [`Notice::Flushed`] follows each call.
     pub fn flush(&mut self) {
         let next = Vec::with_capacity(self.payload.len());
         let payload = std::mem::replace(&mut self.payload, next);
-        self.shared.order(Order::Flush(payload, self.mailbox.clone()));
+        self.shared.order(FlushRequest::Flush(payload, self.notifier.clone()));
     }
 
     /// The next notice, if there is one.
@@ -89,30 +87,30 @@ impl Log {
     }
 
     /// For [`Store::restore`](crate::Store::restore).
-    pub fn mailbox(&self) -> Mailbox {
-        self.mailbox.clone()
+    pub fn notifier(&self) -> NoticeSender {
+        self.notifier.clone()
     }
 }
 
-impl Journal for Log {
+impl Journal for LogWriter {
     fn append(&mut self, cell: CellId, index: u64, hash: Hash, body: &[u8]) {
-        Entry::Append { index, hash, body }.encode(cell, &mut self.payload);
+        LogEntry::Append { index, hash, body }.encode(cell, &mut self.payload);
     }
 
     fn truncate(&mut self, cell: CellId, len: u64) {
-        Entry::Truncate { len }.encode(cell, &mut self.payload);
+        LogEntry::Truncate { len }.encode(cell, &mut self.payload);
     }
 
     fn commit(&mut self, cell: CellId, len: u64) {
-        Entry::Commit { len }.encode(cell, &mut self.payload);
+        LogEntry::Commit { len }.encode(cell, &mut self.payload);
     }
 
     fn restart_at(&mut self, cell: CellId, len: u64) {
-        Entry::RestartAt { len }.encode(cell, &mut self.payload);
+        LogEntry::RestartAt { len }.encode(cell, &mut self.payload);
     }
 
     fn ballot(&mut self, cell: CellId, ballot: &Ballot) {
-        Entry::Ballot(*ballot).encode(cell, &mut self.payload);
+        LogEntry::Ballot(*ballot).encode(cell, &mut self.payload);
     }
 
     fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
@@ -120,7 +118,7 @@ impl Journal for Log {
     }
 }
 
-impl Mailbox {
+impl NoticeSender {
     pub(crate) fn post(&self, notice: Notice) {
         if self.notices.send(notice).is_ok() {
             (self.wake)();

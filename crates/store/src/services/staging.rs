@@ -12,18 +12,18 @@ use qgate_history::{
     Block, BusySeconds, Checked, Flaw, SEGMENT_RECORDS, SignedHead, UNSIGNED_SECONDS_MAX,
 };
 
-use super::wire::Fault;
-use crate::ledger::Ledger;
+use super::wire::PeerError;
+use crate::stored_cell::StoredCell;
 
 /// What has come from one peer for one cell, and isn't in the history yet.
-pub(super) struct Intake {
+pub(super) struct Staging {
     source: String,
     /// Where the history must jump to first, because the peer has archived what comes before.
     skip: Option<Summary>,
     /// The end of what this node had, or of what a node other than the source has signed.
-    vouched: Tip,
+    vouched: ChainEnd,
     /// The end of all that has come.
-    end: Tip,
+    end: ChainEnd,
     held: VecDeque<Held>,
     /// Heads whose records are in the history, but may not be durable.
     heads: Vec<SignedHead>,
@@ -31,7 +31,7 @@ pub(super) struct Intake {
 }
 
 #[derive(Clone, Copy)]
-struct Tip {
+struct ChainEnd {
     len: u64,
     hash: Hash,
 }
@@ -51,11 +51,11 @@ const DECODED_MAX: usize = 2;
 /// Fetched bytes are flushed in pieces this small, so that no flush of the log queues behind many.
 const UNSYNCED_BYTES_MAX: usize = 1 << 20;
 
-impl Intake {
+impl Staging {
     /// Expects from `source` the records that follow this node's `own`.
     pub(super) fn new(source: &str, own: &Summary) -> Self {
         let (skip, held, heads, unsynced_bytes) = Default::default();
-        let (source, end) = (source.to_owned(), Tip::of(own));
+        let (source, end) = (source.to_owned(), ChainEnd::of(own));
         Self { source, skip, vouched: end, end, held, heads, unsynced_bytes }
     }
 
@@ -72,12 +72,16 @@ impl Intake {
     /// Expects the records that follow `start` instead.
     pub(super) fn skip_to(&mut self, start: Summary) {
         self.held.clear();
-        self.end = Tip::of(&start);
+        self.end = ChainEnd::of(&start);
         self.skip = Some(start);
     }
 
     /// Takes the next block, and the genuine heads that end in it.
-    pub(super) fn push(&mut self, checked: Checked, heads: Vec<SignedHead>) -> Result<(), Fault> {
+    pub(super) fn push(
+        &mut self,
+        checked: Checked,
+        heads: Vec<SignedHead>,
+    ) -> Result<(), PeerError> {
         let records = checked.records();
         if records.head_at(self.end.len) != Some(self.end.hash) {
             return Err(qgate_history::Error::from(Flaw::Unlinked.at(self.end.len)).into());
@@ -86,22 +90,22 @@ impl Intake {
         {
             return Err(self.unvouched());
         }
-        self.end = Tip { len: records.range().end, hash: records.head() };
+        self.end = ChainEnd { len: records.range().end, hash: records.head() };
         if let Some(older) = self.held.iter_mut().nth_back(DECODED_MAX - 1) {
             older.checked = None;
         }
         let (block, checked) = (checked.block().clone(), Some(Arc::new(checked)));
         self.held.push_back(Held { block, checked, heads: Vec::new() });
-        heads.into_iter().try_for_each(|head| self.weigh(head))
+        heads.into_iter().try_for_each(|head| self.check_head(head))
     }
 
     /// Whether a head is on another chain than the one that is already vouched for.
-    pub(super) fn is_astray(&self, head: &SignedHead) -> bool {
+    pub(super) fn is_on_other_chain(&self, head: &SignedHead) -> bool {
         head.len == self.vouched.len && head.hash != self.vouched.hash
     }
 
     /// Counts a genuine head for or against the held records. Any other says nothing about them.
-    pub(super) fn weigh(&mut self, head: SignedHead) -> Result<(), Fault> {
+    pub(super) fn check_head(&mut self, head: SignedHead) -> Result<(), PeerError> {
         let SignedHead { ref node, len, hash, .. } = head;
         let held = self.held.iter_mut().rfind(|held| held.block.range().start < len);
         let copied = match &held {
@@ -110,13 +114,13 @@ impl Intake {
         };
         let Some(copied) = copied else { return Ok(()) };
         if copied != hash {
-            return Err(Fault::Unproven(format!(
+            return Err(PeerError::Unproven(format!(
                 "{node} signed other records up to record {}",
                 len - 1
             )));
         }
         if *node != self.source && len > self.vouched.len {
-            self.vouched = Tip { len, hash };
+            self.vouched = ChainEnd { len, hash };
         }
         held.into_iter().for_each(|held| held.heads.push(head.clone()));
         Ok(())
@@ -124,7 +128,7 @@ impl Intake {
 
     /// Takes the source's word for the rest, if `verify` would too: the newest records of a chain
     /// have only the one signature if the third node failed just after committing them.
-    pub(super) fn accept_newest(&mut self) -> Result<(), Fault> {
+    pub(super) fn accept_newest(&mut self) -> Result<(), PeerError> {
         if self.skip.as_ref().is_some_and(|start| start.len() > self.vouched.len) {
             return Err(self.unvouched());
         }
@@ -142,16 +146,16 @@ impl Intake {
     }
 
     /// Moves the blocks that are wholly vouched for into the history.
-    pub(super) fn install(&mut self, ledger: &Ledger) -> Result<(), Fault> {
+    pub(super) fn install(&mut self, stored: &StoredCell) -> Result<(), PeerError> {
         let vouched_len = self.vouched.len;
         if let Some(start) = self.skip.take_if(|start| start.len() <= vouched_len) {
             let first = start.len();
-            ledger.history.lock().skip_to(start)?;
-            ledger.note_archived(first);
+            stored.history.lock().skip_to(start)?;
+            stored.note_archived(first);
         }
         while let Some(held) = self.held.pop_front_if(|h| h.block.range().end <= vouched_len) {
             let checked = held.open()?;
-            let mut history = ledger.history.lock();
+            let mut history = stored.history.lock();
             if history.install_checked(&checked)? {
                 self.heads.extend(held.heads);
             }
@@ -165,20 +169,23 @@ impl Intake {
     }
 
     /// Makes what is installed durable, stores its heads, and sums up the history.
-    pub(super) fn save(&mut self, ledger: &Ledger) -> Result<Summary, Fault> {
-        let mut history = ledger.history.lock();
+    pub(super) fn save(&mut self, stored: &StoredCell) -> Result<Summary, PeerError> {
+        let mut history = stored.history.lock();
         // A head that reached the disk before its records would look like a cut tail.
         history.sync()?;
         history.add_heads(&std::mem::take(&mut self.heads))?;
         Ok(history.summary().clone())
     }
 
-    fn unvouched(&self) -> Fault {
-        Fault::Unproven(format!("no other node vouches for it from record {} on", self.vouched.len))
+    fn unvouched(&self) -> PeerError {
+        PeerError::Unproven(format!(
+            "no other node vouches for it from record {} on",
+            self.vouched.len
+        ))
     }
 }
 
-impl Tip {
+impl ChainEnd {
     fn of(summary: &Summary) -> Self {
         Self { len: summary.len(), hash: summary.head() }
     }
