@@ -8,9 +8,15 @@ from collections.abc import Callable, Iterator
 from itertools import combinations
 
 from . import wire
-from .layout import SLUGGISH
+from .keeper import STOPS
+from .outages import outages
 from .record import Request
-from .trace import MARGIN, SCHEDULE_SLACK, Trace
+from .trace import MARGIN, Trace, stretch
+
+# The shortest cuts after which a node must refuse what the stations' TCP then delivers.
+NOTICED_CUT = {"cut-all": 0.3, "cut-floor": 3.0}
+# A gate that dropped every write would keep all the other promises.
+CALM_LOSS = 0.01
 
 Findings = Iterator[str]
 CHECKS: list[Callable[[Trace], Findings]] = []
@@ -43,17 +49,11 @@ def only_what_stations_wrote(trace: Trace) -> Findings:
 @check
 def on_time_or_never(trace: Trace) -> Findings:
     deadline = trace.record.deadline
-    pauses = {n: [o for o in trace.outages(n) if o[2] == "pause"] for n in trace.lead}
     for journey in trace.journeys:
         logged, request, receipt = journey.logged, journey.request, journey.receipt
         if not (request and receipt):
             continue
         arrival = trace.arrival(logged, request)
-        # A paused node's kernel still receives, whatever its log says later.
-        paused = any(down < request.time < up for down, up, _ in pauses[request.node])
-        if paused and not trace.cut_from_stations(request):
-            arrival = request.time
-        arrival += trace.record.round_trip / 2
         if receipt.time - arrival > deadline or (logged.waited or 0) > deadline:
             left = "unknown" if logged.waited is None else f"{logged.waited * 1e3:.1f} ms"
             yield (
@@ -64,26 +64,13 @@ def on_time_or_never(trace: Trace) -> Findings:
 
 
 @check
-def time_is_left_for_the_way(trace: Trace) -> Findings:
-    """A tenth of the deadline, or a longer round trip, up to half of the deadline."""
-    deadline = trace.record.deadline
-    cutoff = deadline - min(max(deadline / 10, trace.record.round_trip), deadline / 2)
-    for logged in trace.record.log:
-        if logged.waited is not None and logged.waited > cutoff:
-            yield (
-                f"record {logged.index}, at {logged.time - trace.record.start:.3f} s, left after "
-                f"{logged.waited * 1e3:.1f} ms, and sending stops at {cutoff * 1e3:.1f}"
-            )
-
-
-@check
-def the_round_trip_is_real(trace: Trace) -> Findings:
-    """`on_time_or_never` allows for the stated round trip, so no write may have been faster."""
-    stated = trace.record.round_trip
-    for journey in trace.journeys if stated else []:
+def no_backlog_runs_after_a_long_cut(trace: Trace) -> Findings:
+    for journey in trace.journeys:
         request, receipt = journey.request, journey.receipt
-        if request and receipt and (took := receipt.time - request.time) < stated:
-            yield f"record {journey.logged.index} was received {took * 1e3:.1f} ms after its send"
+        if request and receipt and (cut := trace.cut_from_stations(request)):
+            age = receipt.time - request.time
+            if cut.seconds >= NOTICED_CUT[cut.kind] and age > trace.record.deadline + MARGIN:
+                yield f"record {journey.logged.index} ran {age:.3f} s after it was sent, in {cut}"
 
 
 @check
@@ -182,14 +169,13 @@ def answers_are_the_controllers_own(trace: Trace) -> Findings:
 
 @check
 def an_answer_means_that_it_arrived(trace: Trace) -> Findings:
-    """A repeat of an answered write is a new command, so it needs a receipt of its own."""
+    """Only a resend may share a receipt, with an earlier frame that got no answer."""
     for key, requests in trace.sent.items():
         answered = [r for r in requests if r.answer and not r.refused]
         answered.sort(key=lambda request: request.answered)
         receipts = trace.received.get(key, [])
         for place, request in enumerate(answered):
-            needed = place + 1 if request.style.startswith("repeat") else 1
-            if sum(receipt.time <= request.answered for receipt in receipts) < needed:
+            if sum(receipt.time <= request.answered for receipt in receipts) <= place:
                 yield f"{request} has only {receipts}"
 
 
@@ -216,70 +202,55 @@ def a_connection_takes_effect_in_order(trace: Trace) -> Findings:
 
 
 @check
-def resends_are_marked(trace: Trace) -> Findings:
-    """Of two records of one write with one id, the later names the earlier."""
-    for journeys in trace.logged.values():
-        for place, journey in enumerate(journeys):
-            logged, request, earlier = journey.logged, journey.request, journeys[:place]
-            if logged.retry_of not in (None, *(first.logged.index for first in earlier)):
-                yield f"names a different write: {logged}"
-            if not request or request.style not in ("same-id", "other-node", "patient"):
-                continue
-            # A refused first attempt can enter the chain after its own resend.
-            resent = any(e.request and e.request.time <= request.time for e in earlier)
-            if resent and logged.retry_of is None:
-                outcomes = [(j.logged.index, j.logged.outcome) for j in journeys]
-                yield f"record {logged.index} of {outcomes} has no retry_of: {request}"
+def a_healthy_cell_logs_every_frame(trace: Trace) -> Findings:
+    """However much a frame looks like an earlier one, it is a new command."""
+    for key, requests in trace.sent.items():
+        records = len(trace.logged.get(key, []))
+        if records < len(requests) and all(trace.calm(request.time) for request in requests):
+            yield f"{records} records for {requests}"
 
 
 @check
-def only_resends_are_marked(trace: Trace) -> Findings:
-    """`retry_of` names a first attempt with the same id. An answered write's repeat has none."""
-    by_index = {journey.logged.index: journey for journey in trace.journeys}
-    for journey in trace.journeys:
-        logged, request = journey.logged, journey.request
-        if logged.retry_of is None or not (first := by_index.get(logged.retry_of)):
-            continue
-        if first.logged.retry_of is not None or first.logged.transaction != logged.transaction:
-            yield f"{logged} names {first.logged}"
-        if request and request.style.startswith("repeat") and trace.calm(request.time):
-            attempts = trace.sent[logged.unit, logged.pdu]
-            if not any(attempt.refused for attempt in attempts):
-                yield f"a repeat of an answered write has retry_of: {logged}"
+def a_resend_after_a_crash_is_not_carried_out(trace: Trace) -> Findings:
+    for first, resend in resends_due_an_answer(trace):
+        if any(receipt.time > resend.time for receipt in trace.received[first.station, first.pdu]):
+            yield f"{resend} was carried out after {first}"
 
 
-@check
-def a_repeat_on_its_connection_is_new(trace: Trace) -> Findings:
-    """Even in a fault, if the id is fixed and each earlier attempt was answered on that connection.
-
-    The promises let a dropped repeat be linked, on grounds that can't be seen from outside.
-    """
-    for journey in trace.journeys:
-        logged, request = journey.logged, journey.request
-        if logged.retry_of is None or logged.outcome == "dropped":
+def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
+    """A leader got the controller's answer, and the follower that should pass it on was killed."""
+    kills = [e for e in trace.changes if e.get("kind") in STOPS and e["kind"] != "restart"]
+    opening = {request.connection: request for request in reversed(trace.record.requests)}
+    for key, requests in trace.sent.items():
+        if len(requests) != 2 or requests[0].style != "other-node" or key not in trace.logged:
             continue
-        if not request or request.style != "repeat-id":
-            continue
-        earlier = (r for r in trace.sent[logged.unit, logged.pdu] if r.time < request.time)
-        if all(
-            r.connection == request.connection
-            and r.answer
-            and not r.refused
-            and r.answered < request.time
-            for r in earlier
+        (first, resend), logged = requests, trace.logged[key][0].logged
+        killed = {kill["node"] for kill in kills if abs(kill["time"] - first.time) < 1}
+        if (
+            killed == {first.node} != {trace.leader_of(logged)}
+            and logged.port == first.port
+            and logged.answer is not None
+            and logged.pdu[0] == logged.answer[0] == wire.WRITE_MANY
+            and first.transaction != opening[first.connection].transaction
         ):
-            yield (
-                f"record {logged.index}, sent at {request.time - trace.record.start:.3f} s through "
-                f"{request.node}, names record {logged.retry_of}, whose answer it followed"
-            )
+            yield first, resend
+
+
+@check
+def refusals_are_true(trace: Trace) -> Findings:
+    """Exception 10 says that the write never arrived."""
+    for key, requests in trace.sent.items():
+        doubted = any(each.logged.outcome == "in_doubt" for each in trace.logged.get(key, []))
+        if all(request.refused for request in requests) and (doubted or key in trace.received):
+            yield f"refused, but arrived or in doubt: {requests}"
 
 
 @check
 def times_are_those_of_arrival(trace: Trace) -> Findings:
     """`on_time_or_never` counts from these times, so one that is too late could hide a delay."""
     for journey in trace.journeys:
-        if request := journey.request:
-            early = request.time + trace.lead[request.node] - journey.logged.time
+        if (request := journey.request) and stretch(request) in trace.lead:
+            early = request.time + trace.lead[stretch(request)] - journey.logged.time
             if early > MARGIN:
                 yield f"record {journey.logged.index} is dated {early:.3f} s before it was sent"
             if -early > MARGIN and journey.receipt and not trace.cut_from_stations(request):
@@ -297,19 +268,19 @@ def polls_go_on_without_a_quorum(trace: Trace) -> Findings:
 
 
 @check
-def connections_stay_open(trace: Trace) -> Findings:
-    record = trace.record
-    harmless = ("pause", "slow-disk", "cut-peers", "cut-link", "cut-inbound", "cut-outbound")
-    for when, node in record.hangups:
-        if not any(
-            node in fault.nodes
-            and fault.kind not in harmless
-            and -SCHEDULE_SLACK
-            < when - record.start - fault.at
-            < fault.seconds + 5 * SCHEDULE_SLACK
-            for fault in record.schedule
-        ):
-            yield f"{node} hung up at {when - record.start:.3f} s"
+def a_healthy_cell_serves(trace: Trace) -> Findings:
+    calm = [r for r in trace.record.requests if r.style == "pipeline" and trace.calm(r.time)]
+    for kind in ("write", "poll"):
+        served = [bool(r.answer) and not r.refused for r in calm if r.kind == kind]
+        if served.count(False) > CALM_LOSS * len(served):
+            yield f"between faults, {served.count(False)} of {len(served)} {kind}s weren't served"
+
+
+@check
+def the_others_write_on(trace: Trace) -> Findings:
+    for outage in outages(trace):
+        if outage.seconds > outage.limit:
+            yield str(outage)
 
 
 @check
@@ -324,6 +295,6 @@ def the_plant_ends_healthy(trace: Trace) -> Findings:
         if failed or event["event"] == "died":
             yield str(event)
     end = record.requests[-1].time
-    last = [r for r in record.requests if r.time > end - 2 and r.controller != SLUGGISH]
+    last = [r for r in record.requests if r.time > end - 2]
     served = Counter(r.node for r in last if r.kind == "write" and r.answer and not r.refused)
     yield from (f"{node} serves no write at the end" for node in record.raw if not served[node])

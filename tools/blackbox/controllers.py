@@ -7,9 +7,7 @@ from contextlib import suppress
 from typing import TextIO
 
 from . import wire
-from .layout import HELD_BACK_EVERY, SLUGGISH, Controller
-
-HELD_BACK_SECONDS = 0.15
+from .layout import Controller
 
 
 class Controllers:
@@ -17,7 +15,6 @@ class Controllers:
         self.record = record
         self.selector = selectors.DefaultSelector()
         self.newest: dict[tuple[str, bytes], int] = {}
-        self.answers: list[tuple[float, socket.socket, bytes]] = []
         for controller in controllers:
             listener = socket.create_server(controller.address)
             listener.setsockopt(socket.SOL_SOCKET, wire.SO_TIMESTAMPNS, 1)
@@ -27,12 +24,6 @@ class Controllers:
         while time.time() < until:
             for when, controller, sock, frame in sorted(self.receive(), key=lambda r: r[0]):
                 self.execute(when, controller, sock, frame)
-            now = time.time()
-            for due, sock, answer in self.answers:
-                if due <= now:
-                    with suppress(OSError):
-                        sock.send(answer)
-            self.answers = [answer for answer in self.answers if answer[0] > now]
 
     def receive(self) -> list[tuple[float, Controller, socket.socket, wire.Frame]]:
         requests = []
@@ -52,7 +43,7 @@ class Controllers:
         return requests
 
     def execute(self, when: float, to: Controller, sock: socket.socket, frame: wire.Frame) -> None:
-        pdu, due = frame.pdu, 0.0
+        pdu = frame.pdu
         station = (to.name, pdu[1:2])
         if pdu[0] == wire.READ and len(pdu) == 5 and pdu[4] > 0:
             answer = wire.poll_answer(pdu, to.port, self.newest.get(station, 0))
@@ -61,6 +52,5 @@ class Controllers:
             answer = wire.write_answer(pdu)
             if serial := wire.serial_of(pdu):
                 self.newest[station] = serial
-                if to.name == SLUGGISH and serial % HELD_BACK_EVERY == 0:
-                    due = time.time() + HELD_BACK_SECONDS
-        self.answers.append((due, sock, wire.Frame(frame.transaction, frame.unit, answer).encode()))
+        with suppress(OSError):
+            sock.send(wire.Frame(frame.transaction, frame.unit, answer).encode())

@@ -35,12 +35,8 @@ class Keeper:
         """Skips the faults that are past, so that it can be started again after a power cut."""
         ahead = [fault for fault in schedule if start + fault.at > time.time()]
         self.launch()
-        watchers = [
-            threading.Thread(target=job, args=(start, until), daemon=True)
-            for job in (self.watch, self.monitor)
-        ]
-        for watcher in watchers:
-            watcher.start()
+        watcher = threading.Thread(target=self.watch, args=(start, until), daemon=True)
+        watcher.start()
         try:
             for fault in ahead:
                 survivors = [name for name in NODE_NAMES if name not in fault.nodes]
@@ -50,9 +46,9 @@ class Keeper:
                 elif self.node in fault.nodes and fault.kind in ("pause", *STOPS):
                     sleep_until(start + fault.at)
                     self.inflict(fault, start + fault.at + fault.seconds)
-            for watcher in watchers:
-                watcher.join()
+            watcher.join()
             self.ask("status", self.plant, "--json")
+            # The other nodes ask too, and need this one until they have.
             time.sleep(2)
         finally:
             self.stop(signal.SIGKILL)
@@ -105,10 +101,9 @@ class Keeper:
 
     def ask(self, command: str, *arguments: str | Path, cell: str | None = None) -> None:
         line = [self.qgate, command, *arguments, *(["--cell", cell] if cell else [])]
-        began = time.time()
         done = subprocess.run(line, capture_output=True, text=True, check=False)
         result = {"code": done.returncode, "out": done.stdout, "error": done.stderr}
-        self.note(command, began=began, cell=cell, **result)
+        self.note(command, cell=cell, **result)
 
     def watch(self, start: float, until: float) -> None:
         """Notes the newest record that the node calls committed, which must never go away."""
@@ -119,12 +114,3 @@ class Keeper:
                 with self.folder:
                     self.ask("log", self.data, "--format", "raw", "--last", "1", cell=cell)
                 time.sleep(0.5)
-
-    def monitor(self, start: float, until: float) -> None:
-        """Does what an operator and a witness would, through the admin ports."""
-        sleep_until(start)
-        while time.time() < until:
-            for _ in range(4):
-                self.ask("status", self.plant, "--json")
-                time.sleep(0.3)
-            self.ask("witness", self.plant, self.out / f"{self.node}.witness", "--once")

@@ -5,15 +5,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 NODE_NAMES = ("a", "b", "c")
-CONTROLLERS = ("oven", "mixer", "pump", "press", "dryer", "valve", "fan", "belt", "sluggish")
+CONTROLLERS = ("oven", "mixer", "pump", "press", "dryer", "valve", "fan", "belt")
+# Stations that wait for each answer use the first three, so an exception names one request.
 SETTINGS = {
-    "pump": 'on_drop = "exception"\n',
     "press": "max_in_flight = 4\n",
+    "fan": 'on_drop = "exception"\n',
     "belt": 'on_drop = "exception"\nmax_in_flight = 4\n',
 }
-# This controller holds some answers back, so that stations resend even without a fault.
-SLUGGISH = "sluggish"
-HELD_BACK_EVERY = 13
 
 Address = tuple[str, int]
 
@@ -31,6 +29,7 @@ class Plant:
     hosts: dict[str, str]
     cells: dict[str, list[Controller]]
     deadline: float
+    transit_max: float
 
 
 @dataclass(frozen=True)
@@ -53,7 +52,9 @@ def read_plant(path: Path) -> Plant:
             controller = Controller(entry["name"], (host, int(port)), entry["port"], on_drop)
             cells.setdefault(cell["name"], []).append(controller)
     hosts = {node["name"]: node["host"] for node in file["node"]}
-    return Plant(hosts, cells, file.get("deadline_ms", 50) / 1000)
+    return Plant(
+        hosts, cells, file.get("deadline_ms", 50) / 1000, file.get("transit_max_ms", 1000) / 1000
+    )
 
 
 def read_schedule(path: Path) -> list[Fault]:

@@ -6,7 +6,6 @@ import subprocess
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
-from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -56,7 +55,6 @@ class Logged:
     transaction: int
     pdu: bytes
     outcome: str
-    retry_of: int | None
     hash: str
     waited: float | None
     answer: bytes | None
@@ -67,13 +65,11 @@ class Record:
     cell: str
     controllers: list[Controller]
     deadline: float
+    transit_max: float
     schedule: list[Fault]
-    # The least round trip between the nodes and the floor, if the run was given one.
-    round_trip: float = 0
     start: float = 0
     requests: list[Request] = field(default_factory=list)
     strays: list[str] = field(default_factory=list)
-    hangups: list[tuple[float, str]] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
     events: list[Json] = field(default_factory=list)
     # Each node's `raw` and `jsonl` lines, and the writes of the first node's.
@@ -90,7 +86,7 @@ class Record:
 
 def load(plant: Plant, cell: str, schedule: list[Fault], out: Path, qgate: Path) -> Record:
     """Expects each node's data folder in `out`, under the node's name."""
-    record = Record(cell, plant.cells[cell], plant.deadline, schedule)
+    record = Record(cell, plant.cells[cell], plant.deadline, plant.transit_max, schedule)
     with gzip.open(out / f"{cell}.stations.gz", "rt") as lines:
         record.start = float(next(lines))
         read_stations(lines, record)
@@ -118,7 +114,6 @@ def read_logged(line: Json) -> Logged:
         transaction=line["transaction"],
         pdu=bytes.fromhex(line["pdu"]),
         outcome=line["outcome"],
-        retry_of=line["retry_of"],
         hash=line["hash"],
         waited=line["waited_us"] / 1e6 if "waited_us" in line else None,
         answer=bytes.fromhex(line["answer"]) if line.get("answer") else None,
@@ -135,8 +130,6 @@ def read_stations(lines: Iterable[str], record: Record) -> None:
             roles[station] = rest
         elif kind == "connect":
             links[station] = (rest[0], int(rest[1]), number)
-        elif kind == "hangup":
-            record.hangups.append((when, links[station][0]))
         elif kind == "answer":
             same_id = unanswered.get((links[station][2], int(rest[0])), [])
             if int(rest[2]) != station or not attribute(bytes.fromhex(rest[1]), when, same_id):
@@ -156,16 +149,5 @@ def attribute(answer: bytes, when: float, same_id: list[Request]) -> bool:
     if not waiting:
         return False
     chosen = max(reversed(waiting), key=lambda request: wire.write_answer(request.pdu) == answer)
-    if wire.write_answer(chosen.pdu) != answer:
-        # An exception doesn't say which write it's for, so it may have gone to too new a one.
-        # It can't be for a write that the gate had already passed over to answer a later one.
-        later = [r for r in same_id if r.time > chosen.time]
-        passed_over = min((r.answered for r in later if r.answer and not r.refused), default=inf)
-        for newer in later:
-            fits = newer.refused and wire.write_answer(newer.pdu) == answer
-            if fits and newer.answered <= passed_over and chosen.pdu[0] == newer.pdu[0]:
-                chosen.answer, chosen.answered = newer.answer, newer.answered
-                chosen = newer
-                break
     chosen.answer, chosen.answered = answer, when
     return True

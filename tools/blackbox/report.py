@@ -1,4 +1,4 @@
-"""Checks and scores every cell of a run."""
+"""Checks every cell of a run."""
 
 import shutil
 import subprocess
@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from . import resends, score, service
-from .checks import CHECKS
+from .checks import CHECKS, resends_due_an_answer
 from .layout import Fault, read_plant
+from .outages import outages
 from .record import load
 from .trace import Trace
 
@@ -22,7 +22,6 @@ class Run:
     schedule: list[Fault]
     out: Path
     qgate: Path
-    round_trip: float
 
 
 def report(run: Run) -> bool:
@@ -31,37 +30,32 @@ def report(run: Run) -> bool:
     for node in plant.hosts:
         shutil.unpack_archive(out / f"{node}.data.tar.gz", out / node)
     line = [str(run.qgate), "verify", str(run.plant_file), *(str(out / n) for n in plant.hosts)]
-    witnesses = [["--witness", str(out / f"{node}.witness")] for node in plant.hosts]
-    runs = [
-        subprocess.run(line + each, capture_output=True, text=True, check=False)
-        for each in ([], *witnesses)
-    ]
-    verify = max((done.returncode, done.stdout + done.stderr) for done in runs)
+    done = subprocess.run(line, capture_output=True, text=True, check=False)
+    verify = (done.returncode, done.stdout + done.stderr)
     with ProcessPoolExecutor(len(plant.cells)) as pool:
         cells = list(pool.map(partial(examine, run, verify), plant.cells))
-    print(score.HEADING)
-    for rows in zip(*(scores for scores, _ in cells), strict=True):
-        print(*rows, sep="\n")
+    print(*(summary for summary, _ in cells), sep="\n")
     findings = [finding for _, each in cells for finding in each]
     print(*findings or [f"All {len(CHECKS)} checks passed in every cell."], sep="\n")
     return not findings
 
 
-def examine(run: Run, verify: tuple[int, str], cell: str) -> tuple[list[str], list[str]]:
+def examine(run: Run, verify: tuple[int, str], cell: str) -> tuple[str, list[str]]:
     record = load(read_plant(run.plant_file), cell, run.schedule, run.out, run.qgate)
-    record.verify, record.round_trip = verify, run.round_trip
+    record.verify = verify
     trace = Trace(record)
     findings = []
     for check in CHECKS:
         if evidence := list(check(trace)):
             findings.append(f"FAILED in {cell}: {check.__name__}, {len(evidence)} times")
             findings += [f"    {each}" for each in evidence[:SHOWN_FINDINGS]]
-    returns = [round(seconds, 2) for _, seconds in service.lead_returns(trace)]
-    outage = max((seconds for _, seconds in service.outages(trace)), default=0)
-    totals = (
-        f"{score.totals(trace)}; the lead came back after {returns} s; "
-        f"the other stations' longest outage was {outage * 1e3:.0f} ms; "
-        f"{sum(1 for _ in resends.to_a_restarted_leader(trace))} resends met a restarted leader, "
-        f"and {sum(1 for _ in resends.owed_the_first_answer(trace))} were owed the first answer"
+    longest: dict[str, float] = {}
+    for outage in outages(trace):
+        longest[outage.fault.kind] = max(outage.seconds, longest.get(outage.fault.kind, 0))
+    summary = (
+        f"{cell}: {len(record.log)} writes logged and {len(record.receipts)} received; "
+        f"{sum(1 for _ in resends_due_an_answer(trace))} resends were due the first answer; "
+        "the other stations' longest outages in ms: "
+        + ", ".join(f"{kind} {seconds * 1e3:.0f}" for kind, seconds in longest.items())
     )
-    return [*score.rows(trace), totals], findings
+    return summary, findings

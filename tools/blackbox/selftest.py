@@ -1,87 +1,171 @@
 """Shows that each check passes a sound record, and fails one that is spoiled in its own way."""
 
+import hashlib
+import json
 import unittest
+from collections.abc import Callable
 from dataclasses import replace
 
-from . import checks, service, wire
-from .record import Request, attribute
-from .spoilers import (
-    SPOILERS,
-    far_away,
-    marked_repeat_in_a_cut,
-    sound_record,
-    stall_in_a_followers_pause,
-    tell_of_drops,
-)
+from . import checks, wire
+from .layout import NODE_NAMES, Controller, Fault
+from .record import Logged, Receipt, Record, Request
 from .trace import Trace
+
+START = 1000.0
+Spoiler = Callable[[Record], object]
+
+
+def sound_record() -> Record:
+    """Each node's station writes to the oven every 60 ms for 3 s, and `a` leads."""
+    record = Record("c", [Controller("oven", ("plc", 502), 6001)], 0.05, 1.0, [], START)
+    record.raw = {node: [] for node in NODE_NAMES}
+    append(record, "term", b"a")
+    for n in range(150):
+        station, when, pdu = n % 3, START + 0.01 + n / 50, wire.tagged_write(n % 3, 1 + n * 37 * 11)
+        names = ("write", station, "pipeline", "oven", NODE_NAMES[station])
+        send(record, Request(when, *names, station, station, n, pdu, True))
+    return record
+
+
+def append(record: Record, kind: str, body: bytes) -> tuple[int, str]:
+    lines = record.raw["a"]
+    index, prev = len(lines), json.loads(lines[-1])["hash"] if lines else bytes(32).hex()
+    link = hashlib.sha256(bytes.fromhex(prev) + body).hexdigest()
+    line = json.dumps(
+        {"index": index, "kind": kind, "prev": prev, "body": body.hex(), "hash": link}
+    )
+    for copy in record.raw.values():
+        copy.append(line)
+    return index, link
+
+
+def send(record: Record, request: Request) -> None:
+    """Adds a write that is logged, carried out and answered."""
+    when, pdu, answer = request.time, request.pdu, wire.write_answer(request.pdu)
+    index, link = append(record, "write", pdu)
+    sender = (request.port, "oven", request.station, request.transaction)
+    record.requests.append(replace(request, answer=answer, answered=when + 0.003))
+    record.receipts.append(Receipt(when + 0.002, "oven", request.station, pdu))
+    record.log.append(Logged(index, when, *sender, pdu, "forwarded", link, 0.001, answer))
+
+
+def drop(record: Record, first: int, count: int) -> None:
+    for n in range(first, first + count):
+        record.requests[n].answer = record.log[n].answer = None
+        record.log[n].outcome = "dropped"
+    del record.receipts[first : first + count]
+
+
+def fail(record: Record, kind: str, nodes: str, at: float, seconds: float) -> None:
+    record.schedule.append(Fault(at, kind, tuple(nodes), seconds))
+    for node in nodes if kind in ("pause", "kill") else "":
+        record.events.append({"time": START + at, "node": node, "event": "down", "kind": kind})
+        record.events.append({"time": START + at + seconds, "node": node, "event": "up"})
+
+
+def delay_last(record: Record, seconds: float) -> None:
+    """Holds the last write up on the way to its node, `c`."""
+    record.receipts[-1].time += seconds
+    record.log[-1].time += seconds
+
+
+def resend_after_a_kill(record: Record, node: str) -> None:
+    first = record.requests[-3 + NODE_NAMES.index(node)]
+    first.style, first.answer = "other-node", None
+    fail(record, "kill", node, 3, 1)
+    send(record, replace(first, time=START + 3.1, node="c", port=9, connection=9))
+
+
+def outage(record: Record, kind: str, node: str, seconds: float) -> None:
+    fail(record, kind, node, 0.5, 0.3)
+    drop(record, 25, round(seconds * 50))
+
+
+def poll(record: Record, answer: bytes | None) -> None:
+    pdu, when = wire.poll(2, 0), START + 3.5
+    record.requests.append(
+        replace(record.requests[-1], kind="poll", time=when, pdu=pdu, answer=answer)
+    )
+
+
+def swap_receipts(record: Record) -> None:
+    record.receipts[0], record.receipts[1] = record.receipts[1], record.receipts[0]
+
+
+def change(part: str, place: int, **values: object) -> Spoiler:
+    def spoil(record: Record) -> None:
+        items = getattr(record, part)
+        items[place] = replace(items[place], **values)
+
+    return spoil
+
+
+GONE = {"event": "log", "cell": "c", "node": "a", "out": '{"index": 1}'}
+SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
+    (checks.logged_first_and_forwarded_once, [lambda r: r.receipts.append(r.receipts[0])]),
+    (checks.only_what_stations_wrote, [lambda r: r.requests.pop()]),
+    (checks.on_time_or_never, [change("receipts", 0, time=START + 0.061)]),
+    (
+        checks.on_time_or_never,
+        [lambda r: fail(r, "pause", "c", 2.9, 1), lambda r: delay_last(r, 0.06)],
+    ),
+    (
+        checks.no_backlog_runs_after_a_long_cut,
+        [lambda r: fail(r, "cut-all", "c", 2.9, 0.3), lambda r: delay_last(r, 0.4)],
+    ),
+    (checks.outcomes_are_true, [change("log", 0, outcome="dropped")]),
+    (checks.outcomes_are_true, [lambda r: r.receipts.pop()]),
+    (checks.in_chain_order, [swap_receipts]),
+    (checks.links_hold, [lambda r: r.raw["a"].pop(5)]),
+    (checks.one_chain, [lambda r: r.raw["b"].pop(5)]),
+    (checks.committed_records_stay, [lambda r: r.events.append(GONE)]),
+    (checks.no_quorum_no_writes, [lambda r: fail(r, "pause", "bc", 1, 1)]),
+    (checks.answers_are_the_controllers_own, [change("requests", 0, answer=b"\x10")]),
+    (checks.an_answer_means_that_it_arrived, [lambda r: r.requests.append(r.requests[0])]),
+    (
+        checks.a_connection_takes_effect_in_order,
+        [lambda r: poll(r, wire.poll_answer(wire.poll(2, 0), 6001, 1))],
+    ),
+    (checks.a_healthy_cell_logs_every_frame, [lambda r: r.requests.append(r.requests[0])]),
+    (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "b")]),
+    (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
+    (checks.times_are_those_of_arrival, [lambda r: delay_last(r, 0.2)]),
+    (
+        checks.polls_go_on_without_a_quorum,
+        [lambda r: fail(r, "kill", "ab", 3, 1), lambda r: poll(r, None)],
+    ),
+    (checks.a_healthy_cell_serves, [lambda r: drop(r, 0, 2)]),
+    (checks.the_others_write_on, [lambda r: outage(r, "pause", "a", 0.2)]),
+    (checks.the_others_write_on, [lambda r: outage(r, "kill", "a", 0.2)]),
+    (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "b", 0.2)]),
+    (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "a", 1.2)]),
+    (checks.the_plant_ends_healthy, [lambda r: drop(r, 40, 110)]),
+]
+
+
+def findings(check: Callable[[Trace], checks.Findings], *changes: Spoiler) -> list[str]:
+    record = sound_record()
+    for each in changes:
+        each(record)
+    return list(check(Trace(record)))
 
 
 class EachCheck(unittest.TestCase):
     def test_passes_a_sound_record(self) -> None:
         for check in checks.CHECKS:
             with self.subTest(check.__name__):
-                self.assertEqual(list(check(Trace(sound_record()))), [])
+                self.assertEqual(findings(check), [])
 
     def test_fails_a_spoiled_record(self) -> None:
         self.assertEqual({check for check, _ in SPOILERS}, set(checks.CHECKS))
-        for number, (check, spoil) in enumerate(SPOILERS):
+        for number, (check, changes) in enumerate(SPOILERS):
             with self.subTest(check.__name__, number=number):
-                record = sound_record()
-                spoil(record)
-                self.assertTrue(list(check(Trace(record))))
+                self.assertTrue(findings(check, *changes))
 
-    def test_an_exception_moves_only_to_an_older_open_write(self) -> None:
-        base = Request(0, "write", 1, "repeat-id", "oven", "a", 9, 1, 0, b"", True)
-        old, new = (replace(base, time=n, pdu=wire.plain_write(1, n)) for n in (1, 2))
-        refusal = wire.exception(new.pdu, wire.NO_PATH)
-        self.assertTrue(attribute(refusal, 3, [old, new]))
-        self.assertFalse(attribute(new.pdu, 4, [new]))
-        self.assertTrue(attribute(new.pdu, 4, [old, new]))
-        self.assertEqual((old.answer, new.answer), (refusal, new.pdu))
+    def test_a_controller_that_a_cut_off_leader_was_writing_to_may_wait(self) -> None:
+        check = checks.the_others_write_on
+        self.assertEqual(findings(check, lambda r: outage(r, "cut-all", "a", 1.06)), [])
 
-    def test_an_exception_cannot_hide_behind_a_write_that_was_passed_over(self) -> None:
-        base = Request(0, "write", 1, "repeat-id", "oven", "a", 9, 1, 0, b"", True)
-        same_id = [replace(base, time=n, pdu=wire.plain_write(1, n)) for n in (1, 2, 3)]
-        stale, answered, new = same_id
-        attribute(answered.pdu, 2.5, same_id)
-        attribute(wire.exception(new.pdu, wire.NO_PATH), 3.5, same_id)
-        attribute(new.pdu, 4, same_id)
-        self.assertTrue(new.refused)
-        record = sound_record()
-        record.requests.append(stale)
-        tell_of_drops(record)
-        self.assertTrue(list(checks.answers_are_the_controllers_own(Trace(record))))
-
-    def test_a_moved_exception_must_be_true_of_the_older_write(self) -> None:
-        for has_arrived in (False, True):
-            record = sound_record()
-            old, new = record.requests[:2]
-            old.answer = new.answer = None
-            attribute(wire.exception(new.pdu, wire.NO_PATH), 0.701, [old, new])
-            attribute(wire.write_answer(new.pdu), 0.704, [old, new])
-            if not has_arrived:
-                del record.receipts[0]
-            self.assertEqual(any(service.refusals_are_true(Trace(record))), has_arrived)
-
-    def test_a_distant_write_may_use_its_whole_time(self) -> None:
-        record = sound_record()
-        far_away(record, way=0.02)
-        timing = checks.on_time_or_never, checks.time_is_left_for_the_way
-        for check in (*timing, checks.the_round_trip_is_real):
-            self.assertEqual(list(check(Trace(record))), [])
-
-    def test_a_repeat_may_be_linked_where_the_promises_allow(self) -> None:
-        refusal = wire.exception(wire.tagged_write(1, 1), wire.NO_PATH)
-        changes = ("connection", 7), ("answer", None), ("answer", refusal), ("answered", 0.655)
-        for name, value in changes:
-            with self.subTest(name, value=value):
-                record = sound_record()
-                marked_repeat_in_a_cut(record)
-                setattr(record.requests[0], name, value)
-                self.assertEqual(list(checks.a_repeat_on_its_connection_is_new(Trace(record))), [])
-
-    def test_idle_stations_are_no_outage(self) -> None:
-        record = sound_record()
-        stall_in_a_followers_pause(record)
-        del record.requests[1]
-        self.assertEqual(list(service.the_others_write_on(Trace(record))), [])
+    def test_a_resend_after_the_leaders_own_crash_may_be_carried_out(self) -> None:
+        check = checks.a_resend_after_a_crash_is_not_carried_out
+        self.assertEqual(findings(check, lambda r: resend_after_a_kill(r, "a")), [])

@@ -1,22 +1,23 @@
-"""One cell's stations. They record what they send, what comes back, and who hangs up."""
+"""One cell's stations. They record what they send and what comes back."""
 
 import heapq
 import random
 import selectors
 import socket
-import struct
 import time
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import TextIO
 
 from . import wire
-from .layout import HELD_BACK_EVERY, SLUGGISH, Controller, Plant
+from .layout import Controller, Plant
 
 RESEND_AFTER = 0.12
 RESENDS = 3
 # How a station resends: with the same id, with a new id, or with the same id through another node.
 RESENDERS = ("same-id", "new-id", "other-node")
+# How a station that connects for each command ends its connection.
+SCRIPTS = ("closes", "half-closes")
 
 # A station's behaviour is a generator, which yields the seconds until it wants to go on.
 Behaviour = Iterator[float]
@@ -38,7 +39,6 @@ class Station:
 
     def connect(self) -> None:
         sock = socket.socket()
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self.reader = wire.Reader(sock)
         self.retry_at = time.time() + 0.05
         sock.connect_ex((self.floor.addresses[self.node], self.controller.port))
@@ -70,15 +70,14 @@ class Station:
         try:
             when, frames = self.reader.read()
         except OSError:
-            self.note("hangup")
             self.close()
             return
         for frame in frames:
             self.note("answer", frame.transaction, frame.pdu.hex(), frame.unit, when=when)
             self.answered = frame.transaction
 
-    def await_answer(self, seconds: float = RESEND_AFTER) -> Behaviour:
-        give_up = time.time() + seconds
+    def await_answer(self) -> Behaviour:
+        give_up = time.time() + RESEND_AFTER
         while self.answered != self.transaction and time.time() < give_up:
             yield 0.005
 
@@ -95,7 +94,7 @@ class Station:
                     self.send("poll", wire.poll(self.number, self.transaction))
             yield random.uniform(0, 2) * 7 / 6 / rate
 
-    def resend(self, busy: bool = False) -> Behaviour:
+    def resend(self) -> Behaviour:
         """One request at a time: a write, again while it's unanswered, and then a poll."""
         nodes, home = list(self.floor.addresses), self.node
         for serial in range(1, 2**32):
@@ -104,7 +103,7 @@ class Station:
                     self.close()
                     self.node = nodes[(nodes.index(self.node) + 1) % len(nodes)]
                     self.connect()
-                    yield random.uniform(0.01, 0.12)
+                    yield random.uniform(0.01, 0.04)
                 same_id = attempt > 0 and self.style != "new-id"
                 self.send("write", wire.tagged_write(self.number, serial), same_id)
                 yield from self.await_answer()
@@ -112,32 +111,29 @@ class Station:
                     break
             self.send("poll", wire.poll(self.number, self.transaction))
             yield from self.await_answer()
-            # Busy stations drift home, or they would all end up on the node that fails least.
-            if busy and self.node != home and random.random() < 0.05:
+            # Stations drift home, or they would all end up on the node that fails least.
+            if self.node != home and random.random() < 0.05:
                 self.close()
                 self.node = home
                 self.connect()
                 yield 0.02
-            yield random.uniform(0.005, 0.03) if busy else random.uniform(0.05, 0.3)
+            yield random.uniform(0.005, 0.03)
 
-    def return_later(self) -> Behaviour:
-        """Hangs up while its answer is held back, and resends late enough to span a restart."""
-        for serial in range(HELD_BACK_EVERY, 2**32, HELD_BACK_EVERY):
-            pdu = wire.tagged_write(self.number, serial)
-            # The polls show the gate that this connection's ids advance.
-            for _ in range(2):
-                self.send("poll", wire.poll(self.number, self.transaction))
-                yield from self.await_answer(0.3)
-            self.send("write", pdu)
-            yield 0.07
-            give_up = time.time() + 8
-            while self.answered != self.transaction and time.time() < give_up:
-                self.close()
-                yield random.uniform(0.4, 1.2)
-                self.connect()
-                yield 0.05
-                self.send("write", pdu, same_id=True)
-                yield from self.await_answer(0.5)
+    def script(self) -> Behaviour:
+        """Connects, reads with id 1, writes with id 2 and hangs up. It means each write twice."""
+        for value in range(2**32):
+            self.connect()
+            self.transaction = 0
+            yield 0.02
+            self.send("poll", wire.poll(self.number, 0))
+            yield from self.await_answer()
+            self.send("write", wire.plain_write(self.number, value // 2))
+            if self.reader and self.style == "half-closes":
+                with suppress(OSError):
+                    self.reader.sock.shutdown(socket.SHUT_WR)
+                yield from self.await_answer()
+            self.close()
+            yield 0.1
 
     def repeat(self) -> Behaviour:
         """Means each write three times over, but moves on once one goes unanswered."""
@@ -159,29 +155,24 @@ class Station:
 
 
 class Floor:
-    def __init__(self, plant: Plant, cell: str, rate: float, busy: int, record: TextIO) -> None:
+    def __init__(self, plant: Plant, cell: str, rate: float, record: TextIO) -> None:
         self.record = record
         self.selector = selectors.DefaultSelector()
         self.addresses = {name: socket.gethostbyname(host) for name, host in plant.hosts.items()}
         self.stations: list[Station] = []
         self.behaviours: list[Behaviour] = []
-        prompt = [c for c in plant.cells[cell] if c.name != SLUGGISH]
+        controllers = plant.cells[cell]
         for place, node in enumerate(plant.hosts):
-            for controller in prompt:
-                each = rate / len(prompt) / len(plant.hosts)
+            for controller in controllers:
+                each = rate / len(controllers) / len(plant.hosts)
                 self.behaviours.append(Station(self, "pipeline", node, controller).pipeline(each))
             for style in RESENDERS:
-                self.behaviours.append(Station(self, style, node, prompt[place]).resend())
-            for number in range(busy):
-                station = Station(self, "other-node", node, prompt[number % len(prompt)])
-                self.behaviours.append(station.resend(busy=True))
+                self.behaviours.append(Station(self, style, node, controllers[place]).resend())
+            for style in SCRIPTS:
+                self.behaviours.append(Station(self, style, node, controllers[place]).script())
             for style in ("repeat", "repeat-id"):
-                self.behaviours.append(Station(self, style, node, prompt[place]).repeat())
-            self.behaviours.append(Station(self, "babble", node, prompt[place]).babble())
-            sluggish = Station(self, RESENDERS[place], node, plant.cells[cell][-1])
-            self.behaviours.append(sluggish.resend())
-            patient = Station(self, "patient", node, plant.cells[cell][-1])
-            self.behaviours.append(patient.return_later())
+                self.behaviours.append(Station(self, style, node, controllers[place]).repeat())
+            self.behaviours.append(Station(self, "babble", node, controllers[place]).babble())
 
     def run(self, start: float, until: float) -> None:
         due = [(start + random.random() / 10, n) for n in range(len(self.behaviours))]

@@ -1,10 +1,12 @@
 """Follows each write from its station, through the log, to its controller."""
 
+import json
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import combinations, pairwise, product
 
+from .layout import Fault
 from .record import Logged, Receipt, Record, Request
 
 # Faults that others cause are known only by their place in the schedule, to within this time.
@@ -43,8 +45,16 @@ class Trace:
             self.logged[journey.logged.unit, journey.logged.pdu].append(journey)
         for key, journeys in self.logged.items():
             pair(journeys, self.received.get(key, []))
+        self.changes = [event for event in record.events if event["event"] in ("up", "down")]
         self.lead = self.clock_leads()
-        self.recent_lead = self.recent_clock_leads()
+        lines = (line for line in next(iter(record.raw.values())) if '"term"' in line)
+        terms = (line for line in map(json.loads, lines) if line["kind"] == "term")
+        # A term's record ends with its leader's name, which is one letter.
+        self.terms = [(term["index"], chr(bytes.fromhex(term["body"])[-1])) for term in terms]
+
+    def leader_of(self, logged: Logged) -> str:
+        """The node that appended a record."""
+        return max((term for term in self.terms if term[0] < logged.index), default=(0, ""))[1]
 
     def request_of(self, logged: Logged) -> Request | None:
         wanted = (logged.port, logged.transaction, logged.controller)
@@ -52,16 +62,8 @@ class Trace:
         fitting = [r for r in same if (r.port, r.transaction, r.controller) == wanted]
         return min(fitting, key=lambda request: abs(request.time - logged.time), default=None)
 
-    def clock_leads(self) -> dict[str, float]:
-        """For each node, the usual time from a send on our clock to its arrival on the node's."""
-        differences = defaultdict(list)
-        for journey in self.journeys:
-            if journey.request:
-                differences[journey.request.node].append(journey.logged.time - journey.request.time)
-        return {node: sorted(each)[len(each) // 2] for node, each in differences.items()}
-
-    def recent_clock_leads(self) -> dict[tuple[str, float], float]:
-        """The same for each stretch of the run."""
+    def clock_leads(self) -> dict[tuple[str, float], float]:
+        """The usual time from a send on our clock to its arrival on the node's, for each stretch."""
         differences = defaultdict(list)
         for journey in self.journeys:
             if (request := journey.request) and not self.cut_from_stations(request):
@@ -69,31 +71,27 @@ class Trace:
         return {key: sorted(each)[len(each) // 2] for key, each in differences.items()}
 
     def arrival(self, logged: Logged, request: Request) -> float:
-        """The logged time on our clock, less the usual way in. Of two estimates, the earlier."""
-        lead = self.lead[request.node]
-        lead = max(lead, self.recent_lead.get(stretch(request), lead))
-        return max(logged.time - lead, request.time)
+        """When a request reached its node, on our clock, less the usual way in."""
+        pauses = (outage for outage in self.outages(request.node) if outage[2] == "pause")
+        # A paused node's kernel still receives, whatever its log says later.
+        if any(down < request.time < up for down, up, _ in pauses):
+            return request.time
+        return max(logged.time - self.lead.get(stretch(request), 0), request.time)
 
-    def calm(self, begin: float, end: float | None = None) -> bool:
+    def calm(self, when: float) -> bool:
         """Whether this time is clear of the start, of every fault, and of TCP's back-off."""
-        begin, end = begin - self.record.start, (end or begin) - self.record.start
+        when -= self.record.start
         for fault in self.record.schedule:
             backoff = fault.seconds if fault.kind in ("cut-all", "cut-floor") else 0
             slack = SCHEDULE_SLACK if fault.kind.startswith(("cut", "power", "slow")) else 0
             over = fault.at + fault.seconds + backoff + slack + RECOVERY
-            if fault.at - 3 * MARGIN < end and begin < over:
+            if fault.at - 3 * MARGIN < when < over:
                 return False
-        return begin > 0
-
-    def stops(self, node: str) -> list[tuple[float, float]]:
-        """When the node certainly had no process."""
-        running = ("pause", "cut", "slow")
-        return [(a, b) for a, b, kind in self.outages(node) if not kind.startswith(running)]
+        return when > 0
 
     def outages(self, node: str) -> list[tuple[float, float, str]]:
         """When the node certainly counted for nothing in a quorum, and why."""
-        events = [e for e in self.record.events if e["node"] == node]
-        changes = [e for e in events if e["event"] in ("up", "down")]
+        changes = [e for e in self.changes if e["node"] == node]
         spans = [(a["time"], b["time"], a["kind"]) for a, b in pairwise(changes) if "kind" in a]
         kinds = ("power", "cut-peers", "cut-all", "slow-disk")
         for fault in self.record.schedule:
@@ -102,14 +100,14 @@ class Trace:
                 spans.append((at + SCHEDULE_SLACK, at + fault.seconds, fault.kind))
         return spans
 
-    def cut_from_stations(self, request: Request) -> bool:
-        """Whether a cut, or TCP's back-off after it, may have kept the request from its node."""
-        return any(
-            fault.kind in ("cut-all", "cut-floor")
-            and request.node in fault.nodes
-            and 0 < request.time - self.record.start - fault.at < 2 * fault.seconds + SCHEDULE_SLACK
-            for fault in self.record.schedule
-        )
+    def cut_from_stations(self, request: Request) -> Fault | None:
+        """The cut that, with TCP's back-off after it, may have kept the request from its node."""
+        for fault in self.record.schedule:
+            since = request.time - self.record.start - fault.at
+            is_cut = fault.kind in ("cut-all", "cut-floor") and request.node in fault.nodes
+            if is_cut and 0 < since < 2 * fault.seconds + SCHEDULE_SLACK:
+                return fault
+        return None
 
     def without_quorum(self) -> Iterator[tuple[set[str], float, float]]:
         for one, other in combinations(self.record.raw, 2):

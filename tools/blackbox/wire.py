@@ -90,14 +90,6 @@ def serial_of(pdu: bytes) -> int | None:
     return None if offset is None else int.from_bytes(pdu[offset : offset + 4])
 
 
-def registers(pdu: bytes) -> range:
-    """Those that a write may touch, which for a vendor's function is all of them."""
-    if pdu[0] == VENDOR:
-        return range(65536)
-    start = int.from_bytes(pdu[1:3])
-    return range(start, start + (int.from_bytes(pdu[3:5]) if pdu[0] == WRITE_MANY else 1))
-
-
 def write_answer(pdu: bytes) -> bytes:
     """What a controller answers to a write: now and then an exception."""
     serial = serial_of(pdu)
