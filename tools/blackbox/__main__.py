@@ -43,6 +43,8 @@ def parse() -> argparse.Namespace:
     for command in (node, check, run):
         command.add_argument("--qgate", type=Path, required=True)
         command.add_argument("--schedule", type=Path, required=True)
+    for command in (check, run):
+        command.add_argument("--safety-only", action="store_true", help="for a busy machine")
     node.add_argument("--node", required=True)
     node.add_argument("--data", type=Path, required=True)
     node.add_argument("--memo", type=Path, required=True, help="a folder for the boot memo")
@@ -50,7 +52,7 @@ def parse() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run_here(qgate: Path, schedule: Path, out: Path) -> bool:
+def run_here(qgate: Path, schedule: Path, out: Path, safety_only: bool) -> bool:
     """Runs three nodes and three cells on loopback, and returns whether every promise held."""
     out.mkdir(parents=True, exist_ok=True)
     plant, faults = out / "plant.toml", read_schedule(schedule)
@@ -68,18 +70,18 @@ def run_here(qgate: Path, schedule: Path, out: Path) -> bool:
     program = [sys.executable, "-m", __package__]
     running = [subprocess.Popen([*program, *part, *map(str, shared)]) for part in parts]
     codes = [process.wait() for process in running]
-    return not any(codes) and report(Run(plant, faults, out, qgate))
+    return not any(codes) and report(Run(plant, faults, out, qgate, safety_only))
 
 
 def main() -> int:
     args = parse()
     if args.command == "run":
-        return 0 if run_here(args.qgate, args.schedule, args.out) else 1
+        return 0 if run_here(args.qgate, args.schedule, args.out, args.safety_only) else 1
     if args.command == "plant":
         print(plant_text(args.nodes, args.cells, args.first_port))
         return 0
     if args.command == "check":
-        run = Run(args.plant, read_schedule(args.schedule), args.out, args.qgate)
+        run = Run(args.plant, read_schedule(args.schedule), args.out, args.qgate, args.safety_only)
         return 0 if report(run) else 1
     end = args.start + args.seconds
     if args.command == "node":

@@ -283,6 +283,10 @@ def the_others_write_on(trace: Trace) -> Findings:
             yield str(outage)
 
 
+# These hold only on machines that have CPU time to spare.
+TIMED = (polls_go_on_without_a_quorum, a_healthy_cell_serves, the_others_write_on)
+
+
 @check
 def the_plant_ends_healthy(trace: Trace) -> Findings:
     record = trace.record

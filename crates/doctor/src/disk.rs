@@ -47,8 +47,10 @@ fn measure(data: &Path, deadline: Duration) -> io::Result<Vec<Finding>> {
     Ok(vec![flush, Finding::new(verdict, "disk space", format!("{gib:.1} GiB free{cure}"))])
 }
 
-/// Overwrites a file that has its blocks already, as the write-ahead log does. Sorted.
-fn flush_times(folder: &Path) -> io::Result<Vec<Duration>> {
+/// Times flushes in `folder` for at most two seconds, and returns the times in rising order.
+///
+/// It overwrites a file that has its blocks already, as the write-ahead log does.
+pub fn flush_times(folder: &Path) -> io::Result<Vec<Duration>> {
     let mut file = tempfile::tempfile_in(folder)?;
     file.write_all(&vec![0; FLUSHES * BLOCK.len()])?;
     file.sync_all()?;

@@ -14,6 +14,8 @@ use std::{fmt, io};
 
 use qgate_config::{AccessKeys, Address, Node, Plant, Tls};
 
+pub use self::disk::flush_times;
+
 /// Runs every check for `node`, which keeps its data in `data`. This takes a few seconds.
 pub fn examine(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
     let warning = |detail| Finding::new(Verdict::Warn, "plant file", detail);

@@ -27,6 +27,7 @@ enum Dating {
 impl Inquiry<'_> {
     /// Counts a late write in the worst class that it may belong to.
     pub(super) fn explain_late(&mut self, trace: &Trace, deadline_us: u32) {
+        self.report.late.marked += u64::from(trace.logged.is_some_and(|logged| logged.is_late));
         let waited_us = trace.logged.and_then(|logged| logged.waited_us);
         let Some(waited_us) = waited_us.filter(|&waited_us| waited_us <= deadline_us) else {
             self.report.late.left_late += 1;

@@ -1,6 +1,5 @@
 //! The processes of a plant on this machine: its nodes, controllers and stations.
 
-mod flush;
 mod load;
 mod node;
 mod status;
@@ -58,6 +57,8 @@ pub struct Cluster {
     controllers: Option<Process>,
     flush: Distribution,
     /// These come last, so that they go after the processes.
+    #[cfg(feature = "lab")]
+    pub(crate) disks: Vec<crate::faults::Disk>,
     memos: Option<TempDir>,
     temporary: Option<TempDir>,
     #[cfg(feature = "lab")]
@@ -151,6 +152,8 @@ impl Cluster {
             controller_launcher: Vec::new(),
             controllers: None,
             flush,
+            #[cfg(feature = "lab")]
+            disks: Vec::new(),
             memos,
             temporary: None,
             #[cfg(feature = "lab")]
@@ -165,7 +168,9 @@ impl Cluster {
     /// Measures the disk, then starts the controllers and the nodes.
     pub fn start(&mut self) -> Result<()> {
         if let Some(dir) = self.nodes.first().and_then(|node| node.data.parent()) {
-            self.flush = flush::measure(dir).or_cannot_at("time a flush in", dir)?;
+            for time in qgate_doctor::flush_times(dir).or_cannot_at("time a flush in", dir)? {
+                self.flush.record(time.as_micros().try_into().ok());
+            }
         }
         self.start_controllers()?;
         self.nodes.iter_mut().try_for_each(NodeProcess::start)

@@ -12,14 +12,15 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 
 use super::drive::{Flushes, Order};
 use crate::clock;
+use crate::cluster::Cluster;
 use crate::error::{Context, Error, Result};
-use crate::process;
+use crate::{process, sys};
 
 const MKFS_OPTIONS: &str = "-q -m 0 -N 65536 -J size=16 -E nodiscard,lazy_itable_init=0";
 
-pub(super) struct Disk {
+pub(crate) struct Disk {
     /// Where it is mounted.
-    pub(super) dir: PathBuf,
+    dir: PathBuf,
     drive: Child,
     answers: BufReader<ChildStdout>,
     device: PathBuf,
@@ -27,9 +28,33 @@ pub(super) struct Disk {
     holder: Option<File>,
 }
 
+impl Cluster {
+    /// Moves each node's data to a simulated drive whose flushes take `flush_time`. It needs root.
+    pub fn use_slow_disks(&mut self, flush_time: Duration) -> Result<()> {
+        self.use_simulated_disks()?;
+        self.disks
+            .iter_mut()
+            .try_for_each(|disk| disk.order(Order::Flush(Flushes::Take(flush_time))))
+    }
+
+    /// The disks are mounted only for this thread and what it starts.
+    pub(super) fn use_simulated_disks(&mut self) -> Result<()> {
+        // The drives start outside the mount namespace, which they would otherwise keep alive.
+        for node in &self.nodes {
+            self.disks.push(Disk::create(&self.setup.simulator, node.data.clone())?);
+        }
+        sys::make_mounts_private().or_cannot("make a mount namespace, which needs root")?;
+        for (node, disk) in self.nodes.iter_mut().zip(&self.disks) {
+            disk.mount()?;
+            node.move_data(disk.dir.join("data"));
+        }
+        Ok(())
+    }
+}
+
 impl Disk {
     /// Makes an empty file system, and doesn't mount it.
-    pub(super) fn create(simulator: &Path, dir: PathBuf) -> Result<Self> {
+    fn create(simulator: &Path, dir: PathBuf) -> Result<Self> {
         fs::create_dir_all(&dir).or_cannot_at("create", &dir)?;
         let mut command = Command::new(simulator);
         command.args(["plant", "drive"]).arg(dir.with_added_extension("drive")).process_group(0);
@@ -47,7 +72,7 @@ impl Disk {
         Ok(disk)
     }
 
-    pub(super) fn mount(&self) -> Result<()> {
+    fn mount(&self) -> Result<()> {
         mount(&self.device, &self.dir, "ext4", MountFlags::NOATIME, None)
             .or_cannot_at("mount", &self.device)
     }

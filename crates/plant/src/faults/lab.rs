@@ -4,7 +4,6 @@ use std::fs;
 use std::time::Duration;
 
 use super::archiver::Archiver;
-use super::disk::Disk;
 use super::drive::{Flushes, Order};
 use super::network::Network;
 use super::node_clock::{self, NodeClock, SLEW_PPM_MAX};
@@ -14,7 +13,6 @@ use crate::error::{Context, Result};
 use crate::kind::Kind;
 use crate::report::Fault;
 use crate::spec::Spec;
-use crate::sys;
 
 /// Long enough for a slewed clock to be off by five deadlines.
 const SLEW_BEFORE_PAUSE: Duration = Duration::from_secs(3);
@@ -22,11 +20,9 @@ const SLEW_BEFORE_PAUSE: Duration = Duration::from_secs(3);
 /// A plant in namespaces. They belong to the thread that built it, and end with that thread and
 /// its processes, however the campaign ends.
 pub(super) struct Lab {
-    /// First, so that the nodes are gone before their disks.
-    pub(super) cluster: Cluster,
-    /// One for each node, or none.
+    /// One for each node, or none. First, so that they are gone before the disks.
     pub(super) archivers: Vec<Archiver>,
-    disks: Vec<Disk>,
+    pub(super) cluster: Cluster,
     clocks: Vec<NodeClock>,
 }
 
@@ -45,35 +41,25 @@ pub(super) struct Strike {
 impl Lab {
     /// Moves this thread into new namespaces, and prepares a plant there.
     pub(super) fn build(spec: Spec, setup: Setup, changes_clocks: bool) -> Result<Self> {
-        let cluster = Cluster::in_namespaces(spec, setup)?;
-        let (archivers, disks, clocks) = Default::default();
-        let mut lab = Self { cluster, archivers, disks, clocks };
-        let Cluster { nodes, setup, .. } = &mut lab.cluster;
-        // The drives start outside the mount namespace, which they would otherwise keep alive.
-        for node in &*nodes {
-            lab.disks.push(Disk::create(&setup.simulator, node.data.clone())?);
+        let mut cluster = Cluster::in_namespaces(spec, setup)?;
+        cluster.use_simulated_disks()?;
+        let (mut archivers, mut clocks) = (Vec::new(), Vec::new());
+        if changes_clocks {
+            let library = node_clock::build_library(&cluster.setup.work)?;
+            let install = |node| NodeClock::install(&library, node);
+            clocks = cluster.nodes.iter_mut().map(install).collect::<Result<_>>()?;
         }
-        sys::make_mounts_private().or_cannot("make a mount namespace")?;
-        let library = changes_clocks.then(|| node_clock::build_library(&setup.work)).transpose()?;
-        for (node, disk) in nodes.iter_mut().zip(&lab.disks) {
-            disk.mount()?;
-            node.move_data(disk.dir.join("data"));
-            if let Some(library) = &library {
-                lab.clocks.push(NodeClock::install(library, node)?);
-            }
+        if let Some(archive) = &cluster.setup.archive {
+            let archiver = |node| Archiver::new(&cluster, node, archive);
+            archivers = cluster.nodes.iter().map(archiver).collect::<Result<_>>()?;
         }
-        if let Some(archive) = &lab.cluster.setup.archive {
-            let archivers =
-                lab.cluster.nodes.iter().map(|node| Archiver::new(&lab.cluster, node, archive));
-            lab.archivers = archivers.collect::<Result<_>>()?;
-        }
-        Ok(lab)
+        Ok(Self { cluster, archivers, clocks })
     }
 
     /// Makes a fault, undoes it, and starts the nodes that it ended. `fault` gets its times.
     pub(super) fn strike(&mut self, strike: &Strike, fault: &mut Fault) -> Result<()> {
         if strike.kind == Kind::Rollback {
-            self.disks[strike.victims[0]].order(Order::Mark)?;
+            self.cluster.disks[strike.victims[0]].order(Order::Mark)?;
             clock::sleep(Duration::from_millis(10 + u64::from(strike.variant)))?;
         }
         if strike.kind == Kind::SlewAndPause {
@@ -130,7 +116,7 @@ impl Lab {
             _ => Flushes::Succeed,
         };
         for &victim in strike.victims.iter().filter(|_| flushes != Flushes::Succeed) {
-            self.disks[victim].order(Order::Flush(flushes))?;
+            self.cluster.disks[victim].order(Order::Flush(flushes))?;
         }
         self.network().inflict(strike)?;
         for &victim in &strike.victims {
@@ -142,7 +128,7 @@ impl Lab {
                 Kind::Kill | Kind::Wipe | Kind::Rollback | Kind::PowerLoss | Kind::StallAndKill => {
                     node.crash()
                 }
-                Kind::FullDisk => self.disks[victim].fill()?,
+                Kind::FullDisk => self.cluster.disks[victim].fill()?,
                 Kind::ClockStep => self.clocks[victim].step(strike.step_ns())?,
                 Kind::ClockSlew => self.clocks[victim].slew(strike.slew_ppm())?,
                 _ => {}
@@ -153,7 +139,7 @@ impl Lab {
 
     fn mend(&mut self, strike: &Strike) -> Result<()> {
         for (position, &victim) in strike.victims.iter().enumerate() {
-            let (node, disk) = (&mut self.cluster.nodes[victim], &mut self.disks[victim]);
+            let (node, disk) = (&mut self.cluster.nodes[victim], &mut self.cluster.disks[victim]);
             let archiver = self.archivers.get_mut(victim).into_iter();
             match strike.kind {
                 Kind::Kill | Kind::StallAndKill => node.kill(),
@@ -201,7 +187,7 @@ impl Lab {
 impl Drop for Lab {
     fn drop(&mut self) {
         // A node can't die while its flush hangs.
-        for disk in &mut self.disks {
+        for disk in &mut self.cluster.disks {
             disk.order(Order::Flush(Flushes::Succeed)).ok();
         }
     }

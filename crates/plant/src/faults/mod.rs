@@ -18,6 +18,7 @@ use fastrand::Rng;
 
 pub use self::aim::Aim;
 use self::archiver::Archiver;
+pub(crate) use self::disk::Disk;
 pub use self::drive::serve_drive;
 use self::lab::{Lab, Strike};
 pub(crate) use self::network::Network;

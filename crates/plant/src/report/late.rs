@@ -21,6 +21,8 @@ pub struct LateWrites {
     pub way_out_from_arrival: Distribution,
     /// Left the node late, or at a time that no log has.
     pub left_late: u64,
+    /// Of all three classes, the ones that the log itself marks as late.
+    pub marked: u64,
 }
 
 impl LateWrites {
@@ -31,6 +33,7 @@ impl LateWrites {
         self.way_out_in_gate.merge(&other.way_out_in_gate);
         self.way_out_from_arrival.merge(&other.way_out_from_arrival);
         self.left_late += other.left_late;
+        self.marked += other.marked;
     }
 }
 
@@ -61,6 +64,7 @@ impl fmt::Display for LateWrites {
                 ""
             )?;
         }
-        writeln!(f, "{:13}{left_late} left the node late, or at a time that is not logged", "")
+        writeln!(f, "{:13}{left_late} left the node late, or at a time that is not logged", "")?;
+        writeln!(f, "{:13}{} of them all are marked as late in the log", "", self.marked)
     }
 }

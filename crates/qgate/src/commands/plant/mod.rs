@@ -8,6 +8,7 @@ use std::env;
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use qgate_plant::{Addresses, Cluster, Gate, Hosts, Report, Setup, Spec};
 
@@ -59,6 +60,10 @@ struct Run {
     /// Run the nodes, stations and controllers in network namespaces, as --addresses does. Needs root
     #[arg(long)]
     namespaces: bool,
+    /// Put each node's data on a simulated drive whose flushes take this long. Needs root
+    #[cfg(feature = "lab")]
+    #[arg(long, value_name = "MS")]
+    flush_ms: Option<u64>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -128,9 +133,13 @@ impl Run {
             #[cfg(not(feature = "lab"))]
             true => anyhow::bail!("the packaged program makes no namespaces; install from source"),
         };
+        #[cfg(feature = "lab")]
+        if let Some(ms) = self.flush_ms {
+            cluster.use_slow_disks(Duration::from_millis(ms))?;
+        }
         cluster.start()?;
         cluster.wait_until_ready()?;
-        std::thread::sleep(std::time::Duration::from_secs(self.wait.into()));
+        std::thread::sleep(Duration::from_secs(self.wait.into()));
         let mut load = cluster.start_load()?;
         load.check_logs &= !self.gate.no_logs;
         load.watch(load.end_ns - 100_000_000, |progress| {
