@@ -24,6 +24,9 @@ impl World {
     pub fn finish(mut self) -> History {
         self.loaded = false;
         self.heal();
+        if self.accepts_loss && !self.run_until(ms(400), Self::is_writable) {
+            self.accept_loss();
+        }
         self.env.history.served_at = self.serve().then_some(self.env.now);
         self.env.history.agreed_at = self.run_until(PATIENCE, Self::agrees).then_some(self.env.now);
         for node in NODES {

@@ -9,7 +9,7 @@ use crate::env::{Action, trace};
 use crate::field::Controller;
 use crate::history::Stop;
 use crate::machine::Machine;
-use crate::network::{Link, LinkQuality, Network};
+use crate::network::{Link, LinkQuality, Network, REORDERED_BY_MAX};
 use crate::process::Input;
 use crate::world::World;
 use crate::{NODES, NodeIndex, others};
@@ -102,6 +102,15 @@ pub(crate) enum Interruption {
 }
 
 impl Fault {
+    /// How long after its end its packets may still arrive.
+    fn aftermath(self) -> Duration {
+        match self {
+            Self::Degrade(_) => REORDERED_BY_MAX,
+            Self::Replace(..) => REPLACED_RUNS_FOR,
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Whether it can make one node fall silent to another.
     pub(crate) fn can_silence_a_node(self) -> bool {
         !matches!(
@@ -131,7 +140,7 @@ impl World {
         let until = self.env.now + span;
         // Pauses and stops are recorded when they strike.
         if !matches!(fault, Fault::Pause(..) | Fault::Kill(..) | Fault::PowerCut(..)) {
-            self.env.history.faults.push((fault, self.env.now..until));
+            self.env.history.faults.push((fault, self.env.now..until + fault.aftermath()));
         }
         let stop = |how| Interruption::Stop(how, span);
         match fault {
@@ -205,6 +214,11 @@ impl World {
         }
     }
 
+    /// Has an operator tell each node to go on without what two incomplete disks held.
+    pub fn accept_loss(&mut self) {
+        NODES.into_iter().for_each(|node| self.give_to_machine(node, Input::AcceptLoss));
+    }
+
     /// Copies a node's disk, for [`Fault::RollBack`].
     pub fn back_up(&mut self, node: NodeIndex) {
         let machine = &mut self.machines[node];
@@ -215,8 +229,8 @@ impl World {
     pub fn heal(&mut self) {
         let stalls = self.env.field.controllers.iter().flat_map(|plc| plc.stalled_until);
         self.run_for(stalls.max().unwrap_or_default().saturating_sub(self.env.now));
-        for (_, during) in &mut self.env.history.faults {
-            during.end = during.end.min(self.env.now);
+        for (fault, during) in &mut self.env.history.faults {
+            during.end = during.end.min(self.env.now + fault.aftermath());
         }
         trace!(self.env, "ALL FAULTS END");
         self.env.history.healed_at = self.env.now;

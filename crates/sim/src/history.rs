@@ -138,6 +138,8 @@ pub struct Entry {
 pub struct Process {
     /// The node.
     pub node: NodeIndex,
+    /// When it started.
+    pub started_at: Time,
     /// How it stopped, if it did.
     pub stop: Option<Stop>,
     /// When it stopped.
@@ -146,6 +148,8 @@ pub struct Process {
     pub heap_bytes: Option<u64>,
     /// The most bytes of log that ever waited for a flush to start.
     pub unflushed_bytes_max: usize,
+    /// Whether it skipped over records by installing a peer's history.
+    pub has_installed: bool,
     /// What it had counted for each cell when it stopped, or when the run ended.
     pub counters: Vec<Counters>,
 }

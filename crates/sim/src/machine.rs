@@ -61,7 +61,11 @@ impl Machine {
 
     pub(crate) fn start(&mut self, env: &mut Env) {
         let (node, number) = (self.node, env.history.processes.len());
-        env.history.processes.push(history::Process { node, ..Default::default() });
+        env.history.processes.push(history::Process {
+            node,
+            started_at: env.now,
+            ..Default::default()
+        });
         let mut restored = self.disk.open(&env.cell_ids, &mut env.rng);
         for ((cell, write), progress) in &self.notes {
             restored[env.cell_number(*cell)].notes.push((*write, progress.clone()));

@@ -52,6 +52,8 @@ struct Nemesis {
     world: World,
     rng: Rng,
     lost: Option<Loss>,
+    /// Whether every node has been a full member. Until then, its disk counts as incomplete.
+    has_formed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -90,7 +92,8 @@ const FAMILIES: [Family; 14] = [
 impl Nemesis {
     fn run(settings: Settings, mut rng: Rng) -> World {
         let families = (0..rng.usize(2..=6)).map(|_| pick(&mut rng, &FAMILIES)).collect::<Vec<_>>();
-        let mut nemesis = Self { world: World::new(settings, rng.u64(..)), rng, lost: None };
+        let mut nemesis =
+            Self { world: World::new(settings, rng.u64(..)), rng, lost: None, has_formed: false };
         nemesis.world.set_loaded(true);
         if nemesis.rng.u8(..8) != 0 {
             nemesis.world.run_until(ms(200), World::is_writable);
@@ -104,9 +107,11 @@ impl Nemesis {
         let end = nemesis.world.now() + length;
         while nemesis.world.now() < end {
             let node = nemesis.await_victim(pace);
+            nemesis.has_formed |= NODES.into_iter().all(|node| nemesis.world.is_active(node));
             let span = pick(&mut nemesis.rng, &[ms(10), ms(60), pace * 2]);
             let span = between(&mut nemesis.rng, us(500), span);
             pick(&mut nemesis.rng, &families)(&mut nemesis, node, span);
+            nemesis.world.accepts_loss |= nemesis.lost.is_some() && !nemesis.has_formed;
         }
         nemesis.world.run_for(between(&mut nemesis.rng, us(1), ms(100)));
         nemesis.world
@@ -258,9 +263,6 @@ impl Nemesis {
     }
 
     fn stall_link(&mut self, node: NodeIndex, span: Duration) {
-        if !cfg!(feature = "new-rules") {
-            return;
-        }
         let settings = &self.world.env.settings;
         let plc = self.rng.usize(..settings.controllers());
         let long = between(&mut self.rng, ms(50), settings.transit_max * 6 / 5);

@@ -9,6 +9,9 @@ use crate::clock::{Time, between, ms};
 use crate::env::{Action, Env};
 use crate::field::Caller;
 
+/// How late a packet can be that arrives out of order.
+pub(crate) const REORDERED_BY_MAX: Duration = ms(300);
+
 /// How the links treat packets.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkQuality {
@@ -18,7 +21,7 @@ pub struct LinkQuality {
     pub loss: f64,
     /// The share that arrive twice.
     pub repeats: f64,
-    /// The share that arrive out of order, up to 300 ms late.
+    /// The share that arrive out of order.
     pub reordered: f64,
     /// The share that are altered, which only a faulty peer can do.
     pub garbled: f64,
@@ -99,7 +102,8 @@ impl Env {
             garble(&mut bytes, &mut self.rng);
         }
         let held_until = self.network.held_until(from.node, to);
-        let late_at = held_until.max(self.now + between(&mut self.rng, links.latency, ms(300)));
+        let late_at =
+            held_until.max(self.now + between(&mut self.rng, links.latency, REORDERED_BY_MAX));
         if self.chance(links.reordered) {
             return self.at(late_at, Action::Packet { from, to, bytes });
         }

@@ -67,6 +67,7 @@ pub(crate) enum Input {
     Sealed { cell: CellId, len: u64 },
     Installed { cell: CellId, summary: Summary },
     Declare { lost: NodeIndex },
+    AcceptLoss,
     Leave,
     Reload { without: Option<usize> },
 }
@@ -261,6 +262,12 @@ impl Process {
                 for &cell in &env.cell_ids {
                     let result = self.engine.declare_lost(now, cell, NODE_NAMES[lost], false);
                     trace!(env, "{name} is told that {} is lost: {result:?}", NODE_NAMES[lost]);
+                }
+            }
+            Input::AcceptLoss => {
+                for &cell in &env.cell_ids {
+                    let result = self.engine.accept_loss(now, cell);
+                    trace!(env, "{name} is told to accept a loss: {result:?}");
                 }
             }
             Input::Leave => {

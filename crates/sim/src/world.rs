@@ -24,6 +24,8 @@ pub struct World {
     pub(crate) loaded: bool,
     /// The one node that a replaced machine talks to. Otherwise chance decides for each packet.
     pub(crate) replaced_peer: Option<NodeIndex>,
+    /// Whether an operator will accept a loss of records, should a cell ask for that at the end.
+    pub(crate) accepts_loss: bool,
     outage_since: Option<Time>,
 }
 
@@ -32,8 +34,14 @@ impl World {
     pub fn new(settings: Settings, seed: u64) -> Self {
         let mut env = Env::new(settings, Rng::with_seed(seed));
         let machines = NODES.map(|node| Machine::new(node, &mut env)).into();
-        let mut world =
-            Self { env, machines, loaded: false, replaced_peer: None, outage_since: None };
+        let mut world = Self {
+            env,
+            machines,
+            loaded: false,
+            replaced_peer: None,
+            accepts_loss: false,
+            outage_since: None,
+        };
         NODES.into_iter().for_each(|node| world.start(node));
         (0..world.env.stations.len()).for_each(|station| world.schedule_burst(station));
         world
@@ -264,6 +272,7 @@ impl World {
         }
         let theirs = self.machines[from].disk.history(cell).to_vec();
         if let Some(summary) = self.machines[host].disk.install(cell, &theirs) {
+            self.env.history.processes[process].has_installed = true;
             self.give_to_machine(host, Input::Installed { cell, summary });
         }
     }

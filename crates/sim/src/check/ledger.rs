@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use qgate_cell::Reply;
 use qgate_chain::{Hash, Outcome, Record, WriteRef};
 
 use super::evidence::Logged;
@@ -115,8 +116,8 @@ pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
-/// A node's counters die with it, so they may fall short of the truth after a crash. They never
-/// exceed it.
+/// Counters never exceed the truth. They fall short of it only if a node stopped, or if it never
+/// learned a write's end because that is in doubt or in history that it skipped over.
 pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     let counters = || history.processes.iter().flat_map(|process| &process.counters);
@@ -132,11 +133,16 @@ pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
     }
     let doubts = evidence.writes.values().filter(|it| it.outcomes.contains(&Outcome::InDoubt));
     let doubts = doubts.count() as u64;
+    let is_skipped = |write: &&Request| {
+        history.processes[write.process].has_installed
+            && matches!(write.replies[..], [(_, Reply::Silence)])
+    };
+    let skipped = history.requests.iter().filter(is_skipped).count() as u64;
     let is_exact = history.processes.iter().all(|process| process.stop.is_none());
     for (name, counted, truth, unsure) in [
         ("forwarded writes", counters().map(|it| it.forwarded).sum(), forwarded, doubts),
-        ("resends", counters().map(|it| it.resends).sum(), resends, 0),
-        ("drops", drops, dropped, doubts),
+        ("resends", counters().map(|it| it.resends).sum(), resends, skipped),
+        ("drops", drops, dropped, doubts + skipped),
         ("doubts", counters().map(|it| it.in_doubt).sum(), doubts, 0),
     ] {
         let least = if is_exact { truth.saturating_sub(unsure) } else { 0 };

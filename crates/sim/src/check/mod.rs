@@ -132,12 +132,7 @@ impl Promise {
 
 /// Checks every promise, and returns the first that is broken.
 pub fn all(history: &History) -> Result<(), Violation> {
-    // The engine has yet to follow these rules.
-    let pending = [Promise::CountedOnce, Promise::OnlyResendsAbsorbed, Promise::ResendsRunOnce];
-    let promises = Promise::ALL
-        .into_iter()
-        .filter(|promise| cfg!(feature = "new-rules") || !pending.contains(promise));
-    several(history, &promises.collect::<Vec<_>>())
+    several(history, &Promise::ALL)
 }
 
 /// Checks the promises that more waiting could still fulfil.

@@ -9,7 +9,9 @@ use qgate_chain::{Answer, Outcome};
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
+use crate::fault::Fault;
 use crate::history::{History, Request};
+use crate::{NodeIndex, others};
 
 /// A write is remembered for this long, give or take the clocks' drift.
 const WINDOW: Duration = ms(10_000);
@@ -63,13 +65,26 @@ pub(super) fn resends_run_once(evidence: &Evidence<'_>) -> Finding {
             && sent.replies.is_empty()
             && stopped.is_some_and(|stopped| stopped + NOTICE < request.arrived)
             && request.arrived < sent.arrived + WINDOW.mul_f64(0.9)
-            && request.earlier == 0;
+            && request.earlier == 0
+            && is_loss_known(history, sent, request);
         ensure!(
             !is_resend || again.delivery.is_none() || !was_answered_before(first, again),
             "request {number} resent request {original}, and was carried out too"
         );
     }
     Ok(())
+}
+
+/// Whether one peer ran from before `first` until `again`, with links over which to hear of the
+/// first and to tell of it. Only the peers' memory holds how far a lost node had got.
+fn is_loss_known(history: &History, first: &Request, again: &Request) -> bool {
+    let span = first.arrived.saturating_sub(NOTICE)..again.arrived + history.deadline;
+    let is_stop_of = |fault, which: Option<NodeIndex>| matches!(fault, Fault::Kill(node, _) | Fault::PowerCut(node, _) if which.is_none_or(|it| it == node));
+    let faults = || history.faults_in(span.clone()).map(|(fault, _)| fault);
+    let has_links = faults().all(|fault| is_stop_of(fault, None) || !fault.can_silence_a_node());
+    let had_started = history.processes[first.process].started_at <= span.start;
+    let ran_on = |&peer: &NodeIndex| !faults().any(|fault| is_stop_of(fault, Some(peer)));
+    has_links && had_started && others(history.processes[first.process].node).iter().any(ran_on)
 }
 
 fn key(request: &Request) -> Key<'_> {

@@ -42,24 +42,26 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
-/// A write takes effect when it arrives, and a poll when the read that answered it does.
+/// A write takes effect when it arrives, and a poll when the read that answered it does. Polls go
+/// on beside a write that lies in a stall, once it's too late for that write to leave its node.
 pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
-    let polls = answered_polls(evidence);
+    let (history, polls) = (evidence.history, answered_polls(evidence));
     let mut newest = HashMap::new();
-    for (number, request) in evidence.history.requests.iter().enumerate() {
+    for (number, request) in history.requests.iter().enumerate() {
         let written = evidence.write_of(number).filter(|logged| !evidence.defeats_order(logged));
         let written = written.and_then(|logged| logged.delivery);
         let read = request.answer().and_then(|answer| polls.get(answer).copied());
-        let Some((place, _)) = written.or(read) else { continue };
+        let Some((place, got)) = written.or(read) else { continue };
         // Two reads in either order show a station nothing that it could object to.
-        let (after_write, after_any) =
-            newest.entry(request.ticket.connection).or_insert((None, None));
-        let bound = if request.is_write { *after_any } else { *after_write };
-        let passed = bound.filter(|&(before, _)| before > place).map(|(_, earlier)| earlier);
+        let (for_polls, for_writes) = newest.entry(request.connection()).or_insert((None, None));
+        let bound = if request.is_write { *for_writes } else { *for_polls };
+        let passed = bound.filter(|&(before, _)| before > (got.arrived, place)).map(|it| it.1);
         ensure!(passed.is_none(), "request {number} took effect before request {passed:?}");
-        *after_any = Some((place, number)).max(*after_any);
+        *for_writes = Some(((got.arrived, place), number)).max(*for_writes);
         if request.is_write {
-            *after_write = *after_any;
+            let expired = request.arrived + history.deadline * 4 / 5;
+            let over_at = if got.stalled { got.arrived.min(expired) } else { got.arrived };
+            *for_polls = Some(((over_at, place), number)).max(*for_polls);
         }
     }
     Ok(())

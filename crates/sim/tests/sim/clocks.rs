@@ -1,6 +1,5 @@
 //! Deadlines while a time daemon is at work.
 
-use qgate_sim::check::Promise;
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
 use crate::{A, B, C, plant};
@@ -16,14 +15,12 @@ fn pause_after_slew(raw_clock: bool, ppm: i64) -> History {
     world.finish()
 }
 
+/// The node reads a clock that nothing slews, but a hypervisor can bend even that one.
 #[test]
 fn slewed_clock_makes_no_write_late() {
-    for ppm in [-83_333, 83_333] {
-        qgate_sim::check::all(&pause_after_slew(true, ppm)).unwrap();
+    for raw_clock in [true, false] {
+        for ppm in [-83_333, 83_333] {
+            qgate_sim::check::all(&pause_after_slew(raw_clock, ppm)).unwrap();
+        }
     }
-}
-
-#[test]
-fn on_a_clock_that_is_slewed_a_write_is_late() {
-    assert!(Promise::NeverLate.check(&pause_after_slew(false, 83_333)).is_err());
 }

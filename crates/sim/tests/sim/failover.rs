@@ -1,80 +1,110 @@
 //! What a fault costs the stations on the other two nodes, in a hall's flood.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use qgate_sim::{Fault, History, Load, Moment, NODES, Settings, World, ms, us};
+use qgate_chain::Record;
+use qgate_sim::{Fault, History, Load, Moment, NODES, Settings, Time, World, ms, us};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, plant, write};
+use crate::{
+    A, B, C, FOR_GOOD, deliveries, forwards, on_loopback, on_one_cell, on_one_loopback_cell,
+    passes, plant, write,
+};
 
 /// Ten milliseconds' worth of the writes that two nodes' stations send to a third of a hall.
 const LOSS_MAX: usize = 36;
 
 /// 42 cells with 16,600 writes and 66,400 polls a second.
-fn hall_in_flood(seed: u64) -> World {
-    let usual = Settings::default();
+fn hall_in_flood(usual: Settings) -> World {
     let load = Load { gap: us(6_072), polls: 0.8, ..usual.load };
-    let mut world = plant(Settings { cells: 42, controllers_per_cell: 4, load, ..usual }, seed);
+    let mut world = plant(Settings { cells: 42, controllers_per_cell: 4, load, ..usual }, 1);
     world.set_loaded(true);
     world.run_for(ms(30));
     world
 }
 
-/// The writes that never reached their controller, by cell, of stations that weren't on `node`.
+/// The writes that never reached their controller, of stations that weren't on `node`.
 fn losses(history: &History, node: usize) -> Vec<usize> {
     let arrived: HashSet<_> =
         history.deliveries.iter().map(|got| (got.controller, &got.pdu)).collect();
-    let writes = history.requests.iter().filter(|request| request.is_write);
+    let writes = history.requests.iter().enumerate().filter(|(_, request)| request.is_write);
     writes
-        .filter(|write| history.processes[write.process].node != node)
-        .filter(|write| !arrived.contains(&(write.controller, &write.pdu)))
-        .map(|write| write.controller * history.cells.len() / controllers(history))
+        .filter(|(_, write)| history.processes[write.process].node != node)
+        .filter(|(_, write)| !arrived.contains(&(write.controller, &write.pdu)))
+        .map(|(number, _)| number)
         .collect()
 }
 
-fn controllers(history: &History) -> usize {
-    history.requests.iter().map(|request| request.controller + 1).max().unwrap()
+/// The controllers with a write that had no outcome in the chain when a new term began.
+fn held_controllers(history: &History, since: Time) -> HashSet<usize> {
+    let requests: HashMap<_, _> = history.requests.iter().map(|it| (it.source, it)).collect();
+    let mut held = HashSet::new();
+    for cell in &history.cells {
+        let mut open = HashMap::new();
+        for (index, entry) in (0..).zip(cell.chain()) {
+            match Record::decode(&entry.body).unwrap() {
+                Record::Write(write) => _ = open.insert(index, requests[&write.station]),
+                Record::Outcomes(list) => list.for_each(|(of, _)| _ = open.remove(&of)),
+                Record::Term { .. } => {
+                    held.extend(open.values().filter(|it| it.sent < since).map(|it| it.controller));
+                }
+                _ => {}
+            }
+        }
+    }
+    held
 }
 
-/// Node A leads a third of the cells, and follows in the rest.
-fn suffer(fault: Fault) -> (usize, usize) {
-    let mut world = hall_in_flood(1);
+/// Node A leads a third of the cells, and follows in the rest. Returns the history, with the writes
+/// that were lost where it led. None may be lost elsewhere.
+fn suffer(settings: Settings, fault: Fault) -> (History, Vec<usize>) {
+    let mut world = hall_in_flood(settings);
     world.inject(fault, ms(300));
     world.run_for(ms(400));
-    let lost = losses(&passes(world), A);
-    let where_it_led = lost.iter().filter(|&cell| cell % 3 == A).count();
-    println!("{fault:?} lost {where_it_led} writes");
-    (where_it_led, lost.len() - where_it_led)
+    let history = passes(world);
+    let lost = losses(&history, A);
+    println!("{fault:?} lost {} writes", lost.len());
+    assert!(lost.iter().all(|&write| history.cell_of(write) % 3 == A), "a follower lost writes");
+    (history, lost)
 }
 
-fn costs_under_ten_milliseconds(fault: Fault) {
-    let (as_leader, as_follower) = suffer(fault);
-    assert!(as_leader <= LOSS_MAX, "{as_leader} writes were lost");
-    assert_eq!(as_follower, 0, "a follower's fault lost writes");
+fn costs_under_ten_milliseconds(settings: Settings, fault: Fault) {
+    let (_, lost) = suffer(settings, fault);
+    assert!(lost.len() <= LOSS_MAX, "{} writes were lost", lost.len());
+}
+
+/// Nothing shows that the machine hasn't merely stalled, so a write in flight may yet arrive.
+fn shuts_only_controllers_with_a_write_in_flight(fault: Fault) {
+    costs_under_ten_milliseconds(on_loopback(), fault);
+    let (history, mut lost) = suffer(Settings::default(), fault);
+    let held = held_controllers(&history, history.faults[0].1.start);
+    assert!(held.len() <= 42 * 4 / 3 / 2, "{} controllers were held", held.len());
+    lost.retain(|&write| !held.contains(&history.requests[write].controller));
+    assert!(lost.len() <= LOSS_MAX, "{} writes to other controllers were lost", lost.len());
 }
 
 #[test]
 fn paused_leader() {
-    costs_under_ten_milliseconds(Fault::Pause(A, Moment::Now));
+    costs_under_ten_milliseconds(Settings::default(), Fault::Pause(A, Moment::Now));
 }
 
 #[test]
 fn killed_leader() {
-    costs_under_ten_milliseconds(Fault::Kill(A, Moment::Now));
+    costs_under_ten_milliseconds(Settings::default(), Fault::Kill(A, Moment::Now));
 }
 
 #[test]
 fn leader_without_power() {
-    costs_under_ten_milliseconds(Fault::PowerCut(A, Moment::Now));
+    shuts_only_controllers_with_a_write_in_flight(Fault::PowerCut(A, Moment::Now));
 }
 
 #[test]
 fn isolated_leader() {
-    costs_under_ten_milliseconds(Fault::Isolate(A));
+    shuts_only_controllers_with_a_write_in_flight(Fault::Isolate(A));
 }
 
 #[test]
 fn stalled_disk_loses_no_write() {
-    assert_eq!(suffer(Fault::StallDisk(A)), (0, 0));
+    assert_eq!(suffer(Settings::default(), Fault::StallDisk(A)).1, [0; 0]);
 }
 
 #[test]
@@ -95,12 +125,26 @@ fn leaders_spread_back_without_losing_a_write() {
     let mut world = plant(Settings { cells: 3, ..Settings::default() }, 0);
     world.inject(Fault::Kill(A, Moment::Now), ms(200));
     world.run_for(ms(100));
+    // The stations connect once all their nodes are up, or the lead would stay where they are.
+    world.run_for(ms(110));
     assert_eq!(world.leader(0), Some(B));
     world.set_loaded(true);
     let spread = |world: &World| (0..3).all(|cell| world.leader(cell) == Some(cell));
     assert!(world.run_until(ms(30_000), spread));
     world.run_for(ms(100));
     assert_eq!(losses(&passes(world), usize::MAX), [0; 0]);
+}
+
+#[test]
+fn lead_follows_the_stations_without_losing_a_write() {
+    on_one_cell(|mut world| {
+        for _ in 0..1_500 {
+            world.write(C, 0);
+            world.run_for(ms(2));
+        }
+        assert_eq!(world.leader(0), Some(C));
+        assert_eq!(losses(&passes(world), usize::MAX), [0; 0]);
+    });
 }
 
 #[test]
@@ -238,7 +282,7 @@ fn old_leader_that_is_still_connected_gives_back_a_devices_only_connection() {
 
 #[test]
 fn read_comes_between_an_unanswered_write_and_the_next_leaders_first() {
-    on_one_cell(|mut world| {
+    on_one_loopback_cell(|mut world| {
         world.inject(Fault::PowerCut(A, Moment::AfterWrite), FOR_GOOD);
         write(&mut world, B);
         assert!(forwards(&mut world, B));
@@ -249,7 +293,7 @@ fn read_comes_between_an_unanswered_write_and_the_next_leaders_first() {
 
 #[test]
 fn lead_returns_to_a_node_whose_way_to_a_controller_has_healed() {
-    on_one_cell(|mut world| {
+    on_one_loopback_cell(|mut world| {
         for _ in 0..6 {
             world.inject(Fault::CutController(world.leader(0).unwrap(), 0), ms(1_500));
             world.inject(Fault::HangUp(0), ms(0));
@@ -280,24 +324,4 @@ fn leader_that_never_commits_does_not_serve_a_poll_after_the_write_that_followed
         world.run_for(ms(200));
         passes(world);
     });
-}
-
-#[test]
-fn write_that_may_be_stuck_on_a_network_that_stalls_is_not_overtaken() {
-    for has_stalled in [false, true] {
-        on_one_cell(|mut world| {
-            if has_stalled {
-                [B, C].into_iter().for_each(|to| world.inject(Fault::HoldLink(A, to), ms(35)));
-                world.run_for(ms(3_000));
-            }
-            assert_eq!(world.leader(0), Some(A));
-            world.inject(Fault::Pause(A, Moment::AfterWrite), FOR_GOOD);
-            write(&mut world, A);
-            world.run_for(ms(100));
-            assert_eq!(forwards(&mut world, B), !has_stalled);
-            world.run_for(ms(50));
-            assert!(forwards(&mut world, B));
-            passes(world);
-        });
-    }
 }

@@ -40,6 +40,16 @@ fn on_one_cell(script: impl Fn(World)) {
     (0..8).for_each(|seed| script(plant(Settings::default(), seed)));
 }
 
+/// A plant whose controllers are on loopback behind the fence, where no packet lies in transit.
+fn on_loopback() -> Settings {
+    Settings { transit_max: Duration::ZERO, ..Settings::default() }
+}
+
+/// Like [`on_one_cell`], in such a plant.
+fn on_one_loopback_cell(script: impl Fn(World)) {
+    (0..8).for_each(|seed| script(plant(on_loopback(), seed)));
+}
+
 /// Ends the run, and demands every promise.
 #[track_caller]
 fn passes(world: World) -> History {

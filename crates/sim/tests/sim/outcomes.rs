@@ -103,7 +103,6 @@ fn long_outage_is_counted_in_bounded_memory() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn each_drop_is_counted_once() {
     let now = Moment::Now;
     let lost_quorum = [Fault::Pause(A, now), Fault::Pause(B, now)];
@@ -118,7 +117,6 @@ fn each_drop_is_counted_once() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn log_of_a_leader_whose_disk_stalls_is_bounded() {
     let usual = Settings::default();
     let load = Load { gap: us(600), polls: 0.0, padding: 248, ..usual.load };

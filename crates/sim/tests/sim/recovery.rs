@@ -1,9 +1,14 @@
 //! Nodes that come back with less than they had.
 
 use qgate_cell::Phase;
+use qgate_chain::{Record, Topic};
+use qgate_sim::check::Promise;
 use qgate_sim::{Fault, Moment, NODES, World, ms};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, write};
+use crate::{
+    A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, on_one_loopback_cell, passes, records,
+    write,
+};
 
 fn phase(world: &World, node: usize) -> Phase {
     world.status(node, 0).unwrap().phase
@@ -109,7 +114,7 @@ fn power_cut_of_all_three_under_load() {
 
 #[test]
 fn empty_node_catches_up_from_sealed_history() {
-    on_one_cell(|mut world| {
+    on_one_loopback_cell(|mut world| {
         world.set_loaded(true);
         world.run_for(ms(3_000));
         world.inject(Fault::Wipe(C), ms(10));
@@ -153,7 +158,6 @@ fn declaring_a_node_lost_is_refused_while_a_survivor_is_empty() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn two_empty_disks_wait_for_an_operator() {
     on_one_cell(|mut world| {
         assert!(forwards(&mut world, A));
@@ -163,6 +167,15 @@ fn two_empty_disks_wait_for_an_operator() {
         [B, C].into_iter().for_each(|node| world.inject(Fault::Wipe(node), ms(10)));
         world.run_for(ms(3_000));
         assert!(NODES.into_iter().all(|node| !forwards(&mut world, node)));
+        assert_eq!(world.status(A, 0).unwrap().incomplete_disks, ["b", "c"]);
+
+        world.accept_loss();
+        let history = world.finish();
+        Promise::Progress.check(&history).unwrap();
+        assert!(Promise::OneChain.check(&history).is_err(), "the second write is gone");
+        let says_so =
+            |(_, record)| matches!(record, Record::Note { topic: Topic::LossAccepted, .. });
+        assert!(records(&history).any(says_so));
     });
 }
 

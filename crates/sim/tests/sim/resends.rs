@@ -31,7 +31,6 @@ fn runs_after_resend(mut world: World, first: usize) -> usize {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn station_that_connects_for_each_command_has_each_carried_out() {
     for parting in [Parting::Closes, Parting::HalfCloses] {
         for node in NODES {
@@ -51,7 +50,6 @@ fn station_that_connects_for_each_command_has_each_carried_out() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn repeat_on_a_healthy_cell_is_a_new_command() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);
@@ -62,7 +60,6 @@ fn repeat_on_a_healthy_cell_is_a_new_command() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn resend_is_carried_out_once_whatever_was_written_since() {
     let now = Moment::Now;
     for loss in
@@ -78,7 +75,6 @@ fn resend_is_carried_out_once_whatever_was_written_since() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn resend_waits_for_an_original_that_is_still_open() {
     on_one_cell(|mut world| {
         world.poll(B, 0);
@@ -93,7 +89,6 @@ fn resend_waits_for_an_original_that_is_still_open() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn resend_is_carried_out_once_across_a_change_of_leader() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);
@@ -106,7 +101,6 @@ fn resend_is_carried_out_once_across_a_change_of_leader() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn only_the_first_repeat_is_a_resend() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);
@@ -119,7 +113,6 @@ fn only_the_first_repeat_is_a_resend() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn repeat_of_a_reported_write_is_a_new_command() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);

@@ -18,7 +18,6 @@ fn write_into(world: &mut World, stall: Fault, span_ms: u64) -> usize {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn no_write_overtakes_one_in_a_stalled_link() {
     for stall in [Fault::StallCable(A), Fault::StallPath(A), Fault::StallSide(0)] {
         for span_ms in [80, 300, 950] {
@@ -32,7 +31,6 @@ fn no_write_overtakes_one_in_a_stalled_link() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn stalled_cable_shuts_only_the_controller_with_a_write_in_flight() {
     on_one_cell(|mut world| {
         write_into(&mut world, Fault::StallCable(A), 900);
@@ -45,7 +43,6 @@ fn stalled_cable_shuts_only_the_controller_with_a_write_in_flight() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn controller_opens_at_once_if_the_silent_leaders_kernel_answers() {
     let after = Moment::AfterWrite;
     for (fault, answers) in [
@@ -65,7 +62,6 @@ fn controller_opens_at_once_if_the_silent_leaders_kernel_answers() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "new-rules"), ignore = "awaits the new rules")]
 fn no_write_follows_an_unanswered_one_until_the_device_has_answered_a_read() {
     // The write times out before its leader stops, or the stall outlasts the successor's timeout.
     for (fault, after) in [(Fault::Shutdown(A), ms(600)), (Fault::Kill(A, Moment::Now), ms(10))] {
