@@ -134,6 +134,8 @@ class Runner:
         return None
 
     def _gate_options(self, gate: str, wrapper: str, folder: Path) -> list[str]:
+        if gate == "direct":
+            return ["--no-gate"]
         if gate != "qgate":
             rival = shlex.join([sys.executable, str(RIVALS), gate])
             return [f"--gate-command=exec {wrapper} {rival} {self.gates[gate]}"]

@@ -1,13 +1,12 @@
 """The loads, and the targets for each. A scenario's docstring is its line in `--help`."""
 
 import os
-import sys
 from collections.abc import Callable
-from pathlib import Path
 
 from . import curves
 from .companions import flooding, metering
 from .runner import Run, Runner
+from .scans import scans
 from .table import GATES, Row, Target, row
 from .watchers import watching
 
@@ -17,7 +16,6 @@ HALL_NORMAL = "--preset hall-flood --writes 2800 --polls 11200"
 PLANT_FLOOD = "--preset plant-flood --polls 0"
 #: Puts all of a cell's stations on one node.
 TOGETHER = "--layout together"
-SLOW_DISK = [sys.executable, str(Path(__file__).parent / "slow_disk.py"), "5000"]
 RELAYS = ["qgate", "haproxy"]
 LOGGING_GATES = ["qgate", "etcd"]
 NONE = Target(0)
@@ -152,8 +150,10 @@ def idle(runner: Runner) -> list[Row]:
 
 
 def slow_disks(runner: Runner) -> list[Row]:
-    """a hall's flood, with 5 ms added to every flush"""
-    runs = runner.alternate("slow-disks", LOGGING_GATES, HALL_FLOOD, SLOW_DISK)
+    """a hall's flood, on simulated drives that flush in 5 ms; needs root"""
+    if os.geteuid() != 0:
+        return [Row("5 ms disks: % lost", {}, NONE)]
+    runs = runner.alternate("slow-disks", LOGGING_GATES, f"{HALL_FLOOD} --flush-ms 5")
     curves.draw(runner.out / "slow-disks.svg", "A hall's flood on disks that flush in 5 ms", runs)
     return [
         row("5 ms disks: % lost", runs, _lost, NONE),
@@ -253,6 +253,7 @@ SCENARIOS: dict[str, Callable[[Runner], list[Row]]] = {
         idle,
         slow_disks,
         slow_controllers,
+        scans,
         recipes,
         hot_cell,
         plant_limit,
