@@ -74,3 +74,5 @@ We expected the longer hold to be rare, and were wrong: a process that pauses lo
 | Black box, outages over its limit of 100 ms in 40 faults | 0, on separate machines | 15 on a starved machine. In the last two checks, 2 and 4, after a pause of 40 ms |
 
 Other changes lie between those columns too. We kept it, and left that check failing: it costs time, and what it prevents is a wrong answer. The fourth option is the one to try next.
+
+That design is gone. [order-across-connections.md](order-across-connections.md) has its successor.

@@ -1,16 +1,59 @@
 # Telling a station's resend from a new command
 
+There have been two designs. [The first](#the-first-design-36dc325) is kept below, because it shows how a mechanism grows one special case at a time.
+
 ## Problem
+The first design tried to read a station's intent from timing, acknowledgements and ids. It grew to about 1,250 lines and eleven documented exceptions,
+and it was wrong in both directions:
+
+- A client that connects, reads with id 1, writes with id 2 and closes, six times over, had **one** write carried out. Closing made the answer look missed,
+  so a healthy cell confirmed five commands that it never sent.
+- The one case that the brief names was carried out twice. A follower dies before answering, another station writes the register, and the first resends.
+  The rule "no later write overlaps it" then sent the old value again, and undid the newer one.
+
+Each of its fixes had been checked by a test that asked whether a resend was *linked*. None asked whether a command was *swallowed* on a healthy cell.
+
+## Options
+| option | verdict |
+| --- | --- |
+| Add a twelfth exception for closing clients | No. The evidence that it needs, whether the program read the answer, doesn't exist on the node |
+| Recognise nothing | Simplest, but a crash would carry a command out twice, which the brief forbids |
+| Recognise only the writes that a lost node hadn't replied to | Chosen. The evidence is a number that the node itself sends, and a healthy cell has nothing to match against |
+
+## Choice
+Each node tells its peers, on packets that it sends anyway, the first of its writes whose reply it hasn't handed to a socket. When it's lost, the peers pick
+its writes from that mark on out of their logs. `gate/resends.rs` has about 300 lines, and a healthy cell keeps nothing for each write.
+
+Three details took thought.
+
+**Who decides.** The leader has the whole log, so we began there. But a resend whose original is still open must wait, and must hold back the frames behind it
+on its connection. On the leader it already has a sequence, and the chain's rule against duplicates needs sequences to rise. Every way around that
+was a special case: parking it under the leader's own id, bouncing it back, or logging it as a dropped write. On the node where it arrives, it simply waits
+before it gets a sequence. The price is that all three nodes need the list.
+
+**A node that has just restarted** is where most resends arrive, since a station knows one address. The first design read 10 s of history back at each start for that.
+Now its peers tell it their list when the session starts, and the first write of a connection waits until the node has a leader, by when the list has come.
+
+**A pipeline of resends** in which the first was dropped and the second answered. If the second were answered from the log, the first would then run after it, and
+the register would end with the older value. So only frames that were answered from the log count as resends, and both run again, in order.
+
+## What it can't know
+If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
+on disk would cost a flush for each batch of replies, so the manual states it as an assumption.
+
+## The first design (36dc325)
+
+### Problem
 pymodbus resends a write after a timeout, with the same id and bytes. Plants also repeat identical writes all day, and some
 clients use one id for everything. Taking a command for a resend fakes a success. Taking a resend for a command carries it
 out twice, and an auditor sees two. Only the station's node knows whether the answer was handed over, and the resend may come
 through another node, to another leader.
 
-## Choice
+### Choice
 Every node keeps its cell's last 2,048 writes, fed from the log, and a list of those whose answers were missed. When in doubt,
 a write is carried out: linking wrongly costs a label, and absorbing wrongly costs a command.
 
-## What we got wrong, and how we knew
+### What we got wrong, and how we knew
 The first version listed a write as missed only when it was dropped, overdue, or its node was lost. The simulator passed it.
 The black-box check, whose stations resend as real ones do, did not.
 
@@ -27,7 +70,7 @@ Two broader fixes were tried and withdrawn, because the simulator's checks refus
 advancing" from its first attempt, and so absorbed more. The other linked every repeat on a new connection, which breaks the rule
 that a repeat of an answered write is a new command.
 
-## Answers lost on the cable
+### Answers lost on the cable
 The third black-box check cut a node from its stations, and 58 writes were carried out twice with no link. `send` had succeeded, so the node
 believed the answers delivered. It now asks the kernel whether they were acknowledged.
 
@@ -37,13 +80,13 @@ reason a reset proves nothing: many clients close that way before their acknowle
 
 A dropped write is never carried out, so it's linked on less evidence. That closed the 34 cases in 20 cuts that had been left open.
 
-## Two more labels
+### Two more labels
 The fourth check ran on saturated machines, where nodes often fall silent for 20 ms. Each such false alarm marked their recent answers as missed,
 and 32 repeats from stations with a fixed id got `retry_of`. If the repeat comes over the same connection to the same process, that node
 wasn't lost, and would have said so itself had the answer been. The check also found the last of several held-back resends unlinked, when it
 arrived 3 ms after the rest and so after the answer. A repeat within 20 ms of a resend, from a station whose ids advance, is now linked.
 
-## Counting the misses
+### Counting the misses
 Each black-box run found one more unlinked resend, and each fix added a special case. The last was five dropped resends in a pause of two nodes.
 We guessed that the new leader didn't yet know the first attempt's outcome, but twelve scripted variants of that story all passed, and 54 such pauses
 of real nodes showed two other cases instead. So we stopped guessing. The simulator knows when each reply left, and we had it count, over 10,000 seeds, the repeats of an
@@ -65,13 +108,13 @@ One ring of attempts is left, in which an answer from the log is an attempt too,
 
 The lookup scans 2,048 four-byte prints, which is 0.5% of a flood's profile. A hash map would charge all three nodes for every write, and not only the leader; we didn't build it.
 
-## The lead comes back
+### The lead comes back
 The fifth black-box check had stations that hang up before a slow answer and resend a second later. Fourteen resends were unlinked. In five, the lead had
 returned to a node that was away when the others heard of the miss. A leader now tells its successor its newest 128 doubts, in the message that already existed.
 Telling every new leader would also cover a failover, but would put searches on the path that must fit in 50 ms. One more was a follower that got a write
 just after it had mourned that write's node. The other eight had over 2,048 writes in between. A ring twice as long would cost a node 8 MiB, and a hot cell would still outrun it.
 
-## Loose ends
+### Loose ends
 The sixth and seventh checks had seven resends unlinked in one way: the leader died with the answer in hand, and took the lead back 2,500 to 5,700 writes
 later. The doubts that it was told name a write by its id, and it no longer had the write, or had skipped it by installing history.
 
@@ -94,9 +137,9 @@ It took three forms, and each was checked by a fresh [black-box run](independent
 
 We stopped there. Carrying the connection in each loose end would close that last case, but needs a new kind of message, and so a new version of the protocol.
 
-## Left
+### Left
 The plainest class of miss is now a checker of the simulator. Its first form failed seed 373996, in which a backlog of 2,107 writes pushed the first
 attempt out of the ring. Any bounded memory has such a case, so we bounded the checker. A separate review by a model found that bound too wide, and the tighter one failed
 seed 460415, where over 4,096 drops filled the list of older attempts. That showed a real fault: a full list refused new entries and kept stale ones. It now
 forgets its oldest, which gives a limit that can be stated and checked.
-[promises.md](../docs/promises.md#a-stations-resend) lists the cases whose label can still be wrong. We didn't trace the last 310.
+The manual listed the cases whose label could still be wrong. We didn't trace the last 310.

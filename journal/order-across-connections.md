@@ -1,0 +1,43 @@
+# Keeping order when a write lies in a stalled link
+
+## Problem
+A write that left its node in time can lie in a switch or a hypervisor, and arrive after the next leader's writes. A script that holds one cable's packets for
+100 to 900 ms put writes out of order in 6 trials of 6, and left the register stale. The log called them `forwarded`, with a short wait.
+
+[The longer hold](deadline-as-lease.md#a-network-that-stalls) had guessed from a peer's past silences whether this one was a stall. It missed every first stall, and made
+each failover on a busy machine five times as costly. A second fault had the same root: a successor knew only of writes *without* an outcome, so it wrote at once to a
+device that had acknowledged a write and never read it.
+
+## Options
+| option | a pause or kill costs | a cut costs | order |
+| --- | --- | --- | --- |
+| Hold until the deadline (before 27f0bb6) | 5 ms | 5 ms | Broken by any stall |
+| Hold longer after recent silences (36dc325) | 5 to 205 ms | the same | Broken in 6 of 6 |
+| Always hold for `transit_max_ms` | 1 s | 1 s | Kept |
+| That, unless the silent node's kernel answers a probe | 5 ms | 1 s | Kept in 6 of 6. Chosen |
+| Prove the old connection dead with a shared source address | 5 ms | 5 ms | Kept through any stall. Also built, for cells that have one |
+
+The probe is a TCP connection attempt, sent once the write has expired. A kernel answers it whether its process is paused or dead, and the answer travels behind
+whatever that machine had already sent. A stalled cable or machine gives none.
+
+In the simulator's hall in a flood, with a fault of 300 ms, the other nodes' stations lose this many writes in the cells that the node led:
+
+| fault | 36dc325 | now |
+| --- | --- | --- |
+| Pause, kill | at most 36 | at most 36 |
+| Cut off | at most 36 | 187 |
+| Power cut | at most 36 | 657 |
+
+A cut costs less than a power cut because the leader comes back and says what became of its writes.
+
+## Details that weren't obvious
+- **`in_doubt` now means "no longer in transit".** Our first plan was to log it at once and hold on it. But the lead returns to a restarted node within 600 ms, and it would
+  have found a fresh doubt and shut the controller again. So a write stays `pending` until its hold ends, and the outcome ends everyone's hold.
+- **A restarted appender needs no probe.** We looked for a way to tell that a live peer was a new process, and every one compared times. The new process knows by itself: its boot memo
+  shows the write as being sent, so it calls it in doubt once it has expired, and that message travels behind the write.
+- **A stall of the controllers' path alone.** The appender knows, since its write went unacknowledged. It tells its peers so, and then the probe doesn't count for that write.
+  Only a stall that begins just as the process stops escapes this.
+- **Who appended a record** isn't in memory after a restart, since the term's first record is sealed. A node remembers instead which peer it saw lead each of the last eight terms.
+- **A record stays in memory until it has an outcome.** Otherwise a write that a device sat on for a second was sealed and freed, and the successor didn't know which controller to hold.
+- **Polls go on.** They wait only until the write has expired, as before. So a poll can pass its own connection's write that lies in a stall (2 of 2,000 seeds). Making it wait
+  needs the relay to name each connection's open writes in every poll. The station hasn't been answered, so it can't assume that the write has happened, and we left it.
