@@ -18,6 +18,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Checks, and unless it's a rehearsal accepts, an operator's word that a peer is gone.
     fn declare_lost(&self, declaration: &Declaration) -> Result<(), BackendError>;
 
+    /// Takes an operator's word that a cell is to go on without what its empty disks held.
+    fn accept_loss(&self, cell: &str) -> Result<(), BackendError>;
+
     /// Answers `GET /audit/ROUTE?QUERY` from the node's data folder. `out` blocks while the client
     /// is slow, and fails once it has gone.
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError>;

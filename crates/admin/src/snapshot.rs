@@ -125,6 +125,8 @@ pub struct ControllerSnapshot {
     pub line: LineState,
     /// This node's path to its machine, which is known without a connection.
     pub path: Path,
+    /// Whether it has just answered a request of this node's.
+    pub answering: bool,
     /// Whether requests have gone out for longer than its timeout, and none was answered.
     pub hung: bool,
     /// What is wrong with it at present and what to do, such as the setting to change.

@@ -24,6 +24,8 @@ pub struct Report {
     pub diagnosis: Option<String>,
     /// How long ago the oldest request since the last answer was sent.
     pub silent_for: Option<Duration>,
+    /// How long ago the last answer came.
+    pub answered_ago: Option<Duration>,
     /// How long attempts to make the write connection have been failing.
     pub failing_for: Option<Duration>,
     /// Connections made.
@@ -110,6 +112,7 @@ pub(crate) struct Health {
     pub(crate) bad_answers: u64,
     /// When the first request since the last answer was sent.
     pub(crate) silent_since: Option<Instant>,
+    pub(crate) answered_at: Option<Instant>,
     /// Why the last attempt to connect failed.
     outage: Option<Trouble>,
     /// What last went wrong on a connection, and when.
@@ -173,7 +176,17 @@ impl Health {
         let Self { connects, timeouts, bad_answers, .. } = *self;
         let silent_for =
             self.silent_since.filter(|_| state != LineState::Idle).map(|it| now.since(it));
-        Report { state, diagnosis, silent_for, failing_for: None, connects, timeouts, bad_answers }
+        let answered_ago = self.answered_at.map(|it| now.since(it));
+        Report {
+            state,
+            diagnosis,
+            silent_for,
+            answered_ago,
+            failing_for: None,
+            connects,
+            timeouts,
+            bad_answers,
+        }
     }
 }
 

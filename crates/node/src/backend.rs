@@ -100,6 +100,11 @@ impl Backend for AdminBackend {
         answer(&owner.ask(|answer| Command::DeclareLost(declaration.clone(), answer)))?
     }
 
+    fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
+        let owner = &self.loops[placement::loop_of(cell, self.loops.len())];
+        answer(&owner.ask(|answer| Command::AcceptLoss(cell.to_owned(), answer)))?
+    }
+
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError> {
         use qgate_audit::Error::{Refused, UnknownCell};
 

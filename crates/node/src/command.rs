@@ -8,6 +8,7 @@ use qgate_admin::{BackendError, CellSnapshot, Declaration, Histogram, PeerSnapsh
 use qgate_cell::Restored;
 use qgate_chain::Topic;
 use qgate_config::Cell;
+use qgate_paths::Paths;
 
 use crate::setup::Setup;
 use crate::stations::Listener;
@@ -28,8 +29,11 @@ pub(crate) enum Command {
     Apply(Plan, Sender<()>),
     /// Put a note in every cell's chain.
     Note(Topic, String),
+    /// What the checks of the paths to the controllers now say.
+    Paths(Arc<Paths>),
     Snapshot(Sender<LoopSnapshot>),
     DeclareLost(Declaration, Sender<Result<(), BackendError>>),
+    AcceptLoss(String, Sender<Result<(), BackendError>>),
     /// Hand over every cell, then stop.
     Leave,
 }
@@ -44,6 +48,8 @@ pub(crate) struct CellPlan {
     pub(crate) cell: Cell,
     /// What the disk holds, if the cell is new to the loop.
     pub(crate) restored: Option<Restored>,
+    /// What the chain must be told about changes to the station rules.
+    pub(crate) rule_notes: Vec<String>,
     /// The sockets for each of the cell's controllers.
     pub(crate) listeners: Vec<Vec<Arc<Listener>>>,
 }

@@ -20,9 +20,10 @@ use crate::clock::{self, StepWatch};
 use crate::command::{CellPlan, Command, LoopHandle, Plan};
 use crate::event_loop::{EventLoop, Surroundings};
 use crate::history::History;
+use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
-use crate::{Error, Options, peer_port, placement, roster};
+use crate::{Error, Options, path_checks, peer_port, placement, roster};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
@@ -43,6 +44,7 @@ pub(crate) struct Supervisor {
     cells: HashSet<CellId>,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
+    _path_checks: qgate_paths::Watch,
 }
 
 struct RunningLoop {
@@ -94,9 +96,10 @@ impl Supervisor {
         let backend = Arc::new(AdminBackend::new(surroundings.clone(), handles.clone(), data));
         let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
 
+        let _path_checks = path_checks::start(surroundings.setup.clone(), handles.clone())?;
         let (listeners, cells) = Default::default();
         let mut supervisor =
-            Self { options, surroundings, loops, listeners, cells, backend, admin };
+            Self { options, surroundings, loops, listeners, cells, backend, admin, _path_checks };
         supervisor.apply(&setup)?;
         supervisor.backend.open();
         let Surroundings { setup: shared, history, fence, .. } = supervisor.surroundings.clone();
@@ -137,6 +140,7 @@ impl Supervisor {
     fn reload(&mut self) -> Result<(), Error> {
         let (old, new) = (self.surroundings.setup.current(), Arc::new(Setup::load(&self.options)?));
         old.check_change(&new)?;
+        room_for_stations(&new, crate::make_room_for_files()?)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
         self.apply(&new)?;
@@ -163,7 +167,8 @@ impl Supervisor {
             setup.roster.save_in(&self.options.data, setup.keys.plant_id())?;
             Ok::<_, Error>(planned)
         };
-        let (plans, listeners) = self.plan(setup).and_then(pin).inspect_err(|_| {
+        let noted = NotedRules::load(&self.options.data);
+        let (plans, listeners) = self.plan(setup, &noted).and_then(pin).inspect_err(|_| {
             HashSet::difference(&wanted, &self.cells).for_each(|&cell| store.release(cell));
         })?;
         self.surroundings.setup.replace(setup.clone());
@@ -172,6 +177,11 @@ impl Supervisor {
         let answers: Vec<_> = self.loops.iter().zip(plans).map(ask).collect();
         // A loop that hangs up instead has failed, and says so itself.
         answers.iter().for_each(|done| done.recv().unwrap_or_default());
+        if let Err(error) = noted.replace(&self.options.data, &setup.plant) {
+            tracing::warn!(
+                "can't remember the station rules, so they will be noted again: {error}"
+            );
+        }
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
         (self.cells, self.listeners) = (wanted, listeners);
         setup.plant.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
@@ -180,19 +190,33 @@ impl Supervisor {
     }
 
     /// Opens the sockets and the cells that are new in `setup`.
-    fn plan(&self, setup: &Arc<Setup>) -> Result<(Vec<Plan>, Listeners), Error> {
+    fn plan(
+        &self,
+        setup: &Arc<Setup>,
+        noted: &NotedRules,
+    ) -> Result<(Vec<Plan>, Listeners), Error> {
         let empty_plan = |_| Plan { setup: setup.clone(), cells: Vec::new() };
         let mut plans: Vec<_> = self.loops.iter().map(empty_plan).collect();
         let mut open = Listeners::new();
+        // Opening a cell makes its folder, so every port must be had before the first cell is.
+        let mut listening = Vec::new();
         for cell in setup.plant.cells_of(&setup.name) {
+            let listen = |controller| self.listen(setup, cell, controller, &mut open);
+            listening.push((cell, cell.controllers.iter().map(listen).collect::<Result<_, _>>()?));
+        }
+        for (cell, listeners) in listening {
             let number = placement::loop_of(&cell.name, self.loops.len());
             let restore =
                 || self.surroundings.store.restore(&cell.name, self.loops[number].notices.clone());
             let is_new = !self.cells.contains(&CellId::of(&cell.name));
             let restored = is_new.then(restore).transpose()?;
-            let listen = |controller| self.listen(setup, cell, controller, &mut open);
-            let listeners = cell.controllers.iter().map(listen).collect::<Result<_, _>>()?;
-            plans[number].cells.push(CellPlan { cell: cell.clone(), restored, listeners });
+            let rule_notes = noted.notes(&setup.plant, &cell.name);
+            plans[number].cells.push(CellPlan {
+                cell: cell.clone(),
+                restored,
+                rule_notes,
+                listeners,
+            });
         }
         Ok((plans, open))
     }

@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -30,8 +31,9 @@ impl Paths {
 }
 
 /// Keeps checking a node's paths until it is dropped.
-#[derive(Clone)]
-pub struct Watch(Arc<Mutex<Arc<Paths>>>);
+pub struct Watch {
+    _alive: Sender<()>,
+}
 
 impl Watch {
     /// `plant` gives the plant file in force. `report` gets the paths after each change to either.
@@ -40,27 +42,24 @@ impl Watch {
         plant: impl Fn() -> Arc<Plant> + Send + 'static,
         report: impl Fn(Arc<Paths>) + Send + 'static,
     ) -> io::Result<Self> {
-        let watch = Self(Arc::default());
-        let newest = Arc::downgrade(&watch.0);
+        let (_alive, dropped) = mpsc::channel();
         thread::Builder::new().name("qgate-paths".into()).spawn(move || {
-            let mut prober = Prober::new(node, plant());
-            while let Some(watch) = newest.upgrade().map(Self) {
+            let (mut prober, mut reported) = (Prober::new(node, plant()), Arc::default());
+            loop {
                 let (began, was_reloaded) = (Instant::now(), prober.follow(plant()));
                 let paths = Arc::new(prober.round());
-                if was_reloaded || paths != watch.paths() {
-                    *watch.0.lock().expect("no holder panics") = paths.clone();
+                if was_reloaded || paths != reported {
+                    reported = paths.clone();
                     report(paths);
                 }
                 let gap = Some(prober.plant.path_check).filter(|gap| !gap.is_zero());
-                thread::sleep(gap.unwrap_or(IDLE_GAP).saturating_sub(began.elapsed()));
+                let rest = gap.unwrap_or(IDLE_GAP).saturating_sub(began.elapsed());
+                if dropped.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
+                    return;
+                }
             }
         })?;
-        Ok(watch)
-    }
-
-    /// What the last round found.
-    pub fn paths(&self) -> Arc<Paths> {
-        self.0.lock().expect("no holder panics").clone()
+        Ok(Self { _alive })
     }
 }
 

@@ -63,6 +63,10 @@ impl<'a> Views<'a> {
 
     /// The nodes that have no path to a controller. Silence counts where a peer gets an answer.
     pub(super) fn cut_off_from(&self, name: &str) -> Vec<&'a str> {
+        // A firewall may stop the checks and pass Modbus. They then say nothing about any node.
+        if self.of_controller(name).any(|(_, view)| view.answering && view.path != Path::Open) {
+            return Vec::new();
+        }
         let answers_some = self.of_controller(name).any(|(_, view)| view.path == Path::Open);
         let is_cut = |view: &ControllerSnapshot| match view.path {
             Path::Cut => true,
@@ -78,7 +82,7 @@ impl<'a> Views<'a> {
         let (_, view) = self.of_controller(name).find(|&(node, _)| node == leader)?;
         let has_path = match view.line {
             LineState::Down => view.path == Path::Open,
-            _ => view.path != Path::Cut,
+            _ => view.path != Path::Cut || view.answering,
         };
         let another_has_path = self.of_controller(name).any(|(_, it)| it.path == Path::Open);
         let outage = match (has_path, view.line) {

@@ -192,6 +192,11 @@ impl Backend for Script {
         Ok(())
     }
 
+    fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
+        self.declared.lock().unwrap().push(cell.to_owned());
+        Ok(())
+    }
+
     fn audit(&self, route: &str, query: &str, out: &mut dyn Write) -> Result<(), BackendError> {
         let failed = |error: io::Error| BackendError::Failed(error.to_string());
         let name = self.snapshot.lock().unwrap().name.clone();

@@ -214,6 +214,11 @@ fn a_controller_that_writes_cannot_reach_is_named_with_the_cause() {
         assert_eq!(overview.cells[0].writable, is_writable, "{title}");
         assert_eq!(overview.delivers_all(), is_writable && line == Up, "{title}");
     }
+    let firewalled = overview_after(&plant, |node| {
+        let oven = &mut node.cells[0].controllers[0];
+        (oven.path, oven.answering) = (Cut, node.name == "a");
+    });
+    assert!(firewalled.delivers_all() && firewalled.problems.is_empty());
     let hung = overview_after(&plant, |node| node.cells[0].controllers[0].hung = node.name == "a");
     assert!(!hung.delivers_all() && hung.problems[0].title.starts_with("Controller hung"));
 }

@@ -7,8 +7,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use qgate_admin::{BackendError, CellSnapshot, ControllerSnapshot, Declaration, LineState};
 use qgate_cell::{CellConfig, CellId, ControllerConfig, DeclareError, Now};
+use qgate_chain::Topic;
 use qgate_config::{Cell, Controller, Plant};
 use qgate_fence::Fence;
+use qgate_paths::Path;
 
 use super::{EventLoop, Guarded};
 use crate::command::{CellPlan, Command, LoopSnapshot, Plan};
@@ -18,6 +20,9 @@ use crate::{clock, placement};
 
 /// How long a node that is stopping waits for its handovers and its last answers.
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(3);
+/// An answer shows that a controller is reached for this long, which is less than the path checks
+/// take to find a cut.
+const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
 
 impl EventLoop {
     pub(super) fn handle_command(&mut self, command: Command) -> io::Result<()> {
@@ -35,8 +40,13 @@ impl EventLoop {
             Command::Note(topic, text) => {
                 self.cells.keys().for_each(|&id| self.engine.handle_note(now, id, topic, &text));
             }
+            Command::Paths(paths) => {
+                self.paths = paths;
+                self.report_paths(now);
+            }
             Command::Snapshot(answer) => drop(answer.send(self.snapshot(now))),
             Command::DeclareLost(word, answer) => drop(answer.send(self.declare_lost(now, &word))),
+            Command::AcceptLoss(cell, answer) => drop(answer.send(self.accept_loss(now, &cell))),
             Command::Leave => {
                 self.engine.begin_leaving(now);
                 self.leave_by = Some(now.instant + HANDOVER_TIME_MAX);
@@ -47,7 +57,7 @@ impl EventLoop {
 
     fn apply(&mut self, now: Now, Plan { setup, mut cells }: Plan) -> io::Result<()> {
         let mut removed = std::mem::take(&mut self.cells);
-        for CellPlan { cell, restored, .. } in &mut cells {
+        for CellPlan { cell, restored, rule_notes, .. } in &mut cells {
             let id = CellId::of(&cell.name);
             let configure = |it| engine_controller(&setup.plant, &self.fence, it);
             let controllers = cell.controllers.iter().map(configure).collect();
@@ -59,6 +69,9 @@ impl EventLoop {
                     self.engine.add_cell(now, CellConfig { name, members, controllers }, restored);
                 }
                 None => self.engine.set_controllers(id, controllers),
+            }
+            for text in rule_notes {
+                self.engine.handle_note(now, id, Topic::RulesChanged, text);
             }
             let changed = removed.remove(&id).is_some_and(|before| before.changed);
             let change_log = Throttle::default();
@@ -75,6 +88,7 @@ impl EventLoop {
                     cell: cell.name.clone(),
                     controller,
                     settings: settings.clone(),
+                    plant: setup.plant.clone(),
                 }));
             }
         }
@@ -86,6 +100,15 @@ impl EventLoop {
         let members = cells.iter().flat_map(|plan| &plan.cell.nodes).map(String::as_str);
         let peers: BTreeSet<_> = members.filter(|name| *name != setup.name).collect();
         self.peers.apply(&mut self.engine, setup, &peers)
+    }
+
+    fn report_paths(&mut self, now: Now) {
+        for Guarded { cell, .. } in self.cells.values() {
+            for settings in &cell.controllers {
+                let id = self.controller_id(cell, settings);
+                self.engine.handle_path(now, id, self.paths.to(settings) == Path::Cut);
+            }
+        }
     }
 
     fn snapshot(&mut self, now: Now) -> LoopSnapshot {
@@ -118,13 +141,16 @@ impl EventLoop {
                 qgate_device::LineState::Up => LineState::Up,
                 qgate_device::LineState::Down => LineState::Down,
             },
+            path: self.paths.to(settings),
+            answering: report.answered_ago.is_some_and(|ago| ago < ANSWER_AGE_MAX),
+            hung: report.diagnosis.is_some() && report.silent_for > Some(settings.timeout),
             diagnosis: report.diagnosis,
             connects: report.connects,
             timeouts: report.timeouts,
             bad_answers: report.bad_answers,
             stations: stations.connections,
             malformed: stations.malformed,
-            ..ControllerSnapshot::default()
+            polls_denied: stations.polls_denied,
         }
     }
 
@@ -139,6 +165,13 @@ impl EventLoop {
         }
         self.engine.declare_lost(now, id, node, *accept_loss).map_err(refused)?;
         tracing::warn!(%cell, %node, accept_loss, "an operator declared a node lost");
+        Ok(())
+    }
+
+    fn accept_loss(&mut self, now: Now, cell: &str) -> Result<(), BackendError> {
+        let accepted = self.engine.accept_loss(now, CellId::of(cell));
+        accepted.map_err(|error| BackendError::Refused(error.to_string()))?;
+        tracing::warn!(%cell, "an operator accepted that committed records may be lost");
         Ok(())
     }
 

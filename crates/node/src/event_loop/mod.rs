@@ -4,6 +4,7 @@ mod commands;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use mio::{Events, Poll, Waker};
 use qgate_cell::{CellId, Event, Identity, Instant, Now};
 use qgate_config::Cell;
 use qgate_fence::Fence;
-use qgate_modbus::Access;
+use qgate_paths::Paths;
 use qgate_store::{Notice, Store};
 
 use crate::clock::{self, Alarm};
@@ -24,7 +25,7 @@ use crate::peers::Peers;
 use crate::probes::{Probe, Probes};
 use crate::setup::SharedSetup;
 use crate::source::Source;
-use crate::stations::Stations;
+use crate::stations::{RequestKind, Stations};
 use crate::throttle::Throttle;
 use crate::{Engine, Error};
 
@@ -72,6 +73,7 @@ pub(crate) struct EventLoop {
     cells: BTreeMap<CellId, Guarded>,
     /// Set once the node is told to stop, to when it stops even with work in hand.
     leave_by: Option<Instant>,
+    paths: Arc<Paths>,
 }
 
 /// A cell that this loop runs.
@@ -115,6 +117,7 @@ impl EventLoop {
             inbox,
             cells: BTreeMap::new(),
             leave_by: None,
+            paths: Arc::default(),
             poll,
         };
         Ok((event_loop, handle, notices))
@@ -271,9 +274,10 @@ impl EventLoop {
         self.lines.drive(&mut self.engine, SPELL);
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
-            self.stations.read(|now, access, request| match access {
-                Access::Write => self.engine.handle_write(now, request),
-                Access::Read => self.engine.handle_poll(now, request),
+            self.stations.read(|now, kind, request| match kind {
+                RequestKind::Poll => self.engine.handle_poll(now, request),
+                RequestKind::Write => self.engine.handle_write(now, request),
+                RequestKind::DeniedWrite => self.engine.handle_denied(now, request),
             });
         }
         self.glance()?;

@@ -9,6 +9,7 @@ use mio::Interest;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
+use qgate_config::Grant;
 
 use super::{Connection, Port, PortPlan, Readable, SLOT_BITS, Stations};
 use crate::source::Source;
@@ -34,6 +35,7 @@ impl Stations {
                 None => gone.push(slot),
             }
         }
+        self.connections.iter_mut().for_each(|(_, connection)| connection.grant = None);
         let stranded = self.connections.iter().filter(|(_, each)| gone.contains(&each.port));
         for slot in Vec::from_iter(stranded.map(|(slot, _)| slot)) {
             self.close(slot);
@@ -99,7 +101,8 @@ impl Stations {
         self.registry.register(&mut socket, Source::Station(slot).into(), interest)?;
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
-        let connection = Connection::new(id, port, (socket, station), empty_at)?;
+        let mut connection = Connection::new(id, port, (socket, station), empty_at)?;
+        connection.grant = Some(self.ports[port].grant(station));
         if !connection.is_local {
             self.reach.handle_heard(clock::instant());
         }
@@ -109,15 +112,17 @@ impl Stations {
         Ok(())
     }
 
-    /// Closes a connection if one more on `port` would be too many.
+    /// Closes a connection if one more on `port` would be too many. Unknown hosts go first.
     fn make_room(&mut self, port: usize, now: Instant) {
         let port_is_full = self.ports[port].connections >= PORT_CONNECTIONS_MAX;
         if !port_is_full && self.connections.len() < self.connections_max {
             return;
         }
         let rivals = self.connections.iter().filter(|(_, c)| !port_is_full || c.port == port);
+        let unknown = rivals.clone().find(|(_, c)| c.grant == Some(Grant::Nothing));
         let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.active_at));
-        let Some(slot) = crowd::most_expendable(rivals) else { return };
+        let slot = unknown.map(|(slot, _)| slot).or_else(|| crowd::most_expendable(rivals));
+        let Some(slot) = slot else { return };
         if let Some(count) = self.crowding_log.admit(now) {
             let station = self.connections[slot].station;
             tracing::warn!(%station, count, "too many station connections; closed the idlest");

@@ -7,6 +7,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
+use qgate_config::Grant;
 use qgate_modbus::{Frame, FramingError};
 
 use super::arrival::{self, Receipt, Stamps};
@@ -29,6 +30,8 @@ pub(super) struct Connection {
     /// The slot of the port that it came in on.
     pub(super) port: usize,
     pub(super) station: SocketAddr,
+    /// What the rules let the station do, unless they have changed since that was worked out.
+    pub(super) grant: Option<Grant>,
     /// The station is on this machine, so no cable lies between the two.
     pub(super) is_local: bool,
     /// When the handshake began.
@@ -117,6 +120,7 @@ impl Connection {
             opened_at: now - Duration::from_micros(info.tcpi_rtt.into()),
             active_at: empty_at.instant,
             heard_at: empty_at.instant,
+            grant: None,
             outstanding: 0,
             queued_to_read: false,
             queued_to_write: false,

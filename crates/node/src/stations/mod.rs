@@ -17,14 +17,15 @@ use mio::Registry;
 use mio::event::Event;
 use qgate_backlog::Reach;
 use qgate_cell::{ControllerId, Instant, Now, Reply, Request, Ticket};
+use qgate_chain::DropReason;
 use qgate_config::OnDrop;
-use qgate_modbus::{Access, Exception, FRAME_LEN_MAX, Frame, Malformed};
+use qgate_modbus::{Exception, FRAME_LEN_MAX, Frame};
 use slab::Slab;
 
 use self::arrival::Stamps;
 use self::connection::{Arrived, Connection, ReadError};
 use self::port::Port;
-pub(crate) use self::port::{Listener, PortPlan, listen};
+pub(crate) use self::port::{Listener, PortPlan, RequestKind, listen};
 use crate::clock;
 use crate::throttle::Throttle;
 
@@ -68,6 +69,7 @@ enum Readable {
 pub(crate) struct StationCounts {
     pub(crate) connections: u64,
     pub(crate) malformed: u64,
+    pub(crate) polls_denied: u64,
 }
 
 impl Stations {
@@ -107,7 +109,7 @@ impl Stations {
     }
 
     /// Gives one round of sockets their turn, and hands each well-formed request to `submit`.
-    pub(crate) fn read(&mut self, mut submit: impl FnMut(Now, Access, Request<'_>)) {
+    pub(crate) fn read(&mut self, mut submit: impl FnMut(Now, RequestKind, Request<'_>)) {
         let mut now = clock::now();
         // Stations may take a third of a busy loop's time. With less, writes would age in their
         // sockets while the loop served polls.
@@ -131,7 +133,11 @@ impl Stations {
         let Some(slot) = self.slot_of(ticket.connection) else { return };
         let connection = &mut self.connections[slot];
         connection.outstanding -= 1;
-        let refusal = Exception::GATEWAY_NO_PATH.reply_to(ticket.function);
+        let refusal = match reply {
+            Reply::Dropped(DropReason::Denied) => Exception::ILLEGAL_FUNCTION,
+            _ => Exception::GATEWAY_NO_PATH,
+        };
+        let refusal = refusal.reply_to(ticket.function);
         let pdu = match (reply, self.ports[connection.port].plan.settings.on_drop) {
             (Reply::Answer(pdu), _) => Some(&pdu[..]),
             (Reply::Dropped(_), OnDrop::Exception) => Some(&refusal[..]),
@@ -189,6 +195,7 @@ impl Stations {
         for (_, port) in self.ports.iter().filter(|(_, port)| port.plan.controller == controller) {
             counts.connections += port.connections as u64;
             counts.malformed += port.malformed;
+            counts.polls_denied += port.polls_denied;
         }
         counts
     }
@@ -197,12 +204,13 @@ impl Stations {
         &mut self,
         id: u64,
         now: Now,
-        submit: &mut impl FnMut(Now, Access, Request<'_>),
+        submit: &mut impl FnMut(Now, RequestKind, Request<'_>),
     ) {
         let Some(slot) = self.slot_of(id) else { return };
         let connection = &mut self.connections[slot];
         connection.queued_to_read = false;
         let (port, station) = (&mut self.ports[connection.port], connection.station);
+        let grant = connection.grant.take().unwrap_or_else(|| port.grant(station));
         let mut refusals = Vec::new();
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
         let mut has_backlog = false;
@@ -223,19 +231,20 @@ impl Stations {
                 first_transaction,
                 pdu,
             };
-            let access = port.plan.settings.classify(pdu);
-            match access {
-                Ok(Access::Write) if is_suspect => has_backlog = true,
+            match port.judge(now.instant, station, &grant, frame) {
+                Ok(RequestKind::Write) if is_suspect => has_backlog = true,
                 // The request may have arrived after `now` was read.
-                Ok(access) => submit(clock::later(now, at), access, request),
-                Err(why) => {
-                    port.count_malformed(now.instant, station, why);
-                    refusals.push((ticket, refusal(why).reply_to(ticket.function)));
+                Ok(kind) => submit(clock::later(now, at), kind, request),
+                Err(exception) => {
+                    refusals.push((ticket, exception.reply_to(ticket.function)));
+                    return false;
                 }
             }
-            access.is_ok()
+            true
         };
-        match connection.read(now, &mut self.stamps, &mut self.scratch[..], take) {
+        let result = connection.read(now, &mut self.stamps, &mut self.scratch[..], take);
+        connection.grant = Some(grant);
+        match result {
             _ if has_backlog => return self.reset(now.instant, slot),
             Ok(()) => {}
             Err(ReadError::Io(_)) => return self.close(slot),
@@ -278,13 +287,5 @@ impl Stations {
     fn slot_of(&self, id: u64) -> Option<usize> {
         let slot = (id % (1 << SLOT_BITS)) as usize;
         self.connections.get(slot).filter(|connection| connection.id == id).map(|_| slot)
-    }
-}
-
-/// What a device would answer to a request that is malformed in this way.
-fn refusal(why: Malformed) -> Exception {
-    match why {
-        Malformed::NotARequest(_) => Exception::ILLEGAL_FUNCTION,
-        _ => Exception::ILLEGAL_VALUE,
     }
 }

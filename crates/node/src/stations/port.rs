@@ -8,7 +8,8 @@ use std::sync::Arc;
 use nix::sys::socket::{setsockopt, sockopt};
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{ControllerId, Instant, Now};
-use qgate_config::Controller;
+use qgate_config::{Controller, Grant, Plant};
+use qgate_modbus::{Access, Exception, Frame, Malformed};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::throttle::Throttle;
@@ -45,6 +46,8 @@ pub(crate) struct PortPlan {
     pub(crate) cell: String,
     pub(crate) controller: ControllerId,
     pub(crate) settings: Controller,
+    /// For its station rules.
+    pub(crate) plant: Arc<Plant>,
 }
 
 /// A listening socket. It outlives a reload, even one that gives it to another controller.
@@ -55,6 +58,15 @@ pub(crate) struct Listener {
     pub(crate) opened_at: Now,
 }
 
+/// What the engine is to do with a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    Poll,
+    Write,
+    /// A write that the station rules forbid, which is only logged.
+    DeniedWrite,
+}
+
 pub(super) struct Port {
     pub(super) plan: PortPlan,
     /// Set while connections may be waiting, to a moment when none was.
@@ -62,13 +74,59 @@ pub(super) struct Port {
     pub(super) connections: usize,
     pub(super) malformed: u64,
     malformed_log: Throttle,
+    pub(super) polls_denied: u64,
+    denied_log: Throttle,
 }
 
 impl Port {
     pub(super) fn new(plan: PortPlan) -> Self {
         let waiting_since = Some(plan.listener.opened_at);
-        let malformed_log = Throttle::default();
-        Self { plan, waiting_since, connections: 0, malformed: 0, malformed_log }
+        let (malformed_log, denied_log) = Default::default();
+        Self {
+            plan,
+            waiting_since,
+            connections: 0,
+            malformed: 0,
+            malformed_log,
+            polls_denied: 0,
+            denied_log,
+        }
+    }
+
+    /// What the rules let `station` do here.
+    pub(super) fn grant(&self, station: SocketAddr) -> Grant {
+        self.plan.plant.grant(station.ip(), &self.plan.cell, &self.plan.settings.name)
+    }
+
+    /// Sorts a request, or counts it as refused and gives the exception that it deserves.
+    pub(super) fn judge(
+        &mut self,
+        now: Instant,
+        station: SocketAddr,
+        grant: &Grant,
+        Frame { unit, pdu, .. }: Frame<'_>,
+    ) -> Result<RequestKind, Exception> {
+        let access = self.plan.settings.classify(pdu).map_err(|why| {
+            self.count_malformed(now, station, why);
+            refusal(why)
+        })?;
+        match (access, grant.admits(&self.plan.settings, access, unit, pdu)) {
+            (Access::Read, true) => Ok(RequestKind::Poll),
+            (Access::Write, true) => Ok(RequestKind::Write),
+            (Access::Write, false) => Ok(RequestKind::DeniedWrite),
+            (Access::Read, false) => {
+                self.count_denied_poll(now, station);
+                Err(Exception::ILLEGAL_FUNCTION)
+            }
+        }
+    }
+
+    fn count_denied_poll(&mut self, now: Instant, station: SocketAddr) {
+        self.polls_denied += 1;
+        if let Some(count) = self.denied_log.admit(now) {
+            let (cell, controller) = (&self.plan.cell, &self.plan.settings.name);
+            tracing::warn!(%cell, %controller, %station, count, "denied a poll from an unknown host");
+        }
     }
 
     pub(super) fn count_malformed(&mut self, now: Instant, station: SocketAddr, why: impl Display) {
@@ -77,5 +135,13 @@ impl Port {
             let (cell, controller) = (&self.plan.cell, &self.plan.settings.name);
             tracing::warn!(%cell, %controller, %station, count, "refused a malformed frame: {why}");
         }
+    }
+}
+
+/// What a device would answer to a request that is malformed in this way.
+fn refusal(why: Malformed) -> Exception {
+    match why {
+        Malformed::NotARequest(_) => Exception::ILLEGAL_FUNCTION,
+        _ => Exception::ILLEGAL_VALUE,
     }
 }

@@ -123,7 +123,10 @@ fn a_reload_that_cannot_work_changes_nothing_and_says_why() {
     let (free, taken) = (another(model, "free", 500), another(model, "taken", 501));
     let _squatter = TcpListener::bind(rig.address(0, taken.port)).unwrap();
     let mut crowded = rig.plant.clone();
-    crowded.cells[0].controllers.extend([free.clone(), taken]);
+    for (name, controller) in [("new-1", free.clone()), ("new-2", taken)] {
+        let (name, controllers) = (name.into(), vec![controller]);
+        crowded.cells.push(Cell { name, controllers, ..rig.plant.cells[0].clone() });
+    }
     let slower = Plant { deadline: 2 * rig.plant.deadline, ..rig.plant.clone() };
 
     let digest = rig.plant.fingerprint().to_string();
@@ -131,6 +134,7 @@ fn a_reload_that_cannot_work_changes_nothing_and_says_why() {
         ("dedline_ms = 5".into(), "dedline_ms"),
         (crowded.to_toml(), "can't listen"),
         (slower.to_toml(), "restart"),
+        ("# padding\n".repeat(2_600_000) + &rig.plant.to_toml(), "the limit of 4 MiB"),
     ];
     for (text, complaint) in bad_files {
         fs::write(rig.plant_file(), text).unwrap();
@@ -142,6 +146,7 @@ fn a_reload_that_cannot_work_changes_nothing_and_says_why() {
         station.set(1);
     }
     assert!(TcpStream::connect(rig.address(0, free.port)).is_err());
+    assert_eq!(fs::read_dir(rig.cluster.nodes[0].data.join("history")).unwrap().count(), 1);
 
     rig.save();
     rig.cluster.nodes[0].signal(Signal::HUP);

@@ -7,4 +7,5 @@ mod one_chain;
 mod peers;
 mod released;
 mod rig;
+mod rules;
 mod stations;

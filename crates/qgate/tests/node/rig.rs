@@ -90,6 +90,15 @@ impl Rig {
         Station::connect(self.address(node, self.plant.cells[0].controllers[controller].port))
     }
 
+    /// Like [`Self::station`], from the loopback address `host`.
+    pub(crate) fn station_at(&self, host: &str, node: usize, controller: usize) -> Station {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None);
+        let (socket, port) = (socket.unwrap(), self.plant.cells[0].controllers[controller].port);
+        socket.bind(&SocketAddr::new(host.parse().unwrap(), 0).into()).unwrap();
+        socket.connect(&self.address(node, port).into()).unwrap();
+        Station::on(socket.into())
+    }
+
     /// Waits until a node says something about itself that satisfies `wanted`.
     pub(crate) fn await_snapshot(&self, node: usize, wanted: impl Fn(&Snapshot) -> bool) {
         await_snapshot(&self.plant, node, wanted);
@@ -191,7 +200,10 @@ pub(crate) struct Station {
 
 impl Station {
     pub(crate) fn connect(address: SocketAddr) -> Self {
-        let socket = TcpStream::connect(address).unwrap();
+        Self::on(TcpStream::connect(address).unwrap())
+    }
+
+    fn on(socket: TcpStream) -> Self {
         socket.set_nodelay(true).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         Self { socket, transaction: 0 }

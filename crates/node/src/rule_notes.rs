@@ -1,0 +1,74 @@
+//! Words each change to the station rules for the chains, even one made while the node was stopped.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use qgate_config::Plant;
+use qgate_durable as durable;
+
+/// The plant file as the node last ran it with any rules.
+const FILE: &str = "rules.toml";
+/// The engine cuts a longer note short.
+const NOTE_BYTES_MAX: usize = 1000;
+/// For one change to one cell.
+const NOTES_MAX: usize = 64;
+const SEPARATOR: &str = "; ";
+
+/// The rules that a node's chains last heard of.
+pub(crate) struct NotedRules(Option<Plant>);
+
+impl NotedRules {
+    /// If the file is damaged, the notes state all rules afresh.
+    pub(crate) fn load(data: &Path) -> Self {
+        Self(Plant::load(data.join(FILE)).ok())
+    }
+
+    /// The notes that bring `cell`'s chain up to date with `plant`.
+    pub(crate) fn notes(&self, plant: &Plant, cell: &str) -> Vec<String> {
+        let noted = self.0.as_ref().filter(|noted| noted.cell(cell).is_some());
+        pack(&plant.rule_changes(noted.map_or(&[], |noted| &noted.stations), cell))
+    }
+
+    /// Remembers that the notes for `plant` have been given to the engine.
+    pub(crate) fn replace(self, data: &Path, plant: &Plant) -> io::Result<()> {
+        let is_current = self.0.map_or(plant.stations.is_empty(), |noted| {
+            noted.stations == plant.stations && noted.cells == plant.cells
+        });
+        if is_current {
+            return Ok(());
+        }
+        let fill = |file: &mut std::fs::File| file.write_all(plant.to_toml().as_bytes());
+        durable::replace(&data.join(FILE), durable::ORDINARY, fill).map(drop)
+    }
+}
+
+/// Joins sentences into as few notes as hold them.
+fn pack(changes: &[String]) -> Vec<String> {
+    let mut notes: Vec<String> = Vec::new();
+    for (told, change) in changes.iter().enumerate() {
+        let is_full = notes.len() == NOTES_MAX;
+        match notes.last_mut() {
+            Some(note) if note.len() + SEPARATOR.len() + change.len() <= NOTE_BYTES_MAX => {
+                note.extend([SEPARATOR, change]);
+            }
+            _ if is_full => {
+                notes.push(format!("and {} more changes", changes.len() - told));
+                break;
+            }
+            _ => notes.push(change.clone()),
+        }
+    }
+    notes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_change_is_told_whole_or_counted() {
+        let notes = pack(&vec!["x".repeat(400); 2 * NOTES_MAX + 5]);
+        assert!(notes[..NOTES_MAX].iter().all(|note| note.len() == 802));
+        assert_eq!(notes[NOTES_MAX..], ["and 5 more changes"]);
+    }
+}

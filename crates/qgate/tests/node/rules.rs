@@ -1,0 +1,100 @@
+//! Station rules on real nodes.
+
+use std::io::Write;
+use std::process::Command;
+
+use qgate_config::{OnDrop, Station as Listed};
+use serde_json::Value;
+
+use crate::rig::{QGATE, Rig, Station, eventually, frame, read, write};
+
+const VENDOR: &[u8] = &[90, 0, 0x40, 0xFF, 0];
+
+fn listed(name: &str, host: &str, rules: &[&str]) -> Listed {
+    let write = rules.iter().map(|rule| rule.parse().unwrap()).collect();
+    Listed { name: name.into(), hosts: vec![host.parse().unwrap()], write }
+}
+
+/// What `qgate log` prints of the first node's chain.
+fn log(rig: &Rig, format: &str) -> String {
+    let mut log = Command::new(QGATE);
+    log.arg("log").arg(&rig.cluster.nodes[0].data);
+    log.args(["--cell", &rig.plant.cells[0].name, "--format", format]);
+    String::from_utf8(log.output().unwrap().stdout).unwrap()
+}
+
+/// Waits until each node has put `text` in the chain.
+fn await_notes(rig: &Rig, text: &str) {
+    eventually(|| match log(rig, "raw").matches(&hex::encode(text)).count() {
+        3 => Ok(()),
+        count => Err(format!("{count} nodes noted {text:?}")),
+    });
+}
+
+fn assert_denied(station: &mut Station, pdu: &[u8]) {
+    assert_eq!(station.ask(pdu), [pdu[0] | 0x80, 1]);
+}
+
+#[test]
+fn forbidden_writes_change_nothing_and_are_logged_however_they_are_framed() {
+    let rig = Rig::start_with(|plant| {
+        plant.stations = vec![listed("batch", "127.0.9.1", &["*/* holding 0"])];
+        plant.stations.push(listed("historian", "127.0.9.2", &[]));
+    });
+    let mut attempts = 0;
+    for (node, host) in (0..3).flat_map(|node| [(node, "127.0.9.2"), (node, "127.0.9.3")]) {
+        let mut station = rig.station_at(host, node, 0);
+        let requests = [write(1), read(0), VENDOR.into(), write(2), write(3)];
+        let bytes: Vec<_> = (1..).zip(requests).flat_map(|(id, pdu)| frame(id, &pdu)).collect();
+        let (pipelined, split) = bytes.split_at(bytes.len() - 15);
+        station.socket.write_all(pipelined).unwrap();
+        split.iter().for_each(|byte| station.socket.write_all(&[*byte]).unwrap());
+        attempts += 4;
+        if host == "127.0.9.2" {
+            assert_eq!(station.receive(), (2, vec![3, 2, 0, 0]));
+        }
+    }
+    let mut batch = rig.station_at("127.0.9.1", 0, 0);
+    batch.send(&[6, 0, 1, 0, 9]);
+    batch.send(VENDOR);
+    batch.set(7);
+
+    eventually(|| {
+        let lines = log(&rig, "jsonl");
+        let writes = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let denied = writes.filter(|it| it["outcome"] == "dropped" && it["reason"] == "denied");
+        if denied.count() == attempts + 2 { Ok(()) } else { Err(lines) }
+    });
+    let writes: Vec<_> = rig.devices[0].received().into_iter().filter(|pdu| pdu[0] != 3).collect();
+    assert_eq!(writes, [write(7)]);
+    rig.await_snapshot(0, |node| node.cells[0].controllers[0].polls_denied == 1);
+}
+
+#[test]
+fn new_rules_reach_open_connections_and_the_chain() {
+    let mut rig =
+        Rig::start_with(|plant| plant.cells[0].controllers[0].on_drop = OnDrop::Exception);
+    let mut station = rig.station_at("127.0.9.1", 0, 0);
+    station.set(1);
+
+    rig.plant.stations = vec![listed("panel", "127.0.9.1", &[])];
+    rig.save();
+    rig.signal_reload();
+    await_notes(&rig, "only listed stations get through; panel gains host 127.0.9.1");
+    assert_denied(&mut station, &write(2));
+    assert_eq!(station.ask(&read(0)), [3, 2, 0, 0]);
+    assert_denied(&mut rig.station_at("127.0.9.2", 0, 0), &read(0));
+
+    // This change is made while each node is stopped.
+    rig.plant.stations = vec![listed("panel", "127.0.9.1", &["*/*"])];
+    rig.save();
+    for node in 0..3 {
+        rig.cluster.nodes[node].kill();
+        rig.cluster.nodes[node].start().unwrap();
+        rig.cluster.wait_until_ready().unwrap();
+    }
+    await_notes(&rig, "panel may write */*");
+    await_notes(&rig, "panel gains host");
+    rig.station_at("127.0.9.1", 0, 0).set(3);
+    assert_eq!(rig.devices[0].values(), [1, 3]);
+}
