@@ -4,13 +4,14 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
 use crate::format::LogPosition;
+use crate::memo::Memo;
 use crate::shared::Shared;
 use crate::writer::{Notice, NoticeSender};
 
@@ -21,6 +22,8 @@ const SLOW_FLUSH: Duration = Duration::from_millis(1);
 /// but of no more than this.
 const REST_MAX: Duration = Duration::from_micros(600);
 
+const MEMO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 pub(crate) enum FlushRequest {
     Flush(Vec<u8>, NoticeSender),
     Stop,
@@ -28,6 +31,8 @@ pub(crate) enum FlushRequest {
 
 pub(crate) struct Flusher {
     pub(crate) shared: Arc<Shared>,
+    pub(crate) memo: Arc<Memo>,
+    pub(crate) memo_checked_at: Instant,
     pub(crate) orders: Receiver<FlushRequest>,
     pub(crate) file: File,
     pub(crate) spares: Receiver<File>,
@@ -41,7 +46,7 @@ impl Flusher {
     /// Batches clock themselves: each holds what all the loops ordered during the one before.
     pub(crate) fn run(mut self) -> Result<(), Error> {
         let (mut framed, mut waiting) = (Vec::new(), Vec::new());
-        while let Ok(FlushRequest::Flush(mut payload, notifier)) = self.orders.recv() {
+        while let FlushRequest::Flush(mut payload, notifier) = self.next_request() {
             waiting.push(notifier);
             let mut stop = false;
             for order in self.orders.try_iter() {
@@ -74,6 +79,24 @@ impl Flusher {
         Ok(())
     }
 
+    /// Looks after the memo while it waits.
+    fn next_request(&mut self) -> FlushRequest {
+        loop {
+            if self.memo_checked_at.elapsed() >= MEMO_CHECK_INTERVAL {
+                self.memo_checked_at = Instant::now();
+                match self.shared.memo.renew(self.position) {
+                    Ok(memo) => self.memo = memo,
+                    Err(error) => tracing::debug!("the next start will have to recover: {error}"),
+                }
+            }
+            match self.orders.recv_timeout(MEMO_CHECK_INTERVAL) {
+                Ok(request) => return request,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return FlushRequest::Stop,
+            }
+        }
+    }
+
     /// Makes one batch durable, and says how long the disk took.
     fn write(&mut self, payload: &[u8], framed: &mut Vec<u8>) -> Result<Duration, Error> {
         let end = self.position.offset + LogPosition::framed_len(payload) as u64;
@@ -98,7 +121,7 @@ impl Flusher {
         let took = began.elapsed();
         self.shared.last_flush_us.store(took.as_micros() as u64, Relaxed);
         self.shared.backlog_bytes.fetch_add(framed.len() as u64, Relaxed);
-        self.shared.memo.flushed(self.position);
+        self.memo.flushed(self.position);
         let _ = self.flushed.send(self.position);
         Ok(took)
     }

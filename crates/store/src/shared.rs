@@ -13,7 +13,7 @@ use qgate_cell::CellId;
 use crate::error::Error;
 use crate::flusher::FlushRequest;
 use crate::folder::DataFolder;
-use crate::memo::Memo;
+use crate::memo::MemoPlace;
 use crate::read_back::ReadBack;
 use crate::stats::{DiskUsage, Scrubs};
 use crate::stored_cell::StoredCell;
@@ -21,7 +21,7 @@ use crate::writer::{Notice, NoticeSender};
 
 pub(crate) struct Shared {
     pub(crate) folder: DataFolder,
-    pub(crate) memo: Memo,
+    pub(crate) memo: MemoPlace,
     pub(crate) last_flush_us: AtomicU64,
     /// How much of the log follows the checkpoint.
     pub(crate) backlog_bytes: AtomicU64,
@@ -41,7 +41,7 @@ impl Shared {
     pub(crate) fn new(
         folder: DataFolder,
         lock: File,
-        memo: Memo,
+        memo: MemoPlace,
         log: ReadBack,
         orders: Sender<FlushRequest>,
     ) -> Self {

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use crate::error::Error;
 use crate::folder::{self, DataFolder, Reading};
 use crate::format::{Checkpoint, LogDamage, LogPosition, Owner};
-use crate::memo::{Memo, MemoCheck};
+use crate::memo::{MemoCheck, MemoPlace};
 
 pub(crate) struct Start {
     /// Durable, with no batch after it.
     pub(crate) state: Checkpoint,
-    pub(crate) memo: Memo,
+    pub(crate) memo: MemoPlace,
     pub(crate) boot: u64,
     /// What was wrong with the log, for the chains.
     pub(crate) report: Option<String>,
@@ -25,7 +25,8 @@ pub(crate) fn start(folder: &DataFolder, owner: Owner, memo_dir: PathBuf) -> Res
     if let Some(found) = found.filter(|found| *found != owner) {
         return Err(Error::Foreign { dir: folder.0.clone(), found, wanted: owner });
     }
-    let memo = Memo::open(&memo_dir, &owner)?;
+    let place = MemoPlace::open(memo_dir, owner.clone())?;
+    let memo = place.current();
     let (vouched, damage) = match (damage, memo.check(state.position)) {
         (None, MemoCheck::Vouched(boot)) => (Some(boot), None),
         (None, MemoCheck::Behind) if !state.cells.is_empty() => (None, Some(LogDamage::Behind)),
@@ -46,7 +47,7 @@ pub(crate) fn start(folder: &DataFolder, owner: Owner, memo_dir: PathBuf) -> Res
     folder::replace(&folder.checkpoint(), &state.encode())?;
     let boot = vouched.unwrap_or_else(random);
     memo.vouch(boot, next);
-    Ok(Start { state, memo, boot, report })
+    Ok(Start { state, memo: place, boot, report })
 }
 
 /// Never zero, which the memo takes for no number.

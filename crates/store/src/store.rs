@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::channel;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
@@ -77,7 +78,7 @@ impl Store {
         spares.top_up(position.file)?;
         let file = files.recv().expect("the first file is ready");
 
-        let notes = Mutex::new(memo.notes());
+        let notes = Mutex::new(memo.current().notes());
         let (order, orders) = channel();
         let (flushed, flushes) = channel();
         let shared =
@@ -88,6 +89,8 @@ impl Store {
         let sealer = shared.spawn("seal", move || sealer.run());
         let flusher = Flusher {
             shared: Arc::clone(&shared),
+            memo: shared.memo.current(),
+            memo_checked_at: Instant::now(),
             orders,
             file,
             spares: files,
@@ -119,7 +122,7 @@ impl Store {
         let known = shared.cells.lock().get(&cell).cloned();
         // A cell that comes back must learn what became of the writes it had when it was released.
         let notes = match known {
-            Some(_) => shared.memo.notes().remove(&cell),
+            Some(_) => shared.memo.current().notes().remove(&cell),
             None => self.0.notes.lock().remove(&cell),
         };
         let (stored, damage) = match known {

@@ -8,7 +8,7 @@ use qgate_chain::{Answer, DropReason, Outcome, WriteRef};
 use qgate_store::format::SECTOR_BYTES;
 use qgate_store::{Error, LogDamage, Options, Store, read_tail};
 
-use crate::rig::{Chain, Machine, assert_holds, audit, chain, files_in, flip, hashes};
+use crate::rig::{Chain, Machine, assert_holds, audit, chain, eventually, files_in, flip, hashes};
 
 /// A killed node that flushed `chain` of the cell `c` one record to a batch. Gives its boot.
 fn killed_with(chain: &Chain) -> (Machine, u64) {
@@ -196,6 +196,23 @@ fn a_folder_is_refused_while_in_use_or_if_it_is_anothers() {
     fs::remove_file(machine.data().join("log/checkpoint")).unwrap();
     assert!(matches!(open(|options| options.node = "b".into()), Error::Foreign { .. }));
     assert!(matches!(read_tail(&machine.memo_dir()), Err(Error::NotAFolder(_))));
+}
+
+#[test]
+fn a_memo_that_is_deleted_under_a_running_node_comes_back() {
+    let (machine, chain) = (Machine::new("a"), chain("c", 6, 1));
+    let mut node = machine.start();
+    let (boot, memo) = (node.store.boot(), files_in(&machine.memo_dir()).remove(0));
+    node.commit("c", &chain[..3], 0);
+    fs::remove_file(&memo).unwrap();
+    eventually(|| memo.exists());
+    node.commit("c", &chain, 3);
+    let write = WriteRef { index: 5, tag: 1 };
+    node.log.note(CellId::of("c"), write, Progress::Sending);
+    drop(node);
+    let node = machine.start();
+    assert_eq!(node.store.boot(), boot);
+    assert_eq!(node.restore("c").notes, [(write, Progress::Sending)]);
 }
 
 #[test]

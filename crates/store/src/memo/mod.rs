@@ -1,0 +1,154 @@
+//! The boot memo: a mapped file that outlives the process but not the machine.
+//!
+//! It's an array of 64-bit words in the machine's own byte order: a header, then a ring of notes.
+
+mod mapping;
+mod notes;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+pub(crate) use notes::MemoNotes;
+use parking_lot::Mutex;
+use qgate_cell::{CellId, Progress};
+use qgate_chain::{Hash, WriteRef};
+
+use self::mapping::Mapping;
+use self::notes::{RING_WORDS, Ring};
+use crate::error::{Context, Error};
+use crate::format::{LogPosition, Owner};
+
+/// Where a node's memo is, and the file that is there now.
+pub(crate) struct MemoPlace {
+    dir: PathBuf,
+    owner: Owner,
+    current: Mutex<Arc<Memo>>,
+}
+
+pub(crate) struct Memo(Mapping);
+
+/// What the memo says of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MemoCheck {
+    /// It holds all that was reported as flushed under this boot number.
+    Vouched(u64),
+    /// It's an older state of the node's log, or another log.
+    Behind,
+    /// The machine has restarted, or a flush has failed.
+    Unknown,
+}
+
+/// Changes with the layout. A memo of another layout is started afresh.
+const LAYOUT: &str = "qgate memo 1";
+const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// A digest of [`LAYOUT`] and the kernel's boot id, in case the file has outlived a reboot.
+const STAMP: usize = 0;
+/// Zero while the memo vouches for nothing.
+const BOOT: usize = 1;
+const RUN: usize = 2;
+/// How many batches of that run were reported as flushed.
+const BATCHES: usize = 3;
+const NEXT_RUN: usize = 4;
+/// How many notes were ever finished. It has a cache line away from the flush thread's words.
+const NOTES: usize = 8;
+const HEADER_WORDS: usize = 16;
+
+impl MemoPlace {
+    pub(crate) fn open(dir: PathBuf, owner: Owner) -> Result<Self, Error> {
+        let current = Mutex::new(Arc::new(Memo::open(&dir, &owner)?));
+        Ok(Self { dir, owner, current })
+    }
+
+    pub(crate) fn current(&self) -> Arc<Memo> {
+        Arc::clone(&self.current.lock())
+    }
+
+    /// Makes the memo anew if it has been deleted, as logind does when its user logs out. Only the
+    /// flush thread may call this, since the log must end at `end` throughout.
+    pub(crate) fn renew(&self, end: LogPosition) -> Result<Arc<Memo>, Error> {
+        if self.current().0.is_deleted() {
+            let new = Arc::new(Memo::open(&self.dir, &self.owner)?);
+            // Another process may have left this file, and its notes would pass for the newest.
+            new.store(NOTES, 0);
+            let mut current = self.current.lock();
+            new.vouch(current.load(BOOT), end);
+            *current = new;
+        }
+        Ok(self.current())
+    }
+
+    /// Stops vouching for the disk. The notes stay, since they are true whatever the disk holds.
+    pub(crate) fn erase(&self) {
+        self.current.lock().store(BOOT, 0);
+    }
+
+    pub(crate) fn note(&self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
+        self.current.lock().ring().push(cell, write, progress);
+    }
+}
+
+impl Memo {
+    fn open(dir: &Path, owner: &Owner) -> Result<Self, Error> {
+        let memo = Self(Mapping::open(dir, owner, HEADER_WORDS + RING_WORDS)?);
+        let kernel = fs::read(KERNEL_BOOT_ID).context("read", Path::new(KERNEL_BOOT_ID))?;
+        let stamp = Hash::ZERO.link(LAYOUT.as_bytes()).link(&kernel).tag();
+        if memo.load(STAMP) != stamp {
+            memo.store(BOOT, 0);
+            memo.store(NOTES, 0);
+            memo.store(STAMP, stamp);
+        }
+        Ok(memo)
+    }
+
+    /// Checks a log that ends at `end`.
+    pub(crate) fn check(&self, end: LogPosition) -> MemoCheck {
+        let holds_all = (end.run == self.load(RUN) && end.batches >= self.load(BATCHES))
+            || (end.run == self.load(NEXT_RUN) && end.run != 0);
+        match self.load(BOOT) {
+            0 => MemoCheck::Unknown,
+            boot if holds_all => MemoCheck::Vouched(boot),
+            _ => MemoCheck::Behind,
+        }
+    }
+
+    /// Extends the memo's word to a run that is about to take over from a vouched one, so that a
+    /// crash during start-up costs no recovery.
+    pub(crate) fn expect(&self, next: LogPosition) {
+        self.store(NEXT_RUN, next.run);
+    }
+
+    /// Vouches for the log that ends at `end`, and for no other.
+    pub(crate) fn vouch(&self, boot: u64, end: LogPosition) {
+        if self.load(BOOT) != boot {
+            self.store(BOOT, 0);
+        }
+        self.store(RUN, end.run);
+        self.store(BATCHES, end.batches);
+        self.store(NEXT_RUN, 0);
+        self.store(BOOT, boot);
+    }
+
+    pub(crate) fn flushed(&self, end: LogPosition) {
+        self.store(BATCHES, end.batches);
+    }
+
+    pub(crate) fn notes(&self) -> MemoNotes {
+        self.ring().newest()
+    }
+
+    fn ring(&self) -> Ring<'_> {
+        let words = self.0.words();
+        Ring { count: &words[NOTES], words: &words[HEADER_WORDS..] }
+    }
+
+    fn load(&self, word: usize) -> u64 {
+        self.0.words()[word].load(Acquire)
+    }
+
+    fn store(&self, word: usize, value: u64) {
+        self.0.words()[word].store(value, Release);
+    }
+}
