@@ -1,8 +1,10 @@
 //! Loads a store as one event loop would, with no network, and reports what that costs.
 //!
 //! ```text
-//! cargo run --release -p qgate-store --example load -- DIR WRITES_A_SECOND SECONDS
+//! cargo run --release -p qgate-store --example load -- DIR WRITES_A_SECOND SECONDS CELLS GAP_US
 //! ```
+//!
+//! Each flush starts at least GAP_US after the one before.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -15,7 +17,6 @@ use qgate_history::synthetic::Traffic;
 use qgate_store::{LogWriter, Notice, Options, Store};
 use rustix::time::{ClockId, clock_gettime};
 
-const CELLS: usize = 42;
 const BATCH_WRITES_MAX: usize = 25_000;
 
 struct Cell {
@@ -27,17 +28,19 @@ struct Cell {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, dir, rate, seconds] = &env::args().collect::<Vec<_>>()[..] else {
-        return Err("usage: load DIR WRITES_A_SECOND SECONDS".into());
+    let [_, dir, rate, seconds, count, gap] = &env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: load DIR WRITES_A_SECOND SECONDS CELLS GAP_US".into());
     };
     let (rate, seconds): (f64, f64) = (rate.parse()?, seconds.parse()?);
+    let (count, gap): (usize, _) = (count.parse()?, Duration::from_micros(gap.parse()?));
     let (dir, memo) = (tempfile::tempdir_in(dir)?, tempfile::tempdir_in("/dev/shm")?);
     let (plant, node, memo_dir) = ("load".into(), "a".into(), Some(memo.path().into()));
     let options = Options { dir: dir.path().into(), plant, node, memo_dir };
-    let (store, mut log) = open(&options)?;
-    let mut cells: Vec<_> = (0..CELLS).map(Cell::new).collect();
+    let (store, mut log) = open(&options, count)?;
+    let mut cells: Vec<_> = (0..count).map(Cell::new).collect();
 
     let (mut flushes, began) = (Histogram::<u64>::new(2)?, Instant::now());
+    let (bytes_before, cpu_before) = (bytes_written()?, store_cpu_seconds());
     let (mut writes, mut logged, mut unsealed_max) = (0, 0, 0);
     while began.elapsed().as_secs_f64() < seconds {
         let due = (began.elapsed().as_secs_f64() * rate) as usize;
@@ -48,35 +51,56 @@ fn main() -> Result<(), Box<dyn Error>> {
         // Past what the store takes, a node drops writes and doesn't pile them up.
         let taken = writes.max(due.saturating_sub(BATCH_WRITES_MAX))..due;
         logged += taken.len();
-        taken.for_each(|write| cells[write % CELLS].write(&mut log));
+        taken.for_each(|write| cells[write % count].write(&mut log));
         writes = due;
+        let started = Instant::now();
         flush(&mut log, &mut cells)?;
-        flushes.record(log.last_flush().as_micros() as u64)?;
+        flushes.record(started.elapsed().as_micros() as u64)?;
+        thread::sleep(gap.saturating_sub(started.elapsed()));
         unsealed_max = unsealed_max.max(cells.iter().map(|cell| cell.len - cell.sealed).sum());
     }
 
     let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|at| flushes.value_at_quantile(at));
     println!("{} flushes: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} us", flushes.len());
     println!("{logged} of {writes} writes logged; at most {unsealed_max} records unsealed");
-    let (own, all) = (cpu_seconds(ClockId::ThreadCPUTime), cpu_seconds(ClockId::ProcessCPUTime));
-    println!("the store's threads took {:.1}% of a core", 100.0 * (all - own) / seconds);
+    let share = 100.0 * (store_cpu_seconds() - cpu_before) / seconds;
+    let megabytes = (bytes_written()? - bytes_before) as f64 / 1e6 / seconds;
+    println!(
+        "the store's threads took {share:.1}% of a core, and wrote {megabytes:.2} MB a second"
+    );
     let status = fs::read_to_string("/proc/self/status")?;
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
     drop((store, log));
-    let began = Instant::now();
-    open(&options)?;
-    println!("reopened in {} ms", began.elapsed().as_millis());
+    let (store, _log) = timed("opened after a kill", || open(&options, count))?;
+    timed("closed", || store.close())?;
+    drop((store, _log));
+    timed("opened again", || open(&options, count))?;
     Ok(())
 }
 
-fn cpu_seconds(clock: ClockId) -> f64 {
-    Duration::try_from(clock_gettime(clock)).map_or(0.0, |time| time.as_secs_f64())
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let (began, result) = (Instant::now(), work());
+    println!("{what} in {} ms", began.elapsed().as_millis());
+    result
 }
 
-fn open(options: &Options) -> Result<(Store, LogWriter), Box<dyn Error>> {
+fn bytes_written() -> Result<u64, Box<dyn Error>> {
+    let counts = fs::read_to_string("/proc/self/io")?;
+    let bytes = counts.lines().find_map(|line| line.strip_prefix("write_bytes: "));
+    Ok(bytes.ok_or("the kernel doesn't count writes")?.parse()?)
+}
+
+/// The CPU time of all threads but this one.
+fn store_cpu_seconds() -> f64 {
+    let seconds =
+        |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_secs_f64();
+    seconds(ClockId::ProcessCPUTime) - seconds(ClockId::ThreadCPUTime)
+}
+
+fn open(options: &Options, count: usize) -> Result<(Store, LogWriter), Box<dyn Error>> {
     let (store, this) = (Store::open(options.clone())?, thread::current());
     let log = store.log(move || this.unpark());
-    (0..CELLS).try_for_each(|cell| store.restore(&format!("c{cell}"), log.notifier()).map(drop))?;
+    (0..count).try_for_each(|cell| store.restore(&format!("c{cell}"), log.notifier()).map(drop))?;
     Ok((store, log))
 }
 
