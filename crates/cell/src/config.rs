@@ -16,7 +16,8 @@ pub struct CellId(#[serde(with = "postcard::fixint::le")] pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub usize);
 
-/// One of a cell's two other nodes: 0 or 1, in the order of their names.
+/// One of a cell's two other nodes: 0 or 1, in the order of their names. A node that a move
+/// brings in takes the index of the one that it replaces.
 pub(crate) type PeerIndex = usize;
 
 pub(crate) const PEERS: [PeerIndex; 2] = [0, 1];

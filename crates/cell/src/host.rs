@@ -74,6 +74,17 @@ impl Host {
         self.now.instant
     }
 
+    /// The first link to the node with this name, added if there is none.
+    pub(crate) fn peer(&mut self, name: &str) -> PeerId {
+        let known = self.links.iter().position(|link| link.name == name);
+        known.map_or_else(|| self.add_link(name), PeerId)
+    }
+
+    pub(crate) fn add_link(&mut self, name: &str) -> PeerId {
+        self.links.push(Link::new(name, self.identity.incarnation));
+        PeerId(self.links.len() - 1)
+    }
+
     pub(crate) fn link(&self, peer: PeerId) -> &Link {
         &self.links[peer.0]
     }

@@ -54,7 +54,7 @@ pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteRe
 pub use engine::Engine;
 pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};
-pub use report::{CellStatus, Counters, DeclareError, Phase, drop_counts};
+pub use report::{CellStatus, Counters, DeclareError, MoveError, Phase, drop_counts};
 pub use request::{Event, Reply, Request, Ticket};
 pub use time::{Instant, Now};
 pub use timing::{RESEND_WINDOW, Timing};

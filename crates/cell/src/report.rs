@@ -106,3 +106,26 @@ pub enum DeclareError {
     #[error("the cell isn't waiting for a loss to be accepted")]
     NothingLost,
 }
+
+/// Why a node won't replace a member of a cell, or not yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MoveError {
+    /// The old node isn't a member, or the new one is.
+    #[error("the cell is on {0}")]
+    OtherMembers(String),
+    /// Only the leader can do it.
+    #[error("it doesn't lead the cell")]
+    NotLeader,
+    /// The last replacement isn't committed.
+    #[error("a replacement is under way")]
+    UnderWay,
+    /// The old node still guards the cell, so it may have requests in hand.
+    #[error("{0} hasn't left the cell")]
+    HasNotLeft(String),
+    /// The other node that stays must hold the whole log.
+    #[error("{0} is silent or behind")]
+    Behind(String),
+    /// A member couldn't read the record.
+    #[error("a node of the cell runs a release that can't move cells; upgrade it first")]
+    OldRelease,
+}

@@ -80,7 +80,7 @@ pub enum Event {
     /// it, and report any answer of its machine with
     /// [`Engine::handle_peer_probed`](crate::Engine::handle_peer_probed).
     ProbePeer(PeerId),
-    /// The cell's phase or leader changed; see [`Engine::cell_status`](crate::Engine::cell_status).
+    /// The cell's phase, leader or members changed; see [`Engine::cell_status`](crate::Engine::cell_status).
     Changed(CellId),
     /// A peer's chain contradicts a record that this node knows is committed. The node keeps its
     /// copy as evidence and from now on only relays for this cell.

@@ -114,6 +114,12 @@ pub(crate) enum Message<'a> {
     Unanswered(#[serde(borrow)] UnansweredWrite<'a>),
     /// How many requests a second the sender's stations make.
     Load(u32),
+    /// The committed record at index `since` names these nodes. It comes before each status.
+    Members {
+        #[serde(borrow)]
+        nodes: [&'a str; 3],
+        since: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -196,7 +202,11 @@ impl Message<'_> {
     /// The lowest protocol version that has this message.
     pub(crate) fn version(&self) -> u16 {
         match self {
-            Self::Reported { .. } | Self::Unreported(_) | Self::Unanswered(_) | Self::Load(_) => 2,
+            Self::Reported { .. }
+            | Self::Unreported(_)
+            | Self::Unanswered(_)
+            | Self::Load(_)
+            | Self::Members { .. } => 2,
             _ => 1,
         }
     }

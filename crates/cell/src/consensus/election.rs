@@ -182,7 +182,7 @@ impl Consensus {
     /// How this node compares with the others that lack a leader.
     fn prospects(&self, host: &Host) -> Prospects {
         let (end, rank) = (self.log().end(), self.rank);
-        let me = PreCandidate { name: &host.identity.name, fitness: host.fitness(), end, rank };
+        let me = PreCandidate { name: &host.identity.name, fitness: self.fitness(host), end, rank };
         let peers = self.present(host).filter_map(|(peer, status)| {
             let Role::PreCandidate(end) = status.role else { return None };
             let Health { fitness, rank, .. } = status.health;

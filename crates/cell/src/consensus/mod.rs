@@ -8,6 +8,7 @@
 mod election;
 mod entries;
 mod log;
+mod membership;
 mod recovery;
 mod replication;
 mod storage;
@@ -15,7 +16,7 @@ mod storage;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use qgate_chain::{Origin, Summary, Topic};
+use qgate_chain::{Members, Origin, Summary, Topic};
 
 pub(crate) use self::log::Log;
 use self::recovery::Recovery;
@@ -37,6 +38,7 @@ pub(crate) struct Consensus {
     name: String,
     /// This node's place in the order of succession.
     rank: u8,
+    members: Members,
     peers: [Peer; 2],
     state: State,
     storage: Storage,
@@ -48,6 +50,8 @@ pub(crate) struct Consensus {
     recovered_at: Instant,
     /// An operator has agreed to go on without records that may be lost.
     accepts_loss: bool,
+    /// This node is about to stop guarding this one cell.
+    is_leaving: bool,
     changes: VecDeque<Change>,
 }
 
@@ -57,6 +61,10 @@ pub(crate) enum Change {
     Truncated(u64),
     /// This node has taken the lead, and has appended nothing but its term's first record.
     Elected,
+    /// The cell's members have changed.
+    Moved,
+    /// Another node has taken the position of `peer`, which was reached over `old`.
+    Relinked { peer: PeerIndex, old: PeerId },
     /// Something happened that the chain should tell.
     Note(Topic, String),
 }
@@ -97,17 +105,21 @@ impl Consensus {
     pub(crate) fn new(
         host: &mut Host,
         name: String,
-        rank: u8,
-        peers: [PeerId; 2],
+        succession: [String; 3],
         restored: &Restored,
         deadline_max: Duration,
     ) -> Self {
         let cell = CellId::of(&name);
         let (storage, is_intact) = Storage::restore(cell, restored, host.instant() + deadline_max);
+        let rank = succession.iter().position(|member| *member == host.identity.name);
+        let rank = rank.expect("a node guards only its own cells") as u8;
+        let logged = storage.log().committed().members();
+        let (members, peers) = membership::first_members(host, logged, succession);
         let mut consensus = Self {
             cell,
             name,
             rank,
+            members,
             peers: peers.map(Peer::new),
             state: State::Follower,
             storage,
@@ -116,6 +128,7 @@ impl Consensus {
             timeouts: 0,
             recovered_at: host.instant(),
             accepts_loss: false,
+            is_leaving: false,
             changes: VecDeque::new(),
         };
         if !is_intact || restored.ballot.recovered_in != Some(host.identity.boot) {

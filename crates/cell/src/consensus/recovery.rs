@@ -73,7 +73,7 @@ impl Consensus {
             peers.chain([(&*host.identity.name, ballot.is_whole, own_term)]).collect();
         let mut names = Vec::from_iter(nodes.iter().filter(|it| !it.1).map(|it| it.0));
         // Nothing commits before the first election, so a new cell has nothing to lose.
-        let has_history = nodes.iter().any(|&(.., term)| term > 0);
+        let has_history = self.members.since > 0 || nodes.iter().any(|&(.., term)| term > 0);
         if names.len() < 2 || !has_history || self.accepts_loss {
             names.clear();
         }
@@ -212,7 +212,7 @@ impl Consensus {
         self.changes.push_back(Change::Note(Topic::LossAccepted, text));
     }
 
-    fn set_peer_epoch(&mut self, host: &mut Host, peer: PeerIndex, epoch: PeerEpoch) {
+    pub(super) fn set_peer_epoch(&mut self, host: &mut Host, peer: PeerIndex, epoch: PeerEpoch) {
         self.storage.change_ballot(host, |ballot| ballot.peer_epochs[peer] = epoch);
         self.peers[peer].acked = 0;
         self.peers[peer].downstream = None;

@@ -285,7 +285,7 @@ impl Consensus {
     /// The commit rule: any two flushed copies, once they include a record of this term.
     fn count_copies(&mut self, host: &mut Host) {
         let Some(first) = self.term_start() else { return };
-        let mut copies = [self.storage.flushed_len(), self.peers[0].acked, self.peers[1].acked];
+        let mut copies = self.copies(host);
         copies.sort_unstable();
         if copies[1] > first {
             self.storage.commit(host, copies[1]);

@@ -2,6 +2,7 @@
 
 mod cells;
 mod controllers;
+mod membership;
 mod operator;
 mod peers;
 mod stations;
@@ -51,20 +52,15 @@ impl<J: Journal> Engine<J> {
 
     /// The number of the node with this name, added if it's new. Numbers count up from 0.
     pub fn add_peer(&mut self, name: &str) -> PeerId {
-        let known = self.host.links.iter().position(|link| link.name == name);
-        known.map_or_else(|| self.add_link(name), PeerId)
+        Host::peer(&mut self.host, name)
     }
 
-    /// Starts guarding a cell. Its other members are added as peers.
+    /// Starts guarding a cell. Its other members are added as peers. If it has ever moved, follow
+    /// this with [`Self::set_members`].
     pub fn add_cell(&mut self, now: Now, config: CellConfig, restored: Restored) -> CellId {
         self.set_time(now);
         let id = CellId::of(&config.name);
-        let mut names = config.members.to_vec();
-        names.retain(|name| *name != self.host.identity.name);
-        names.sort();
-        assert!(names.len() == 2 && names[0] != names[1], "a cell is this node and two others");
-        let peers = [self.add_peer(&names[0]), self.add_peer(&names[1])];
-        let replica = Replica::new(&mut self.host, config, peers, &restored, self.first_sequence);
+        let replica = Replica::new(&mut self.host, config, &restored, self.first_sequence);
         self.cells.insert(id, replica);
         id
     }

@@ -6,7 +6,6 @@ use super::Engine;
 use crate::config::{CellId, PeerId};
 use crate::host::Host;
 use crate::journal::Journal;
-use crate::link::Link;
 use crate::time::{Instant, Now};
 use crate::wire::{self, PACKET_BYTES_MAX, PacketError};
 
@@ -47,8 +46,7 @@ impl<J: Journal> Engine<J> {
     /// Adds a further link to the node `name`. A node of protocol 1 runs several engines, each with
     /// some of its cells and a link of its own.
     pub fn add_link(&mut self, name: &str) -> PeerId {
-        self.host.links.push(Link::new(name, self.host.identity.incarnation));
-        PeerId(self.host.links.len() - 1)
+        Host::add_link(&mut self.host, name)
     }
 
     /// Has a cell use `link` for the member that it leads to.

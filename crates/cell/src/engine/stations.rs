@@ -42,7 +42,10 @@ impl<J: Journal> Engine<J> {
 
     fn handle_request(&mut self, now: Now, access: Access, request: &Request<'_>) {
         self.traffic(now, request.controller.cell, |Replica { consensus, gate, .. }, host| {
-            gate.handle_request(host, consensus, access, request);
+            // A node that is leaving would otherwise never be rid of its requests.
+            if !consensus.is_leaving() {
+                gate.handle_request(host, consensus, access, request);
+            }
         });
     }
 }

@@ -5,6 +5,8 @@
 
 mod report;
 
+use qgate_chain::Members;
+
 use crate::config::{CellConfig, CellId, PEERS, PeerId, PeerIndex, third};
 use crate::consensus::{Change, Consensus};
 use crate::gate::{Gate, Route};
@@ -44,16 +46,13 @@ impl Replica {
     pub(crate) fn new(
         host: &mut Host,
         CellConfig { name, members, controllers }: CellConfig,
-        peers: [PeerId; 2],
         restored: &Restored,
         first_sequence: u64,
     ) -> Self {
         let id = CellId::of(&name);
-        let rank = members.iter().position(|member| *member == host.identity.name);
-        let rank = rank.expect("a node guards only its own cells") as u8;
         let mut gate = Gate::new(id, host.instant(), controllers, first_sequence);
         let deadline_max = gate.controllers().deadline_max(host);
-        let consensus = Consensus::new(host, name, rank, peers, restored, deadline_max);
+        let consensus = Consensus::new(host, name, members, restored, deadline_max);
         gate.follow_log(host, consensus.log());
         gate.recall(host, consensus.log(), &restored.notes);
         Self {
@@ -100,8 +99,18 @@ impl Replica {
     /// Brings the gate up to date with the log. It follows every input to consensus, since no
     /// write may be sent on the strength of a commit that replaced its record.
     pub(crate) fn follow_consensus(&mut self, host: &mut Host) {
+        self.consensus.follow_members(host);
         while let Some(change) = self.consensus.poll_change() {
             match change {
+                Change::Moved => {
+                    self.disturb();
+                    self.told = [None; 2];
+                    host.events.push_back(Event::Changed(self.id));
+                }
+                Change::Relinked { peer, old } => {
+                    host.link_mut(old).post(self.id, &members_message(self.consensus.members()));
+                    self.follow_link(host, peer, old);
+                }
                 Change::Truncated(len) => {
                     self.gate.handle_truncated(host, self.consensus.log(), len)
                 }
@@ -153,6 +162,10 @@ impl Replica {
             }
             Message::Gone => self.resynchronise(host, peer),
             Message::Load(load) => self.load.peers[peer] = load,
+            Message::Members { nodes, since } => {
+                self.consensus
+                    .handle_members(host, Members { nodes: nodes.map(Into::into), since });
+            }
             Message::Fetch { term, from } => self.consensus.handle_fetch(peer, term, from),
             Message::Append(append) => self.consensus.handle_append(host, peer, &append)?,
             Message::Commit { term, len } => self.consensus.handle_commit(host, peer, term, len),
@@ -182,18 +195,10 @@ impl Replica {
         let is_that_node = |&peer: &_| self.consensus.peer_name(host, peer) == host.link(link).name;
         let peer = PEERS.into_iter().find(is_that_node).expect("the link leads to a member");
         let old = self.consensus.peer_id(peer);
-        if old == link {
-            return;
+        if old != link {
+            self.consensus.set_link(peer, link);
+            self.follow_link(host, peer, old);
         }
-        if let Some(incarnation) = host.link(old).incarnation() {
-            self.gate.handle_peer_lost(host, &self.consensus, peer, incarnation);
-        }
-        host.link_mut(old).listed.retain(|&cell| cell != self.id);
-        self.is_listed[peer] = false;
-        self.consensus.set_link(peer, link);
-        // The peer may have spoken of the cell on that link already.
-        host.link_mut(link).post(self.id, &Message::Gone);
-        self.resynchronise(host, peer);
     }
 
     /// Tells the peers that this node no longer guards the cell.
@@ -214,7 +219,13 @@ impl Replica {
             && let Some(status) = self.untold_status(host, peer)
         {
             self.told[peer] = Some(status);
-            host.link(self.consensus.peer_id(peer)).put(out, self.id, &Message::Status(status));
+            let (link, members) =
+                (host.link(self.consensus.peer_id(peer)), self.consensus.members());
+            // A peer whose disk is old must not recover from a node that has been replaced.
+            if members.since > 0 {
+                link.put(out, self.id, &members_message(members));
+            }
+            link.put(out, self.id, &Message::Status(status));
         }
         self.consensus.write_upstream(now, peer, out);
         self.gate.write_to(host, &self.consensus, peer, out, limit);
@@ -240,6 +251,18 @@ impl Replica {
         }
     }
 
+    /// Starts afresh with `peer`, which consensus no longer reaches over `old`.
+    fn follow_link(&mut self, host: &mut Host, peer: PeerIndex, old: PeerId) {
+        if let Some(incarnation) = host.link(old).incarnation() {
+            self.gate.handle_peer_lost(host, &self.consensus, peer, incarnation);
+        }
+        host.link_mut(old).listed.retain(|&cell| cell != self.id);
+        self.is_listed[peer] = false;
+        // The peer may have spoken of the cell on the new link already.
+        host.link_mut(self.consensus.peer_id(peer)).post(self.id, &Message::Gone);
+        self.resynchronise(host, peer);
+    }
+
     fn place_lead(&mut self, host: &mut Host) {
         if !self.consensus.is_leader() {
             return;
@@ -254,7 +277,7 @@ impl Replica {
         };
         let situation = Situation {
             leader: self.health_for(host, 0),
-            is_leaving: host.is_leaving,
+            is_leaving: host.is_leaving || self.consensus.is_leaving(),
             followers: PEERS.map(follower),
             load: self.load,
         };
@@ -296,7 +319,8 @@ impl Replica {
     }
 
     fn health_for(&self, host: &Host, peer: PeerIndex) -> Health {
-        let (now, fitness, route) = (host.instant(), host.fitness(), self.gate.route());
+        let (now, fitness, route) =
+            (host.instant(), self.consensus.fitness(host), self.gate.route());
         let links = PEERS.map(|peer| &host.link(self.consensus.peer_id(peer)).liveness);
         let connectivity = if !links.iter().all(|link| link.is_alive()) {
             Connectivity::Partial
@@ -321,4 +345,8 @@ impl Replica {
             reached: controllers.reached(),
         }
     }
+}
+
+fn members_message(Members { nodes, since }: &Members) -> Message<'_> {
+    Message::Members { nodes: nodes.each_ref().map(String::as_str), since: *since }
 }

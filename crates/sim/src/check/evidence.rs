@@ -88,6 +88,7 @@ impl<'a> Evidence<'a> {
         let (history, in_transit) = (self.history, got.sent..got.arrived);
         let is_on_path = |(fault, _)| matches!(fault, Fault::StallPath(_));
         let is_probed = |&(node, at): &_| Some(node) == logged.appender && in_transit.contains(&at);
+        let is_stopped = |(fault, _)| matches!(fault, Fault::Kill(node, _) | Fault::PowerCut(node, _) if Some(node) == logged.appender);
         let transit_end = request.arrived + history.deadline + history.transit_max;
         // The engine counts from the last moment at which the write could leave.
         let is_too_long =
@@ -95,8 +96,9 @@ impl<'a> Evidence<'a> {
         got.stalled
             && (is_too_long
                 || history.faults_in(in_transit.clone()).any(is_on_path)
-                    && history.may_have_silence(in_transit.clone())
-                    && history.probes.iter().any(is_probed))
+                    && (history.faults_in(in_transit.clone()).any(is_stopped)
+                        || history.may_have_silence(in_transit.clone())
+                            && history.probes.iter().any(is_probed)))
     }
 
     /// Each logged write that reached a controller, with its request.

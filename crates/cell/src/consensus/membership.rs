@@ -1,0 +1,153 @@
+//! Moving a cell to other nodes, one at a time.
+//!
+//! A move is the replacement of a machine, under a new name. It therefore needs no joint quorums:
+//!
+//! 1. The old node stops guarding the cell.
+//! 2. The leader appends a record that puts the new node in the old one's position. From there on,
+//!    a commit needs both nodes that stay, so each of them holds the whole log.
+//! 3. Each node that learns of the commit revokes the old node's epoch, and turns to the new one.
+//! 4. The new node [recovers](super::recovery) from both, like any node with an empty disk.
+//!
+//! Names only say where messages go. Votes and acknowledgements count by epoch, so a node that
+//! hasn't heard of a move is no more dangerous than a replaced machine that wakes.
+
+use qgate_chain::{Members, Origin, Record, Summary};
+
+use super::{Change, Consensus};
+use crate::config::{PEERS, PeerId, PeerIndex, third};
+use crate::host::Host;
+use crate::journal::PeerEpoch;
+use crate::report::{MoveError, Phase};
+use crate::status::Fitness;
+
+impl Consensus {
+    /// The cell's nodes, as far as this node knows them to be committed. It may not be among them.
+    pub(crate) fn members(&self) -> &Members {
+        &self.members
+    }
+
+    pub(crate) fn set_rank(&mut self, rank: u8) {
+        self.rank = rank;
+    }
+
+    /// Has the lead move elsewhere, since this node is about to stop guarding the cell.
+    pub(crate) fn begin_leaving(&mut self) {
+        self.is_leaving = true;
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+
+    pub(crate) fn fitness(&self, host: &Host) -> Fitness {
+        host.fitness().min(if self.is_leaving { Fitness::Leaving } else { Fitness::Fit })
+    }
+
+    /// Appends the record that puts `new` in the position of `old`, as the leader.
+    pub(crate) fn replace_member(
+        &mut self,
+        host: &mut Host,
+        old: &str,
+        new: &str,
+    ) -> Result<(), MoveError> {
+        let is_member = |name: &str| self.members.nodes.iter().any(|node| node == name);
+        if !is_member(old) || is_member(new) {
+            return Err(MoveError::OtherMembers(self.members.nodes.join(", ")));
+        }
+        if !self.is_open_in(self.term()) {
+            return Err(MoveError::NotLeader);
+        }
+        let logged = self.tip().and_then(Summary::members);
+        if logged.is_some_and(|it| it.since > self.members.since)
+            || self.log().len() <= self.members.since
+        {
+            return Err(MoveError::UnderWay);
+        }
+        let has_left = |&peer: &PeerIndex| {
+            self.peer_name(host, peer) == old
+                && (self.peers[peer].status.is_none() || !self.is_alive(host, peer))
+        };
+        let leaver = PEERS.into_iter().find(has_left);
+        let stayer = third(leaver.ok_or_else(|| MoveError::HasNotLeft(old.to_owned()))?);
+        if self.possible_successor(host, stayer).is_none() {
+            return Err(MoveError::Behind(self.peer_name(host, stayer).to_owned()));
+        }
+        if self.version(host) < 2 {
+            return Err(MoveError::OldRelease);
+        }
+        let members = self.members.nodes.clone();
+        let nodes = members.each_ref().map(|node| if node == old { new } else { node });
+        // It's never proposed again, so it stands outside this process's sequence of records.
+        let (origin, time) = (Origin { incarnation: host.draw(), sequence: 0 }, host.now.wall);
+        self.propose_record(host, &Record::Members { origin, time, nodes });
+        Ok(())
+    }
+
+    /// Acts on a move that this node's own log shows to be committed.
+    pub(crate) fn follow_members(&mut self, host: &mut Host) {
+        let logged = self.log().committed().members();
+        if let Some(logged) = logged.filter(|logged| logged.since > self.members.since) {
+            self.handle_members(host, logged.clone());
+        }
+    }
+
+    /// Takes the word of the log, a peer or the roster that a move is committed.
+    pub(crate) fn handle_members(&mut self, host: &mut Host, members: Members) {
+        if members.since <= self.members.since {
+            return;
+        }
+        let has_record = self.phase() == Phase::Active && self.log().len() > members.since;
+        let peers = peers_among(host, &members.nodes);
+        self.members = members;
+        self.changes.push_back(Change::Moved);
+        // A node that was replaced has nothing to do but wait for its cell to be removed.
+        let Some(peers) = peers else { return };
+        let is_new = |&peer: &PeerIndex| self.peer_name(host, peer) != host.link(peers[peer]).name;
+        let replaced: Vec<_> = PEERS.into_iter().filter(is_new).collect();
+        // The newcomer can't have joined without this node, unless this node has missed something.
+        let is_current = has_record && replaced.len() == 1;
+        for &peer in &replaced {
+            self.changes.push_back(Change::Relinked { peer, old: self.peer_id(peer) });
+            self.set_link(peer, peers[peer]);
+            self.resynchronise(peer);
+            self.leaders.retain(|&(_, leader)| leader != peer);
+            let epoch = if is_current { PeerEpoch::Revoked } else { PeerEpoch::Unknown };
+            self.set_peer_epoch(host, peer, epoch);
+        }
+        if !is_current && !replaced.is_empty() && self.phase() != Phase::Halted {
+            self.begin_recovery(host, true);
+        }
+    }
+
+    /// How much of this leader's log each node has flushed, leaving out one that is being replaced.
+    pub(super) fn copies(&self, host: &Host) -> [u64; 3] {
+        let copies = [self.storage.flushed_len(), self.peers[0].acked, self.peers[1].acked];
+        let logged = self.tip().and_then(Summary::members);
+        let Some(next) = logged.filter(|it| it.since >= self.members.since) else { return copies };
+        let names = [&*host.identity.name, self.peer_name(host, 0), self.peer_name(host, 1)];
+        let stays = |node: usize| next.nodes.iter().any(|name| name == names[node]);
+        std::array::from_fn(|node| if stays(node) { copies[node] } else { 0 })
+    }
+}
+
+/// The members that a cell starts with: those of its log, or else `configured` in order of name.
+pub(super) fn first_members(
+    host: &mut Host,
+    logged: Option<&Members>,
+    mut configured: [String; 3],
+) -> (Members, [PeerId; 2]) {
+    configured.sort();
+    let candidates = logged.cloned().into_iter().chain([Members { nodes: configured, since: 0 }]);
+    let mut usable = candidates.filter_map(|it| Some((peers_among(host, &it.nodes)?, it)));
+    let (peers, members) = usable.next().expect("a cell is this node and two others");
+    (members, peers)
+}
+
+/// The two other nodes in order of position, if `nodes` are this one and two others.
+fn peers_among(host: &mut Host, nodes: &[String; 3]) -> Option<[PeerId; 2]> {
+    let others: Vec<_> = nodes.iter().filter(|node| **node != host.identity.name).collect();
+    match others[..] {
+        [first, second] if first != second => Some([host.peer(first), host.peer(second)]),
+        _ => None,
+    }
+}

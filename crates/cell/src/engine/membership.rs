@@ -1,0 +1,50 @@
+//! Moving a cell to other nodes.
+
+use qgate_chain::Members;
+
+use super::Engine;
+use crate::config::CellId;
+use crate::journal::Journal;
+use crate::report::MoveError;
+use crate::time::Now;
+
+impl<J: Journal> Engine<J> {
+    /// A cell's nodes, with `since` at 0 if it has never moved. A change comes with
+    /// [`Event::Changed`](crate::Event::Changed). Connect to a new member then, or remove the cell
+    /// if this node is no longer one.
+    pub fn members(&self, cell: CellId) -> Option<&Members> {
+        Some(self.cells.get(cell)?.consensus.members())
+    }
+
+    /// Reports a committed move, unless the cell knows a later one, and this node's place in the
+    /// order of succession.
+    pub fn set_members(&mut self, now: Now, cell: CellId, members: Members, rank: u8) {
+        self.control(now, cell, |replica, host| {
+            replica.consensus.set_rank(rank);
+            replica.consensus.handle_members(host, members);
+        });
+    }
+
+    /// Starts handing over one cell, whose further requests are ignored. Says whether removing it
+    /// now would cost no write, outcome or answer.
+    pub fn leave_cell(&mut self, now: Now, cell: CellId) -> bool {
+        let is_drained = self.control(now, cell, |replica, host| {
+            replica.consensus.begin_leaving();
+            replica.is_drained(host)
+        });
+        is_drained.unwrap_or(true)
+    }
+
+    /// Has the leader put `new` in the place of `old`, which must have left the cell. That is done
+    /// once [`Self::members`] shows it.
+    pub fn replace_member(
+        &mut self,
+        now: Now,
+        cell: CellId,
+        old: &str,
+        new: &str,
+    ) -> Result<(), MoveError> {
+        self.control(now, cell, |replica, host| replica.consensus.replace_member(host, old, new))
+            .unwrap_or(Err(MoveError::NotLeader))
+    }
+}
