@@ -37,6 +37,7 @@ struct Open {
     stream: TcpStream,
     route: Route,
     is_established: bool,
+    sent_at: Option<Instant>,
 }
 
 impl TcpSockets {
@@ -94,7 +95,7 @@ impl TcpSockets {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut stream, (self.token_of)(id), interest)?;
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
-        self.open[id.0] = Some(Open { stream, route, is_established: false });
+        self.open[id.0] = Some(Open { stream, route, is_established: false, sent_at: None });
         Ok(Path { source, guard, retransmit_after })
     }
 
@@ -108,6 +109,10 @@ impl TcpSockets {
         let keepalive = TcpKeepalive::new().with_time(IDLE_CHECK).with_interval(IDLE_CHECK / 2);
         socket.set_tcp_keepalive(&keepalive)?;
         socket.set_tcp_user_timeout(Some(self.timeout + 2 * IDLE_CHECK))
+    }
+
+    fn get_mut(&mut self, id: SocketId) -> &mut Open {
+        self.open[id.0].as_mut().expect("a line uses only the sockets that it has dialled")
     }
 
     fn get(&self, id: SocketId) -> &Open {
@@ -130,7 +135,7 @@ impl Sockets for TcpSockets {
     }
 
     fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
-        let open = self.open[id.0].as_mut().expect("the socket has been dialled");
+        let open = self.get_mut(id);
         open.is_established = open.stream.peer_addr().is_ok();
         open.stream.take_error()?.map_or(Ok(open.is_established), Err)
     }
@@ -153,7 +158,13 @@ impl Sockets for TcpSockets {
     }
 
     fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
-        (&self.get(id).stream).write(bytes)
+        let taken = self.get_mut(id).stream.write(bytes);
+        self.get_mut(id).sent_at = Some(self.now());
+        taken
+    }
+
+    fn sent_at(&self, id: SocketId) -> Option<Instant> {
+        self.get(id).sent_at
     }
 
     fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {

@@ -167,6 +167,7 @@ impl<Q: Queue> Channel<Q> {
         connection: &mut Connection<Q>,
         duty: Duty,
     ) -> Result<Option<Ending>, Trouble> {
+        connection.date_requests(step.sockets);
         connection.receive(step)?;
         connection.handle_time(step)?;
         let now = step.instant();

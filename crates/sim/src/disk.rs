@@ -35,6 +35,8 @@ pub(crate) struct Journal {
     /// The entries that the next flush will take.
     pub(crate) batch: Vec<u8>,
     pub(crate) notes: Notes,
+    /// The writes that a line has taken from the engine and not yet handed on or back.
+    pub(crate) sending: Vec<WriteRef>,
 }
 
 impl Disk {
@@ -173,6 +175,10 @@ impl qgate_cell::Journal for Journal {
             Progress::Sending => Progress::Sending,
             Progress::Settled(outcome) => Progress::Settled(outcome.owned()),
         };
+        match owned {
+            Progress::Sending => self.sending.push(write),
+            _ => self.sending.retain(|&other| other != write),
+        }
         self.notes.insert((cell, write), owned);
     }
 }

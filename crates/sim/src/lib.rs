@@ -28,6 +28,7 @@ mod probe;
 mod process;
 mod settings;
 mod station;
+mod tcp;
 mod world;
 
 pub use clock::{Time, ms, us};

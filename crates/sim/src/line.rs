@@ -1,228 +1,207 @@
-//! A process's connection to one controller: the least that honours the engine's contract.
+//! A process's line to one controller: the real [`qgate_device::Line`], on the sockets of [`tcp`].
+//!
+//! What the line sends waits in an outbox until the process's next step, so that a pause or a crash
+//! can fall between the line's last look at the clock and the system call.
+//!
+//! [`tcp`]: crate::tcp
 
-use std::sync::Arc;
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use qgate_cell::{Accepts, ControllerId, Dispatch, Instant, Now, Permit, Poll, WriteResult};
-use qgate_chain::DropReason;
+use qgate_cell::{ControllerId, Instant, Now};
+use qgate_chain::WriteRef;
+use qgate_config::Controller;
+use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
+use qgate_modbus::{Access, Frame, classify};
 
-use crate::clock::{Time, ms};
+use crate::clock::{Clock, Time};
 use crate::env::{Env, trace};
 use crate::field::Caller;
 use crate::process::Engine;
 use crate::settings::NODE_NAMES;
-
-const CONNECT_TIMEOUT: Duration = ms(40);
-const RECONNECT_DELAY: Duration = ms(5);
-/// After failing for this long, the controller is reported as out of reach.
-const REACH_PATIENCE: Duration = ms(60);
+use crate::tcp::{Socket, State};
 
 pub(crate) struct Line {
     pub(crate) id: ControllerId,
-    controller: usize,
-    caller: Caller,
-    state: State,
-    /// Taken from the engine, and not yet sent.
-    in_hand: Option<Job>,
-    flights: Vec<Flight>,
-    /// The unit that must answer a read before the next write.
-    probe: Option<u8>,
-    failing_since: Option<Time>,
-}
-
-/// What a controller's socket tells its process.
-#[derive(Debug)]
-pub(crate) enum LineNews {
-    Connected,
-    Reset,
-    Answer { number: usize, pdu: Arc<[u8]> },
+    line: qgate_device::Line<Engine>,
+    table: SocketTable,
+    /// The records of the writes in the outbox, in order.
+    writes: Vec<WriteRef>,
 }
 
 /// What a line needs of its process for one step.
 pub(crate) struct Step<'a> {
     pub(crate) env: &'a mut Env,
     pub(crate) engine: &'a mut Engine,
+    pub(crate) caller: Caller,
     pub(crate) now: Now,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum State {
-    Closed,
-    Resting { until: Time },
-    Opening { socket: usize, until: Time },
-    Open { socket: usize },
+struct SocketTable {
+    controller: usize,
+    /// The number of each open socket, by its id.
+    open: [Option<usize>; SocketId::COUNT_MAX],
+    /// Frames, each with the number of its socket.
+    outbox: Vec<(usize, Vec<u8>)>,
 }
 
-enum Job {
-    Write(Permit),
-    Poll(Poll),
-    Probe,
-}
-
-struct Flight {
-    job: Job,
-    number: usize,
-    sent_at: Instant,
-    until: Time,
+struct ModelledSockets<'a> {
+    env: &'a mut Env,
+    caller: Caller,
+    table: &'a mut SocketTable,
 }
 
 impl Line {
-    pub(crate) fn new(id: ControllerId, controller: usize, caller: Caller) -> Self {
-        Self {
-            id,
-            controller,
-            caller,
-            state: State::Closed,
-            in_hand: None,
-            flights: Vec::new(),
-            probe: None,
-            failing_since: None,
-        }
+    pub(crate) fn new(env: &mut Env, id: ControllerId, controller: usize, caller: Caller) -> Self {
+        let settings = env.settings.line_settings();
+        let open = [None; SocketId::COUNT_MAX];
+        let mut table = SocketTable { controller, open, outbox: Vec::new() };
+        let sockets = &mut ModelledSockets { env, caller, table: &mut table };
+        Self { id, line: qgate_device::Line::new(id, settings, sockets), table, writes: Vec::new() }
     }
 
-    pub(crate) fn socket(&self) -> Option<usize> {
-        match self.state {
-            State::Opening { socket, .. } | State::Open { socket } => Some(socket),
-            State::Closed | State::Resting { .. } => None,
-        }
+    pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
+        self.table.open.into_iter().flatten()
     }
 
     pub(crate) fn holds_write(&self) -> bool {
-        matches!(self.in_hand, Some(Job::Write(_)))
+        !self.writes.is_empty()
     }
 
-    /// When [`Self::time_out`] is due.
-    pub(crate) fn due(&self) -> Time {
-        match self.state {
-            State::Resting { until } | State::Opening { until, .. } => until,
-            _ => self.flights.first().map_or(Time::MAX, |flight| flight.until),
+    /// When the line is next to be driven.
+    pub(crate) fn due(&self, clock: &Clock) -> Time {
+        clock.when(self.line.wake_at())
+    }
+
+    pub(crate) fn handle_ready(&mut self, socket: SocketId, is_ending: bool) {
+        self.line.handle_ready(socket, is_ending);
+    }
+
+    /// Drives the line, and says whether it has left something in the outbox.
+    pub(crate) fn drive(&mut self, Step { env, engine, caller, now }: Step<'_>) -> bool {
+        self.line.drive(now, &mut ModelledSockets { env, caller, table: &mut self.table }, engine);
+        self.writes.append(&mut engine.journal().sending);
+        !self.table.outbox.is_empty()
+    }
+
+    /// Hands the outbox to the kernel.
+    pub(crate) fn send(&mut self, env: &mut Env, clock: &Clock) {
+        let mut writes = self.writes.drain(..);
+        for (socket, frame) in self.table.outbox.drain(..) {
+            let pdu = Frame::parse(&frame).ok().flatten().expect("the line sends whole frames").pdu;
+            let write = (classify(pdu) != Ok(Access::Read)).then(|| writes.next()).flatten();
+            if let Some(write) = write {
+                trace!(
+                    env,
+                    "{} sends {write:?}", NODE_NAMES[env.field.sockets[socket].caller.node]
+                );
+            }
+            env.field.sockets[socket].sent_at = Some(clock.read(env.now).instant);
+            env.send_request(socket, write, &frame);
         }
     }
+}
 
-    pub(crate) fn time_out(&mut self, step: &mut Step<'_>) {
-        match self.state {
-            State::Resting { .. } => self.state = State::Closed,
-            _ => self.fail(step),
-        }
+impl ModelledSockets<'_> {
+    fn number(&self, id: SocketId) -> usize {
+        self.table.open[id.0].expect("a line uses only the sockets that it has dialled")
     }
 
-    pub(crate) fn hear(&mut self, step: &mut Step<'_>, socket: usize, news: LineNews) {
-        if self.socket() != Some(socket) {
-            return;
-        }
-        match news {
-            LineNews::Connected => {
-                self.state = State::Open { socket };
-                self.failing_since = None;
-                self.report_reach(step, true);
-            }
-            LineNews::Reset => self.fail(step),
-            LineNews::Answer { number, pdu } => {
-                let at = self.flights.iter().position(|flight| flight.number == number);
-                let Flight { job, sent_at, .. } = self.flights.remove(at.expect("it was asked"));
-                if matches!(job, Job::Probe) {
-                    self.probe = None;
-                }
-                self.finish(step, job, WriteResult::Answered { sent_at, pdu: &pdu });
-            }
-        }
+    fn socket(&self, id: SocketId) -> &Socket {
+        &self.env.field.sockets[self.number(id)]
     }
 
-    /// Opens or closes as the engine wishes, and says whether it took something to send.
-    pub(crate) fn attend(&mut self, step: &mut Step<'_>) -> bool {
-        match (self.state, step.engine.wants_line(self.id)) {
-            (State::Closed, true) => {
-                let socket = step.env.connect(self.caller, self.controller);
-                self.state = State::Opening { socket, until: step.env.now + CONNECT_TIMEOUT };
-            }
-            (State::Open { socket }, false) if self.flights.is_empty() => {
-                step.env.disconnect(socket, Duration::ZERO);
-                self.state = State::Closed;
-            }
-            (State::Open { .. }, true) if self.flights.len() < step.env.settings.window => {
-                self.in_hand = self.next_job(step);
-            }
-            (State::Closed, false) => self.failing_since = None,
-            _ => {}
-        }
-        self.in_hand.is_some()
+    fn socket_mut(&mut self, id: SocketId) -> &mut Socket {
+        let number = self.number(id);
+        &mut self.env.field.sockets[number]
     }
 
-    /// Sends what [`Self::attend`] took. The process may have been paused in between.
-    pub(crate) fn send(&mut self, step: &mut Step<'_>) {
-        let (job, socket) = self.in_hand.take().zip(self.socket()).expect("`attend` took a job");
-        let sent_at = self.caller.clock.read(step.env.now).instant;
-        let number = match &job {
-            // A pause may fall before the last look at the clock, or after it.
-            Job::Write(permit) if sent_at > permit.deadline() && step.env.rng.bool() => {
-                return self.finish(step, job, WriteResult::NotSent(DropReason::ControllerBusy));
-            }
-            Job::Write(permit) => {
-                trace!(step.env, "{} sends {:?}", NODE_NAMES[self.caller.node], permit.write());
-                let write = Some((permit.write(), permit.deadline()));
-                step.env.send_request(socket, write, permit.pdu())
-            }
-            Job::Poll(poll) => step.env.send_request(socket, None, poll.pdu()),
-            Job::Probe => step.env.send_request(socket, None, &[4, 0, 0, 0, 1]),
-        };
-        let until = step.env.now + step.env.settings.controller_timeout;
-        self.flights.push(Flight { job, number, sent_at, until });
+    fn bytes_in_outbox(&self, id: SocketId) -> u64 {
+        let own = self.table.outbox.iter().filter(|&&(socket, _)| socket == self.number(id));
+        own.map(|(_, frame)| frame.len() as u64).sum()
+    }
+}
+
+impl Sockets for ModelledSockets<'_> {
+    fn now(&self) -> Instant {
+        self.caller.clock.read(self.env.now).instant
     }
 
-    fn next_job(&mut self, step: &mut Step<'_>) -> Option<Job> {
-        let probing = self.flights.iter().any(|flight| matches!(flight.job, Job::Probe));
-        let accepts = match self.probe {
-            Some(_) if !probing => return Some(Job::Probe),
-            Some(_) => Accepts::Polls,
-            None => Accepts::Anything,
-        };
-        Some(match step.engine.next_request(step.now, self.id, accepts)? {
-            Dispatch::Write(permit) => {
-                assert_eq!(accepts, Accepts::Anything, "a write came during a probe");
-                Job::Write(permit)
-            }
-            Dispatch::Poll(poll) => Job::Poll(poll),
-            Dispatch::Reconnect => return self.next_job(step),
-            Dispatch::Probe { unit } => {
-                self.probe = Some(unit);
-                return self.next_job(step);
-            }
+    fn configure(&mut self, _: &Controller) {}
+
+    fn dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
+        let port = dial.source.map(|source| source.port());
+        let socket = self.env.connect(self.caller, self.table.controller, id, port, dial.is_ping);
+        assert_eq!(self.table.open[id.0].replace(socket), None, "the socket was open");
+        let settings = &self.env.settings;
+        Ok(Path {
+            source: SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), self.socket(id).port),
+            guard: if settings.fence { Guard::Fence } else { Guard::None },
+            retransmit_after: settings.retransmit_after,
         })
     }
 
-    fn fail(&mut self, step: &mut Step<'_>) {
-        let socket = self.socket().expect("only a connection can fail");
-        step.env.disconnect(socket, Duration::ZERO);
-        for Flight { job, number, sent_at, .. } in std::mem::take(&mut self.flights) {
-            let delivered = step.env.field.is_acknowledged(socket, number);
-            let result =
-                if delivered { WriteResult::Delivered { sent_at } } else { WriteResult::Unknown };
-            self.finish(step, job, result);
-        }
-        self.state = State::Resting { until: step.env.now + RECONNECT_DELAY };
-        if step.env.now - *self.failing_since.get_or_insert(step.env.now) > REACH_PATIENCE {
-            self.report_reach(step, false);
+    fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
+        match self.socket(id).state {
+            State::Failed(why) => Err(why.into()),
+            state => Ok(state == State::Established),
         }
     }
 
-    fn finish(&self, step: &mut Step<'_>, job: Job, result: WriteResult<'_>) {
-        match (job, result) {
-            (Job::Write(permit), _) => {
-                let name = NODE_NAMES[self.caller.node];
-                trace!(step.env, "{name} learns of {:?}: {result:02x?}", permit.write());
-                step.engine.handle_write_result(step.now, permit, result);
-            }
-            (Job::Poll(poll), WriteResult::Answered { pdu, .. }) => {
-                step.engine.handle_poll_result(step.now, poll, Some(pdu));
-            }
-            (Job::Poll(poll), _) => step.engine.handle_poll_result(step.now, poll, None),
-            (Job::Probe, _) => {}
+    fn is_current(&self, _: SocketId) -> bool {
+        true
+    }
+
+    fn least_round_trip(&self, _: SocketId) -> Duration {
+        self.env.settings.wire_time
+    }
+
+    fn fence(&mut self, id: SocketId, limit: Instant) -> io::Result<Instant> {
+        self.socket_mut(id).fenced_from = self.caller.clock.when(limit);
+        Ok(limit)
+    }
+
+    fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
+        self.is_established(id)?;
+        let mut rest = bytes;
+        while let Ok(Some(frame)) = Frame::parse(rest) {
+            let frame = rest.split_off(..frame.wire_len()).expect("the frame is in there");
+            self.table.outbox.push((self.number(id), frame.to_vec()));
+        }
+        Ok(bytes.len() - rest.len())
+    }
+
+    fn sent_at(&self, id: SocketId) -> Option<Instant> {
+        self.socket(id).sent_at.filter(|_| self.bytes_in_outbox(id) == 0)
+    }
+
+    fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
+        let inbox = &mut self.socket_mut(id).inbox;
+        let length = inbox.len().min(input.capacity() - input.len());
+        input.extend(inbox.drain(..length));
+        match length {
+            0 => self.is_established(id).and(Err(ErrorKind::WouldBlock.into())),
+            _ => Ok(length),
         }
     }
 
-    fn report_reach(&self, step: &mut Step<'_>, reached: bool) {
-        let name = NODE_NAMES[self.caller.node];
-        trace!(step.env, "{name} reaches plc{}: {reached}", self.controller);
-        step.engine.handle_reach(step.now, self.id, reached);
+    fn acknowledge(&mut self, _: SocketId) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn unacknowledged_bytes(&self, id: SocketId) -> u64 {
+        self.socket(id).unacknowledged_bytes() + self.bytes_in_outbox(id)
+    }
+
+    fn unsent_bytes(&self, id: SocketId) -> u64 {
+        self.socket(id).unsent_bytes() + self.bytes_in_outbox(id)
+    }
+
+    fn close(&mut self, id: SocketId) {
+        let socket = self.number(id);
+        self.table.open[id.0] = None;
+        self.table.outbox.retain(|&(other, _)| other != socket);
+        self.env.disconnect(socket, Duration::ZERO);
     }
 }

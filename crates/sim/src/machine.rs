@@ -86,7 +86,7 @@ impl Machine {
         }
         let name = NODE_NAMES[node].to_owned();
         let identity = Identity { name, incarnation: env.rng.u64(..), boot: self.boot };
-        let journal = Journal { batch: Vec::new(), notes: std::mem::take(&mut self.notes) };
+        let journal = Journal { notes: std::mem::take(&mut self.notes), ..Journal::default() };
         let caller = Caller { process: number, node, clock: self.clock };
         self.process = Some(Process::new(env, caller, identity, journal, restored));
         let first_seal = env.about(env.settings.seal_every);

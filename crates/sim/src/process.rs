@@ -9,6 +9,7 @@ use qgate_cell::{
     CellId, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, Restored, Ticket,
 };
 use qgate_chain::{Summary, Topic, WriteRef};
+use qgate_device::SocketId;
 
 use crate::clock::{Time, ms, us};
 use crate::disk::Journal;
@@ -16,7 +17,7 @@ use crate::env::{Action, Env, trace};
 use crate::fault::{Interruption, Moment, Trap};
 use crate::field::Caller;
 use crate::history::{Commit, History};
-use crate::line::{Line, LineNews, Step};
+use crate::line::{Line, Step};
 use crate::probe::Purpose;
 use crate::settings::{NODE_NAMES, controller_name};
 use crate::{NodeIndex, others};
@@ -62,7 +63,7 @@ pub(crate) enum Input {
     Packet { from: NodeIndex, bytes: Vec<u8> },
     ProbeAnswered(Purpose),
     LinkDown { peer: NodeIndex },
-    Line { controller: usize, socket: usize, news: LineNews },
+    Line { controller: usize, socket: SocketId, is_ending: bool },
     Flushed,
     Sealed { cell: CellId, len: u64 },
     Installed { cell: CellId, summary: Summary },
@@ -87,7 +88,7 @@ enum Stage {
 
 impl Process {
     pub(crate) fn new(
-        env: &Env,
+        env: &mut Env,
         caller: Caller,
         identity: Identity,
         journal: Journal,
@@ -101,15 +102,16 @@ impl Process {
             let text = format!("process {}", caller.process);
             engine.handle_note(now, id, Topic::Started, &text);
         }
+        let (controllers, cells) = (0..settings.controllers(), settings.cells);
         let line = |number| {
-            let cell = env.cell_ids[settings.cell_of(number)];
+            let cell = env.cell_ids[env.settings.cell_of(number)];
             let id = engine.controller(cell, &controller_name(number)).expect("it was configured");
-            Line::new(id, number, caller)
+            Line::new(env, id, number, caller)
         };
         Self {
-            lines: (0..settings.controllers()).map(line).collect(),
-            to_attend: (0..settings.controllers()).collect(),
-            committed: vec![0; settings.cells],
+            lines: controllers.clone().map(line).collect(),
+            to_attend: controllers.collect(),
+            committed: vec![0; cells],
             reach: Reach::new(now.instant),
             tickets: HashMap::new(),
             flushing: None,
@@ -143,7 +145,7 @@ impl Process {
     }
 
     pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
-        self.lines.iter().filter_map(Line::socket)
+        self.lines.iter().flat_map(Line::sockets)
     }
 
     pub(crate) fn record_counters(&self, env: &mut Env) {
@@ -189,8 +191,8 @@ impl Process {
             }),
             Stage::Time => {
                 for number in 0..self.lines.len() {
-                    if self.lines[number].due() <= env.now {
-                        self.with_line(env, number, Line::time_out);
+                    if self.lines[number].due(&self.caller.clock) <= env.now {
+                        self.to_attend.push(number);
                     }
                 }
                 if self.reach.poll_probe(self.now.instant) {
@@ -202,7 +204,7 @@ impl Process {
             }
             Stage::Events => self.next_event(env),
             Stage::Send { line } => {
-                self.with_line(env, line, Line::send);
+                self.lines[line].send(env, &self.caller.clock);
                 Stage::Events
             }
             Stage::Flush => {
@@ -249,8 +251,9 @@ impl Process {
                 assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
             }
             Input::LinkDown { peer } => self.engine.handle_link_down(now, self.peer(peer)),
-            Input::Line { controller, socket, news } => {
-                self.with_line(env, controller, |line, step| line.hear(step, socket, news));
+            Input::Line { controller, socket, is_ending } => {
+                self.lines[controller].handle_ready(socket, is_ending);
+                self.to_attend.push(controller);
             }
             Input::Flushed => self.engine.handle_flushed(now),
             Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
@@ -345,8 +348,9 @@ impl Process {
             }
             None => {
                 let Some(line) = self.to_attend.pop() else { return Stage::Flush };
-                let step = &mut Step { env, engine: &mut self.engine, now: self.now };
-                if self.lines[line].attend(step) {
+                let step =
+                    Step { env, engine: &mut self.engine, caller: self.caller, now: self.now };
+                if self.lines[line].drive(step) {
                     return Stage::Send { line };
                 }
             }
@@ -383,7 +387,7 @@ impl Process {
             let room_at = env.network.link(self.caller.node, to).full_until;
             clock.when(self.engine.packet_due_at(id)).max(room_at)
         });
-        let timers = self.lines.iter().map(Line::due).chain(packets);
+        let timers = self.lines.iter().map(|line| line.due(&clock)).chain(packets);
         let due =
             timers.fold(clock.when(self.engine.wake_at().min(self.reach.wake_at())), Time::min);
         self.idle_turns = if due <= env.now { self.idle_turns + 1 } else { 0 };
@@ -402,17 +406,6 @@ impl Process {
                 env.history.cells[cell].commits.push(commit);
             }
         }
-    }
-
-    /// Does something to a line, after which it may have room or work.
-    fn with_line(
-        &mut self,
-        env: &mut Env,
-        line: usize,
-        act: impl FnOnce(&mut Line, &mut Step<'_>),
-    ) {
-        act(&mut self.lines[line], &mut Step { env, engine: &mut self.engine, now: self.now });
-        self.to_attend.push(line);
     }
 
     fn describe(&self, env: &Env, cell: CellId) -> String {

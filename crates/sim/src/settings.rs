@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use qgate_cell::{CellConfig, CellId, ControllerConfig, Timing};
+use qgate_config::Controller;
+use qgate_modbus::{Span, Table};
 
 use crate::clock::{between, ms, us};
 use crate::network::LinkQuality;
@@ -48,6 +50,12 @@ pub struct Settings {
     pub window: usize,
     /// Whether controllers refuse a second connection.
     pub one_connection: bool,
+    /// Whether a slow controller's polls may have connections of their own.
+    pub further_connections: bool,
+    /// How long a controller delays an acknowledgement that it can't send with a reply.
+    pub ack_delay: Duration,
+    /// How soon a node's TCP repeats a request, if its kernel can be told to hurry.
+    pub retransmit_after: Option<Duration>,
     /// Whether the kernel drops a write's packets after its deadline.
     pub fence: bool,
     /// Whether deadlines are kept on a clock that nothing slews, as the node keeps them.
@@ -104,6 +112,9 @@ impl Default for Settings {
             transit_max: ms(1_000),
             window: 1,
             one_connection: false,
+            further_connections: false,
+            ack_delay: ms(40),
+            retransmit_after: Some(ms(8)),
             fence: true,
             raw_clock: true,
             trace: false,
@@ -146,6 +157,9 @@ impl Settings {
             transit_max: pick(rng, &[ms(100), ms(300), ms(1_000)]),
             window: pick(rng, &[1, 1, 4]),
             one_connection: rng.u8(..6) == 0,
+            further_connections: rng.bool(),
+            ack_delay: pick(rng, &[ms(0), ms(40), ms(200)]),
+            retransmit_after: pick(rng, &[Some(ms(8)), Some(ms(8)), None]),
             ..Self::default()
         }
     }
@@ -161,6 +175,18 @@ impl Settings {
 
     pub(crate) fn cell_ids(&self) -> Vec<CellId> {
         (0..self.cells).map(|cell| CellId::of(&cell_name(cell))).collect()
+    }
+
+    /// What the plant file says about each controller.
+    pub(crate) fn line_settings(&self) -> Controller {
+        let further = self.further_connections.then_some(4);
+        Controller {
+            max_in_flight: self.window,
+            max_connections: if self.one_connection { Some(1) } else { further },
+            timeout: self.controller_timeout,
+            probe: Span::new(Table::InputRegisters, 0, 1),
+            ..Controller::default()
+        }
     }
 
     pub(crate) fn cell_config(&self, cell: usize) -> CellConfig {

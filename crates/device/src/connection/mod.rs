@@ -19,7 +19,7 @@ use crate::device::Device;
 use crate::flight::{Circumstance, Flight, Job};
 use crate::health::Trouble;
 use crate::queue::Queue;
-use crate::sockets::{Path, SocketId};
+use crate::sockets::{Path, SocketId, Sockets};
 use crate::step::Step;
 use crate::stream::Stream;
 use crate::timing::{ACK_POLL, TURNAROUND, part};
@@ -40,6 +40,8 @@ pub(crate) struct Connection<Q: Queue> {
     codec: Codec,
     /// Oldest first.
     flights: VecDeque<Flight<Q>>,
+    /// The end in the stream of the requests whose time of sending is final.
+    dated: u64,
     last_transaction: u16,
     /// What was last sent.
     output: Vec<u8>,
@@ -85,6 +87,7 @@ impl<Q: Queue> Connection<Q> {
             answers: 0,
             codec: device.codec(),
             flights: VecDeque::new(),
+            dated: 0,
             last_transaction: 0,
             output: Vec::new(),
             input: Vec::with_capacity(2 * FRAME_LEN_MAX),
@@ -157,11 +160,25 @@ impl<Q: Queue> Connection<Q> {
         Ok(())
     }
 
+    /// Corrects the times of the latest requests. The process may have been paused between its look
+    /// at the clock and the system call, and the log must not understate how long a write waited.
+    pub(crate) fn date_requests(&mut self, sockets: &dyn Sockets) {
+        if self.dated < self.stream.written
+            && let Some(sent_at) = sockets.sent_at(self.stream.socket)
+        {
+            for flight in self.flights.iter_mut().rev().take_while(|it| it.bytes.end > self.dated) {
+                flight.sent_at = sent_at.min(flight.job.send_by());
+            }
+            self.dated = self.stream.written;
+        }
+    }
+
     /// Resets the connection, and ends each request in flight with what is known of it.
     ///
     /// `peer_reset` says that the device got there first, and so may have thrown away bytes that
     /// its TCP stack had acknowledged.
     pub(crate) fn close(mut self, step: &mut Step<'_, Q>, peer_reset: bool) -> Closed {
+        self.date_requests(step.sockets);
         // Bytes that are unsent now may leave before the reset, unless something stops them.
         let is_shut =
             !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now.instant));
