@@ -48,6 +48,11 @@ pub(crate) struct Sent {
     pub(crate) fate: u16,
 }
 
+/// A scheduled poll that got no answer. Answered ones are only counted.
+#[repr(transparent)]
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+pub(crate) struct LostPoll(pub(crate) Sent);
+
 /// What a cell's stations counted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StationTotals {
@@ -138,6 +143,11 @@ impl ClientTotals {
         self.stale_answers += other.stale_answers;
         self.wrong_answers += other.wrong_answers;
     }
+}
+
+impl Record for LostPoll {
+    const EXTENSION: &str = "polls";
+    type Totals = ();
 }
 
 impl Record for Attempt {

@@ -23,7 +23,9 @@ use crate::clock::{self, MICROSECOND};
 use crate::error::{Context, Error, Result};
 use crate::layout::Cell;
 use crate::logs::{Chain, Client, Folder, Logged, Unread};
-use crate::records::{self, Arrival, Attempt, ClientTotals, ControllerTotals, Sent, StationTotals};
+use crate::records::{
+    self, Arrival, Attempt, ClientTotals, ControllerTotals, LostPoll, Sent, StationTotals,
+};
 use crate::report::{Fault, Report};
 use crate::scenario::Scenario;
 
@@ -59,6 +61,8 @@ pub struct LogSource<'a> {
 struct Evidence {
     sent: Vec<Sent>,
     stations: StationTotals,
+    /// By scheduled time.
+    lost_polls: Vec<LostPoll>,
     /// In the order sent, for each command.
     attempts: Vec<Attempt>,
     clients: ClientTotals,
@@ -116,12 +120,14 @@ impl Checker<'_> {
             true => records::read::<Attempt>(self.records, &cell.name)?,
             false => Default::default(),
         };
+        let (mut lost_polls, ()) = records::read::<LostPoll>(self.records, &cell.name)?;
+        lost_polls.sort_unstable_by_key(|poll| poll.0.scheduled_ns);
         sent.sort_unstable_by_key(|sent| sent.sequence);
         // Stable, because the frames of one `read` share a time.
         arrivals.sort_by_key(|arrival| arrival.at_ns);
         let logs =
             self.logs.as_ref().map(|source| self.read_logs(source, client, cell)).transpose()?;
-        Ok(Evidence { sent, stations, attempts, clients, arrivals, controllers, logs })
+        Ok(Evidence { sent, stations, lost_polls, attempts, clients, arrivals, controllers, logs })
     }
 
     fn read_logs(&self, source: &LogSource<'_>, client: &Client, cell: &Cell) -> Result<CellLogs> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{Inquiry, Trace};
 use crate::clock::{MILLISECOND, from_seconds};
 use crate::logs::Outcome;
-use crate::report::{Fault, FaultScore, Harm};
+use crate::report::{Fault, FaultScore, Harm, Loss};
 
 impl Inquiry<'_> {
     pub(super) fn score_faults(&mut self) {
@@ -21,7 +21,13 @@ impl Inquiry<'_> {
             let earliest_ns = start_ns.saturating_sub(deadline_ns);
             let during = self.scheduled_between(earliest_ns, from_seconds(fault.end));
             explained[during.clone()].fill(true);
-            let harm = self.harm(&self.traces[during], &hit, fault);
+            let mut harm = self.harm(&self.traces[during], &hit, fault);
+            let polls = &self.evidence.lost_polls;
+            let first_at = |ns| polls.partition_point(|poll| poll.0.scheduled_ns < ns);
+            let end = first_at(from_seconds(fault.end).max(earliest_ns));
+            for poll in &polls[first_at(earliest_ns)..end] {
+                self.loss_of(&mut harm, &Trace::new(poll.0), &hit).polls_lost += 1;
+            }
             let (led, followed) = match self.leader_at(start_ns) {
                 Some(leader) if !hit.contains(&leader) => (Harm::default(), harm),
                 _ => (harm, Harm::default()),
@@ -57,13 +63,12 @@ impl Inquiry<'_> {
         }
         arrivals.iter_mut().for_each(|times| times.sort_unstable());
         for trace in traces {
-            let is_own = self.node_of(trace).is_some_and(|node| hit.contains(&node));
             let scheduled_ns = trace.sent.scheduled_ns;
-            let loss = if is_own { &mut harm.own } else { &mut harm.survivors };
+            let loss = self.loss_of(&mut harm, trace, hit);
             loss.scheduled += u64::from(scheduled_ns >= from_seconds(fault.start));
             loss.lost += u64::from(trace.arrived_ns.is_none());
             loss.in_doubt += u64::from(trace.logged.is_some_and(|l| l.outcome == Outcome::InDoubt));
-            if !is_own {
+            if !self.is_on(trace, hit) {
                 let times = &arrivals[usize::from(trace.sent.controller)];
                 let next = times.get(times.partition_point(|&at_ns| at_ns < scheduled_ns));
                 let gap_ns = next.map_or(from_seconds(fault.end), |&at_ns| at_ns) - scheduled_ns;
@@ -76,6 +81,14 @@ impl Inquiry<'_> {
             harm.outage_ms = outage_ns as f64 / MILLISECOND as f64;
         }
         harm
+    }
+
+    fn is_on(&self, trace: &Trace, nodes: &[usize]) -> bool {
+        self.node_of(trace).is_some_and(|node| nodes.contains(&node))
+    }
+
+    fn loss_of<'h>(&self, harm: &'h mut Harm, trace: &Trace, hit: &[usize]) -> &'h mut Loss {
+        if self.is_on(trace, hit) { &mut harm.own } else { &mut harm.survivors }
     }
 
     /// The node that logged the last write to arrive before `time_ns`.

@@ -67,6 +67,8 @@ pub struct Loss {
     pub lost: u64,
     /// How many the log has as `in_doubt`.
     pub in_doubt: u64,
+    /// How many of their polls got no answer.
+    pub polls_lost: u64,
 }
 
 impl Fault {

@@ -206,12 +206,12 @@ impl Report {
         writeln!(f, "\nWrites lost to one fault, in the cells that its nodes led or followed")?;
         writeln!(
             f,
-            "{:43}{:43}{:19}all stations",
+            "{:43}{:50}{:19}all stations",
             "", "stations on the other nodes", "failed nodes'"
         )?;
         writeln!(
             f,
-            "  kind              nodes as       faults  median  worst (in ms) in doubt gap, ms   \
+            "  kind              nodes as       faults  median  worst (in ms) in doubt gap, ms  polls   \
              median in doubt    median  worst outage, ms"
         )?;
         for ((nodes, Reverse(role), kind), mut scores) in rows {
@@ -227,7 +227,7 @@ impl Report {
             let (all_median, all_worst) = median_and_worst(|harm| harm.all().lost);
             writeln!(
                 f,
-                "  {kind:18}{nodes:5} {role:9}{:6}{:8}{:7}{:8.1}{:9}{:8.0}{:9}{:9}\
+                "  {kind:18}{nodes:5} {role:9}{:6}{:8}{:7}{:8.1}{:9}{:8.0}{:7}{:9}{:9}\
                  {all_median:10}{all_worst:7}{:11.0}",
                 scores.len(),
                 median_and_worst(|harm| harm.survivors.lost).0,
@@ -235,6 +235,7 @@ impl Report {
                 score.lost_ms(worst),
                 all.survivors.in_doubt,
                 all.longest_gap_ms,
+                median_and_worst(|harm| harm.survivors.polls_lost).0,
                 median_and_worst(|harm| harm.own.lost).0,
                 all.own.in_doubt,
                 all.outage_ms,

@@ -21,7 +21,7 @@ use crate::clock::{self, MILLISECOND, SECOND, now_ns};
 use crate::error::Result;
 use crate::layout::{Cell, Controller, resolve};
 use crate::poller::{self, Poller};
-use crate::records::{Recorder, Sent, StationTotals};
+use crate::records::{LostPoll, Recorder, Sent, StationTotals};
 use crate::scenario::Scenario;
 use crate::traffic::{Request, WriteId};
 
@@ -82,6 +82,7 @@ struct CellStations<'a> {
 /// Where one cell's finished requests go.
 struct Ledger {
     recorder: Recorder<Sent>,
+    lost_polls: Recorder<LostPoll>,
     totals: StationTotals,
     timeout_ns: u64,
     /// Unanswered and answered writes that the progress does not have yet.
@@ -157,6 +158,7 @@ impl Stations<'_> {
             worker.agenda.push(Reverse((schedule.next_ns(), position)));
             let ledger = Ledger {
                 recorder: Recorder::create(self.records, &cell.name)?,
+                lost_polls: Recorder::create(self.records, &cell.name)?,
                 totals: StationTotals { tag: fastrand::u32(1..), ..Default::default() },
                 timeout_ns: u64::from(spec.load.timeout_ms) * MILLISECOND,
                 unreported: [0; 2],
@@ -268,6 +270,7 @@ impl Worker<'_> {
     fn finish(self) -> Result<()> {
         let Self { start_ns, end_ns, cells, .. } = self;
         cells.into_iter().try_for_each(|CellStations { ledger, .. }| {
+            ledger.lost_polls.finish(&())?;
             ledger.recorder.finish(&StationTotals { start_ns, end_ns, ..ledger.totals })
         })
     }
@@ -281,6 +284,9 @@ impl Ledger {
             self.unreported[usize::from(answered)] += 1;
         } else {
             self.totals.poll_round_trip.record(answered.then_some(record.answer_us));
+            if !answered {
+                self.lost_polls.push(&LostPoll(*record));
+            }
         }
     }
 }

@@ -203,6 +203,7 @@ fn a_fault_is_scored_by_role_and_by_the_stations_node() {
     let report = check(&[fault(&["g1-a"], None), fault(&["g1-b"], None)], false, |e| {
         [0, 3, 4].into_iter().for_each(|sequence| e.lose(sequence, Outcome::Dropped));
         e.lose(5, Outcome::InDoubt);
+        e.lost_polls = [0, 3, 4, 5].map(|like| LostPoll(e.sent[like])).to_vec();
     });
     let [on_leader, on_follower] = &report.faults[..] else { panic!("two faults") };
     assert_eq!((on_leader.led.cells, on_leader.followed.cells), (1, 0));
@@ -210,5 +211,6 @@ fn a_fault_is_scored_by_role_and_by_the_stations_node() {
     let harm = on_leader.led;
     assert_eq!((harm.own.lost, harm.survivors.lost, harm.survivors.in_doubt), (1, 2, 1));
     assert_eq!((harm.longest_gap_ms, harm.all().lost, harm.outage_ms), (202.0, 3, 200.0));
+    assert_eq!((harm.own.polls_lost, harm.survivors.polls_lost), (1, 2));
     assert_eq!(report.counts.lost_outside_faults, 1);
 }
