@@ -94,8 +94,8 @@ impl Inquiry<'_> {
         }
     }
 
-    /// Gives each arrival to the latest frame that can have caused it, with its record if the
-    /// log leaves no doubt which that is.
+    /// Gives each arrival, newest first, to the latest frame that can have caused it. It also gets
+    /// its record, if the log leaves no doubt which that is.
     fn trace_attempts(&mut self, command: &Command) -> Vec<Trace> {
         let mut traces: Vec<_> = command.attempts.iter().map(|a| Trace::new(a.sent)).collect();
         let with = |outcomes: &[Outcome]| -> Vec<Logged> {
@@ -103,7 +103,7 @@ impl Inquiry<'_> {
         };
         let records = [with(&[Outcome::Forwarded]), with(&[Outcome::Forwarded, Outcome::InDoubt])];
         let records = records.iter().find(|records| records.len() == command.arrivals.len());
-        for (number, &position) in command.arrivals.iter().enumerate() {
+        for (number, &position) in command.arrivals.iter().enumerate().rev() {
             let Arrival { at_ns, id, controller } = self.evidence.arrivals[position];
             let cause = traces.iter_mut().rfind(|trace| {
                 trace.arrived_ns.is_none()
@@ -111,7 +111,8 @@ impl Inquiry<'_> {
                     && u64::from(trace.sent.controller) == controller
             });
             let Some(cause) = cause else {
-                let rule = if number == 0 { Rule::Stray } else { Rule::ForwardedTwice };
+                let rule =
+                    if command.arrivals.len() == 1 { Rule::Stray } else { Rule::ForwardedTwice };
                 self.find(rule, || format!("command {} arrived at {at_ns} ns", id.sequence));
                 continue;
             };

@@ -62,6 +62,15 @@ fn a_command_that_is_repeated_on_purpose_is_carried_out_each_time() {
 }
 
 #[test]
+fn two_frames_that_are_under_way_together_each_get_their_own_arrival() {
+    let overlap = |e: &mut Evidence| {
+        e.attempts[1].sent.scheduled_ns = 1230 * MILLISECOND;
+        (e.arrivals[9].at_ns, e.arrivals[10].at_ns) = (1240 * MILLISECOND, 1270 * MILLISECOND);
+    };
+    assert_eq!(rules(&[], &[UNREPORTED, UNREPORTED], overlap), []);
+}
+
+#[test]
 fn a_resend_after_its_follower_was_killed_gets_the_first_answer() {
     let recognised = Frame { arrives: false, ..RESENT };
     assert_eq!(rules(&kill("g1-b"), &[UNREPORTED, recognised], |_| ()), []);
