@@ -11,8 +11,8 @@ use crate::introduction::Introduction;
 const ANNOUNCEMENT_GAPS_MS: [u64; 4] = [20, 200, 1000, 10_000];
 /// Two hosts that each defend an address must not flood the network (RFC 5227, section 2.4).
 const DEFENCE_GAP: Duration = Duration::from_secs(10);
-/// How long a holder that may have missed its successor's announcement listens before it speaks.
-const DOUBT: Duration = Duration::from_millis(20);
+/// How long a node gives another to answer a probe.
+pub(crate) const NODE_ANSWER_TIME: Duration = Duration::from_millis(20);
 /// Requests that wait for an answer. A host whose request is ignored repeats it.
 const REQUESTS_MAX: usize = 256;
 
@@ -68,7 +68,7 @@ impl Holding {
 
     /// Says nothing until a successor, if there is one, has had time to answer a probe.
     pub(crate) fn doubt(&mut self, now: Instant) {
-        self.silent_until = now + DOUBT;
+        self.silent_until = now + NODE_ANSWER_TIME;
     }
 
     /// Announces the address again, after a host that isn't a node has used it.

@@ -13,8 +13,6 @@ use crate::arp::{Mac, Operation, Outbox, Packet};
 /// The pauses between requests to a silent neighbour. One that is still silent after them is down
 /// or cut off, and asks for the address itself when its entry proves stale.
 const REQUEST_GAPS_MS: [u64; 10] = [5, 10, 20, 40, 80, 160, 320, 640, 1000, 1000];
-/// A connection attempt waits for no more than this many requests to go unanswered.
-const REQUESTS_AWAITED: usize = 3;
 /// The pauses between tickles. Linux answers at most one in half a second.
 const TICKLE_GAPS_MS: [u64; 3] = [20, 600, 1000];
 
@@ -37,9 +35,10 @@ impl Introduction {
         (self.mac, self.sent, self.due_at) = (None, 0, Some(now));
     }
 
-    /// Whether a connection attempt has nothing to gain by waiting longer.
+    /// Whether the neighbour has answered, or has let its first request go by. One that is down
+    /// must not hold up the failover of the others.
     pub(crate) fn is_settled(&self) -> bool {
-        self.mac.is_some() || self.sent > REQUESTS_AWAITED
+        self.mac.is_some() || self.sent > 1
     }
 
     pub(crate) fn due_at(&self) -> Option<Instant> {

@@ -6,7 +6,7 @@
 //! nothing in any kernel, and takes one announcement.
 //!
 //! Who should hold an address is decided elsewhere. A node gives [`Addresses`] its plant file, tells
-//! it each [`Claim`], and reads back each [`State`].
+//! it each [`Claim`](qgate_cell::Claim), and reads back each [`State`].
 
 mod arp;
 mod holding;
@@ -17,10 +17,9 @@ mod plan;
 mod responder;
 mod service;
 mod speaker;
-mod state;
 mod survey;
 mod trouble;
 
 pub use service::{Addresses, Watch, check};
-pub use state::{Claim, Readiness, State};
+pub use speaker::State;
 pub use trouble::Trouble;

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use qgate_cell::Claim;
 use qgate_netlink::Netlink;
 
+use crate::Trouble;
 use crate::packet_socket::PacketSocket;
 use crate::service::Board;
 use crate::speaker::Speaker;
 use crate::survey::Sites;
-use crate::{Claim, Trouble};
 
 /// The longest that the thread sleeps while it has addresses.
 const TICK: Duration = Duration::from_millis(100);

@@ -10,12 +10,13 @@ use std::{io, thread};
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
+use qgate_cell::{Claim, Readiness};
 use qgate_config::Plant;
 
+use crate::State;
 use crate::plan::Plan;
 use crate::responder::{Order, Responder};
 use crate::survey::Surveyor;
-use crate::{Claim, Readiness, State};
 
 /// How often interfaces are looked at. The kernel's own reports of a lost carrier can take a second.
 const LOOK_GAP: Duration = Duration::from_millis(40);
@@ -111,7 +112,9 @@ pub fn check(plant: &Plant, node: &str) -> io::Result<Vec<(IpAddr, State)>> {
     addresses.0.set_plan(plan.clone());
     loop {
         let states = Vec::from_iter(plan.addresses.iter().map(|&(ip, _)| (ip, watch.state(ip))));
-        if states.iter().all(|(_, state)| state.readiness != Readiness::Probing) {
+        let is_known =
+            |it: &State| it.standing.readiness != Readiness::Waiting || it.trouble.is_some();
+        if states.iter().all(|(_, state)| is_known(state)) {
             return Ok(states);
         }
         woken.recv().map_err(io::Error::other)?;

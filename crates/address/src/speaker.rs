@@ -6,10 +6,12 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
+use qgate_cell::{Claim, Readiness, Standing, Tenure};
+
+use crate::Trouble;
 use crate::arp::{Arp, Mac, Operation, Outbox, Packet};
-use crate::holding::Holding;
+use crate::holding::{Holding, NODE_ANSWER_TIME};
 use crate::survey::{Port, Site};
-use crate::{Claim, Readiness, State, Trouble};
 
 const PROBE_GAP: Duration = Duration::from_secs(1);
 /// A host that has missed two probes has gone.
@@ -19,6 +21,15 @@ const FIRST_PROBES: u32 = 3;
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(60);
 /// Epochs below this are those of stand-ins, and zero marks a probe that asks for no broadcast.
 const HOLDER_EPOCH_MIN: u64 = 4;
+
+/// How one address stands on this node.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct State {
+    /// What the engine needs to know.
+    pub standing: Standing,
+    /// What the operator should know, even if the node holds the address all the same.
+    pub trouble: Option<Trouble>,
+}
 
 pub(crate) struct Speaker {
     address: Ipv4Addr,
@@ -65,9 +76,10 @@ impl Speaker {
     }
 
     pub(crate) fn set_site(&mut self, now: Instant, site: Site) {
-        // It may have missed announcements while it had no carrier.
         if self.port().is_none() && site.port.is_ok() {
-            (self.first_probes_left, self.is_probed, self.probe_at) = (FIRST_PROBES, false, now);
+            // It may have missed announcements. One probe finds a node, but other hosts can be slow.
+            self.first_probes_left = if self.is_the_cells { 1 } else { FIRST_PROBES };
+            (self.is_probed, self.probe_at) = (false, now);
         }
         if site != self.site {
             (self.site, self.holding) = (site, None);
@@ -141,7 +153,11 @@ impl Speaker {
         if self.is_asking() && now >= self.probe_at {
             self.is_probed = self.first_probes_left == 0;
             self.first_probes_left = self.first_probes_left.saturating_sub(1);
-            self.probe_at = now + if self.is_probed { PROBE_GAP } else { FIRST_PROBE_GAP };
+            self.probe_at = match (self.is_probed, self.is_the_cells) {
+                (true, _) => now + PROBE_GAP,
+                (false, true) => now + NODE_ANSWER_TIME,
+                (false, false) => now + FIRST_PROBE_GAP,
+            };
             self.probe(0);
         }
         let epoch = self.epoch_to_hold();
@@ -170,24 +186,26 @@ impl Speaker {
     }
 
     pub(crate) fn state(&self) -> State {
+        let tenure = match &self.holding {
+            Some(holding) if !holding.is_introduced() => Tenure::Announced,
+            Some(_) => Tenure::Held,
+            None if self.is_outranked() => Tenure::Outranked,
+            None if self.site.is_assigned => Tenure::Held,
+            None => Tenure::None,
+        };
         let taken = self.stranger.map(|(mac, _)| Trouble::Taken(mac));
-        let readiness = self.readiness();
         let trouble = self.site.port.clone().err().filter(|_| !self.site.is_assigned).or(taken);
-        State {
-            is_held: self.holding.is_some() || self.site.is_assigned,
-            is_introduced: self.holding.as_ref().is_some_and(Holding::is_introduced),
-            readiness,
-            trouble,
-        }
+        State { standing: Standing { readiness: self.readiness(), tenure }, trouble }
     }
 
     fn readiness(&self) -> Readiness {
-        match (&self.site.port, self.stranger) {
+        match &self.site.port {
             _ if self.site.is_assigned => Readiness::Assigned,
-            (Err(trouble), _) => Readiness::Unable(trouble.clone()),
-            (_, Some((mac, _))) if !self.is_the_cells => Readiness::Unable(Trouble::Taken(mac)),
-            _ if !self.is_probed => Readiness::Probing,
-            _ => Readiness::Ready,
+            Err(Trouble::NoCarrier(_) | Trouble::NoRoute) => Readiness::Waiting,
+            Err(_) => Readiness::Unable,
+            Ok(_) if self.stranger.is_some() && !self.is_the_cells => Readiness::Unable,
+            Ok(_) if self.is_probed => Readiness::Ready,
+            Ok(_) => Readiness::Waiting,
         }
     }
 
@@ -196,15 +214,21 @@ impl Speaker {
         self.port().is_some() && (!self.is_probed || self.stranger.is_some() || is_waiting)
     }
 
+    fn claimed_epoch(&self) -> Option<u64> {
+        match self.claim {
+            Claim::None => None,
+            Claim::StandIn { rank } => Some(HOLDER_EPOCH_MIN - 1 - u64::from(rank.min(2))),
+            Claim::Holder { epoch } => Some(HOLDER_EPOCH_MIN + epoch),
+        }
+    }
+
+    fn is_outranked(&self) -> bool {
+        self.claimed_epoch().zip(self.rival).is_some_and(|(ours, (theirs, _))| theirs > ours)
+    }
+
     fn epoch_to_hold(&self) -> Option<u64> {
-        let epoch = match self.claim {
-            Claim::None => return None,
-            Claim::StandIn { rank } => HOLDER_EPOCH_MIN - 1 - u64::from(rank.min(2)),
-            Claim::Holder { epoch } => HOLDER_EPOCH_MIN + epoch,
-        };
-        let is_ready = matches!(self.readiness(), Readiness::Ready | Readiness::Assigned);
-        let is_outranked = self.rival.is_some_and(|(rivals, _)| rivals > epoch);
-        (self.port().is_some() && is_ready && !is_outranked).then_some(epoch)
+        let is_ready = self.port().is_some() && self.readiness() >= Readiness::Ready;
+        self.claimed_epoch().filter(|_| is_ready && !self.is_outranked())
     }
 
     /// Asks who has the address. A probe with an epoch also has the holder announce it again.

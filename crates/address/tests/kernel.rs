@@ -5,7 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use qgate_address::{Addresses, Claim, Readiness, State, Trouble, Watch, check};
+use qgate_address::{Addresses, State, Trouble, Watch, check};
+use qgate_cell::{Claim, Readiness, Tenure};
 use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_netlab::{Host, Switch};
 use socket2::{Domain, Socket, Type};
@@ -29,7 +30,7 @@ fn a_move_resets_the_stations_of_the_former_holder() {
     let _served = old_port.accept().unwrap();
     new.hold(FLOATING, 2, vec![connection.local_addr().unwrap()]);
     assert_eq!(connection.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
-    old.await_state(FLOATING, |state| !state.is_held);
+    old.await_state(FLOATING, |state| state.standing.tenure == Tenure::Outranked);
     let _again = station.run(|| connect(FLOATING)).unwrap();
     new_port.accept().unwrap();
 }
@@ -94,12 +95,10 @@ fn a_retrofit_takes_the_controllers_address_once_it_has_left_the_stations_networ
     let (port, device) =
         (node.listen(CONTROLLER), controller.run(|| TcpListener::bind("0.0.0.0:502")).unwrap());
     node.addresses.claim(CONTROLLER, Claim::Holder { epoch: 1 }, Vec::new());
-    node.await_state(CONTROLLER, |state| {
-        matches!(state.readiness, Readiness::Unable(Trouble::Taken(_)))
-    });
+    node.await_state(CONTROLLER, |state| matches!(state.trouble, Some(Trouble::Taken(_))));
 
     controller.sh("ip link del eth0; ip addr add 10.0.0.10/24 dev isolated");
-    node.await_state(CONTROLLER, |state| state.is_held);
+    node.await_state(CONTROLLER, |state| state.standing.tenure == Tenure::Held);
     let _station = station.run(|| connect(CONTROLLER)).unwrap();
     port.accept().unwrap();
     let _own = node.host.run(|| connect(CONTROLLER)).unwrap();
@@ -122,20 +121,22 @@ fn each_obstacle_is_named() {
             let inheritable = CapabilitySet::empty();
             set_capabilities(None, CapabilitySets { effective: set, permitted: set, inheritable })
                 .unwrap();
-            check(&plant(address.parse().unwrap(), None), "a").unwrap().remove(0).1.readiness
+            let (_, state) = check(&plant(address.parse().unwrap(), None), "a").unwrap().remove(0);
+            (state.standing.readiness, state.trouble)
         })
     };
-    let (enough, unable) = (CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW, Readiness::Unable);
-    assert_eq!(readiness("10.0.0.50", enough), Readiness::Ready);
+    let enough = CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW;
+    let unable = |trouble| (Readiness::Unable, Some(trouble));
+    assert_eq!(readiness("10.0.0.50", enough), (Readiness::Ready, None));
     assert_eq!(readiness("10.0.0.50", CapabilitySet::NET_ADMIN), unable(Trouble::Unprivileged));
     assert_eq!(readiness("10.0.0.50", CapabilitySet::NET_RAW), unable(Trouble::Unprivileged));
-    assert!(matches!(readiness("10.0.0.2", enough), Readiness::Unable(Trouble::Taken(_))));
+    assert!(matches!(readiness("10.0.0.2", enough), (Readiness::Unable, Some(Trouble::Taken(_)))));
     assert_eq!(readiness("10.7.0.50", enough), unable(Trouble::NotOnLink));
     assert_eq!(readiness("127.0.0.9", enough), unable(Trouble::NotEthernet("lo".into())));
     assert_eq!(readiness("fd00::50", enough), unable(Trouble::Ipv6));
     assert_eq!(readiness("10.0.0.10", enough), unable(Trouble::NoSecondInterface));
     node.sh("ip addr add 10.0.0.51/32 dev wire");
-    assert_eq!(readiness("10.0.0.51", CapabilitySet::empty()), Readiness::Assigned);
+    assert_eq!(readiness("10.0.0.51", CapabilitySet::empty()), (Readiness::Assigned, None));
 }
 
 struct Node {
@@ -153,7 +154,7 @@ impl Node {
 
     fn hold(&self, address: IpAddr, epoch: u64, stations: Vec<SocketAddr>) {
         self.addresses.claim(address, Claim::Holder { epoch }, stations);
-        self.await_state(address, |state| state.is_introduced);
+        self.await_state(address, |state| state.standing.tenure == Tenure::Held);
     }
 
     fn await_state(&self, address: IpAddr, wanted: fn(&State) -> bool) {

@@ -31,6 +31,7 @@
 
 #![forbid(unsafe_code)]
 
+mod address;
 mod config;
 mod consensus;
 mod disk;
@@ -49,6 +50,7 @@ mod time;
 mod timing;
 mod wire;
 
+pub use address::{AddressConfig, AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
 pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 pub use engine::Engine;

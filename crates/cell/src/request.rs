@@ -1,9 +1,10 @@
 //! What goes in from stations, and what comes back out for them and for the node.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::DropReason;
 
+use crate::address::Claim;
 use crate::config::{CellId, ControllerConfig, ControllerId, PeerId};
 use crate::time::{Instant, Now};
 
@@ -24,6 +25,8 @@ pub struct Request<'a> {
     pub earlier: u32,
     /// The transaction id of the first request on its connection.
     pub first_transaction: u16,
+    /// If it came by a floating address, the epoch of the last [`Event::Serve`] for that.
+    pub epoch: Option<u64>,
     /// The PDU, which isn't empty.
     pub pdu: &'a [u8],
 }
@@ -82,6 +85,24 @@ pub enum Event {
     ProbePeer(PeerId),
     /// The cell's phase, leader or members changed; see [`Engine::cell_status`](crate::Engine::cell_status).
     Changed(CellId),
+    /// This node's claim to an address has changed.
+    Claim {
+        /// The address.
+        address: IpAddr,
+        /// What the node should now do about it.
+        claim: Claim,
+        /// Connections to its former holders, to be reset once this node holds it.
+        stations: Vec<SocketAddr>,
+    },
+    /// Reset the connections to a controller's floating address, and from now on serve new ones in
+    /// `epoch` or refuse them. They are refused until the first such event. Epoch 0 lasts while no
+    /// node has been given the address, and its connections may stay for the next epoch.
+    Serve {
+        /// Whose address it is.
+        controller: ControllerId,
+        /// What to put in their requests, or none to refuse them.
+        epoch: Option<u64>,
+    },
     /// A peer's chain contradicts a record that this node knows is committed. The node keeps its
     /// copy as evidence and from now on only relays for this cell.
     Halted {

@@ -4,12 +4,15 @@
 //! Protocol 2 is protocol 1 with more kinds of message, and with records of format 2. A link uses
 //! the lower of its two ends' versions, so that a cell's nodes can be upgraded one at a time.
 
+use std::net::{IpAddr, SocketAddr};
+
 use qgate_chain::{
     Answer, DecodeError, DropReason, Hash, LONG_PDU_BYTES_MAX, Origin, Outcome, PDU_BYTES_MAX,
     Record, Topic, Write, WriteRef, WriteVersion,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::address::Readiness;
 use crate::config::CellId;
 use crate::status::Status;
 use crate::time::Instant;
@@ -120,6 +123,25 @@ pub(crate) enum Message<'a> {
         nodes: [&'a str; 3],
         since: u64,
     },
+    /// Like `Propose`, for a write that came by a floating address in this `epoch`.
+    ProposeFloating {
+        #[serde(borrow)]
+        proposal: Proposal<'a>,
+        epoch: u64,
+    },
+    /// Whether the sender could hold a floating address. Sent whenever it changes.
+    Candidacy { address: IpAddr, candidacy: Candidacy },
+    /// A station's connection to the sender's floating address has opened or closed.
+    Station { address: IpAddr, station: SocketAddr, is_open: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Candidacy {
+    pub(crate) readiness: Readiness,
+    /// The sender's place in the order of succession.
+    pub(crate) rank: u8,
+    /// It is stopping, and has answered its stations.
+    pub(crate) has_left: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -207,6 +229,7 @@ impl Message<'_> {
             | Self::Unanswered(_)
             | Self::Load(_)
             | Self::Members { .. } => 2,
+            Self::ProposeFloating { .. } | Self::Candidacy { .. } | Self::Station { .. } => 2,
             _ => 1,
         }
     }

@@ -34,6 +34,6 @@ mod stream;
 mod timing;
 
 pub use health::{LineState, Report};
-pub use line::{Line, WriteSource};
+pub use line::Line;
 pub use queue::{Queue, Request};
 pub use sockets::{Dial, DialError, Guard, Path, SocketId, Sockets};

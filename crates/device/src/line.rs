@@ -1,8 +1,6 @@
 //! One controller's line: which connections should exist, and whether the controller is in reach.
 
-use std::net::SocketAddr;
-
-use qgate_cell::{Accepts, Instant, Now};
+use qgate_cell::{Accepts, Instant, Now, WriteSource};
 use qgate_config::Controller;
 
 use crate::channel::{Channel, Duty};
@@ -26,19 +24,6 @@ pub struct Line<Q: Queue> {
     device: Device,
     connections: Connections<Q>,
     wake_at: Instant,
-}
-
-/// Where a line's writes come from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum WriteSource {
-    /// The node's own address.
-    #[default]
-    Own,
-    /// The cell's shared address, which this node can't use yet. Meanwhile only polls are sent.
-    Pending,
-    /// The cell's shared address and this controller's port. A handshake from there proves that
-    /// the controller has dropped every earlier leader's connection from there.
-    Shared(SocketAddr),
 }
 
 /// All of a line that [`Step`] doesn't borrow.

@@ -306,6 +306,7 @@ impl Process {
             early_ms: 0,
             earlier: sent.earlier,
             first_transaction: sent.first_transaction,
+            epoch: None,
             pdu: &sent.pdu,
         };
         if sent.is_write {
@@ -329,6 +330,7 @@ impl Process {
                 let sent_at = self.now.instant;
                 env.probe(self.caller, peer, Purpose::SilentPeer { peer, sent_at });
             }
+            Some(Event::Claim { .. } | Event::Serve { .. }) => {}
             Some(Event::Attend(id)) => {
                 self.to_attend.extend(self.lines.iter().position(|line| line.id == id));
             }

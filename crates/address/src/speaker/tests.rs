@@ -57,7 +57,7 @@ impl Network {
     }
 
     fn holders(&self) -> Vec<usize> {
-        (0..3).filter(|&node| self.nodes[node].state().is_held).collect()
+        (0..3).filter(|&node| self.nodes[node].state().standing.tenure == Tenure::Held).collect()
     }
 
     /// The nodes that have used the address as their own since the last call.
@@ -127,7 +127,7 @@ fn an_address_in_use_is_left_alone_until_its_host_has_gone() {
         network.run(1000);
     }
     assert_eq!(network.speakers(), []);
-    assert_eq!(network.nodes[0].state().readiness, Readiness::Unable(Trouble::Taken(OTHER_MAC)));
+    assert_eq!(network.nodes[0].state().trouble, Some(Trouble::Taken(OTHER_MAC)));
     network.run(2000);
     assert_eq!((network.holders(), network.nodes[0].state().trouble), (vec![0], None));
 }

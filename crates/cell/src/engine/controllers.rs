@@ -21,7 +21,7 @@ impl<J: Journal> Engine<J> {
     /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what
     /// is in flight and close: the device may take only one.
     pub fn wants_line(&self, ControllerId { cell, slot }: ControllerId) -> bool {
-        self.cells.get(cell).is_some_and(|replica| replica.gate.controllers().wants_line(slot))
+        self.cells.get(cell).is_some_and(|replica| replica.gate.wants_line(slot))
     }
 
     /// The times that follow from a controller's own deadline.
@@ -78,7 +78,7 @@ impl<J: Journal> Engine<J> {
         proof: Supersedes,
     ) {
         self.control(now, cell, |Replica { consensus, gate, .. }, host| {
-            gate.handle_handshake(host, consensus.log(), slot, began_at, proof);
+            gate.handle_handshake(host, consensus, slot, began_at, proof);
         });
     }
 

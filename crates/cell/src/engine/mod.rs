@@ -1,5 +1,6 @@
 //! The engine: routes each input to its cell, and keeps the time for all of them.
 
+mod addresses;
 mod cells;
 mod controllers;
 mod membership;

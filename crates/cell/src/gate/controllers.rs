@@ -187,6 +187,16 @@ impl Controllers {
         self.slots.iter().all(|it| !it.queue.has_writes() && it.permits_out == 0)
     }
 
+    /// Whether another node may still send a write to any of them.
+    pub(super) fn are_contested(&self, now: Instant) -> bool {
+        self.slots.iter().any(|it| it.holds.is_contested(now, &it.config))
+    }
+
+    pub(super) fn attend_all(&self, host: &mut Host) {
+        let ids = self.slots().map(|slot| ControllerId { cell: self.cell, slot });
+        host.events.extend(ids.map(Event::Attend));
+    }
+
     pub(super) fn wake_all(&mut self) {
         self.slots.iter_mut().for_each(|controller| controller.queue.wake());
     }

@@ -14,7 +14,7 @@
 use qgate_chain::{Answer, Outcome, WriteRef};
 
 use crate::config::{ControllerConfig, PeerId};
-use crate::dispatch::{Dispatch, Supersedes};
+use crate::dispatch::Dispatch;
 use crate::host::Host;
 use crate::time::Instant;
 
@@ -61,6 +61,10 @@ impl Hold {
     ) -> Self {
         let over_at = expires + config.timing().wire_margin() + config.transit_max;
         Self { write, unit, expires, over_at, cause }
+    }
+
+    fn is_own(&self) -> bool {
+        self.cause == Cause::StalledHere
     }
 
     fn is_stalled(&self) -> bool {
@@ -137,13 +141,23 @@ impl Holds {
         self.holds.retain(|hold| hold.write.index < len || hold.is_stalled());
     }
 
-    /// Ends the holds whose connections a handshake has proved dead, and returns them.
-    pub(super) fn handle_handshake(&mut self, began_at: Instant, proof: Supersedes) -> Vec<Hold> {
-        let is_own = |hold: &Hold| hold.cause == Cause::StalledHere;
+    /// Ends the holds of this process's own connections, which are proved dead, and returns them.
+    pub(super) fn end_own(&mut self) -> Vec<Hold> {
+        self.end_where(Hold::is_own)
+    }
+
+    /// The same after a handshake from the source address, which the writes after index `since`
+    /// came from. Peers' writes are included only if `of_peers`.
+    pub(super) fn end_shared(
+        &mut self,
+        began_at: Instant,
+        since: u64,
+        of_peers: bool,
+    ) -> Vec<Hold> {
         // Until its last write has expired, an old leader may connect again and send it.
-        let counts_for_all = proof == Supersedes::AllConnections
-            && self.holds.iter().all(|hold| is_own(hold) || hold.expires <= began_at);
-        self.end_where(|hold| counts_for_all || is_own(hold))
+        let counts_for_all =
+            of_peers && self.holds.iter().all(|hold| hold.is_own() || hold.expires <= began_at);
+        self.end_where(|hold| hold.write.index > since && (counts_for_all || hold.is_own()))
     }
 
     /// Ends the holds that time or a probe has settled, and returns them.

@@ -6,6 +6,7 @@
 //!
 //! The gate proposes records to [`Consensus`] and reads its log, and changes nothing else of it.
 
+mod addresses;
 mod admission;
 mod controllers;
 mod holds;
@@ -23,6 +24,7 @@ use std::collections::VecDeque;
 
 use qgate_chain::{Origin, Outcome, Record};
 
+use self::addresses::{Floating, Source};
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;
 use self::relay::Relay;
@@ -42,6 +44,8 @@ pub(crate) struct Gate {
     relay: Relay,
     resends: Resends,
     controllers: Controllers,
+    source: Source,
+    floating: Vec<Floating>,
     outcomes: KnownOutcomes,
     /// Ends of writes that their stations may hear only once the records have committed.
     deferred: VecDeque<DeferredReply>,
@@ -65,6 +69,8 @@ impl Gate {
             relay: Relay::new(cell, now, first_sequence),
             resends: Resends::default(),
             controllers: Controllers::new(cell, controllers),
+            source: Source::default(),
+            floating: Vec::new(),
             outcomes: KnownOutcomes::default(),
             deferred: VecDeque::new(),
             applied: 0,
@@ -101,7 +107,22 @@ impl Gate {
         let from = consensus.peer_id(peer);
         match message {
             Message::Propose(proposal) => {
-                self.log_proposal(host, consensus, Some(from), proposal)?
+                self.log_proposal(host, consensus, Some(from), proposal, None)?
+            }
+            Message::ProposeFloating { proposal, epoch } => {
+                self.log_proposal(host, consensus, Some(from), proposal, Some(epoch))?
+            }
+            Message::Candidacy { address, candidacy } => {
+                let cell = self.cell;
+                if let Some(floating) = self.floating_mut(address) {
+                    floating.handle_candidacy((host.link_mut(from), cell), peer, candidacy);
+                    host.advance_at(host.instant());
+                }
+            }
+            Message::Station { address, station, is_open } => {
+                if let Some(floating) = self.floating_mut(address) {
+                    floating.handle_station(peer, station, is_open);
+                }
             }
             Message::Poll(poll) => self.handle_relayed_poll(host, consensus, from, poll),
             Message::WriteReply { sequence, write, outcome } => {
@@ -145,6 +166,7 @@ impl Gate {
                 Record::Outcomes(list) => {
                     list.for_each(|(write, outcome)| self.apply_outcome(host, log, write, outcome));
                 }
+                Record::Address { .. } => host.advance_at(host.instant()),
                 record => self.relay.handle_committed(host, index, &record),
             }
         }
@@ -182,6 +204,8 @@ impl Gate {
             self.reroute(Route::Waiting { since: host.instant() });
         }
         self.relay.report_again(peer);
+        let link = host.link_mut(consensus.peer_id(peer));
+        self.floating.iter_mut().for_each(|it| it.resynchronise(link, self.cell, peer));
         self.brief(host, consensus, peer);
     }
 

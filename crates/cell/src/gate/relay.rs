@@ -96,8 +96,17 @@ enum Awaits {
 
 #[derive(Clone)]
 pub(super) enum Payload {
-    Record { deadline: Deadline, body: Arc<[u8]> },
-    Poll { slot: usize, unit: u8, pdu: Arc<[u8]> },
+    /// A write that came by a floating address has an `epoch`.
+    Record {
+        deadline: Deadline,
+        body: Arc<[u8]>,
+        epoch: Option<u64>,
+    },
+    Poll {
+        slot: usize,
+        unit: u8,
+        pdu: Arc<[u8]>,
+    },
 }
 
 /// When a write may last be sent, and why it's dropped if that passes on this node.
@@ -184,6 +193,13 @@ impl Relay {
         self.next_sequence
     }
 
+    /// The sequence for a record that this node appends itself, after all that it has proposed.
+    pub(super) fn take_sequence(&mut self) -> u64 {
+        assert!(!self.has_outgoing(), "a process's records are logged in the order of their ids");
+        self.next_sequence += 1;
+        self.next_sequence - 1
+    }
+
     pub(super) fn counters(&self) -> Counters {
         self.counters
     }
@@ -235,12 +251,17 @@ impl Relay {
         if let Some(reason) = forbidden {
             self.counters.dropped[reason as usize] += 1;
             host.events.push_back(Event::Reply { ticket, reply: Reply::Dropped(reason) });
-            let payload = Payload::Record { deadline: Deadline { reason, ..Deadline::NONE }, body };
+            let payload = Payload::Record {
+                deadline: Deadline { reason, ..Deadline::NONE },
+                body,
+                epoch: None,
+            };
             return self.push(None, Awaits::Commit, payload);
         }
         let reason = if cutoff <= now { DropReason::Late } else { DropReason::NoQuorum };
         let awaits = Awaits::Outcome { slot, over_at: cutoff + timing.wire_margin() };
-        let payload = Payload::Record { deadline: Deadline { cutoff, reason }, body };
+        let payload =
+            Payload::Record { deadline: Deadline { cutoff, reason }, body, epoch: request.epoch };
         self.push(Some((request, controller)), awaits, payload);
     }
 
@@ -256,7 +277,7 @@ impl Relay {
         let (origin, time) = (host.origin(self.next_sequence), request.arrival.wall);
         let body = self.encode(&Record::Resend { origin, time, station: request.station, of });
         self.counters.writes += 1;
-        let payload = Payload::Record { deadline: Deadline::NONE, body };
+        let payload = Payload::Record { deadline: Deadline::NONE, body, epoch: None };
         self.push(Some((request, controller)), Awaits::Resend(answer), payload);
     }
 
@@ -281,7 +302,11 @@ impl Relay {
     pub(super) fn push_record<'a>(&mut self, host: &Host, make: impl FnOnce(Origin) -> Record<'a>) {
         if self.pending.len() < 2 * PENDING_MAX {
             let body = self.encode(&make(host.origin(self.next_sequence)));
-            self.push(None, Awaits::Commit, Payload::Record { deadline: Deadline::NONE, body });
+            self.push(
+                None,
+                Awaits::Commit,
+                Payload::Record { deadline: Deadline::NONE, body, epoch: None },
+            );
         }
     }
 

@@ -84,11 +84,15 @@ impl Gate {
         {
             let Outgoing { sequence, connection, neighbour, .. } = outgoing;
             match &outgoing.payload {
-                Payload::Record { deadline, body } => {
+                Payload::Record { deadline, body, epoch } => {
                     let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
                     let proposal = Proposal { term, connection, deadline, body };
                     wire::in_version(leader.version, proposal, |proposal| {
-                        leader.put(out, self.cell, &Message::Propose(proposal));
+                        let message = match epoch.filter(|_| leader.version > 1) {
+                            Some(epoch) => Message::ProposeFloating { proposal, epoch },
+                            None => Message::Propose(proposal),
+                        };
+                        leader.put(out, self.cell, &message);
                     });
                 }
                 &Payload::Poll { slot, unit, ref pdu } => {
@@ -158,15 +162,11 @@ impl Gate {
     ) {
         let Outgoing { sequence, connection, .. } = outgoing;
         match (&outgoing.payload, route) {
-            (Payload::Record { deadline, body }, Route::Leader { term, .. }) => {
+            (Payload::Record { deadline, body, epoch }, Route::Leader { term, .. }) => {
                 let deadline = deadline.at(host.instant());
-                self.log_proposal(
-                    host,
-                    consensus,
-                    None,
-                    Proposal { term, connection, deadline, body },
-                )
-                .expect("this node made the record");
+                let proposal = Proposal { term, connection, deadline, body };
+                self.log_proposal(host, consensus, None, proposal, *epoch)
+                    .expect("this node made the record");
             }
             (Payload::Record { .. }, _) => {}
             (Payload::Poll { .. }, _) => {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
 
 use super::Gate;
+use super::addresses::Source;
 use super::controllers::Controller;
 use super::holds::{Cause, Hold};
 use super::queue::QueuedWrite;
@@ -101,12 +102,19 @@ impl Gate {
     pub(crate) fn handle_handshake(
         &mut self,
         host: &mut Host,
-        log: &Log,
+        consensus: &Consensus,
         slot: usize,
         began_at: Instant,
         proof: Supersedes,
     ) {
-        let ended = self.controllers[slot].holds.handle_handshake(began_at, proof);
+        let (log, holds) = (consensus.log(), &mut self.controllers[slot].holds);
+        let shared_since = Source::in_use_since(consensus.tip().unwrap_or(log.committed()));
+        let ended = match (proof, shared_since) {
+            (Supersedes::OwnConnections, _) => holds.end_own(),
+            (Supersedes::AllConnections, None) => return,
+            // Only a leader's log shows whether a peer has stopped using the source address.
+            (_, Some(since)) => holds.end_shared(began_at, since, consensus.is_leader()),
+        };
         self.doubt_ended_holds(host, log, slot, ended);
     }
 
@@ -200,13 +208,15 @@ impl Gate {
         }
     }
 
-    /// Logs a record that `peer` or this node proposed, unless it's in the log already.
+    /// Logs a record that `peer` or this node proposed, unless it's in the log already. A write
+    /// that came by a floating address has the `epoch` in which its connection was accepted.
     pub(super) fn log_proposal(
         &mut self,
         host: &mut Host,
         consensus: &mut Consensus,
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
+        epoch: Option<u64>,
     ) -> Result<(), PacketError> {
         wire::in_version(consensus.version(host), proposal, |proposal| {
             let Proposal { term, connection, deadline, body } = proposal;
@@ -218,6 +228,11 @@ impl Gate {
                 _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
                 Record::Write(write) => {
                     let requester = Requester { peer, origin, connection };
+                    let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
+                    let deadline = match self.has_moved(consensus, write.controller, node, epoch) {
+                        true => deadline.and(Err(DropReason::AddressMoved)),
+                        false => deadline,
+                    };
                     self.log_write(host, consensus, (write, body), requester, deadline);
                 }
                 Record::Late { time, of, late_us, .. } => {

@@ -15,6 +15,9 @@ pub(crate) struct Liveness {
     hears: bool,
     hears_us: bool,
     alive_since: Option<Instant>,
+    /// Its connection broke, and it hasn't been heard since.
+    was_reset: bool,
+    lost_at: Instant,
     /// The link last broke soon after coming up.
     is_flapping: bool,
     extra_beats: u32,
@@ -36,6 +39,12 @@ impl Liveness {
         self.alive_since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
+    /// When the peer's absence began, if it's absent. A broken connection is no stall that might
+    /// end, so that absence has always lasted.
+    pub(crate) fn absent_since(&self) -> Option<Instant> {
+        (!self.is_alive()).then(|| if self.was_reset { Instant::default() } else { self.lost_at })
+    }
+
     /// Whether the link is likely to stay up, so that the lead may be trusted to it.
     pub(crate) fn is_steady(&self, now: Instant) -> bool {
         self.alive_for(now) >= if self.is_flapping { 2 * RETRY_GAP } else { PATIENCE }
@@ -50,12 +59,12 @@ impl Liveness {
             self.extra_beats = 0;
         }
         self.heard_at = now;
-        self.hears = true;
+        (self.hears, self.was_reset) = (true, false);
         self.hears_us = hears_us;
     }
 
     pub(crate) fn lose(&mut self) {
-        self.hears = false;
+        (self.hears, self.was_reset) = (false, true);
     }
 
     /// Leaves out of the peer's silence a time during which this node itself didn't run. Whatever
@@ -81,6 +90,7 @@ impl Liveness {
         let changed = alive != self.is_alive();
         if changed {
             if !alive {
+                self.lost_at = self.heard_at;
                 self.is_flapping = self.alive_for(now) < RETRY_GAP;
             }
             self.alive_since = alive.then_some(now);

@@ -86,6 +86,7 @@ impl Replica {
         }
         self.gate.serve_stations(host, &mut self.consensus);
         if !self.is_steady {
+            self.gate.advance_addresses(host, &mut self.consensus);
             let route = self.gate.route();
             self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
             self.is_steady = self.consensus.is_steady(host)

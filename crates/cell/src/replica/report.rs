@@ -60,7 +60,9 @@ impl Replica {
             }
             Route::Direct => false,
         };
-        !is_needed && self.gate.is_drained()
+        !is_needed
+            && self.gate.is_drained()
+            && !self.gate.has_address_to_hand_over(host, &self.consensus)
     }
 
     /// Whether a write has waited far too long to commit, as when two disks have stalled.

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 
+use qgate_cell::WriteSource;
 use qgate_cell::{Dispatch, Supersedes};
 use qgate_config::{Controller, MatchReplies};
-use qgate_device::{LineState, WriteSource};
+use qgate_device::LineState;
 use qgate_netlab::Host;
 
 use crate::device::{Device, PROBE};

@@ -306,6 +306,7 @@ impl EventLoop {
                 Event::ProbePeer(peer) => {
                     self.peers.probe(&mut self.probes, clock::instant(), peer)
                 }
+                Event::Claim { .. } | Event::Serve { .. } => {}
                 Event::Attend(controller) => self.lines.attend(controller),
                 Event::FetchHistory { cell, from } => {
                     self.history.fetch(cell, self.peers.name_of(from));

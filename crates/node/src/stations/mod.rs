@@ -229,6 +229,7 @@ impl Stations {
                 early_ms,
                 earlier,
                 first_transaction,
+                epoch: None,
                 pdu,
             };
             match port.judge(now.instant, station, &grant, frame) {

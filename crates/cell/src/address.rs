@@ -1,0 +1,98 @@
+//! What the engine and the node tell each other about the addresses that move between nodes.
+//!
+//! The engine decides who should hold each, and makes a [`Claim`]. The node does the holding, and
+//! reports its [`Standing`].
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+/// A cell's addresses, as the plant file gives them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AddressConfig {
+    /// The address from which the leader talks to the controllers.
+    pub source: Option<IpAddr>,
+    /// Each floating address, with the name of its controller.
+    pub floating: Vec<(IpAddr, String)>,
+}
+
+/// What this node wants of an address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Claim {
+    /// Nothing.
+    #[default]
+    None,
+    /// To hold it if no other node does.
+    StandIn {
+        /// The node's place in the order of succession. Of two stand-ins, the first stays.
+        rank: u8,
+    },
+    /// To hold it at once.
+    Holder {
+        /// Grows from each holder to the next.
+        epoch: u64,
+    },
+}
+
+/// How an address stands on this node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// Whether the node could hold it.
+    pub readiness: Readiness,
+    /// Whether it does.
+    pub tenure: Tenure,
+}
+
+/// Whether a node could hold an address, worst first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Readiness {
+    /// Not until an operator acts.
+    Unable,
+    /// Not at present: it's checking that the address is free, or its cable is out.
+    #[default]
+    Waiting,
+    /// It could.
+    Ready,
+    /// Other software has assigned the address to its machine, so stations go there anyway.
+    Assigned,
+}
+
+/// Whether a node holds an address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Tenure {
+    /// It doesn't.
+    #[default]
+    None,
+    /// It claims it, but hears a later holder on the network.
+    Outranked,
+    /// It has announced it, and some controller has yet to answer.
+    Announced,
+    /// It holds it.
+    Held,
+}
+
+/// Where a controller's writes must come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WriteSource {
+    /// The node's own address.
+    #[default]
+    Own,
+    /// The cell's source address, which this node can't use yet. Meanwhile only polls are sent.
+    Pending,
+    /// The cell's source address and this controller's port. A handshake from there proves that
+    /// the controller has dropped every earlier leader's connection from there.
+    Shared(SocketAddr),
+}
+
+/// One address of a cell, for operators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddressStatus {
+    /// The address.
+    pub address: IpAddr,
+    /// Its controller, or none for the source address.
+    pub controller: Option<String>,
+    /// Whether this node holds it and serves on it.
+    pub is_held: bool,
+    /// Why this node can't use it, worded to follow the address.
+    pub trouble: Option<String>,
+}

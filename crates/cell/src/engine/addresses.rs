@@ -1,0 +1,48 @@
+//! The addresses that move between a cell's nodes.
+
+use std::net::{IpAddr, SocketAddr};
+
+use super::Engine;
+use crate::address::{AddressConfig, AddressStatus, Standing, WriteSource};
+use crate::config::{CellId, ControllerId};
+use crate::journal::Journal;
+use crate::replica::Replica;
+use crate::time::Now;
+
+impl<J: Journal> Engine<J> {
+    /// Replaces a cell's addresses. Call it straight after giving the cell its controllers.
+    pub fn set_addresses(&mut self, now: Now, cell: CellId, config: AddressConfig) {
+        self.control(now, cell, |replica, host| replica.gate.set_addresses(host, config));
+    }
+
+    /// Reports a change in how one of a cell's addresses stands on this node.
+    pub fn handle_standing(&mut self, now: Now, cell: CellId, address: IpAddr, standing: Standing) {
+        self.control(now, cell, |replica, _| replica.gate.handle_standing(address, standing));
+    }
+
+    /// Reports that a station's connection to a controller's floating address has opened or closed.
+    /// The next holder resets those that are open.
+    pub fn handle_station(
+        &mut self,
+        now: Now,
+        ControllerId { cell, slot }: ControllerId,
+        station: SocketAddr,
+        is_open: bool,
+    ) {
+        self.traffic(now, cell, |Replica { consensus, gate, .. }, host| {
+            gate.handle_station(host, consensus, slot, station, is_open);
+        });
+    }
+
+    /// How a cell's source address and floating addresses stand on this node.
+    pub fn addresses(&self, cell: CellId) -> Vec<AddressStatus> {
+        self.cells.get(cell).map(|it| it.gate.address_statuses(&it.consensus)).unwrap_or_default()
+    }
+
+    /// Where a controller's writes must come from. Ask before each turn of its line, since any
+    /// commit can change it.
+    pub fn write_source(&self, ControllerId { cell, slot }: ControllerId) -> WriteSource {
+        let source = |it: &Replica| it.gate.write_source(&it.consensus, slot);
+        self.cells.get(cell).map(source).unwrap_or_default()
+    }
+}

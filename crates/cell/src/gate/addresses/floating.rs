@@ -1,0 +1,294 @@
+//! One floating address: who holds it, when it moves, and whose writes through it count.
+//!
+//! A move breaks the stations' connections, so an address moves only when its holder is lost, is
+//! leaving or can't hold it. It never moves back for its own sake.
+//!
+//! Each holder's tenure is an *epoch*, numbered by the index of its record. A write names the epoch
+//! in which its connection was accepted, and the leader drops it if that has ended. Otherwise a
+//! command that lay in a stalled holder could undo one that its station sent to the next.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+
+use qgate_chain::Summary;
+
+use super::{Assignment, Peers, claim};
+use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure};
+use crate::config::{CellId, ControllerId, PEERS, PeerIndex};
+use crate::consensus::Consensus;
+use crate::gate::Route;
+use crate::host::Host;
+use crate::link::Link;
+use crate::request::Event;
+use crate::time::Instant;
+use crate::timing::RETRY_GAP;
+use crate::wire::{Candidacy, Message};
+
+/// Connections that are remembered for each peer. A port takes no more than this.
+const STATIONS_MAX: usize = 1024;
+/// The epoch before the first record, in which other software may be moving the address.
+const UNASSIGNED: u64 = 0;
+
+pub(in crate::gate) struct Floating {
+    pub(super) address: IpAddr,
+    pub(super) slot: usize,
+    pub(super) standing: Standing,
+    configured_at: Instant,
+    claim: Claim,
+    /// The epoch that stations are served in, unless they are refused.
+    serving: Option<u64>,
+    /// The epoch of the newest committed record.
+    epoch: u64,
+    leaving_since: Option<Instant>,
+    /// On the leader, since when the holder has said that it can't hold the address.
+    unfit_since: Option<Instant>,
+    own: Member,
+    peers: [Member; 2],
+}
+
+/// A node that is leaving first answers what it has taken in, if that is quick.
+#[derive(Clone, Copy)]
+pub(super) enum Departure {
+    Staying,
+    Answering,
+    Done,
+}
+
+/// What a node has said about the address.
+#[derive(Default)]
+struct Member {
+    candidacy: Option<Candidacy>,
+    stations: BTreeSet<SocketAddr>,
+}
+
+impl Floating {
+    pub(super) fn new(now: Instant, address: IpAddr, slot: usize) -> Self {
+        Self {
+            address,
+            slot,
+            standing: Standing::default(),
+            configured_at: now,
+            claim: Claim::None,
+            serving: None,
+            epoch: UNASSIGNED,
+            leaving_since: None,
+            unfit_since: None,
+            own: Member::default(),
+            peers: Default::default(),
+        }
+    }
+
+    /// Whether the address has left `node` since it accepted a connection in `epoch`.
+    pub(super) fn has_moved(&self, tip: &Summary, node: &str, epoch: u64) -> bool {
+        let holder = tip.holder(self.address);
+        holder.is_some_and(|it| it.node != node || ![it.since, UNASSIGNED].contains(&epoch))
+    }
+
+    pub(in crate::gate) fn handle_candidacy(
+        &mut self,
+        (link, cell): (&mut Link, CellId),
+        peer: PeerIndex,
+        candidacy: Candidacy,
+    ) {
+        // A peer's first word shows that it now has the address, and will heed what it's told.
+        if self.peers[peer].candidacy.replace(candidacy).is_none() {
+            self.post_candidacy(link, cell);
+            for &station in &self.own.stations {
+                link.post(
+                    cell,
+                    &Message::Station { address: self.address, station, is_open: true },
+                );
+            }
+        }
+    }
+
+    pub(in crate::gate) fn handle_station(
+        &mut self,
+        peer: PeerIndex,
+        station: SocketAddr,
+        is_open: bool,
+    ) {
+        self.peers[peer].note_station(station, is_open);
+    }
+
+    pub(super) fn handle_own_station(
+        &mut self,
+        peers: &mut Peers,
+        station: SocketAddr,
+        is_open: bool,
+    ) {
+        self.own.note_station(station, is_open);
+        // A reset from a node that is losing the address may not get through.
+        if self.serving.is_some() {
+            peers.post(&Message::Station { address: self.address, station, is_open });
+        }
+    }
+
+    /// Starts a new session with a peer. Its stations are kept, since a successor needs them most
+    /// when it has died, and waking one that has gone costs a packet.
+    pub(in crate::gate) fn resynchronise(
+        &mut self,
+        link: &mut Link,
+        cell: CellId,
+        peer: PeerIndex,
+    ) {
+        self.peers[peer].candidacy = None;
+        self.post_candidacy(link, cell);
+    }
+
+    /// On the leader, the move that is due.
+    pub(super) fn decide(&mut self, host: &mut Host, consensus: &Consensus) -> Option<Assignment> {
+        let holder = consensus.tip()?.holder(self.address).map(|holder| holder.node.as_str());
+        let (name, candidacy) = self.best_candidate(host, consensus)?;
+        let name = name.to_owned();
+        let due_at = match holder {
+            Some(holder) if holder == name => Instant::NEVER,
+            Some(holder) => self.move_due_at(host, consensus, holder, candidacy.readiness),
+            // The first in succession gets a moment to start, which spreads the cells' addresses.
+            None if candidacy.rank == 0 => Instant::default(),
+            None => self.configured_at + RETRY_GAP,
+        };
+        if due_at == Instant::NEVER {
+            self.unfit_since = None;
+            return None;
+        }
+        host.has_come(due_at).then(|| {
+            self.unfit_since = None;
+            Assignment { address: self.address, holder: name }
+        })
+    }
+
+    /// Makes the claim that the committed chain calls for, and tells the node and the peers.
+    pub(super) fn advance(&mut self, peers: &mut Peers, route: Route, departure: Departure) {
+        self.tell_candidacy(peers, departure);
+        let Peers { host, consensus, cell } = peers;
+        self.unfit_since.take_if(|_| !consensus.is_leader());
+        let holder = consensus.log().committed().holder(self.address);
+        let new_claim = match holder {
+            Some(it) if it.node == host.identity.name => Claim::Holder { epoch: it.since },
+            // Without a quorum nothing can be committed, but polls should go on.
+            Some(_) if route == Route::Direct => Claim::StandIn { rank: consensus.rank() },
+            _ => Claim::None,
+        };
+        let epoch = holder.map_or(UNASSIGNED, |holder| holder.since);
+        let serves = match new_claim {
+            Claim::Holder { .. } => self.standing.tenure != Tenure::Outranked,
+            Claim::StandIn { .. } => self.standing.tenure == Tenure::Held,
+            Claim::None => holder.is_none(),
+        };
+
+        let serving = serves.then_some(epoch);
+        if std::mem::replace(&mut self.serving, serving) != serving {
+            let controller = ControllerId { cell: *cell, slot: self.slot };
+            host.events.push_back(Event::Serve { controller, epoch: serving });
+        }
+        if std::mem::replace(&mut self.claim, new_claim) != new_claim {
+            let stations = self.peers.iter().flat_map(|peer| peer.stations.iter().copied());
+            claim(host, self.address, new_claim, stations.collect());
+        }
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            let holds =
+                |&peer: &_| holder.is_some_and(|it| it.node == consensus.peer_name(host, peer));
+            PEERS
+                .into_iter()
+                .filter(|peer| !holds(peer))
+                .for_each(|it| self.peers[it].stations.clear());
+        }
+    }
+
+    pub(super) fn could_be_handed_over(&self, host: &Host, consensus: &Consensus) -> bool {
+        let is_fit = |peer: PeerIndex| self.peers[peer].candidacy.is_some_and(Candidacy::is_fit);
+        matches!(self.claim, Claim::Holder { .. })
+            && self.standing.readiness != Readiness::Assigned
+            && consensus.present(host).any(|(peer, _)| is_fit(peer))
+    }
+
+    pub(super) fn status(&self, controller: String) -> AddressStatus {
+        let is_held = self.serving.is_some() && self.standing.tenure == Tenure::Held;
+        AddressStatus {
+            address: self.address,
+            controller: Some(controller),
+            is_held,
+            trouble: None,
+        }
+    }
+
+    fn post_candidacy(&self, link: &mut Link, cell: CellId) {
+        if let Some(candidacy) = self.own.candidacy {
+            link.post(cell, &Message::Candidacy { address: self.address, candidacy });
+        }
+    }
+
+    fn tell_candidacy(&mut self, peers: &mut Peers, departure: Departure) {
+        let (now, deadline) = (peers.host.instant(), peers.host.timing.deadline);
+        let has_left = match departure {
+            Departure::Staying => false,
+            Departure::Answering => {
+                peers.host.has_come(*self.leaving_since.get_or_insert(now) + deadline)
+            }
+            Departure::Done => true,
+        };
+        let rank = peers.consensus.rank();
+        let candidacy = Candidacy { readiness: self.standing.readiness, rank, has_left };
+        if self.own.candidacy.replace(candidacy) != Some(candidacy) {
+            peers.post(&Message::Candidacy { address: self.address, candidacy });
+            // The leader may be this node, and has yet to decide with this in mind.
+            peers.host.advance_at(now);
+        }
+    }
+
+    fn best_candidate<'a>(
+        &self,
+        host: &'a Host,
+        consensus: &Consensus,
+    ) -> Option<(&'a str, Candidacy)> {
+        let alive = PEERS.into_iter().filter(|&peer| consensus.is_alive(host, peer));
+        let peers = alive.map(|peer| (consensus.peer_name(host, peer), self.peers[peer].candidacy));
+        let all = peers.chain([(host.identity.name.as_str(), self.own.candidacy)]);
+        let fit = all.filter_map(|(name, it)| Some((name, it.filter(|it| it.is_fit())?)));
+        fit.max_by_key(|(_, candidacy)| (candidacy.readiness, Reverse(candidacy.rank)))
+    }
+
+    /// When the address should leave `holder` for a node that is this `ready`.
+    fn move_due_at(
+        &mut self,
+        host: &Host,
+        consensus: &Consensus,
+        holder: &str,
+        ready: Readiness,
+    ) -> Instant {
+        // The holder's last beat may have left a beat before its stall began.
+        let grace = host.timing.deadline + host.timing.beat();
+        let candidacy = match PEERS.into_iter().find(|&it| consensus.peer_name(host, it) == holder)
+        {
+            None if holder == host.identity.name => self.own.candidacy,
+            None => return Instant::default(),
+            Some(peer) => match host.link(consensus.peer_id(peer)).liveness.absent_since() {
+                Some(since) => return (since + grace).max(self.configured_at + grace),
+                None => self.peers[peer].candidacy,
+            },
+        };
+        match candidacy {
+            Some(it) if it.has_left => Instant::default(),
+            Some(it) if it.readiness >= ready => Instant::NEVER,
+            _ => *self.unfit_since.get_or_insert(host.instant()) + grace,
+        }
+    }
+}
+
+impl Member {
+    fn note_station(&mut self, station: SocketAddr, is_open: bool) {
+        if !is_open {
+            self.stations.remove(&station);
+        } else if self.stations.insert(station) && self.stations.len() > STATIONS_MAX {
+            self.stations.pop_first();
+        }
+    }
+}
+
+impl Candidacy {
+    fn is_fit(self) -> bool {
+        self.readiness >= Readiness::Ready && !self.has_left
+    }
+}

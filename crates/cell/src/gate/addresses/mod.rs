@@ -1,0 +1,148 @@
+//! Who holds a cell's addresses.
+//!
+//! The chain is the authority for both kinds. The leader decides, and appends a
+//! [`Record::Address`]. Every node then makes its claims from the committed records.
+
+mod floating;
+mod source;
+
+use std::net::{IpAddr, SocketAddr};
+
+use qgate_chain::Record;
+
+use self::floating::Departure;
+pub(super) use self::floating::Floating;
+pub(super) use self::source::Source;
+use super::Gate;
+use crate::address::{AddressConfig, AddressStatus, Claim, Standing, WriteSource};
+use crate::config::{CellId, PEERS};
+use crate::consensus::Consensus;
+use crate::host::Host;
+use crate::request::Event;
+use crate::wire::Message;
+
+/// A record that the leader should append.
+struct Assignment {
+    address: IpAddr,
+    holder: String,
+}
+
+impl Gate {
+    pub(crate) fn set_addresses(&mut self, host: &mut Host, config: AddressConfig) {
+        self.source.configure(host, config.source);
+        let mut former = std::mem::take(&mut self.floating);
+        for (address, controller) in config.floating {
+            let Some(slot) = self.controllers.slot_of(&controller) else { continue };
+            let known = former.iter().position(|it| (it.address, it.slot) == (address, slot));
+            let new = || Floating::new(host.instant(), address, slot);
+            self.floating.push(known.map_or_else(new, |place| former.swap_remove(place)));
+        }
+        former.into_iter().for_each(|it| claim(host, it.address, Claim::None, Vec::new()));
+    }
+
+    pub(crate) fn handle_standing(&mut self, address: IpAddr, standing: Standing) {
+        self.source.handle_standing(address, standing);
+        self.floating_mut(address).into_iter().for_each(|it| it.standing = standing);
+    }
+
+    /// Notes that a station's connection to a controller's floating address has opened or closed.
+    pub(crate) fn handle_station(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+        station: SocketAddr,
+        is_open: bool,
+    ) {
+        let cell = self.cell;
+        if let Some(floating) = self.floating.iter_mut().find(|it| it.slot == slot) {
+            floating.handle_own_station(&mut Peers { host, consensus, cell }, station, is_open);
+        }
+    }
+
+    /// Appends the moves that are due, and brings this node's claims up to date. It follows
+    /// [`Self::serve_stations`], so a leader's log has all of its own earlier records.
+    pub(crate) fn advance_addresses(&mut self, host: &mut Host, consensus: &mut Consensus) {
+        let decides = consensus.is_open_in(consensus.term()) && consensus.version(host) > 1;
+        if decides {
+            let moves = self.floating.iter_mut().filter_map(|it| it.decide(host, consensus));
+            let mut due = Vec::from_iter(moves);
+            due.extend(self.source.decide(host, consensus, &self.controllers));
+            for Assignment { address, holder } in due {
+                let (origin, time) = (host.origin(self.relay.take_sequence()), host.now.wall);
+                let record = Record::Address { origin, time, address, holder: &holder };
+                consensus.propose_record(host, &record);
+            }
+        }
+        if self.source.advance(host, consensus, &self.controllers) {
+            self.controllers.attend_all(host);
+        }
+        if !self.floating.is_empty() {
+            let departure = match host.is_leaving || consensus.is_leaving() {
+                false => Departure::Staying,
+                true if self.relay.is_idle() => Departure::Done,
+                true => Departure::Answering,
+            };
+            let route = self.route();
+            let peers = &mut Peers { host, consensus, cell: self.cell };
+            self.floating.iter_mut().for_each(|it| it.advance(peers, route, departure));
+        }
+    }
+
+    pub(crate) fn write_source(&self, consensus: &Consensus, slot: usize) -> WriteSource {
+        self.source.write_source(consensus, &self.controllers, slot)
+    }
+
+    /// Whether this node should hold a connection to a controller.
+    pub(crate) fn wants_line(&self, slot: usize) -> bool {
+        // One from the node's own address would be closed again at once.
+        self.controllers.wants_line(slot) && !self.source.is_being_taken()
+    }
+
+    /// Whether a floating address is here that a peer could take.
+    pub(crate) fn has_address_to_hand_over(&self, host: &Host, consensus: &Consensus) -> bool {
+        self.floating.iter().any(|it| it.could_be_handed_over(host, consensus))
+    }
+
+    pub(crate) fn address_statuses(&self, consensus: &Consensus) -> Vec<AddressStatus> {
+        let name = |slot: usize| self.controllers[slot].config.name.clone();
+        let floating = self.floating.iter().map(|it| it.status(name(it.slot)));
+        self.source.status(consensus).into_iter().chain(floating).collect()
+    }
+
+    /// On the leader, whether `controller`'s floating address has left `node` since `epoch`.
+    pub(super) fn has_moved(
+        &self,
+        consensus: &Consensus,
+        controller: &str,
+        node: &str,
+        epoch: Option<u64>,
+    ) -> bool {
+        let (Some(epoch), Some(tip)) = (epoch, consensus.tip()) else { return false };
+        let is_its = |it: &&Floating| self.controllers[it.slot].config.name == controller;
+        self.floating.iter().find(is_its).is_some_and(|it| it.has_moved(tip, node, epoch))
+    }
+
+    pub(super) fn floating_mut(&mut self, address: IpAddr) -> Option<&mut Floating> {
+        self.floating.iter_mut().find(|floating| floating.address == address)
+    }
+}
+
+/// One cell's way to its peers.
+struct Peers<'a> {
+    host: &'a mut Host,
+    consensus: &'a Consensus,
+    cell: CellId,
+}
+
+impl Peers<'_> {
+    fn post(&mut self, message: &Message<'_>) {
+        for peer in PEERS {
+            self.host.link_mut(self.consensus.peer_id(peer)).post(self.cell, message);
+        }
+    }
+}
+
+fn claim(host: &mut Host, address: IpAddr, claim: Claim, stations: Vec<SocketAddr>) {
+    host.events.push_back(Event::Claim { address, claim, stations });
+}
