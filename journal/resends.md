@@ -37,6 +37,10 @@ Now its peers tell it their list when the session starts, and the first write of
 **A pipeline of resends** in which the first was dropped and the second answered. If the second were answered from the log, the first would then run after it, and
 the register would end with the older value. So only frames that were answered from the log count as resends, and both run again, in order.
 
+**A station can notice first.** On real processes, 1 resend in 17 after a kill still ran twice: the station saw its reset and came back through the leader 9 ms later,
+before that busy node had seen its peer's socket close. So a connection's first frame that repeats a write beyond a *live* node's mark waits, until the mark
+passes that write or the node is lost. That is the same rule, asked a moment earlier.
+
 ## What it can't know
 If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
 on disk would cost a flush for each batch of replies, so the manual states it as an assumption.

@@ -61,6 +61,11 @@ impl Timing {
         self.deadline * 2 / 5
     }
 
+    /// False alarms raise that to this. More would leave too little of the deadline for a failover.
+    pub(crate) fn suspicion_max(&self) -> Duration {
+        self.suspicion() + 2 * self.beat()
+    }
+
     /// A flush or a commit that takes this long has stalled. A leader's slow disk costs nothing
     /// while both followers are well, so there is no hurry to decide.
     pub(crate) fn stall(&self) -> Duration {

@@ -14,6 +14,7 @@ use super::relay::Route;
 use super::stations::Access;
 use crate::config::{ControllerConfig, PeerIndex};
 use crate::consensus::Log;
+use crate::host::Host;
 use crate::request::Request;
 use crate::time::{Instant, micros};
 use crate::timing::RESEND_WINDOW;
@@ -77,19 +78,8 @@ impl Resends {
         let Some(mark) = self.marks[peer].filter(|mark| mark.incarnation == process) else {
             return;
         };
-        let committed = log.committed();
-        let mut from = committed.len();
-        if committed.has_reached(mark) {
-            let is_reported = |origin: Origin| {
-                origin.incarnation == mark.incarnation && origin.sequence < mark.sequence
-            };
-            let origin_at = |index| log.get(index).and_then(|entry| entry.record().origin());
-            while from > log.base() && !origin_at(from - 1).is_some_and(is_reported) {
-                from -= 1;
-            }
-        }
         self.losses.push((mark, now + RESEND_WINDOW));
-        self.searched = self.searched.min(from);
+        self.searched = self.searched.min(first_beyond(log, mark));
         self.follow_log(log);
     }
 
@@ -157,10 +147,9 @@ impl Resends {
     }
 
     /// Whether a request must [`wait`](Self::wait) to be screened.
-    pub(super) fn must_screen(&self, route: Route, access: Access, request: &Request<'_>) -> bool {
+    pub(super) fn must_screen(&self, access: Access, request: &Request<'_>) -> bool {
         let connection = request.ticket.connection;
-        let may_know_more = !self.unreported.is_empty() || !route.has_leader();
-        may_know_more && self.may_be_resend(access, request) && self.waiting.len() < WAITING_MAX
+        self.may_be_resend(access, request) && self.waiting.len() < WAITING_MAX
             || self.waiting.iter().any(|it| it.request.ticket.connection == connection)
     }
 
@@ -184,7 +173,8 @@ impl Resends {
     /// Says what a request is, once those before it on its connection have been screened.
     pub(super) fn screen(
         &mut self,
-        now: Instant,
+        host: &Host,
+        log: &Log,
         route: Route,
         controller: &ControllerConfig,
         access: Access,
@@ -193,15 +183,23 @@ impl Resends {
         if !self.may_be_resend(access, request) {
             return Screening::New;
         }
-        let wait_until = |time| if now < time { Screening::Wait } else { Screening::New };
+        let wait_until =
+            |time| if host.instant() < time { Screening::Wait } else { Screening::New };
         let is_original = |it: &&mut Unreported| {
             matches!(it.state, State::Open | State::Answered(_))
                 && repeats(request, &controller.name, &it.record())
         };
         let Some(original) = self.unreported.iter_mut().find(is_original) else {
-            // A node without a leader may not have heard of the original yet.
-            let cutoff = request.arrival.instant + controller.timing().cutoff();
-            return if route.has_leader() { Screening::New } else { wait_until(cutoff) };
+            let arrival = request.arrival.instant;
+            return if !route.has_leader() {
+                // This node may not have heard of the original yet.
+                wait_until(arrival + controller.timing().cutoff())
+            } else if self.repeats_beyond_a_mark(log, &controller.name, request) {
+                // The station may have noticed the loss of that node before this one has.
+                wait_until(arrival + host.timing.suspicion_max())
+            } else {
+                Screening::New
+            };
         };
         let State::Answered(answer) = &mut original.state else {
             return wait_until(request.reply_by(controller));
@@ -219,13 +217,19 @@ impl Resends {
             && self.unreported.iter().filter(is_here).count() == request.earlier as usize
     }
 
+    /// Whether it would be a resend, if a peer that seems well had in fact been lost.
+    fn repeats_beyond_a_mark(&self, log: &Log, controller: &str, request: &Request<'_>) -> bool {
+        let is_lost = |mark: &Origin| self.losses.iter().any(|(lost, _)| lost == mark);
+        self.marks.into_iter().flatten().filter(|mark| !is_lost(mark)).any(|mark| {
+            log.since(first_beyond(log, mark)).any(|entry| {
+                matches!(entry.record(), Record::Write(write)
+                    if is_resendable(&write, mark) && repeats(request, controller, &write))
+            })
+        })
+    }
+
     fn resendable_until(&self, write: &Write<'_>) -> Option<Instant> {
-        // A client that starts its ids afresh repeats the first id in new commands.
-        let has_own_id = matches!(write.version, WriteVersion::V2 { resendable: true, .. });
-        let Origin { incarnation, sequence } = write.origin;
-        let mut losses = self.losses.iter().filter(|_| has_own_id && is_idempotent(write.pdu));
-        let loss = losses.find(|(it, _)| it.incarnation == incarnation && it.sequence <= sequence);
-        loss.map(|&(_, until)| until)
+        self.losses.iter().find(|&&(mark, _)| is_resendable(write, mark)).map(|&(_, until)| until)
     }
 
     fn remember(&mut self, write: WriteRef, body: &[u8], until: Instant) -> &mut Unreported {
@@ -271,6 +275,29 @@ impl Waiting {
     pub(super) fn request(&self) -> Request<'_> {
         Request { pdu: &self.pdu, ..self.request }
     }
+}
+
+/// An index before which the log has nothing of that process from `mark` on.
+fn first_beyond(log: &Log, mark: Origin) -> u64 {
+    let mut from = log.committed().len();
+    if log.committed().has_reached(mark) {
+        let is_reported =
+            |it: Origin| it.incarnation == mark.incarnation && it.sequence < mark.sequence;
+        let origin_at = |index| log.get(index).and_then(|entry| entry.record().origin());
+        while from > log.base() && !origin_at(from - 1).is_some_and(is_reported) {
+            from -= 1;
+        }
+    }
+    from
+}
+
+/// Whether a write lies beyond its node's `mark`, and a repeat of it can be told from a new command.
+fn is_resendable(write: &Write<'_>, mark: Origin) -> bool {
+    // A client that starts its ids afresh repeats the first id in new commands.
+    matches!(write.version, WriteVersion::V2 { resendable: true, .. })
+        && is_idempotent(write.pdu)
+        && write.origin.incarnation == mark.incarnation
+        && write.origin.sequence >= mark.sequence
 }
 
 /// Whether carrying the write out twice in a row leaves the same values as once.

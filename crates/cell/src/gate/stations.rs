@@ -32,7 +32,7 @@ impl Gate {
         access: Access,
         request: &Request<'_>,
     ) {
-        if self.resends.must_screen(self.route(), access, request) {
+        if self.resends.must_screen(access, request) {
             self.resends.wait(access, request);
         } else {
             self.admit(host, consensus, access, request);
@@ -137,7 +137,14 @@ impl Gate {
             let screening = if blocked.contains(&request.ticket.connection) {
                 Screening::Wait
             } else {
-                self.resends.screen(host.instant(), self.route(), controller, access, &request)
+                self.resends.screen(
+                    host,
+                    consensus.log(),
+                    self.route(),
+                    controller,
+                    access,
+                    &request,
+                )
             };
             match screening {
                 Screening::New => self.admit(host, consensus, access, &request),

@@ -5,10 +5,6 @@ use std::time::Duration;
 use crate::time::Instant;
 use crate::timing::{MEMORY, PATIENCE, RETRY_GAP, Timing};
 
-/// Each false alarm adds a beat of patience, up to this many. More would leave too little of the
-/// deadline for the failover itself.
-const EXTRA_BEATS_MAX: u32 = 2;
-
 #[derive(Default)]
 pub(crate) struct Liveness {
     heard_at: Instant,
@@ -20,6 +16,7 @@ pub(crate) struct Liveness {
     lost_at: Instant,
     /// The link last broke soon after coming up.
     is_flapping: bool,
+    /// Each false alarm adds a beat of patience.
     extra_beats: u32,
     false_alarm_at: Instant,
 }
@@ -53,7 +50,7 @@ impl Liveness {
     pub(crate) fn heard(&mut self, now: Instant, timing: &Timing, hears_us: bool) {
         let silence = now.since(self.heard_at);
         if !self.hears && (timing.suspicion()..timing.deadline).contains(&silence) {
-            self.extra_beats = (self.extra_beats + 1).min(EXTRA_BEATS_MAX);
+            self.extra_beats = self.extra_beats.saturating_add(1);
             self.false_alarm_at = now;
         } else if now.since(self.false_alarm_at) > MEMORY {
             self.extra_beats = 0;
@@ -77,7 +74,8 @@ impl Liveness {
 
     pub(crate) fn suspect_at(&self, timing: &Timing) -> Instant {
         if self.hears {
-            self.heard_at + timing.suspicion() + timing.beat() * self.extra_beats
+            let patience = timing.suspicion() + timing.beat() * self.extra_beats;
+            self.heard_at + patience.min(timing.suspicion_max())
         } else {
             Instant::NEVER
         }

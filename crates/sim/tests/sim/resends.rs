@@ -75,6 +75,16 @@ fn resend_is_carried_out_once_whatever_was_written_since() {
 }
 
 #[test]
+fn resend_that_comes_before_the_loss_is_noticed_is_carried_out_once() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::PowerCut(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(5));
+        assert_eq!(runs_after_resend(world, first), 1);
+    });
+}
+
+#[test]
 fn resend_waits_for_an_original_that_is_still_open() {
     on_one_cell(|mut world| {
         world.poll(B, 0);
