@@ -2,6 +2,7 @@
 
 use std::io;
 
+use qgate_config::keys::{MoveOrder, Placement};
 use serde::{Deserialize, Serialize};
 
 use crate::Snapshot;
@@ -20,6 +21,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Takes an operator's word that a cell is to go on without what its empty disks held.
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError>;
+
+    /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
+    fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError>;
 
     /// Answers `GET /audit/ROUTE?QUERY` from the node's data folder. `out` blocks while the client
     /// is slow, and fails once it has gone.

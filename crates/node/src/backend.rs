@@ -4,24 +4,29 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use qgate_admin::{
     Backend, BackendError, Declaration, Disk, FenceMode, Histogram, PeerSnapshot, Snapshot,
 };
+use qgate_config::keys::{MoveOrder, Placement};
 use qgate_fence::Mode;
 
 use crate::command::{Command, LoopHandle};
 use crate::event_loop::Surroundings;
+use crate::supervisor::Order;
 use crate::{clock, placement};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+/// An order to leave a cell waits for its handover.
+const MOVE_TIME_MAX: Duration = Duration::from_secs(4);
 
 pub(crate) struct AdminBackend {
     surroundings: Surroundings,
     loops: Vec<LoopHandle>,
+    supervisor: Sender<Order>,
     data: PathBuf,
     started_ms: u64,
     /// Until the loops have their cells, the node would look as if none of them were recovering.
@@ -30,10 +35,15 @@ pub(crate) struct AdminBackend {
 }
 
 impl AdminBackend {
-    pub(crate) fn new(surroundings: Surroundings, loops: Vec<LoopHandle>, data: PathBuf) -> Self {
+    pub(crate) fn new(
+        surroundings: Surroundings,
+        loops: Vec<LoopHandle>,
+        supervisor: Sender<Order>,
+        data: PathBuf,
+    ) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
         let (is_open, reload_error) = Default::default();
-        Self { surroundings, loops, data, started_ms, is_open, reload_error }
+        Self { surroundings, loops, supervisor, data, started_ms, is_open, reload_error }
     }
 
     pub(crate) fn open(&self) {
@@ -103,6 +113,14 @@ impl Backend for AdminBackend {
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
         let owner = &self.loops[placement::loop_of(cell, self.loops.len())];
         answer(&owner.ask(|answer| Command::AcceptLoss(cell.to_owned(), answer)))?
+    }
+
+    fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
+        let (answer, answered) = mpsc::channel();
+        self.supervisor
+            .send(Order::Move(order.clone(), answer))
+            .or(Err(BackendError::Unavailable))?;
+        answered.recv_timeout(MOVE_TIME_MAX).or(Err(BackendError::Unavailable))?
     }
 
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError> {

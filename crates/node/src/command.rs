@@ -5,11 +5,12 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use mio::Waker;
 use qgate_admin::{BackendError, CellSnapshot, Declaration, Histogram, PeerSnapshot};
-use qgate_cell::Restored;
+use qgate_cell::{Now, Restored};
 use qgate_chain::Topic;
 use qgate_config::Cell;
 use qgate_paths::Paths;
 
+use crate::Engine;
 use crate::setup::Setup;
 use crate::stations::Listener;
 use crate::transport::Channel;
@@ -34,9 +35,13 @@ pub(crate) enum Command {
     Snapshot(Sender<LoopSnapshot>),
     DeclareLost(Declaration, Sender<Result<(), BackendError>>),
     AcceptLoss(String, Sender<Result<(), BackendError>>),
+    /// Run this between two turns.
+    WithEngine(EngineCall),
     /// Hand over every cell, then stop.
     Leave,
 }
+
+type EngineCall = Box<dyn FnOnce(&mut Engine, Now) + Send>;
 
 /// All that one loop is to run. Whatever could fail or wait has been done already.
 pub(crate) struct Plan {
@@ -92,6 +97,16 @@ impl LoopHandle {
         let (answer, answered) = mpsc::channel();
         self.send(command(answer));
         answered
+    }
+
+    /// Has the loop call `act` on its engine, and answer with the result.
+    pub(crate) fn with_engine<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Engine, Now) -> T + Send + 'static,
+    ) -> Receiver<T> {
+        self.ask(|answer| {
+            Command::WithEngine(Box::new(move |engine, now| drop(answer.send(act(engine, now)))))
+        })
     }
 
     pub(crate) fn wake(&self) {

@@ -22,6 +22,7 @@ mod event_loop;
 mod history;
 mod journal;
 mod lines;
+mod moves;
 mod open_files;
 mod pace;
 mod path_checks;

@@ -1,5 +1,6 @@
 //! The plant file and keys that a node runs on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +12,17 @@ use qgate_config::{Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
 use crate::{Error, Options, roster};
 
 /// One reading of the plant file and the key folder. A reload replaces it whole.
+#[derive(Clone)]
 pub(crate) struct Setup {
     /// This node's name.
     pub(crate) name: String,
     /// Each of its cells is on the nodes that hold the chain, whichever the file names.
     pub(crate) plant: Arc<Plant>,
+    /// The plant as its file has it.
+    pub(crate) file: Arc<Plant>,
     pub(crate) roster: Roster,
+    /// The cells that this node has left in order to be replaced, which `plant` therefore lacks.
+    pub(crate) left: BTreeSet<String>,
     /// The cells that the file wants on other nodes.
     pub(crate) moves: Vec<PendingMove>,
     pub(crate) fingerprint: Fingerprint,
@@ -35,10 +41,31 @@ impl Setup {
         plant.node(&name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
         let (keys, tls) = (PublicKeys::load(&plant)?, Tls::load(&plant, &name)?);
         let (secret, fingerprint) = (NodeSecret::load(&plant, &name)?, plant.fingerprint());
+        let (file, left) = (Arc::new(plant.clone()), BTreeSet::new());
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         let moves = roster.admit(&mut plant, Some(&name))?.moves;
         roster::check_signers(&plant, &name, &options.data)?;
-        Ok(Self { name, fingerprint, plant: Arc::new(plant), roster, moves, keys, secret, tls })
+        Ok(Self {
+            name,
+            fingerprint,
+            plant: Arc::new(plant),
+            file,
+            roster,
+            left,
+            moves,
+            keys,
+            secret,
+            tls,
+        })
+    }
+
+    /// Puts the cells where a changed `roster` and `left` say that they are.
+    pub(crate) fn placed(mut self) -> Result<Self, Error> {
+        let mut plant = (*self.file).clone();
+        self.moves = self.roster.place_cells(&mut plant, Some(&self.name))?;
+        self.left.retain(|cell| self.roster.placement(cell).is_some_and(|it| it.has(&self.name)));
+        plant.cells.retain(|cell| !self.left.contains(&cell.name));
+        Ok(Self { plant: Arc::new(plant), ..self })
     }
 
     /// This node's entry in the plant file.

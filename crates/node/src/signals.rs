@@ -28,11 +28,11 @@ pub fn run(options: Options) -> Result<(), Error> {
     let (order, orders) = mpsc::channel();
 
     // A send fails only when the node has already ended.
-    let ended = happen.clone();
+    let (ended, from_admin) = (happen.clone(), order.clone());
     thread::Builder::new().name("qgate-supervise".into()).spawn(move || {
         let end = move |result| drop(ended.send(Happening::Ended(result)));
         let fail = end.clone();
-        let supervisor = Supervisor::start(options, move |error| fail(Err(error)));
+        let supervisor = Supervisor::start(options, from_admin, move |error| fail(Err(error)));
         end(supervisor.and_then(|supervisor| supervisor.obey(&orders)));
     })?;
     thread::Builder::new().name("qgate-signals".into()).spawn(move || {

@@ -6,12 +6,14 @@
 use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use qgate_admin::BackendError;
 use qgate_cell::CellId;
 use qgate_chain::Topic;
+use qgate_config::keys::{MoveOrder, Placement};
 use qgate_config::{Cell, Controller, FLOATING_PORT};
 use qgate_store::Store;
 
@@ -23,15 +25,16 @@ use crate::history::History;
 use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
-use crate::{Error, Options, path_checks, peer_port, placement, roster};
+use crate::{Error, Options, moves, path_checks, peer_port, placement, roster};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
-/// How often the wall clock is checked for steps.
+/// How often the wall clock is checked for steps, and the cells for moves.
 const STEP_CHECK_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) enum Order {
     Reload,
+    Move(MoveOrder, Sender<Result<Placement, BackendError>>),
     Stop,
 }
 
@@ -59,6 +62,7 @@ impl Supervisor {
     /// Starts a node. A loop that can't go on calls `fail`.
     pub(crate) fn start(
         options: Options,
+        orders: Sender<Order>,
         fail: impl Fn(Error) + Clone + Send + 'static,
     ) -> Result<Self, Error> {
         let setup = Arc::new(Setup::load(&options)?);
@@ -93,7 +97,8 @@ impl Supervisor {
         }
         let handles: Vec<_> = loops.iter().map(|each| each.handle.clone()).collect();
         let data = options.data.clone();
-        let backend = Arc::new(AdminBackend::new(surroundings.clone(), handles.clone(), data));
+        let backend =
+            Arc::new(AdminBackend::new(surroundings.clone(), handles.clone(), orders, data));
         let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
 
         let _path_checks = path_checks::start(surroundings.setup.clone(), handles.clone())?;
@@ -126,8 +131,13 @@ impl Supervisor {
                     }
                     self.backend.set_reload_error(error);
                 }
+                Ok(Order::Move(order, answer)) => drop(answer.send(moves::obey(&mut self, order))),
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),
-                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Timeout) => {
+                    if let Err(error) = moves::follow_engine(&mut self) {
+                        self.backend.set_reload_error(Some(error.to_string()));
+                    }
+                }
             }
             if let Some(step_us) = wall_clock.step_us(clock::slewed_now) {
                 let text = format!("the wall clock stepped by {:+.3} s", step_us as f64 / 1e6);
@@ -137,16 +147,41 @@ impl Supervisor {
         }
     }
 
-    fn reload(&mut self) -> Result<(), Error> {
-        let (old, new) = (self.surroundings.setup.current(), Arc::new(Setup::load(&self.options)?));
-        old.check_change(&new)?;
-        room_for_stations(&new, crate::make_room_for_files()?)?;
+    pub(crate) fn setup(&self) -> Arc<Setup> {
+        self.surroundings.setup.current()
+    }
+
+    pub(crate) fn loops(&self) -> impl Iterator<Item = &LoopHandle> {
+        self.loops.iter().map(|each| &each.handle)
+    }
+
+    pub(crate) fn loop_of(&self, cell: &str) -> &LoopHandle {
+        &self.loops[placement::loop_of(cell, self.loops.len())].handle
+    }
+
+    /// Checks that the node could open the ports of a cell that it doesn't guard yet.
+    pub(crate) fn check_ports(&self, setup: &Setup, cell: &str) -> Result<(), Error> {
+        let Some(cell) = setup.file.cell(cell) else { return Ok(()) };
+        let listen = |it| self.listen(setup, cell, it, &mut Listeners::new()).map(drop);
+        cell.controllers.iter().try_for_each(listen)
+    }
+
+    /// Has the running node change over to `new`, or else leaves it as it is.
+    pub(crate) fn take_up(&mut self, new: &Arc<Setup>) -> Result<(), Error> {
+        room_for_stations(new, crate::make_room_for_files()?)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
-        self.apply(&new)?;
+        self.apply(new)?;
         if let Err(error) = self.admin.reload(new.plant.clone()) {
             tracing::error!("the admin port keeps its old keys: {error}");
         }
+        Ok(())
+    }
+
+    fn reload(&mut self) -> Result<(), Error> {
+        let (old, new) = (self.surroundings.setup.current(), Arc::new(Setup::load(&self.options)?));
+        old.check_change(&new)?;
+        self.take_up(&new)?;
 
         if old.fingerprint != new.fingerprint {
             let text = format!("plant file {} replaces {}", new.fingerprint, old.fingerprint);

@@ -10,6 +10,7 @@ use qgate_admin::{
     LineState, PeerSnapshot, Server, Snapshot,
 };
 use qgate_cell::{CellStatus, Counters, Phase};
+use qgate_config::keys::{MoveOrder, Placement};
 use qgate_config::{Plant, Role, keys};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -195,6 +196,10 @@ impl Backend for Script {
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
         self.declared.lock().unwrap().push(cell.to_owned());
         Ok(())
+    }
+
+    fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
+        Ok(order.placement.clone())
     }
 
     fn audit(&self, route: &str, query: &str, out: &mut dyn Write) -> Result<(), BackendError> {

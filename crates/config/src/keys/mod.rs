@@ -27,7 +27,7 @@ pub use bundle::{Bundle, BundleError};
 pub use node::{
     NodeSecret, PublicKey, PublicKeys, make_node_key, replace_node_key, retire_node_keys,
 };
-pub use placement::Placement;
+pub use placement::{MoveOrder, MoveStep, Placement};
 use qgate_durable as durable;
 pub use roster::{Admitted, Device, PendingMove, Roster, RosterError};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Where one cell's chain is, and where it has been.
+//! Where one cell's chain is and has been, and the orders that move it.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,36 @@ pub struct Placement {
     /// The nodes that have left, each with the index of the record that replaced it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former: BTreeMap<String, u64>,
+}
+
+/// What `qgate move` asks of one node. It's safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveOrder {
+    /// The cell.
+    pub cell: String,
+    /// Where the cell is, as far as any node has told the command. The node takes this in.
+    pub placement: Placement,
+    /// What the node is to do besides.
+    pub step: MoveStep,
+}
+
+/// A node's part in one step of a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MoveStep {
+    /// Guard the cell if it's a member, even after [`Self::Leave`].
+    Stay,
+    /// Check that it could take the cell on.
+    Prepare,
+    /// Hand the cell over and stop guarding it, until a reload or a restart.
+    Leave,
+    /// As the leader, put one node in the place of another that has left.
+    Replace {
+        /// The member.
+        old: String,
+        /// Its replacement.
+        new: String,
+    },
 }
 
 impl Placement {

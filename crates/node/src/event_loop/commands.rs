@@ -7,7 +7,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use qgate_admin::{BackendError, CellSnapshot, ControllerSnapshot, Declaration, LineState};
 use qgate_cell::{CellConfig, CellId, ControllerConfig, DeclareError, Now};
-use qgate_chain::Topic;
+use qgate_chain::{Members, Topic};
+use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
 use qgate_fence::Fence;
 use qgate_paths::Path;
@@ -47,6 +48,7 @@ impl EventLoop {
             Command::Snapshot(answer) => drop(answer.send(self.snapshot(now))),
             Command::DeclareLost(word, answer) => drop(answer.send(self.declare_lost(now, &word))),
             Command::AcceptLoss(cell, answer) => drop(answer.send(self.accept_loss(now, &cell))),
+            Command::WithEngine(act) => act(&mut self.engine, now),
             Command::Leave => {
                 self.engine.begin_leaving(now);
                 self.leave_by = Some(now.instant + HANDOVER_TIME_MAX);
@@ -61,14 +63,19 @@ impl EventLoop {
             let id = CellId::of(&cell.name);
             let configure = |it| engine_controller(&setup.plant, &self.fence, it);
             let controllers = cell.controllers.iter().map(configure).collect();
+            let members = placement::succession(&cell.name, setup.plant.loops, cell.nodes.clone());
+            let rank = members.iter().position(|member| *member == setup.name).unwrap_or(0) as u8;
             match restored.take() {
                 Some(restored) => {
                     let name = cell.name.clone();
-                    let members =
-                        placement::succession(&name, setup.plant.loops, cell.nodes.clone());
                     self.engine.add_cell(now, CellConfig { name, members, controllers }, restored);
                 }
                 None => self.engine.set_controllers(id, controllers),
+            }
+            if let Some(Placement { nodes, since, .. }) =
+                setup.roster.placement(&cell.name).cloned()
+            {
+                self.engine.set_members(now, id, Members { nodes, since }, rank);
             }
             for text in rule_notes {
                 self.engine.handle_note(now, id, Topic::RulesChanged, text);

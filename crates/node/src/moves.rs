@@ -1,0 +1,91 @@
+//! A node's part in moving a cell to other nodes.
+//!
+//! The engine decides who the members are. The node follows it: it notes each move in its roster,
+//! connects to a new member, and opens or closes the cell's ports and folder.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use qgate_admin::BackendError;
+use qgate_cell::CellId;
+use qgate_chain::Members;
+use qgate_config::keys::{MoveOrder, MoveStep, Placement};
+
+use crate::Error;
+use crate::command::LoopHandle;
+use crate::supervisor::Supervisor;
+
+/// How long a node that leaves a cell waits for the handover and its last answers.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
+const DRAIN_CHECK_GAP: Duration = Duration::from_millis(1);
+
+/// Carries out one order of `qgate move`, and says where the cell is.
+pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement, BackendError> {
+    let MoveOrder { cell, placement, step } = order;
+    let (id, failed) = (CellId::of(&cell), |error: Error| BackendError::Failed(error.to_string()));
+    follow_engine(node).map_err(failed)?;
+    let mut setup = (*node.setup()).clone();
+    if setup.file.cell(&cell).is_none() {
+        return Err(BackendError::Refused(format!("its plant file has no cell {cell}")));
+    }
+    setup.roster.note_placement(&cell, placement);
+    match step {
+        MoveStep::Stay => _ = setup.left.remove(&cell),
+        MoveStep::Prepare => node.check_ports(&setup, &cell).map_err(failed)?,
+        MoveStep::Leave => {
+            drain(node, &cell);
+            setup.left.insert(cell.clone());
+        }
+        MoveStep::Replace { old, new } => {
+            setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
+            let asked = node
+                .loop_of(&cell)
+                .with_engine(move |engine, now| engine.replace_member(now, id, &old, &new));
+            let answer = asked.recv().or(Err(BackendError::Unavailable))?;
+            answer.map_err(|error| BackendError::Refused(error.to_string()))?;
+        }
+    }
+    let current = node.setup();
+    if setup.left != current.left || setup.roster != current.roster {
+        node.take_up(&Arc::new(setup.placed().map_err(failed)?)).map_err(failed)?;
+    }
+    Ok(node.setup().roster.placement(&cell).expect("it was just noted").clone())
+}
+
+/// Catches up with the moves that the engine knows of. It goes on without `qgate move`.
+pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
+    let current = node.setup();
+    let ask = |each: &LoopHandle| {
+        let setup = current.clone();
+        each.with_engine(move |engine, _| {
+            let news = setup.plant.cells_of(&setup.name).filter_map(|cell| {
+                let members = engine.members(CellId::of(&cell.name)).filter(|it| it.since > 0)?;
+                let is_new = members.since > setup.roster.placement(&cell.name)?.since;
+                is_new.then(|| (cell.name.clone(), members.clone()))
+            });
+            news.collect::<Vec<_>>()
+        })
+    };
+    let news: Vec<_> = node.loops().flat_map(|each| ask(each).recv().unwrap_or_default()).collect();
+    if news.is_empty() {
+        return Ok(());
+    }
+    let mut setup = (*current).clone();
+    for (cell, Members { nodes, since }) in news {
+        tracing::info!(%cell, nodes = nodes.join(", "), since, "the cell has moved");
+        setup.roster.note_placement(&cell, Placement::new(nodes, since));
+    }
+    node.take_up(&Arc::new(setup.placed()?))
+}
+
+fn drain(node: &Supervisor, cell: &str) {
+    let (id, started) = (CellId::of(cell), Instant::now());
+    let leave = || node.loop_of(cell).with_engine(move |engine, now| engine.leave_cell(now, id));
+    while leave().recv() == Ok(false) {
+        if started.elapsed() > DRAIN_TIME_MAX {
+            return tracing::warn!(%cell, "leaving the cell without a full handover");
+        }
+        thread::sleep(DRAIN_CHECK_GAP);
+    }
+}
