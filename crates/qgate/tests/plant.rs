@@ -148,3 +148,12 @@ fn no_kind_of_fault_breaks_a_promise() {
     }
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
+
+#[test]
+#[ignore = "needs root, FUSE, loop devices and nft"]
+fn a_resend_after_a_followers_crash_gets_the_first_answer() {
+    let dir = temporary_dir().unwrap();
+    let faults = "plant faults --kinds kill --aims follower --count 20 --calm-ms 100";
+    let report = report(&mut qgate(dir.path(), &format!("{faults} --clients 10 --pause-ms 0-2")));
+    assert!(report["counts"]["resends_due_an_answer"].as_u64() > Some(0));
+}
