@@ -12,10 +12,20 @@ use crate::time::Instant;
 pub enum Accepts {
     /// Writes and polls.
     Anything,
-    /// Only polls: it isn't the one for writes, or has yet to show that the device reads it.
-    Polls,
+    /// Only polls, on the connection with this number. The one for writes has number 0, and takes
+    /// only polls until the device has shown that it reads it.
+    Polls(usize),
     /// Only writes, because polls have other connections.
     Writes,
+}
+
+impl Accepts {
+    pub(crate) fn connection(self) -> usize {
+        match self {
+            Self::Polls(connection) => connection,
+            Self::Anything | Self::Writes => 0,
+        }
+    }
 }
 
 /// What waits for a controller.
@@ -29,6 +39,8 @@ pub struct Backlog {
     pub expired_writes: u64,
     /// The unit id of the latest request.
     pub last_unit: Option<u8>,
+    /// When to ask again for a request that is being kept back, unless that is past.
+    pub due_at: Instant,
     /// Whether this node leads, and so may use all the connections that the device allows.
     pub leads: bool,
 }
@@ -75,7 +87,7 @@ pub struct Permit {
     pub(crate) requester: Requester,
 }
 
-/// A read on its way to a controller.
+/// A read on its way to a controller. Its answer goes to every station that shares it.
 #[derive(Debug)]
 #[must_use = "a poll that isn't handed back leaves its station waiting"]
 pub struct Poll {
@@ -85,6 +97,8 @@ pub struct Poll {
     pub(crate) requester: Requester,
     /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
     pub(crate) term: u64,
+    /// Its place among the requests of its queue, once it's in there.
+    pub(crate) turn: u64,
 }
 
 /// Where a request's answer goes.
@@ -147,6 +161,15 @@ impl Permit {
 }
 
 impl Poll {
+    /// Whether one request can serve both.
+    pub(crate) fn is_twin_of(&self, other: &Self) -> bool {
+        self.unit == other.unit && self.pdu == other.pdu
+    }
+
+    pub(crate) fn duplicate(&self) -> Self {
+        Self { pdu: self.pdu.clone(), ..*self }
+    }
+
     /// The unit id.
     pub fn unit(&self) -> u8 {
         self.unit

@@ -261,7 +261,7 @@ impl<Q: Queue> Channel<Q> {
                 return Some(probe);
             }
             let takes_writes = !step.device.holds_writes() && !self.was_turned_away;
-            let accepts = if takes_writes { duty } else { Accepts::Polls };
+            let accepts = if takes_writes { duty } else { Accepts::Polls(self.dialer.socket.0) };
             match (!holds_polls).then(|| step.queue.next_request(step.now, step.key, accepts))? {
                 Some(Dispatch::Write(permit)) => {
                     let timing = step.queue.timing_of(step.key);

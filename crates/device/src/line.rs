@@ -135,9 +135,9 @@ impl<Q: Queue> Connections<Q> {
         self.judge_speed(step, duty);
 
         let (now, device) = (step.instant(), &*step.device);
-        let release_at = Some(self.release_at(device)).filter(|&at| at > now);
         let channels = self.writes.wake_at(now, device, duty).min(self.polls.wake_at(now, device));
-        channels.min(ping_at).min(release_at.unwrap_or(Instant::NEVER))
+        let others = [self.release_at(device), step.backlog().due_at];
+        others.into_iter().filter(|&at| at > now).fold(channels.min(ping_at), Instant::min)
     }
 
     fn set_wanted(&mut self, step: &mut Step<'_, Q>, is_wanted: bool) {
@@ -166,7 +166,7 @@ impl<Q: Queue> Connections<Q> {
         let accepts = if self.polls.take_polls(step) { Accepts::Writes } else { Accepts::Anything };
         match self.source {
             WriteSource::Own => Duty::Serve(accepts, None),
-            WriteSource::Pending => Duty::Serve(Accepts::Polls, None),
+            WriteSource::Pending => Duty::Serve(Accepts::Polls(SocketId::WRITES.0), None),
             WriteSource::Shared(source) => Duty::Serve(accepts, Some(source)),
         }
     }

@@ -70,7 +70,7 @@ impl<Q: Queue> Pollers<Q> {
                 self.pollers.push(Poller { channel, duty: Duty::Rest });
                 self.pollers.len() - 1
             });
-            self.pollers[place].duty = Duty::Serve(Accepts::Polls, None);
+            self.pollers[place].duty = Duty::Serve(Accepts::Polls(SocketId::POLLS.0 + place), None);
             self.drive_one(step, place, true);
         }
     }

@@ -164,6 +164,13 @@ impl<'a> Write<'a> {
     }
 }
 
+/// Whether the gated request `write` may change what `read` reads. One of unknown effect may.
+pub fn may_change(write: &[u8], read: &[u8]) -> bool {
+    // A read is gated if it has side effects, such as clearing the registers that it reads.
+    let written = Write::decode(write).map(|write| write.span).or_else(|| Span::read_by(write));
+    written.is_none_or(|written| Span::read_by(read).is_some_and(|read| read.overlaps(&written)))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Data<'a> {
     Coil(u16),

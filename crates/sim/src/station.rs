@@ -191,8 +191,9 @@ impl World {
     }
 
     fn poll_pdu(&self) -> Arc<[u8]> {
-        let [.., high, low] = self.serial();
-        [READ_REGISTERS, high, low, 0, 1].into()
+        // Few blocks, so that polls often have twins and often read what a write changes.
+        let [.., low] = self.serial();
+        [READ_REGISTERS, 0, low % 2 * 20, 0, 20].into()
     }
 
     fn send_at_home(

@@ -31,8 +31,10 @@ impl<J: Journal> Engine<J> {
 
     /// What waits for a controller.
     pub fn backlog(&self, ControllerId { cell, slot }: ControllerId) -> Backlog {
-        let backlog =
-            |it: &Replica| Backlog { leads: false, ..it.gate.controllers().backlog(slot) };
+        let backlog = |it: &Replica| Backlog {
+            leads: it.consensus.is_leader(),
+            ..it.gate.controllers().backlog(slot)
+        };
         self.cells.get(cell).map(backlog).unwrap_or_default()
     }
 

@@ -16,7 +16,6 @@ mod queue;
 mod reach;
 mod relay;
 mod resends;
-mod service_time;
 mod stations;
 mod writes;
 

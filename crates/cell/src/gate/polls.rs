@@ -12,7 +12,7 @@ use super::controllers::Controller;
 use super::queue::{Earlier, PollBarrier, QueuedPoll};
 use super::relay::{Outgoing, Payload, Route};
 use crate::config::{ControllerId, PeerId};
-use crate::consensus::{Consensus, Log};
+use crate::consensus::Consensus;
 use crate::dispatch::{Poll, Requester};
 use crate::host::Host;
 use crate::time::{Instant, drift};
@@ -25,10 +25,15 @@ impl Gate {
         poll: Poll,
         answer: Option<&[u8]>,
     ) {
-        if self.controllers.slots().contains(&poll.controller.slot) {
-            self.controllers[poll.controller.slot].queue.handle_finished(host.instant());
+        let slot = poll.controller.slot;
+        // A cell that was removed and added again can get back a poll of its earlier self.
+        if !self.controllers.slots().contains(&slot) {
+            return;
         }
-        self.reply_to_poll(host, poll.requester, poll.term, answer);
+        self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll, answer.is_some());
+        while let Some(served) = self.controllers[slot].queue.pop_served(&poll) {
+            self.reply_to_poll(host, served.requester, served.term, answer);
+        }
     }
 
     pub(super) fn handle_relayed_poll(
@@ -78,19 +83,6 @@ impl Gate {
         }
     }
 
-    /// Gives up the polls that stand before a write which has no time to wait for them.
-    pub(super) fn give_up_obstructing_polls(&mut self, host: &mut Host, log: &Log, slot: usize) {
-        let (now, committed) = (host.instant(), log.committed().len());
-        loop {
-            let Controller { config, queue, holds, .. } = &mut self.controllers[slot];
-            let cutoff = config.timing().cutoff();
-            let Some(poll) = queue.pop_obstructing_poll(now, committed, holds, cutoff) else {
-                break;
-            };
-            self.reply_to_poll(host, poll.requester, poll.term, None);
-        }
-    }
-
     pub(super) fn reply_to_poll(
         &mut self,
         host: &mut Host,
@@ -109,7 +101,8 @@ impl Gate {
     }
 
     fn poll(&self, slot: usize, unit: u8, pdu: Arc<[u8]>, requester: Requester, term: u64) -> Poll {
-        Poll { controller: ControllerId { cell: self.cell, slot }, unit, pdu, requester, term }
+        let controller = ControllerId { cell: self.cell, slot };
+        Poll { controller, unit, pdu, requester, term, turn: 0 }
     }
 
     fn queue_on_leader(

@@ -12,7 +12,7 @@ use super::Gate;
 use super::addresses::Source;
 use super::controllers::Controller;
 use super::holds::{Cause, Hold};
-use super::queue::QueuedWrite;
+use super::queue::{QueuedWrite, Readiness};
 use crate::config::{ControllerId, PEERS, PeerId};
 use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, Supersedes, WriteResult};
@@ -39,15 +39,24 @@ impl Gate {
         accepts: Accepts,
     ) -> Option<Dispatch> {
         self.expire(host, consensus, slot);
-        self.give_up_obstructing_polls(host, consensus.log(), slot);
         let (now, log) = (host.instant(), consensus.log());
-        let Controller { config, queue, holds, permits_out, .. } = &mut self.controllers[slot];
+        let Controller { config, queue, holds, .. } = &mut self.controllers[slot];
         if let Some(order) = holds.next_dispatch(now) {
             return Some(order);
         }
-        let id = ControllerId { cell: self.cell, slot };
-        let is_contested = holds.is_contested(now, config);
-        let dispatch = queue.next(now, id, log.committed().len(), holds, is_contested, accepts)?;
+        let readiness = Readiness {
+            now,
+            timing: config.timing(),
+            committed: log.committed().len(),
+            is_held: queue.first_write().is_some_and(|write| holds.holds_back(write)),
+            is_contested: holds.is_contested(now, config),
+        };
+        while let Some(poll) = self.controllers[slot].queue.pop_obstructing_poll(readiness, accepts)
+        {
+            self.reply_to_poll(host, poll.requester, poll.term, None);
+        }
+        let Controller { queue, permits_out, .. } = &mut self.controllers[slot];
+        let dispatch = queue.next(ControllerId { cell: self.cell, slot }, readiness, accepts)?;
         if let Dispatch::Write(Permit { write, .. }) = dispatch {
             assert!(write.index < log.committed().len(), "only a committed write is sent");
             assert!(write.index < log.base() || log.contains(write), "it's the committed record");
@@ -72,7 +81,11 @@ impl Gate {
         let Controller { config, queue, holds, permits_out, .. } =
             &mut self.controllers[controller.slot];
         *permits_out = permits_out.saturating_sub(1);
-        queue.handle_finished(host.instant());
+        queue.handle_write_ended(
+            host.instant(),
+            write,
+            matches!(result, WriteResult::Answered { .. }),
+        );
         let arrival = deadline - config.timing().cutoff();
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),

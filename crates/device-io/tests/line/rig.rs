@@ -230,7 +230,7 @@ impl Queue for Script {
         accepts: Accepts,
     ) -> Option<Dispatch<Permit, Order>> {
         let allowed = |dispatch: &Dispatch<Permit, Order>| match dispatch {
-            Dispatch::Write(_) => accepts != Accepts::Polls,
+            Dispatch::Write(_) => !matches!(accepts, Accepts::Polls(_)),
             Dispatch::Poll(_) => accepts != Accepts::Writes,
             Dispatch::Probe { .. } | Dispatch::Reconnect => true,
         };

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use qgate_cell::Reply;
 
 use super::{Evidence, Finding, ensure};
-use crate::history::Delivery;
+use crate::history::{Delivery, Request};
 
 pub(super) fn one_reply(evidence: &Evidence<'_>) -> Finding {
     for (number, request) in evidence.history.requests.iter().enumerate() {
@@ -31,6 +31,8 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
                         && got.arrived <= *at
                 });
                 ensure!(is_true, "request {number} got {pdu:02x?}, which isn't its answer");
+                let is_stale = source.is_some_and(|(_, got)| got.sent < request.arrived);
+                ensure!(request.is_write || !is_stale, "poll {number} got an older read's answer");
             }
             Reply::Dropped(_) => {
                 ensure!(request.is_write, "poll {number} got a write's reply");
@@ -53,11 +55,21 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
         let read = request.answer().and_then(|answer| polls.get(answer).copied());
         let Some((place, got)) = written.or(read) else { continue };
         // Two reads in either order show a station nothing that it could object to.
-        let (for_polls, for_writes) = newest.entry(request.connection()).or_insert((None, None));
-        let bound = if request.is_write { *for_writes } else { *for_polls };
-        let passed = bound.filter(|&(before, _)| before > (got.arrived, place)).map(|it| it.1);
+        let (for_polls, earlier) = newest.entry(request.connection()).or_insert((None, Vec::new()));
+        let effect = (got.arrived, place);
+        let passed = match request.is_write {
+            true => earlier.iter().rev().take_while(|&&(_, _, latest)| latest > effect).find_map(
+                |&(at, it, _)| {
+                    let other: &Request = &history.requests[it];
+                    (at > effect && (other.is_write || may_show(&other.pdu, &request.pdu)))
+                        .then_some(it)
+                },
+            ),
+            false => for_polls.filter(|&(before, _)| before > effect).map(|(_, it)| it),
+        };
         ensure!(passed.is_none(), "request {number} took effect before request {passed:?}");
-        *for_writes = Some(((got.arrived, place), number)).max(*for_writes);
+        let latest = earlier.last().map_or(effect, |&(_, _, latest)| effect.max(latest));
+        earlier.push((effect, number, latest));
         if request.is_write {
             let expired = request.arrived + history.deadline * 4 / 5;
             let over_at = if got.stalled { got.arrived.min(expired) } else { got.arrived };
@@ -65,6 +77,16 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
         }
     }
     Ok(())
+}
+
+/// Whether a station's poll reads a register that its write may set.
+fn may_show(poll: &[u8], write: &[u8]) -> bool {
+    let read = poll[2]..poll[2] + poll[4];
+    match *write {
+        [6, _, register, ..] => read.contains(&register),
+        [16, _, first, _, count, ..] => (first..first + count).any(|it| read.contains(&it)),
+        _ => true,
+    }
 }
 
 /// The delivery behind each answer to a poll. No two such answers are alike.
