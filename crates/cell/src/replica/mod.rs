@@ -32,6 +32,9 @@ pub(crate) struct Replica {
     /// Whether the cell is on each link's list of those with something to say.
     is_listed: [bool; 2],
     load: Load,
+    /// The peers' latest loads. They count from this node's next measurement, or the first node to
+    /// measure new traffic would seem to have all of it.
+    reported_loads: [u32; 2],
     /// When the load was last measured, and how many requests had arrived by then.
     measured: (Instant, u64),
     /// The phase and leader when the node was last told of a change.
@@ -62,6 +65,7 @@ impl Replica {
             told: [None; 2],
             is_listed: [false; 2],
             load: Load::default(),
+            reported_loads: [0; 2],
             measured: (host.instant(), 0),
             announced: (Phase::Recovering, None),
             is_steady: false,
@@ -162,7 +166,7 @@ impl Replica {
                 self.consensus.handle_status(host, peer, status);
             }
             Message::Gone => self.resynchronise(host, peer),
-            Message::Load(load) => self.load.peers[peer] = load,
+            Message::Load(load) => self.reported_loads[peer] = load,
             Message::Members { nodes, since } => {
                 self.consensus
                     .handle_members(host, Members { nodes: nodes.map(Into::into), since });
@@ -182,7 +186,7 @@ impl Replica {
     pub(crate) fn resynchronise(&mut self, host: &mut Host, peer: PeerIndex) {
         self.disturb();
         self.told[peer] = None;
-        self.load.peers[peer] = 0;
+        (self.load.peers[peer], self.reported_loads[peer]) = (0, 0);
         self.consensus.resynchronise(peer);
         self.gate.resynchronise(host, &self.consensus, peer);
         if self.load.own > 0 {
@@ -295,6 +299,7 @@ impl Replica {
         let (now, requests) = (host.instant(), counters.writes + counters.polls);
         let (then, earlier) = std::mem::replace(&mut self.measured, (now, requests));
         let rate = ((requests - earlier) as f64 / now.since(then).as_secs_f64()) as u32;
+        self.load.peers = self.reported_loads;
         let load = rate.midpoint(self.load.own);
         if std::mem::replace(&mut self.load.own, load) != load {
             for peer in PEERS {
