@@ -12,22 +12,58 @@ import hashlib
 import json
 import struct
 import sys
+import tomllib
 import zlib
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import zstandard
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-WRITE, OUTCOMES = 2, 3
+WRITE_1, WRITE_2, OUTCOMES, NOTE = 2, 7, 3, 6
+LOSS_ACCEPTED = 8
+# Where the time lies in each kind of record that has one.
+TIME_OFFSETS = {1: 9} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10), 17)
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE = 16, 17, 18
 
 
 class NotIntact(Exception):
     """Something is wrong with what was checked."""
+
+
+@dataclass(frozen=True)
+class Record:
+    index: int
+    body: bytes
+    hash: bytes
+
+    def time(self) -> int | None:
+        """Microseconds since 1970, if its kind has a time."""
+        at = TIME_OFFSETS.get(self.body[0])
+        return None if at is None else int.from_bytes(self.body[at : at + 8], "big", signed=True)
+
+
+@dataclass
+class Proof:
+    """What the signatures of two nodes cover."""
+
+    length: int = 0
+    signed: int = 0
+    first_time: int | None = None
+    last_time: int | None = None
+    losses: list[int] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        lines = [f"Intact up to record {self.length - 1}, and signed up to {self.signed - 1}."]
+        if self.first_time is not None and self.last_time is not None:
+            lines += [f"This proves the time from {utc(self.first_time)} to {utc(self.last_time)}."]
+        for index in self.losses:
+            lines += [f"LOSS ACCEPTED at record {index}: earlier records may be missing."]
+        return "\n".join(lines)
 
 
 @dataclass(frozen=True)
@@ -43,6 +79,8 @@ class Signers:
     plant: bytes
     cell: str
     keys: dict[str, list[bytes]]
+    # The nodes that the cell has moved away from, and how many records each may sign.
+    former: dict[str, int]
 
     def signed(self, head: Head) -> bool:
         names = b"".join(struct.pack(">I", len(n)) + n for n in (self.plant, self.cell.encode()))
@@ -77,6 +115,7 @@ class Reader:
 
 @dataclass
 class Flow:
+    kind: int
     incarnation: bytes
     fixed: bytes
     transaction: int
@@ -97,7 +136,7 @@ class Columns:
         op = self.number(OP)
         if op == 0:
             body = self.whole()
-            if body[0] == WRITE:
+            if body[0] in (WRITE_1, WRITE_2):
                 self.start_flow(body)
             return body
         if op <= 2:
@@ -110,11 +149,12 @@ class Columns:
         incarnation = fields.take(8)
         self.sequences[incarnation], self.time = fields.unsigned(8), fields.unsigned(8)
         start = fields.offset
-        fields.take(8 if fields.unsigned(1) & 2 else 0)  # flags and retry_of
+        if fields.unsigned(1) & 2:  # flags, and then retry_of or early_ms
+            fields.take(8 if body[0] == WRITE_1 else 4)
         fields.take(6 if fields.unsigned(1) == 4 else 18)  # station
         fields.take(fields.unsigned(1) + 1)  # controller and unit
         fixed = fields.data[start : fields.offset]
-        self.flows.append(Flow(incarnation, fixed, fields.unsigned(2)))
+        self.flows.append(Flow(body[0], incarnation, fixed, fields.unsigned(2)))
 
     def write(self, flow: Flow) -> bytes:
         sequence = (self.sequences[flow.incarnation] + self.number(SEQUENCE)) % 2**64
@@ -124,7 +164,7 @@ class Columns:
         length = self.number(LENGTH)
         pdu = self.columns[PDU_HEADS].take(min(length, 6))
         pdu += self.columns[PDU_DATA].take(length - len(pdu))
-        start = struct.pack(">B8sQQ", WRITE, flow.incarnation, sequence, self.time)
+        start = struct.pack(">B8sQQ", flow.kind, flow.incarnation, sequence, self.time)
         return start + flow.fixed + struct.pack(">H", flow.transaction) + pdu
 
     def outcome(self) -> bytes:
@@ -132,11 +172,12 @@ class Columns:
         index, code = struct.pack(">Q", self.target), self.number(CODE)
         if code >= 3:
             return index + (b"\0" if code == 3 else bytes([1, code - 4]))
-        forwarded = index + struct.pack(">BI", 2 + code, self.number(WAIT))
-        if code == 1:
-            answer = self.whole()
-            forwarded += bytes([len(answer)]) + answer
-        return forwarded
+        wait = self.number(WAIT)
+        if code != 1:
+            return index + struct.pack(">BI", 2 + code, wait)
+        answer = self.whole()
+        layout, kind = (">BIB", 3) if len(answer) < 256 else (">BIH", 5)
+        return index + struct.pack(layout, kind, wait, len(answer)) + answer
 
     def whole(self) -> bytes:
         return self.columns[WHOLE].take(self.number(LENGTH))
@@ -154,39 +195,43 @@ class Columns:
         return value
 
 
+def utc(micros: int) -> str:
+    return f"{datetime.fromtimestamp(0, UTC) + timedelta(microseconds=micros):%Y-%m-%dT%H:%M:%S.%fZ}"
+
+
 def link(prev: bytes, body: bytes) -> bytes:
     return hashlib.sha256(prev + body).digest()
 
 
-def frames(data: bytes, kind: bytes) -> Iterator[Reader]:
+def frames(data: bytes, kinds: bytes) -> Iterator[Reader]:
     file = Reader(data)
     while file.offset < len(data):
         length, checksum = file.unsigned(4), file.unsigned(4)
         content = file.take(length)
         if zlib.crc32(content) != checksum:
             raise NotIntact("a frame fails its checksum")
-        if content[:1] == kind:
+        if content[0] in kinds:
             yield Reader(content[1:])
 
 
-def archived_hashes(folder: Path) -> Iterator[tuple[int, bytes]]:
-    """The chain's length and hash after each record."""
+def archived_records(folder: Path) -> Iterator[Record]:
     length, head = 0, bytes(32)
     for path in sorted(folder.glob("*.seg")):
         data = path.read_bytes()
-        if not data.startswith(b"qgateSG1"):
+        if not data.startswith((b"qgateSG1", b"qgateSG2")):
             raise NotIntact(f"{path.name} is not a segment")
-        for block in frames(data[8:], b"B"):
+        for block in frames(data[8:], b"BD"):
             first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)
             prev, last, checks = block.take(32), block.take(32), block.take(count)
             if (first, prev) != (length, head):
                 raise NotIntact(f"record {length} doesn't follow from the one before")
             columns = Columns(block.rest())
             for check in checks:
-                length, head = length + 1, link(head, columns.body())
+                body = columns.body()
+                length, head = length + 1, link(head, body)
                 if head[0] != check or (length == first + count and head != last):
                     raise NotIntact(f"record {length - 1} doesn't have its hash")
-                yield length, head
+                yield Record(length - 1, body, head)
 
 
 def archived_heads(folder: Path) -> Iterator[Head]:
@@ -196,37 +241,42 @@ def archived_heads(folder: Path) -> Iterator[Head]:
             yield Head(head.rest().decode(), length, digest, signature)
 
 
-def exported_hashes(first: int, lines: Iterable[str]) -> Iterator[tuple[int, bytes]]:
-    """The chain's length and hash after each record."""
+def exported_records(first: int, lines: Iterable[str]) -> Iterator[Record]:
     head = None
     for index, record in enumerate(map(json.loads, filter(str.strip, lines)), first):
         prev = bytes.fromhex(record["prev"])
         if record["index"] != index or head not in (None, prev):
             raise NotIntact(f"record {index} doesn't follow from the one before")
-        head = link(prev, bytes.fromhex(record["body"]))
+        body = bytes.fromhex(record["body"])
+        head = link(prev, body)
         if head.hex() != record["hash"]:
             raise NotIntact(f"record {index} doesn't have its hash")
-        yield index + 1, head
+        yield Record(index, body, head)
 
 
-def signed_length(
-    hashes: Iterable[tuple[int, bytes]], heads: Iterable[Head], signers: Signers
-) -> tuple[int, int]:
-    """The chain's length, and how much of it two nodes signed."""
-    waiting = sorted(heads, key=lambda head: -head.length)
-    longest: dict[str, int] = {}
-    length = 0
-    for length, digest in hashes:
-        while waiting and waiting[-1].length <= length:
+def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) -> Proof:
+    """Holds the records against the heads."""
+    counted = (head for head in heads if head.length <= signers.former.get(head.node, head.length))
+    waiting = sorted(counted, key=lambda head: -head.length)
+    proof, time = Proof(), None
+    # Each node's longest head, and the time of the last record below it.
+    longest: dict[str, tuple[int, int | None]] = {}
+    for record in records:
+        proof.length, time = record.index + 1, record.time() or time
+        proof.first_time = proof.first_time or time
+        if record.body[0] == NOTE and record.body[25] == LOSS_ACCEPTED:
+            proof.losses.append(record.index)
+        while waiting and waiting[-1].length <= proof.length:
             head = waiting.pop()
-            if (head.length, head.hash) != (length, digest) or not signers.signed(head):
+            if (head.length, head.hash) != (proof.length, record.hash) or not signers.signed(head):
                 raise NotIntact(f"{head.node!r} didn't sign these first {head.length} records")
-            longest[head.node] = length
+            longest[head.node] = proof.length, time
     if waiting:
-        raise NotIntact(f"the records from {length} on were cut off")
+        raise NotIntact(f"the records from {proof.length} on were cut off")
     if len(longest) < 2:
         raise NotIntact("the records lack the signatures of two nodes")
-    return length, sorted(longest.values())[-2]
+    proof.signed, proof.last_time = sorted(longest.values(), key=lambda pair: pair[0])[-2]
+    return proof
 
 
 def read_keys(folder: Path, cell: str) -> Signers:
@@ -234,16 +284,22 @@ def read_keys(folder: Path, cell: str) -> Signers:
         path.stem: [bytes.fromhex(word) for word in path.read_text().split() if len(word) == 64]
         for path in folder.glob("*.pub")
     }
-    return Signers(bytes.fromhex((folder / "plant.id").read_text()), cell, keys)
+    roster = folder / "roster"
+    cells = tomllib.loads(roster.read_text())["cells"] if roster.exists() else {}
+    placement = cells.get(cell, {"nodes": list(keys)})
+    former = placement.get("former", {})
+    keys = {node: keys[node] for node in keys if node in placement["nodes"] or node in former}
+    return Signers(bytes.fromhex((folder / "plant.id").read_text()), cell, keys, former)
 
 
-def check_export(path: Path, key_folder: Path | None) -> tuple[int, int]:
+def check_export(path: Path, key_folder: Path | None) -> Proof:
     with path.open(encoding="utf-8-sig") as lines:
         manifest = json.loads(next(lines, ""))
-        if manifest["format"] != "qgate export 1":
+        if manifest["format"] not in ("qgate export 1", "qgate export 2"):
             raise NotIntact("this is not an export of a known version")
         keys = {node: list(map(bytes.fromhex, keys)) for node, keys in manifest["keys"].items()}
-        signers = Signers(bytes.fromhex(manifest["plant"]), manifest["cell"], keys)
+        plant, former = bytes.fromhex(manifest["plant"]), manifest.get("former", {})
+        signers = Signers(plant, manifest["cell"], keys, former)
         if key_folder:
             signers = read_keys(key_folder, signers.cell)
         else:
@@ -252,7 +308,7 @@ def check_export(path: Path, key_folder: Path | None) -> tuple[int, int]:
             Head(h["node"], h["len"], bytes.fromhex(h["hash"]), bytes.fromhex(h["signature"]))
             for h in manifest["heads"]
         ]
-        return signed_length(exported_hashes(manifest["first"], lines), heads, signers)
+        return prove(exported_records(manifest["first"], lines), heads, signers)
 
 
 def main() -> int:
@@ -265,16 +321,15 @@ def main() -> int:
     try:
         if args.path.is_dir():
             signers = read_keys(args.keys, args.path.resolve().name)
-            hashes, heads = archived_hashes(args.path), archived_heads(args.path)
-            length, signed = signed_length(hashes, heads, signers)
+            proof = prove(archived_records(args.path), archived_heads(args.path), signers)
         else:
-            length, signed = check_export(args.path, args.keys)
+            proof = check_export(args.path, args.keys)
     except OSError as error:
         parser.error(str(error))
     except (NotIntact, ValueError, LookupError, TypeError, zstandard.ZstdError) as error:
         print(f"NOT INTACT: {error}")
         return 1
-    print(f"Intact up to record {length - 1}, and signed by two nodes up to record {signed - 1}.")
+    print(proof)
     return 0
 
 

@@ -3,25 +3,30 @@
 /**
  * @typedef {"ok" | "warning" | "critical"} Health
  * @typedef {{ name: string, hall: ?string, leader: ?string, writable: boolean,
- *   commit_index: number, health: Health, writes_per_second: number, polls_per_second: number,
- *   wait_p99_us: ?number, dropped_last_minute: number, in_doubt_last_minute: number }} Cell
+ *   commit_index: number, health: Health, polls_per_second: number,
+ *   wait_p99_us: ?number }} Cell
  * @typedef {{ name: string, state: "up" | "recovering" | "unreachable", error: ?string,
  *   cells: number, leads: number, version: ?string, fence: ?string, flush_p99_us: ?number,
  *   disk: ?{ free_bytes: number, days_left: ?number } }} GateNode
  * @typedef {{ severity: Health, title: string, advice: string, nodes: string[], cells: string[],
  *   controllers: string[] }} Problem
- * @typedef {{ served_by: string, deadline_ms: number, cells: Cell[], nodes: GateNode[],
- *   problems: Problem[] }} Plant
- * @typedef {{ name: string, line: "idle" | "up" | "down", diagnosis: ?string, connects: number,
+ * @typedef {{ forwarded: number, dropped: number, in_doubt: number, p50_us: ?number,
+ *   p99_us: ?number, max_us: ?number }} Tally What the log says of the writes of some time.
+ * @typedef {{ until_ms: number,
+ *   cells: Record<string, Tally & { forwarded_per_second: number }> }} Logged The last minute.
+ * @typedef {{ served_by: string, cells: Cell[], nodes: GateNode[], problems: Problem[],
+ *   logged: ?Logged, refused_per_second: number }} Plant
+ * @typedef {{ name: string, line: string, diagnosis: ?string, connects: number,
  *   timeouts: number, bad_answers: number, stations: number, malformed: number }} Line
  * @typedef {{ status: { phase: string, term: number, committed: number, silent: string[] },
  *   signed: number, controllers: Line[] }} View
- * @typedef {{ node: GateNode, view: ?View }} Seat
- * @typedef {{ forwarded: number, polls: number, lost: number, in_doubt: number, p50_us: ?number,
- *   p99_us: ?number, max_us: ?number }} Sample
- * @typedef {{ cell: Cell, seats: Seat[], problems: Problem[], deadline_ms: number,
+ * @typedef {{ node: GateNode, view: ?View }} Replica
+ * @typedef {{ cell: Cell, replicas: Replica[], problems: Problem[], deadline_ms: number,
  *   controllers: { name: string, address: string, port: number }[], sample_seconds: number,
- *   trend: Sample[] }} CellPage
+ *   logged: ?Logged, refused_per_second: number, trend: Tally[], polls: number[] }} CellPage
+ * @typedef {{ node: string, url: string }} OtherConsole
+ * @typedef {{ cells: string[], controllers: string[], stations: string[], has_tags: boolean,
+ *   consoles: OtherConsole[] }} Names
  */
 
 const KEY_ITEM = "qgate key";

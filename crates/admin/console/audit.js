@@ -1,153 +1,138 @@
-// Searches a cell's chain. The search lives in the address, so it can be bookmarked and shared.
+// Searches the log of one cell or of the whole plant.
 
 import { Unauthorised, get } from "./api.js";
-import { badge, h, panel, table } from "./dom.js";
-import { NONE, millis, whole } from "./format.js";
-
-/**
- * @typedef {{ index: number, time: string, station: string, controller: string, unit: number,
- *   function: number, pdu: string, outcome: string, retry_of: ?number, hash: string,
- *   table?: ?string, address?: ?number, values?: ?number[], reason?: ?string,
- *   waited_us?: ?number, exception?: ?number, signed?: boolean }} Write
- */
+import { h, panel } from "./dom.js";
+import { whole } from "./format.js";
+import { searchForm, toQuery } from "./search-form.js";
+import { eventTable, writeTable } from "./writes.js";
 
 const PAGE_ROWS = 100;
-const VALUES_SHOWN = 6;
-/** @type {Record<string, string>} */
-const TONES = { forwarded: "ok", dropped: "warning", in_doubt: "critical", pending: "plain" };
+/** The plant has no order of its own to page through, so its list grows instead, up to this. */
+const PLANT_ROWS_MAX = 1600;
+/** A download is held in the browser's memory until it is whole. */
+const DOWNLOAD_BYTES_MAX = 200e6;
 
 /**
  * @param {HTMLElement} main
  * @param {URLSearchParams} search
+ * @param {Promise<?import("./api.js").Names>} names
  * @param {AbortSignal} signal
  */
-export async function auditPage(main, search, signal) {
+export async function auditPage(main, search, names, signal) {
   document.title = "Audit · qgate";
-  /** @type {import("./api.js").Plant} */
-  const plant = await (await get("/api/plant", signal)).json();
-  const cells = plant.cells.map((cell) => cell.name);
-  const cell = search.get("cell") ?? cells[0];
   const waiting = notice("Searching…");
   main.replaceChildren(
-    panel("Who set what, when, and did it get there?", form(cells, search)),
+    panel("Who set what, when, and did it get there?", searchForm(search, names)),
     waiting,
   );
-  const found = await find(cell, search, signal).catch((error) => {
+  const found = await results(search, signal).catch((error) => {
     if (error instanceof Unauthorised) throw error;
-    return panel("The search failed", h("p", { class: "critical", role: "alert" }, error.message));
+    return [panel("The search failed", failure(error))];
   });
-  waiting.replaceWith(found);
+  waiting.replaceWith(...found);
 }
 
 /**
- * @param {string[]} cells
- * @param {URLSearchParams} search
- */
-function form(cells, search) {
-  /** @type {(label: string, name: string, more: import("./dom.js").Attributes) => HTMLElement} */
-  const input = (label, name, more) =>
-    h("label", {}, label, h("input", { name, value: search.get(name) ?? "", ...more }));
-  /** @type {(label: string, name: string, values: string[]) => HTMLElement} */
-  const select = (label, name, values) => {
-    const options = values.map((value) =>
-      h("option", { value, selected: value === search.get(name) }, value || "any"),
-    );
-    return h("label", {}, label, h("select", { name }, options));
-  };
-  const time = { type: "datetime-local", step: 1 };
-  const element = h(
-    "form",
-    { class: "search" },
-    select("Cell", "cell", cells),
-    input("Controller", "controller", { placeholder: "any" }),
-    input("Register", "register", { placeholder: "any, counted from 0" }),
-    input("Station", "station", { placeholder: "any address" }),
-    select("Outcome", "outcome", ["", ...Object.keys(TONES)]),
-    input("From (UTC)", "from", time),
-    input("To (UTC)", "to", time),
-    h("button", {}, "Search"),
-  );
-  element.addEventListener("submit", (event) => {
-    event.preventDefault();
-    const fields = [...new FormData(element)].map(([name, value]) => [name, String(value).trim()]);
-    const hash = `#/audit?${new URLSearchParams(fields.filter(([, value]) => value))}`;
-    if (location.hash === hash) dispatchEvent(new HashChangeEvent("hashchange"));
-    else location.hash = hash;
-  });
-  return element;
-}
-
-/**
- * @param {string} cell
  * @param {URLSearchParams} search
  * @param {AbortSignal} signal
  */
-async function find(cell, search, signal) {
-  const query = new URLSearchParams(search);
-  query.delete("cell");
-  query.set("last", String(PAGE_ROWS));
+async function results(search, signal) {
+  const query = toQuery(search);
+  const rows = Math.min(Number(search.get("rows")) || PAGE_ROWS, PLANT_ROWS_MAX);
+  // Each step to an older page adds a `before`, so the way back is in the address too.
+  query.set("before", search.getAll("before").at(-1) ?? "");
+  query.set("last", String(rows));
   query.set("partial", "true");
-  for (const name of ["from", "to"]) {
-    if (query.has(name)) query.set(name, new Date(`${query.get(name)}Z`).toISOString());
-  }
-  const response = await get(`/api/cell/${encodeURIComponent(cell)}/log?${query}`, signal);
-  const lines = (await response.text())
+  const response = await get(`/api/log?${query}`, signal);
+  const text = await response.text().catch(() => {
+    throw new Error("The answer broke off, perhaps because none of some cell's nodes answers.");
+  });
+  const lines = text
     .split("\n")
     .filter(Boolean)
     .map((line) => JSON.parse(line));
-  const archived = lines[0]?.archived_before
-    ? `Records before ${whole(lines.shift().archived_before)} are archived, and were not ` +
-      "searched. Use `qgate log` on the archive."
-    : "";
-  /** @type {Write[]} */
-  const writes = lines.reverse();
-  if (!writes.length) {
-    return notice(archived ? `No newer write matches. ${archived}` : "No logged write matches.");
+  const warning = response.headers.get("qgate-warning");
+  const notes = [warning && `The tags can't be read: ${warning}`, ...lines.map(({ note }) => note)]
+    .filter(Boolean)
+    .map((note) => h("p", { class: "panel note", role: "status" }, `${note}.`));
+  const found = lines.filter((line) => !line.note).reverse();
+  if (!found.length) {
+    return [...notes, notice(notes.length ? "Nothing else matches." : "Nothing in the log matches.")];
   }
-
-  const older = new URLSearchParams(search);
-  older.set("before", String(writes[writes.length - 1].index));
-  const headings = ["Time (UTC)", "Station", "Controller", ">Unit", "Address", "Values", "Outcome"];
-  return panel(
-    `${cell}, newest first, from the copy on ${response.headers.get("qgate-node")}`,
-    table([">Record", ...headings, ">Wait", "Chain"], writes.map(row)),
-    writes.length === PAGE_ROWS &&
-      h("a", { class: "button", href: `#/audit?${older}` }, "Older writes"),
-    archived !== "" && h("p", {}, archived),
-  );
+  const list = search.get("show") === "events" ? eventTable(found) : writeTable(found, search);
+  list.classList.add("writes");
+  const oldest = found.length === rows ? found[rows - 1].index : null;
+  const actions = h("div", { class: "actions" }, pager(search, rows, oldest), download(search, signal));
+  return [...notes, actions, panel(`${whole(found.length)} found, newest first`, list)];
 }
 
-/** @param {Write} write */
-function row(write) {
-  const { values, address } = write;
-  const span =
-    values && values.length > 1 ? `${address}–${Number(address) + values.length - 1}` : address;
-  const shown = values?.slice(0, VALUES_SHOWN).join(" ") ?? `PDU ${write.pdu}`;
-  const details = [
-    write.reason?.replace("_", " "),
-    write.exception && `exception ${write.exception}`,
-    write.retry_of !== null && `retry of ${whole(write.retry_of)}`,
-  ];
-  return [
-    whole(write.index),
-    write.time.replace("T", " ").slice(0, 23),
-    write.station,
-    write.controller,
-    String(write.unit),
-    write.table ? `${write.table} ${span}` : `function ${write.function}`,
-    values && values.length > VALUES_SHOWN
-      ? h("details", {}, h("summary", {}, `${shown} …`), values.join(" "))
-      : h("span", { class: "values" }, shown),
-    [
-      badge(TONES[write.outcome], write.outcome.replace("_", " ")),
-      details.filter(Boolean).join(", "),
-    ],
-    write.waited_us ? millis(write.waited_us) : NONE,
-    [
-      write.signed ? badge("ok", "signed") : badge("plain", "not signed yet"),
-      h("code", { title: write.hash }, write.hash.slice(0, 8)),
-    ],
-  ];
+/**
+ * @param {URLSearchParams} search
+ * @param {number} rows
+ * @param {?number} oldest The last index on the page, if more may follow.
+ */
+function pager(search, rows, oldest) {
+  /** @type {(text: string, name: string, values: (string | number)[]) => HTMLElement} */
+  const link = (text, name, values) => {
+    const changed = new URLSearchParams(search);
+    changed.delete(name);
+    values.forEach((value) => changed.append(name, String(value)));
+    return h("a", { class: "button", href: `#/audit?${changed}` }, text);
+  };
+  if (search.get("cell")) {
+    const trail = search.getAll("before");
+    return [
+      trail.length > 0 && link("Newer", "before", trail.slice(0, -1)),
+      oldest !== null && link("Older", "before", [...trail, oldest]),
+    ];
+  }
+  if (oldest === null) return [];
+  if (rows < PLANT_ROWS_MAX) return [link("Show more", "rows", [2 * rows])];
+  return [h("small", {}, "There are more. Choose a cell or a time, or download them all.")];
+}
+
+/**
+ * @param {URLSearchParams} search
+ * @param {AbortSignal} signal
+ */
+function download(search, signal) {
+  const button = h("button", { class: "quiet" }, "Download all as CSV");
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    button.nextElementSibling?.remove();
+    try {
+      const response = await get(`/api/log?${toQuery(search)}&format=csv`, signal);
+      const file = await new Response(response.body?.pipeThrough(limited())).blob();
+      const href = URL.createObjectURL(file);
+      h("a", { href, download: `qgate-${search.get("cell") || "plant"}.csv` }).click();
+      signal.addEventListener("abort", () => URL.revokeObjectURL(href));
+    } catch (error) {
+      button.after(failure(error, " If it is very large, narrow it or use `qgate log`."));
+    }
+    button.disabled = false;
+  });
+  return button;
+}
+
+/** Passes bytes on until there are too many. */
+function limited() {
+  let bytes = 0;
+  return new TransformStream({
+    transform(chunk, stream) {
+      bytes += chunk.length;
+      if (bytes > DOWNLOAD_BYTES_MAX) stream.error(new Error("too large"));
+      else stream.enqueue(chunk);
+    },
+  });
+}
+
+/**
+ * @param {unknown} error
+ * @param {string} advice
+ */
+function failure(error, advice = "") {
+  const reason = error instanceof Error ? error.message : String(error);
+  return h("p", { class: "critical", role: "alert" }, reason.replace(/\.?$/, "."), advice);
 }
 
 /** @param {string} text */

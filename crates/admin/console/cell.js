@@ -2,15 +2,15 @@
 
 import { badge, h, panel, table } from "./dom.js";
 import { NONE, millis, room, sum, whole } from "./format.js";
-import { nodeState, problemList, traffic } from "./plant.js";
+import { nodeState, problemList, source, traffic } from "./plant.js";
 import { plot } from "./plot.js";
 
-/** @import { CellPage, Sample, Seat } from "./api.js" */
+/** @import { CellPage, Replica, Tally } from "./api.js" */
 
 /** @param {CellPage} page */
 export function cellPage(page) {
-  const { cell, seats, problems } = page;
-  const absent = seats.filter((seat) => !seat.view).map((seat) => seat.node.name);
+  const { cell, replicas, problems, logged } = page;
+  const absent = replicas.filter((replica) => !replica.view).map((replica) => replica.node.name);
   document.title = `${cell.name} · qgate`;
   return h(
     "main",
@@ -23,53 +23,54 @@ export function cellPage(page) {
       h("span", {}, `record ${whole(cell.commit_index)} committed`),
       h("a", { class: "button", href: `#/audit?cell=${cell.name}` }, "Search its audit log"),
     ),
-    h("div", { class: "figures" }, traffic([cell])),
+    h("div", { class: "figures" }, traffic([cell], logged, page.refused_per_second)),
+    source([cell], logged, absent.length > 0 && `Polls through ${absent.join(" and ")} are left out.`),
     problems.length > 0 && problemList(problems),
     h("div", { class: "thirds" }, plots(page)),
-    absent.length > 0 &&
-      h("small", {}, `The figures and plots leave out all that ${absent.join(" and ")} did.`),
     h(
       "div",
       { class: "thirds" },
-      seats.map((seat) => seatCard(seat, cell.leader)),
+      replicas.map((replica) => replicaCard(replica, cell.leader)),
     ),
     panel("Controllers", controllerTable(page)),
   );
 }
 
 /** @param {CellPage} page */
-function plots({ trend, sample_seconds, deadline_ms }) {
-  /** @type {(name: string, tone: string, value: (sample: Sample) => ?number, per?: number) => import("./plot.js").Series} */
-  const series = (name, tone, value, per = 1) => ({
+function plots({ trend, polls, sample_seconds, deadline_ms }) {
+  /** @type {(name: string, tone: string, count: keyof Tally, per?: number) => import("./plot.js").Series} */
+  const series = (name, tone, count, per = 1) => ({
     name,
     tone,
-    values: trend.map(value).map((found) => (found === null ? null : found / per)),
+    values: trend.map((tally) => (tally[count] === null ? null : tally[count] / per)),
   });
   const waits = [
-    series("slowest", "faint", (sample) => sample.max_us, 1000),
-    series("p99", "blue", (sample) => sample.p99_us, 1000),
-    series("median", "teal", (sample) => sample.p50_us, 1000),
+    series("slowest", "faint", "max_us", 1000),
+    series("p99", "blue", "p99_us", 1000),
+    series("median", "teal", "p50_us", 1000),
   ];
   const rates = [
-    series("polls", "faint", (sample) => sample.polls, sample_seconds),
-    series("writes forwarded", "teal", (sample) => sample.forwarded, sample_seconds),
+    { name: "polls", tone: "faint", values: polls.map((count) => count / sample_seconds) },
+    series("writes forwarded", "teal", "forwarded", sample_seconds),
   ];
   const losses = [
-    series("in doubt", "critical", (sample) => sample.in_doubt),
-    series("dropped", "warning", (sample) => sample.lost),
+    series("in doubt", "critical", "in_doubt"),
+    series("dropped", "warning", "dropped"),
   ];
+  const busy = trend.findLastIndex((tally) => tally.forwarded + tally.dropped + tally.in_doubt > 0);
+  const axis = { sampleSeconds: sample_seconds, samples: Math.max(busy + 1, polls.length) };
   return [
-    panel(`Wait in ms, of ${deadline_ms} allowed`, plot(waits, sample_seconds)),
-    panel("Requests a second", plot(rates, sample_seconds)),
-    panel(`Writes lost in each ${sample_seconds} s`, plot(losses, sample_seconds)),
+    panel(`Wait in ms, of ${deadline_ms} allowed`, plot(waits, axis)),
+    panel("Requests a second", plot(rates, axis)),
+    panel(`Writes lost in each ${sample_seconds} s`, plot(losses, axis)),
   ];
 }
 
 /**
- * @param {Seat} seat
+ * @param {Replica} replica
  * @param {?string} leader
  */
-function seatCard({ node, view }, leader) {
+function replicaCard({ node, view }, leader) {
   const phase = view?.status.phase;
   const role =
     phase === "active"
@@ -91,14 +92,14 @@ function seatCard({ node, view }, leader) {
     h("dd", {}, fact),
   ]);
   const heading = h("h3", {}, node.name, role || nodeState(node));
-  return h("section", { class: "panel seat" }, heading, h("dl", {}, rows));
+  return h("section", { class: "panel replica" }, heading, h("dl", {}, rows));
 }
 
 /** @param {CellPage} page */
-function controllerTable({ cell, controllers, seats }) {
+function controllerTable({ cell, controllers, replicas }) {
   const rows = controllers.map(({ name, address, port }) => {
-    const lines = seats
-      .flatMap((seat) => seat.view?.controllers ?? [])
+    const lines = replicas
+      .flatMap((replica) => replica.view?.controllers ?? [])
       .filter((line) => line.name === name);
     const line =
       lines.find(({ line }) => line === "up") ?? lines.find(({ line }) => line === "down");

@@ -30,7 +30,7 @@ export function svg(tag, attributes, ...children) {
  * @param {...Child} children
  */
 export function panel(title, ...children) {
-  return h("section", { class: "panel" }, h("h2", {}, title), ...children);
+  return h("section", { class: "panel", "data-key": title }, h("h2", {}, title), ...children);
 }
 
 /**
@@ -95,15 +95,49 @@ export function patch(shown, wanted) {
   for (const { name, value } of wanted.attributes) {
     if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
   }
-  const [before, after] = [[...shown.childNodes], [...wanted.childNodes]];
-  before.slice(after.length).forEach((child) => child.remove());
-  after.forEach((child, i) => {
-    const old = before[i];
-    if (!old) shown.append(child);
-    else if (old.nodeName !== child.nodeName) old.replaceWith(child);
-    else if (old instanceof Element && child instanceof Element) patch(old, child);
-    else if (old.nodeValue !== child.nodeValue) old.nodeValue = child.nodeValue;
+  const [before, after] = [keyed(shown), keyed(wanted)];
+  before.forEach((child, key) => after.has(key) || child.remove());
+  let next = shown.firstChild;
+  after.forEach((child, key) => {
+    const old = before.get(key);
+    if (old instanceof Element && child instanceof Element) patch(old, child);
+    else if (old && old.nodeValue !== child.nodeValue) old.nodeValue = child.nodeValue;
+    if (old === next) next = next.nextSibling;
+    else insert(shown, old ?? child, next);
   });
+}
+
+/**
+ * An element's children by what they stand for, which stays the same when a sibling comes or goes.
+ * @param {Element} parent
+ */
+function keyed(parent) {
+  /** @type {Map<string, ChildNode>} */
+  const children = new Map();
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const child of parent.childNodes) {
+    const name =
+      child instanceof Element && (child.getAttribute("data-key") ?? child.getAttribute("href"));
+    const kind = `${child.nodeName} ${name}`;
+    counts.set(kind, (counts.get(kind) ?? 0) + 1);
+    children.set(`${kind} ${counts.get(kind)}`, child);
+  }
+  return children;
+}
+
+/**
+ * Inserts or moves a node. Moving would take the focus from whatever inside it has that.
+ * @param {Element} parent
+ * @param {Node} child
+ * @param {?Node} next
+ */
+function insert(parent, child, next) {
+  const focused = document.activeElement;
+  parent.insertBefore(child, next);
+  if (focused instanceof HTMLElement && child.contains(focused)) {
+    focused.focus({ preventScroll: true });
+  }
 }
 
 /**

@@ -12,6 +12,11 @@ export function millis(micros) {
   return typeof micros === "number" ? `${(micros / 1000).toFixed(1)} ms` : NONE;
 }
 
+/** @param {number} unixMillis */
+export function clock(unixMillis) {
+  return `${new Date(unixMillis).toISOString().slice(11, 19)} UTC`;
+}
+
 /** @param {?{ free_bytes: number, days_left: ?number }} disk */
 export function room(disk) {
   if (!disk) return NONE;

@@ -4,21 +4,28 @@ import { Unauthorised, get, key } from "./api.js";
 import { auditPage } from "./audit.js";
 import { cellPage } from "./cell.js";
 import { h, patch } from "./dom.js";
+import { clock } from "./format.js";
 import { plantPage } from "./plant.js";
 
+/** @import { Names, OtherConsole } from "./api.js" */
+
 const REFRESH_MS = 1000;
-const PATIENCE_MS = 8000;
+/** A node gives its own silent peers 1.5 s, so an answer that takes longer than this is overdue. */
+const OVERDUE_MS = 2000;
+const TIMEOUT_MS = 8000;
 
 /** @param {string} selector */
 const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 const keyField = /** @type {HTMLInputElement} */ (find("#key"));
 let visit = new AbortController();
+/** @type {OtherConsole[]} */
+let otherConsoles = [];
 
 async function show() {
   visit.abort();
   visit = new AbortController();
   const { signal } = visit;
-  const [path, query] = location.hash.slice(2).split("?");
+  const [path, query] = location.hash.slice(2).split(/\?(.*)/);
   const [page, name] = path.split("/");
   const signedIn = key.get() !== null;
 
@@ -31,9 +38,16 @@ async function show() {
   find("#to-audit").ariaCurrent = page === "audit" ? "page" : null;
   if (!signedIn) return keyField.focus();
 
+  /** @type {Promise<?Names>} */
+  const names = get("/api/names", signal)
+    .then((answer) => answer.json())
+    .catch(() => null);
+  names.then((found) => (otherConsoles = found?.consoles ?? otherConsoles));
   try {
-    if (page === "audit") await auditPage(find("main"), new URLSearchParams(query), signal);
-    else if (page === "cell") await keepLive(`/api/cell/${name}`, cellPage, signal);
+    if (page === "audit") {
+      const searched = auditPage(find("main"), new URLSearchParams(query), names, signal);
+      await Promise.all([searched, keepLive("/health", null, signal)]);
+    } else if (page === "cell") await keepLive(`/api/cell/${name}`, cellPage, signal);
     else await keepLive("/api/plant", plantPage, signal);
   } catch (error) {
     if (signal.aborted) return;
@@ -43,27 +57,36 @@ async function show() {
 }
 
 /**
+ * Asks for `path` again and again, and says so as soon as the answers stop.
  * @template T
  * @param {string} path
- * @param {(answer: T) => HTMLElement} render
+ * @param {?(answer: T) => HTMLElement} render
  * @param {AbortSignal} signal
  */
 async function keepLive(path, render, signal) {
-  let heard = "";
+  let effect = "Not live";
   while (!signal.aborted) {
+    const overdue = setTimeout(
+      () => signal.aborted || warn("this node isn't answering", effect),
+      OVERDUE_MS,
+    );
     try {
       // A tab that nobody looks at costs the plant nothing.
       if (document.hidden) throw new Error("the tab was in the background");
-      const patient = AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]);
-      const page = render(await (await get(path, patient)).json());
+      const answer = await get(path, AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]));
+      const page = render?.(await answer.json());
       signal.throwIfAborted();
-      patch(find("main"), page);
-      heard = new Date().toLocaleTimeString("en-GB");
+      if (page) {
+        patch(find("main"), page);
+        effect = `Not live. This is how it was at ${clock(Date.now())}`;
+      }
       find("#stale").hidden = true;
-      find("#link").textContent = `Live at ${heard}`;
+      find("#link").textContent = `Live at ${clock(Date.now())}`;
     } catch (error) {
       if (signal.aborted || error instanceof Unauthorised) throw error;
-      warn(error, heard ? `Not live. This is how it was at ${heard}` : "This page can't be shown");
+      warn(error, effect);
+    } finally {
+      clearTimeout(overdue);
     }
     await new Promise((resume) => setTimeout(resume, REFRESH_MS));
   }
@@ -71,12 +94,14 @@ async function keepLive(path, render, signal) {
 
 /**
  * Old figures must never pass for live ones.
- * @param {unknown} error
+ * @param {unknown} cause
  * @param {string} effect
  */
-function warn(error, effect) {
-  find("#stale").textContent = `${effect} (${error instanceof Error ? error.message : error}).`;
-  find("#stale").hidden = false;
+function warn(cause, effect) {
+  const links = otherConsoles.map(({ node, url }) => h("a", { href: url + location.hash }, node));
+  const text = `${effect} (${cause instanceof Error ? cause.message : cause}).`;
+  const elsewhere = links.length > 0 && " Try the console on:";
+  patch(find("#stale"), h("p", { id: "stale", role: "alert" }, text, elsewhere, links));
   find("#link").textContent = "";
 }
 

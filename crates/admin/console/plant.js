@@ -1,23 +1,26 @@
 // The whole plant: its halls and cells, its problems and its nodes.
 
 import { badge, figure, h, panel, table } from "./dom.js";
-import { NONE, millis, room, sum, whole } from "./format.js";
+import { NONE, clock, millis, room, sum, whole } from "./format.js";
 
-/** @import { Cell, GateNode, Plant, Problem } from "./api.js" */
+/** @import { Cell, GateNode, Logged, Plant, Problem } from "./api.js" */
 
 const NAMES_SHOWN = 8;
 const SHADES = 4;
 const STATES = ["unreachable", "recovering", "up"];
 
 /** @param {Plant} plant */
-export function plantPage({ cells, nodes, problems, served_by }) {
+export function plantPage({ cells, nodes, problems, served_by, logged, refused_per_second }) {
   const writable = cells.filter((cell) => cell.writable).length;
   const up = nodes.filter((node) => node.state === "up").length;
-  const busiest = Math.max(1, ...cells.map((cell) => cell.writes_per_second));
+  /** @param {Cell} cell */
+  const rate = (cell) => logged?.cells[cell.name]?.forwarded_per_second ?? 0;
+  const busiest = Math.max(1, ...cells.map(rate));
   const halls = [...new Set(cells.map((cell) => cell.hall))].map((name) =>
     hall(
       name,
       cells.filter((cell) => cell.hall === name),
+      rate,
       busiest,
     ),
   );
@@ -35,8 +38,9 @@ export function plantPage({ cells, nodes, problems, served_by }) {
         writable < cells.length && "critical",
       ),
       figure("Nodes up", whole(up), `of ${nodes.length}`, up < nodes.length && "warning"),
-      traffic(cells),
+      traffic(cells, logged, refused_per_second),
     ),
+    source(cells, logged),
     h(
       "div",
       { class: "columns" },
@@ -47,19 +51,47 @@ export function plantPage({ cells, nodes, problems, served_by }) {
   );
 }
 
-/** @param {Cell[]} cells */
-export function traffic(cells) {
-  const dropped = sum(cells, (cell) => cell.dropped_last_minute);
-  const doubtful = sum(cells, (cell) => cell.in_doubt_last_minute);
-  const waits = cells.flatMap((cell) => cell.wait_p99_us ?? []);
+/**
+ * @param {Cell[]} cells
+ * @param {?Logged} logged
+ * @param {number} refused
+ */
+export function traffic(cells, logged, refused) {
+  const tallies = cells.flatMap((cell) => logged?.cells[cell.name] ?? []);
+  /** @type {(label: string, count: keyof typeof tallies[0], note: string, tone?: string) => HTMLElement} */
+  const total = (label, count, note, tone) => {
+    const value = sum(tallies, (tally) => tally[count] ?? 0);
+    return figure(label, tallies.length ? whole(value) : NONE, note, value > 0 && (tone ?? false));
+  };
+  const waits = cells.flatMap((cell) => logged?.cells[cell.name]?.p99_us ?? cell.wait_p99_us ?? []);
   const wait = millis(waits.length ? Math.max(...waits) : null);
   return [
-    figure("Writes", whole(sum(cells, (cell) => cell.writes_per_second)), "a second"),
+    total("Writes forwarded", "forwarded_per_second", "a second"),
+    refused > 0 && figure("Writes refused", whole(refused), "a second", "critical"),
     figure("Polls", whole(sum(cells, (cell) => cell.polls_per_second)), "a second"),
     figure("Wait, 99th percentile", wait, cells.length > 1 ? "worst cell" : "last minute"),
-    figure("Dropped", whole(dropped), "last minute", dropped > 0 && "warning"),
-    figure("In doubt", whole(doubtful), "last minute", doubtful > 0 && "warning"),
+    total("Dropped", "dropped", "last minute", "warning"),
+    total("In doubt", "in_doubt", "last minute", "warning"),
   ];
+}
+
+/**
+ * Says what the counts of writes cover.
+ * @param {Cell[]} cells
+ * @param {?Logged} logged
+ * @param {string | false} more
+ */
+export function source(cells, logged, more = false) {
+  const unread = cells.filter((cell) => !logged?.cells[cell.name]).length;
+  const sentences = logged && [
+    `Writes are counted from the log, up to ${clock(logged.until_ms)}.`,
+    unread > 0 && `The log of ${unread} of ${cells.length} cells can't be read.`,
+    cells.some((cell) => !cell.writable) &&
+      "Writes that are refused now are logged once there is a quorum.",
+    more,
+  ];
+  const text = sentences?.filter(Boolean).join(" ") ?? "Reading the log…";
+  return h("small", { class: "source", "data-until": logged?.until_ms ?? false }, text);
 }
 
 /** @param {Problem[]} problems */
@@ -67,7 +99,7 @@ export function problemList(problems) {
   const items = problems.map(({ severity, title, advice, nodes, cells, controllers }) =>
     h(
       "article",
-      { class: `problem ${severity}` },
+      { class: `problem ${severity}`, "data-key": title.replace(/[\d,]+/g, "") },
       h("h3", {}, badge(severity, severity), title),
       names(nodes, (name) => h("span", {}, name)),
       names(controllers.length ? controllers : cells, (name) =>
@@ -80,8 +112,8 @@ export function problemList(problems) {
       ),
     ),
   );
-  const calm = h("p", { class: "empty" }, "Nothing needs attention.");
-  return panel("Needs attention", h("div", { class: "problems" }, items.length ? items : calm));
+  const none = h("p", { class: "empty" }, "Nothing needs attention.");
+  return panel("Needs attention", h("div", { class: "problems" }, items.length ? items : none));
 }
 
 /** @param {GateNode} node */
@@ -101,18 +133,18 @@ function names(list, render) {
 /**
  * @param {?string} name
  * @param {Cell[]} cells
+ * @param {(cell: Cell) => number} rate
  * @param {number} busiest
  */
-function hall(name, cells, busiest) {
-  const rate = whole(sum(cells, (cell) => cell.writes_per_second));
+function hall(name, cells, rate, busiest) {
   const tiles = cells.map((cell) => {
-    const shade = Math.ceil((SHADES * cell.writes_per_second) / busiest);
+    const shade = Math.ceil((SHADES * rate(cell)) / busiest);
     const short =
       name && cell.name.startsWith(`${name}-`) ? cell.name.slice(name.length + 1) : cell.name;
     const title = [
       `${cell.name}: ${cell.health}, ${cell.writable ? "writable" : "refusing writes"}`,
       `leader ${cell.leader ?? NONE}`,
-      `${whole(cell.writes_per_second)} writes a second, p99 wait ${millis(cell.wait_p99_us)}`,
+      `${whole(rate(cell))} writes a second, p99 wait ${millis(cell.wait_p99_us)}`,
     ].join("\n");
     return h(
       "a",
@@ -120,7 +152,8 @@ function hall(name, cells, busiest) {
       short,
     );
   });
-  const heading = h("h3", {}, name ?? "No hall", h("small", {}, `${rate} writes/s`));
+  const total = h("small", {}, `${whole(sum(cells, rate))} writes/s`);
+  const heading = h("h3", {}, name ?? "No hall", total);
   return h("div", { class: "hall" }, heading, h("div", { class: "tiles" }, tiles));
 }
 

@@ -7,15 +7,15 @@ import { h, svg } from "./dom.js";
 const [WIDTH, HEIGHT] = [440, 190];
 const [LEFT, RIGHT, TOP, BOTTOM] = [42, WIDTH - 14, 8, HEIGHT - 22];
 const GRID_LINES = 4;
-/** A node that has just started has little to show, so the axis grows in steps. */
+/** A cell that has just started has little to show, so the axis grows in steps. */
 const SPANS_MINUTES = [2, 4, 10];
 
 /**
  * @param {Series[]} series
- * @param {number} sampleSeconds
+ * @param {{ sampleSeconds: number, samples: number }} axis How many samples are worth showing.
  */
-export function plot(series, sampleSeconds) {
-  const covered = (series[0].values.length * sampleSeconds) / 60;
+export function plot(series, { sampleSeconds, samples }) {
+  const covered = (samples * sampleSeconds) / 60;
   const minutes = SPANS_MINUTES.find((span) => span >= covered) ?? covered;
   const step = roundUp(
     Math.max(1, ...series.flatMap(({ values }) => values.map(Number))) / GRID_LINES,
@@ -42,7 +42,7 @@ export function plot(series, sampleSeconds) {
   );
   const lines = series.map(({ tone, values }) => {
     // "h0" leaves a dot where a sample has no neighbour.
-    const steps = values.map((value, age) => {
+    const steps = values.slice(0, samples).map((value, age) => {
       const pen = typeof values[age - 1] === "number" ? "L" : "M";
       return value === null
         ? ""

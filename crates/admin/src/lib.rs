@@ -19,6 +19,7 @@ mod client;
 mod histogram;
 mod metrics;
 mod overview;
+mod replicas;
 mod report;
 mod server;
 mod snapshot;

@@ -133,14 +133,18 @@ struct Trend {
 }
 
 impl Trends {
-    /// Ends the current sample.
-    pub(crate) fn sample(&mut self, snapshot: &Snapshot) {
+    /// Ends the current sample. Empty ones stand for those that a pause has `missed`, so that the
+    /// older ones keep their true age.
+    pub(crate) fn sample(&mut self, snapshot: &Snapshot, missed: usize) {
+        let pack = |sample| Box::from(postcard::to_stdvec(&sample).expect("counts serialise"));
         let mut before = std::mem::take(&mut self.cells);
         for cell in &snapshot.cells {
             let mut trend = before.remove(&cell.name).unwrap_or_default();
-            let packed = postcard::to_stdvec(&trend.unsampled(cell)).expect("counts serialise");
-            trend.samples.truncate(SAMPLES_KEPT - 1);
-            trend.samples.push_front(packed.into());
+            let empty = std::iter::repeat_n(Activity::default(), missed.min(SAMPLES_KEPT));
+            for sample in empty.chain([trend.unsampled(cell)]) {
+                trend.samples.push_front(pack(sample));
+            }
+            trend.samples.truncate(SAMPLES_KEPT);
             trend.total = Activity::since_start(cell);
             self.cells.insert(cell.name.clone(), trend);
         }

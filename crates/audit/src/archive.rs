@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use qgate_chain::Hash;
+use qgate_chain::{Hash, WallTime};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{FileName, Flaw, Folder, SEGMENT_RECORDS, Shelf, Snapshot, segment_of};
 
 use crate::chain::Chain;
 use crate::error::{Error, at};
 use crate::location::Location;
+use crate::log::Utc;
 use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
 
@@ -32,12 +33,28 @@ pub struct Archiver<'a> {
 }
 
 /// What was done for one cell.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Archived {
     /// How many segments were copied.
     pub copied: u64,
     /// How many were deleted from the node's folder.
     pub released: u64,
+    /// Why the oldest records that the folder still holds weren't released.
+    pub kept: Kept,
+}
+
+/// Why records stay in a node's folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say what each variant is")]
+pub enum Kept {
+    #[error("only full segments are archived, and the newest has {0} of {SEGMENT_RECORDS} records")]
+    Unsealed(u64),
+    #[error("this copy lacks two nodes' signatures near record {0}, where a segment ends")]
+    Unsigned(u64),
+    #[error("the oldest segment has a record from {}, which is too recent", Utc(*.0))]
+    Recent(WallTime),
+    #[error("nothing is released without --keep-days")]
+    NotAsked,
 }
 
 impl<'a> Archiver<'a> {
@@ -76,16 +93,20 @@ impl<'a> Archiver<'a> {
         let signers = Signers::of(self.plant, &self.keys, cell);
         shelf.remove_drafts(DRAFT_AGE_MAX)?;
         let present: BTreeSet<FileName> = shelf.list()?.into_iter().collect();
-        let (mut done, mut release_before) = (Archived::default(), release_before);
+        let (mut copied, mut released) = (0, 0);
         if release_before.is_some() {
-            done.released = release_leftovers(&chain, &folder, &shelf, &present)?;
+            released = release_leftovers(&chain, &folder, &shelf, &present)?;
         }
+        let (mut kept, mut archived_len) = (None, chain.range().start);
         for first in chain.segments(0..archivable_len(&chain)?) {
             let end = first + SEGMENT_RECORDS;
-            let latest = chain.scopes(first)?.iter().map(|(_, scope)| scope.latest.0).max();
-            release_before = release_before.filter(|before| latest < Some(before.as_microsecond()));
+            let latest = chain.scopes(first)?.iter().map(|(_, scope)| scope.latest).max();
+            kept = kept.or(match release_before {
+                None => Some(Kept::NotAsked),
+                Some(before) => latest.filter(|t| t.0 >= before.as_microsecond()).map(Kept::Recent),
+            });
             let absent = !present.contains(&FileName::Segment(first));
-            if !absent && release_before.is_none() {
+            if !absent && kept.is_some() {
                 continue;
             }
             if signers.prove(&chain, end)?.first().is_none_or(|shorter| shorter.len < end) {
@@ -96,18 +117,22 @@ impl<'a> Archiver<'a> {
             }
             if absent {
                 copy_segment(&chain, &folder, &*shelf, first)?;
-                done.copied += 1;
+                copied += 1;
             }
             let copy = checked_copy(cell, &shelf, first, chain.hash_at(end)?)?;
             if copy.heads(first)?.is_empty() && !chain.heads(first)?.is_empty() {
                 return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)));
             }
-            if release_before.is_some() {
+            if kept.is_none() {
                 folder.release(end)?;
-                done.released += 1;
+                (released, archived_len) = (released + 1, end);
             }
         }
-        Ok(done)
+        let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
+            end if end <= chain.snapshot().blocks_end() => Kept::Unsigned(end),
+            _ => Kept::Unsealed(chain.range().end - archived_len),
+        });
+        Ok(Archived { copied, released, kept })
     }
 }
 

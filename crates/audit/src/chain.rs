@@ -1,10 +1,10 @@
 //! One copy of one cell's chain, wherever its parts are stored.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use qgate_chain::Hash;
+use qgate_chain::{Hash, WallTime};
 use qgate_history::{
     BLOCK_RECORDS, Damage, Flaw, Records, SEGMENT_RECORDS, Scope, Segment, SignedHead, Snapshot,
     block_of, segment_of,
@@ -26,7 +26,18 @@ pub struct Chain {
     /// Why the chain ends where it does, if not because there is no more.
     damage: Option<Damage>,
     open_segments: Arc<Mutex<VecDeque<Arc<Segment>>>>,
+    decoded: Arc<Decoded>,
 }
+
+/// The last few runs that were decoded. A reader goes forwards, so the lowest is the first to go.
+#[derive(Default)]
+struct Decoded {
+    /// A slot is locked while its run is decoded, so that no other thread does the same.
+    runs: Mutex<BTreeMap<u64, Arc<Slot>>>,
+    capacity: usize,
+}
+
+type Slot = Mutex<Option<Arc<Records>>>;
 
 const OPEN_SEGMENTS_MAX: usize = 4;
 
@@ -52,6 +63,7 @@ impl Chain {
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),
             open_segments: Arc::default(),
+            decoded: Arc::default(),
         }
     }
 
@@ -59,6 +71,16 @@ impl Chain {
     pub(crate) fn starting_at(cell: &str, place: String, first: u64, prev: Hash) -> Self {
         let recent = vec![Arc::new(Records::new(first, prev))];
         Self { recent, ..Self::new(cell, place, Snapshot::default()) }
+    }
+
+    /// Keeps up to `capacity` runs once they are decoded, for a reader that looks at each again.
+    pub(crate) fn keeping_runs(self, capacity: usize) -> Self {
+        Self { decoded: Arc::new(Decoded { runs: Mutex::default(), capacity }), ..self }
+    }
+
+    /// Makes room for a reader that has gone back to earlier runs.
+    pub(crate) fn forget_runs(&self) {
+        self.decoded.runs.lock().expect("no holder panics").clear();
     }
 
     /// Adds the records of the write-ahead log that the history doesn't hold yet.
@@ -123,6 +145,16 @@ impl Chain {
         self.cuts(range, BLOCK_RECORDS)
     }
 
+    /// The runs before that of record `index`, as far as `records` reach back, newest first.
+    pub(crate) fn runs_before(
+        &self,
+        index: u64,
+        records: u64,
+    ) -> impl DoubleEndedIterator<Item = u64> + use<> {
+        let block = block_of(index);
+        Vec::from_iter(self.runs(block.saturating_sub(records)..block)).into_iter().rev()
+    }
+
     /// The first index of each segment, written or not, that has records in `range`.
     pub(crate) fn segments(&self, range: Range<u64>) -> impl Iterator<Item = u64> + use<> {
         self.cuts(range, SEGMENT_RECORDS)
@@ -131,8 +163,13 @@ impl Chain {
     /// The checked run that holds record `index`.
     pub(crate) fn run(&self, index: u64) -> Result<Arc<Records>, Error> {
         if index < self.snapshot.blocks_end() {
-            let records = self.segment(segment_of(index))?.records(index);
-            return records.map(Arc::new).map_err(|error| self.locate(error));
+            let slot = self.decoded.slot(block_of(index));
+            let mut slot = slot.lock().expect("no holder panics");
+            if let Some(run) = &*slot {
+                return Ok(Arc::clone(run));
+            }
+            let run = self.segment(segment_of(index))?.records(index);
+            return Ok(slot.insert(Arc::new(run.map_err(|error| self.locate(error))?)).clone());
         }
         let run = self.recent.get(self.recent.partition_point(|run| run.range().end <= index));
         run.cloned().ok_or_else(|| self.damaged(Flaw::Missing.at(index)))
@@ -171,6 +208,25 @@ impl Chain {
             Some(last) => Ok(self.run(last)?.head_at(len)),
             None => Ok(None),
         }
+    }
+
+    /// The times of the first and the last of `records` that have one.
+    pub(crate) fn period(
+        &self,
+        records: Range<u64>,
+    ) -> Result<Option<(WallTime, WallTime)>, Error> {
+        let times = |run: u64| {
+            let run = self.run(run)?;
+            let held = run.iter().filter(|linked| records.contains(&linked.index));
+            Ok(Vec::from_iter(held.filter_map(|linked| linked.record().time())))
+        };
+        let runs = Vec::from_iter(self.runs(records.clone()));
+        let end = |run: &u64, pick: fn(&[WallTime]) -> Option<&WallTime>| {
+            times(*run).map(|times| pick(&times).copied()).transpose()
+        };
+        let first: Option<Result<_, Error>> = runs.iter().find_map(|run| end(run, <[_]>::first));
+        let last = runs.iter().rev().find_map(|run| end(run, <[_]>::last));
+        Ok(first.transpose()?.zip(last.transpose()?))
     }
 
     /// The stored heads that end in the segment that starts at `first`, shortest first.
@@ -226,5 +282,16 @@ impl Chain {
         open.truncate(OPEN_SEGMENTS_MAX - 1);
         open.push_front(Arc::clone(&segment));
         Ok(segment)
+    }
+}
+
+impl Decoded {
+    fn slot(&self, run: u64) -> Arc<Slot> {
+        let mut runs = self.runs.lock().expect("no holder panics");
+        let slot = Arc::clone(runs.entry(run).or_default());
+        if runs.len() > self.capacity {
+            runs.pop_first();
+        }
+        slot
     }
 }

@@ -18,8 +18,10 @@ pub enum Error {
         "the records of {cell} before {first} have left {place}; add --archive with their place"
     )]
     Archived { cell: String, place: String, first: u64 },
-    #[error("{place} has no cell named {cell:?}; it has: {known}")]
-    UnknownCell { cell: String, place: String, known: String },
+    #[error("{0}")]
+    UnknownCell(String),
+    #[error("no node answered for {}\n  {}", abridged(cells), failures.join("\n  "))]
+    Unanswered { cells: Vec<String>, failures: Vec<String> },
     #[error("{0} is not a node's data folder, an archive or an export")]
     NoChains(String),
     #[error("{place} belongs to plant {found}, but the keys are those of plant {wanted}")]
@@ -44,4 +46,29 @@ pub enum Error {
 /// For `map_err`: says which file or folder an I/O error is about.
 pub(crate) fn at(place: impl fmt::Display) -> impl Fn(io::Error) -> Error {
     move |cause| Error::File { place: place.to_string(), cause }
+}
+
+/// Says that `owner` has no such thing, and names those that it has, the most alike first.
+pub(crate) fn unknown_name(
+    owner: impl fmt::Display,
+    thing: &str,
+    name: &str,
+    known: impl IntoIterator<Item: AsRef<str>>,
+) -> String {
+    let mut known = Vec::from_iter(known);
+    let wanted = name.to_lowercase();
+    known.sort_by_cached_key(|known| strsim::levenshtein(&known.as_ref().to_lowercase(), &wanted));
+    let known = if known.is_empty() { "none".into() } else { abridged(known) };
+    format!("{owner} has no {thing} named {name:?}; it has: {known}")
+}
+
+/// The first few of some names, and how many more there are.
+pub(crate) fn abridged(names: impl IntoIterator<Item: AsRef<str>>) -> String {
+    const NAMES_SHOWN: usize = 6;
+    let mut names = names.into_iter().map(|name| crate::log::printable(name.as_ref()));
+    let shown = Vec::from_iter(names.by_ref().take(NAMES_SHOWN)).join(", ");
+    match names.count() {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
 }

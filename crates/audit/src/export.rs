@@ -1,20 +1,23 @@
 //! A part of a chain in one text file, with all that a third party needs to check it offline.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::Path;
 
 use qgate_chain::{Hash, Record};
+use qgate_config::{Plant, PublicKeys};
 use qgate_history::{BLOCK_RECORDS, Flaw, SignedHead};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
 use crate::error::{Error, at};
 use crate::jsonl;
-use crate::log::{self, Format, Query, RawLine, Search, Window};
+use crate::log::{RawLine, Window};
+use crate::search::{self, Remote};
 use crate::signers::{HeadLine, Signers, reach};
+use crate::source::Source;
+use crate::verify::{self, Report};
 
 /// An export is checked in memory. A larger range is better handed over as an archive.
 pub const RECORDS_MAX: u64 = 10_000_000;
@@ -49,14 +52,63 @@ pub fn write(
     }
     let heads = heads.iter().map(HeadLine::from).collect();
     let (first, signers) = (wanted.start, signers.clone());
-    jsonl::write(out, &Manifest { format: FORMAT.into(), signers, first, heads })?;
+    let mut is_format_2 = !signers.former.is_empty();
+    for run in chain.walk(first..end) {
+        is_format_2 |= run?.iter().any(|linked| linked.record().version() > 1);
+        if is_format_2 {
+            break;
+        }
+    }
+    let format = FORMATS[usize::from(is_format_2)].into();
+    jsonl::write(out, &Manifest { format, signers, first, heads })?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
-            jsonl::write(out, &RawLine::from(&linked))?;
+            jsonl::write(out, &RawLine::new(linked.index, linked.prev, linked.body, linked.hash))?;
         }
     }
     out.flush()?;
     Ok(Written { records: first..signed_len, unsigned: wanted.end.saturating_sub(signed_len) })
+}
+
+/// Has one of the cell's nodes make the export, and checks it against the plant's keys as it goes
+/// to `out`. Once some of it has, no other node is asked.
+pub fn fetch(
+    remote: &Remote,
+    plant: &Plant,
+    cell: &str,
+    window: &Window,
+    out: &mut dyn Write,
+) -> Result<Report, Error> {
+    window.check()?;
+    let keys = PublicKeys::load(plant)?;
+    let fields =
+        [serde_urlencoded::to_string([("cell", cell)]), serde_urlencoded::to_string(window)];
+    let query = fields.map(|fields| fields.expect("every field is text or a number")).join("&");
+    let mut failures = Vec::new();
+    for replica in remote.replicas(&[cell]).into_values().flatten() {
+        match remote.nodes().ask(&replica.node, "export", &query) {
+            Ok(answer) => {
+                let place = format!("the export from {}", replica.node);
+                let source = Source::of_export(&Path::new(&place).into(), Tee(answer, &mut *out))?;
+                out.flush()?;
+                source.check_plant(&keys)?;
+                source.named_cell(cell)?;
+                return verify::check_export(&source, Signers::of(plant, &keys, cell));
+            }
+            Err(why) => failures.push(format!("{}: {why}", replica.node)),
+        }
+    }
+    Err(Error::Unanswered { cells: vec![cell.to_owned()], failures })
+}
+
+/// Writes out whatever is read through it.
+struct Tee<R, W>(R, W);
+
+impl<R: Read, W: Write> Read for Tee<R, W> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.0.read(buffer)?;
+        self.1.write_all(&buffer[..len]).map(|()| len)
+    }
 }
 
 /// An export that has been read. Its links are checked, but not its signatures.
@@ -69,7 +121,8 @@ pub(crate) struct Export {
     pub(crate) shown: Chain,
 }
 
-const FORMAT: &str = "qgate export 1";
+/// Format 2 may have records of format 2, and signatures of former nodes.
+const FORMATS: [&str; 2] = ["qgate export 1", "qgate export 2"];
 
 /// The first line.
 #[derive(Serialize, Deserialize)]
@@ -82,12 +135,11 @@ struct Manifest {
 }
 
 impl Export {
-    pub(crate) fn read(path: &Path) -> Result<Self, Error> {
-        let place = path.display().to_string();
-        let mut lines = jsonl::read(File::open(path).map_err(at(&place))?);
+    pub(crate) fn read(place: &str, text: impl Read) -> Result<Self, Error> {
+        let (place, mut lines) = (place.to_owned(), jsonl::read(text));
         let first_line = lines.next().transpose().map_err(at(&place))?.unwrap_or_default();
         let manifest = serde_json::from_slice::<Manifest>(&first_line).ok();
-        let manifest = manifest.filter(|m| m.format == FORMAT && m.first < 1 << 62);
+        let manifest = manifest.filter(|m| FORMATS.contains(&&*m.format) && m.first < 1 << 62);
         let Manifest { signers, first, heads, .. } =
             manifest.ok_or(Error::NoChains(place.clone()))?;
 
@@ -129,9 +181,8 @@ impl Export {
 /// From the first record in `window` to the last.
 fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     window.check()?;
-    let query = Query { window: window.clone(), format: Format::Raw, ..Query::default() };
-    let search = Search::new(chain, &query, log::Options::default(), window.indexes())?;
-    search.extent()?.ok_or_else(|| Error::Refused("the range holds no records".into()))
+    let extent = search::extent(chain, window.indexes(), window.times())?;
+    extent.ok_or_else(|| Error::Refused("the range holds no records".into()))
 }
 
 /// Where `records` end, if they go on until their last writes have an outcome.

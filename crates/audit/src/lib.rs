@@ -1,8 +1,9 @@
 //! What an auditor does with the chains. `docs/audit.md` is the manual.
 //!
 //! A [`Source`] is a node's folder, an archive or an export, and gives each cell's [`Chain`].
-//! [`log`], [`verify`] and [`export`] read chains and change nothing. [`archive`] moves old
-//! segments away, and a [`witness`] keeps signed heads outside the cell.
+//! A [`search`] finds records in one source or in a whole plant, for [`log`] to print with the
+//! names in [`tags`], or for a [`feed`] to pass on. [`verify`] and [`export`] also only read.
+//! [`archive`] moves old segments away, and a [`witness`] keeps signed heads outside the cell.
 
 #![forbid(unsafe_code)]
 
@@ -10,19 +11,22 @@ pub mod archive;
 mod chain;
 mod error;
 pub mod export;
+pub mod feed;
 mod jsonl;
 mod location;
 pub mod log;
 mod s3;
+pub mod search;
 mod serve;
 mod signers;
 mod source;
+pub mod tags;
 pub mod verify;
 pub mod witness;
 
 pub use chain::Chain;
 pub use error::Error;
 pub use location::Location;
-pub use serve::serve;
+pub use serve::{answer, serve};
 pub use signers::Signers;
 pub use source::Source;

@@ -3,6 +3,9 @@
 use std::time::Duration;
 use std::{env, fmt, io, thread};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use instant_xml::FromXml;
+use md5::{Digest, Md5};
 use qgate_history::{Blob, FileName, Shelf};
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
@@ -11,6 +14,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, Body};
 
 use crate::error::Error;
+use crate::log::printable;
 
 type Result<T, E = qgate_history::Error> = std::result::Result<T, E>;
 
@@ -25,12 +29,16 @@ pub(crate) struct Prefix {
 }
 
 /// How long one request may take. A segment is tens of megabytes.
-const PATIENCE: Duration = Duration::from_secs(600);
-const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
-const ANSWER_PATIENCE: Duration = Duration::from_secs(60);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Stores answer 5xx now and then, and expect to be asked again.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
+/// The codes below 500 with which a store asks for the same request again.
+const TRANSIENT_CODES: [&str; 4] =
+    ["RequestTimeout", "ConditionalRequestConflict", "OperationAborted", "BadDigest"];
 const LISTING_BYTES_MAX: u64 = 16 << 20;
+const ERROR_BYTES_MAX: u64 = 64 << 10;
 
 impl Prefix {
     /// Takes `BUCKET/PREFIX`. Credentials come from the environment alone.
@@ -56,9 +64,9 @@ impl Prefix {
             .max_redirects(0)
             .max_idle_connections(64)
             .max_idle_connections_per_host(64)
-            .timeout_connect(Some(CONNECT_PATIENCE))
-            .timeout_recv_response(Some(ANSWER_PATIENCE))
-            .timeout_global(Some(PATIENCE))
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_recv_response(Some(ANSWER_TIMEOUT))
+            .timeout_global(Some(REQUEST_TIMEOUT))
             .build()
             .new_agent();
         let parts = prefix.split('/').filter(|part| !part.is_empty());
@@ -89,11 +97,11 @@ impl Prefix {
             // Asked for this, some servers encode the prefix of each key and some don't.
             action.query_mut().remove("encoding-type");
             token.take().into_iter().for_each(|token| action.with_continuation_token(token));
-            let url = action.sign(PATIENCE);
+            let url = action.sign(REQUEST_TIMEOUT);
             let page = self.request("", || {
                 let mut body = success(self.agent.get(url.as_str()).call()?)?.into_body();
                 let xml = body.with_config().limit(LISTING_BYTES_MAX).read_to_string()?;
-                ListObjectsV2::parse_response(&xml).map_err(|error| Failure::lasting(&error))
+                ListObjectsV2::parse_response(&xml).map_err(|error| Failure::permanent(&error))
             })?;
             keys.extend(page.contents.into_iter().map(|object| object.key));
             keys.extend(page.common_prefixes.into_iter().map(|folder| folder.prefix));
@@ -119,7 +127,7 @@ impl Prefix {
         loop {
             match (attempt(), pauses.next()) {
                 (Ok(answer), _) => return Ok(answer),
-                (Err(failure), Some(pause)) if failure.may_pass => thread::sleep(pause),
+                (Err(failure), Some(pause)) if failure.is_transient => thread::sleep(pause),
                 (Err(failure), _) => {
                     let (place, cause) = (format!("{self}{name}"), io::Error::other(failure.text));
                     return Err(qgate_history::Error::Io { place, cause });
@@ -141,7 +149,8 @@ impl Shelf for Prefix {
     }
 
     fn open(&self, name: FileName) -> Result<Option<Box<dyn Blob>>> {
-        let url = self.bucket.head_object(Some(&self.credentials), &self.key(name)).sign(PATIENCE);
+        let url =
+            self.bucket.head_object(Some(&self.credentials), &self.key(name)).sign(REQUEST_TIMEOUT);
         let size = self.request(name, || {
             let response = self.agent.head(url.as_str()).call()?;
             if response.status() == StatusCode::NOT_FOUND {
@@ -150,14 +159,29 @@ impl Shelf for Prefix {
             let response = success(response)?;
             let length = response.headers().get("content-length");
             let size = length.and_then(|length| length.to_str().ok()?.parse().ok());
-            size.map(Some).ok_or_else(|| Failure::lasting(&"the server gave no length"))
+            size.map(Some).ok_or_else(|| Failure::permanent(&"the server gave no length"))
         })?;
         Ok(size.map(|size| Box::new(Object { home: self.clone(), name, size }) as _))
     }
 
+    /// An object that exists is kept. Another node wrote it, or an attempt whose answer was lost,
+    /// and the archiver reads it back in any case.
     fn put(&self, name: FileName, bytes: &[u8]) -> Result<()> {
-        let url = self.bucket.put_object(Some(&self.credentials), &self.key(name)).sign(PATIENCE);
-        self.request(name, || success(self.agent.put(url.as_str()).send(bytes)?).map(drop))
+        // A bucket with Object Lock takes no object without a checksum.
+        let digest = BASE64_STANDARD.encode(Md5::digest(bytes));
+        let headers = [("content-md5", &*digest), ("if-none-match", "*")];
+        let key = self.key(name);
+        let mut action = self.bucket.put_object(Some(&self.credentials), &key);
+        headers.iter().for_each(|&(name, value)| action.headers_mut().insert(name, value));
+        let url = action.sign(REQUEST_TIMEOUT);
+        self.request(name, || {
+            let request = self.agent.put(url.as_str());
+            let request = headers.iter().fold(request, |r, &(name, value)| r.header(name, value));
+            match request.send(bytes)? {
+                response if response.status() == StatusCode::PRECONDITION_FAILED => Ok(()),
+                response => success(response).map(drop),
+            }
+        })
     }
 }
 
@@ -178,32 +202,43 @@ impl Blob for Object {
             return Ok(Vec::new());
         }
         let Prefix { agent, bucket, credentials, .. } = &self.home;
-        let url = bucket.get_object(Some(credentials), &self.home.key(self.name)).sign(PATIENCE);
+        let url =
+            bucket.get_object(Some(credentials), &self.home.key(self.name)).sign(REQUEST_TIMEOUT);
         let range = format!("bytes={offset}-{}", offset + len - 1);
         self.home.request(self.name, || {
             let response = success(agent.get(url.as_str()).header("range", &range).call()?)?;
             let bytes = response.into_body().with_config().limit(len + 1).read_to_vec()?;
             let whole = bytes.len() as u64 == len;
-            whole.then_some(bytes).ok_or_else(|| Failure::lasting(&"the server sent another range"))
+            whole
+                .then_some(bytes)
+                .ok_or_else(|| Failure::permanent(&"the server sent another range"))
         })
     }
 }
 
 struct Failure {
     text: String,
-    may_pass: bool,
+    is_transient: bool,
 }
 
 impl Failure {
-    fn lasting(text: &dyn fmt::Display) -> Self {
-        Self { text: text.to_string(), may_pass: false }
+    fn permanent(text: &dyn fmt::Display) -> Self {
+        Self { text: text.to_string(), is_transient: false }
     }
 }
 
 impl From<ureq::Error> for Failure {
     fn from(error: ureq::Error) -> Self {
-        Self { text: error.to_string(), may_pass: true }
+        Self { text: error.to_string(), is_transient: true }
     }
+}
+
+/// The body of a store's refusal.
+#[derive(FromXml)]
+#[xml(rename = "Error", rename_all = "PascalCase")]
+struct ErrorBody {
+    code: String,
+    message: Option<String>,
 }
 
 fn success(response: Response<Body>) -> Result<Response<Body>, Failure> {
@@ -214,6 +249,14 @@ fn success(response: Response<Body>) -> Result<Response<Body>, Failure> {
         StatusCode::NOT_FOUND => "; check that the bucket exists",
         _ => "",
     };
-    let may_pass = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
-    Err(Failure { text: format!("the server answered {status}{cure}"), may_pass })
+    let xml = response.into_body().with_config().limit(ERROR_BYTES_MAX).read_to_string();
+    let body = xml.ok().and_then(|xml| instant_xml::from_str::<ErrorBody>(&xml).ok());
+    let is_transient = (status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED)
+        || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
+        || body.as_ref().is_some_and(|body| TRANSIENT_CODES.contains(&&*body.code));
+    let reason = body.map(|ErrorBody { code, message }| {
+        printable(&format!(" ({code}: {})", message.unwrap_or_default()))
+    });
+    let text = format!("the server answered {status}{}{cure}", reason.unwrap_or_default());
+    Err(Failure { text, is_transient })
 }

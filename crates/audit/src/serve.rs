@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use qgate_config::{Plant, PublicKeys};
 
 use crate::error::Error;
-use crate::log::{self, Query};
+use crate::log::{self, Labels, Note, Query};
+use crate::search::{self, Gap, Item, Local, Request, Searcher};
 use crate::signers::Signers;
 use crate::source::Source;
-use crate::witness;
+use crate::{export, jsonl, witness};
 
 /// Well inside the time that clients and proxies wait for an answer's next bytes.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -20,6 +21,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// | route | query | answer |
 /// | --- | --- | --- |
 /// | `log` | see [`Query::from_url_query`] | as `qgate log`, with `signed` in each JSON line |
+/// | `search` | a [`Request`] | its [`Item`]s, for a search of the whole plant |
+/// | `export` | a cell, and a [`log::Window`] | as `qgate export` |
 /// | `heads` | `CELL=LEN&…` | a JSON line per cell, for a [`witness`] |
 pub fn serve(
     data: &Path,
@@ -28,19 +31,69 @@ pub fn serve(
     query: &str,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
+    let source = || Source::open(&data.into(), None);
     match route {
         "log" => {
-            let query = Query::from_url_query(query)?;
-            let signers = Signers::of(plant, &PublicKeys::load(plant)?, &query.window.cell);
-            let options =
-                log::Options { signers: Some(&signers), one_thread: true, refuses_partial: true };
-            let source = Source::open(&data.into(), None)?;
-            let silence_max = if query.follow { Duration::ZERO } else { SILENCE_MAX };
-            log::print(&source, &query, options, &mut Heartbeat::new(out, silence_max))
+            let (query, _) = query_of_one_cell(query)?;
+            let labels = Labels { plant: Some(plant), ..Labels::default() };
+            answer(&mut Local::on_node(source()?, plant)?, &query, &labels, out)
+        }
+        "search" => {
+            let request = Request::from_url_query(query)?;
+            for item in Local::on_node(source()?, plant)?.search(&request)? {
+                let is_progress = !matches!(item, Ok(Item::Entry(_)));
+                jsonl::write(out, &item.map_err(|error| error.to_string()))?;
+                if is_progress {
+                    out.flush()?;
+                }
+            }
+            Ok(())
+        }
+        "export" => {
+            let (Query { window, .. }, cell) = query_of_one_cell(query)?;
+            let chain = source()?.chain(&cell)?;
+            if search::reaches_archive(&chain, window.indexes().start, window.times().as_ref())? {
+                let gap = Gap::Archived { archived_before: chain.range().start };
+                return Err(refusal(&Note::new(&cell, gap)));
+            }
+            let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
+            export::write(&chain, &window, &signers, out).map(drop)
         }
         "heads" => witness::answer(&data.into(), query, out),
-        _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or heads"))),
+        _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or export"))),
     }
+}
+
+/// Answers `query` over HTTP, which has no second stream for notes. Unless the query is `partial`,
+/// an answer that could mislead without its note is refused.
+pub fn answer(
+    searcher: &mut dyn Searcher,
+    query: &Query,
+    labels: &Labels<'_>,
+    out: &mut dyn Write,
+) -> Result<(), Error> {
+    let silence_max = if query.follow { Duration::ZERO } else { SILENCE_MAX };
+    let mut on_note = |note: &Note, lines| match note.gap {
+        _ if query.partial => Ok(()),
+        Gap::Archived { .. } => Err(refusal(note)),
+        Gap::Counted { .. } if lines == 0 && !query.follow => Err(refusal(note)),
+        _ => Ok(()),
+    };
+    log::print(searcher, query, labels, &mut Heartbeat::new(out, silence_max), &mut on_note)
+}
+
+fn refusal(note: &Note) -> Error {
+    let cure = match note.gap {
+        Gap::Archived { .. } => "Use the archive for those, or start at a later time",
+        _ => "No logged write matches",
+    };
+    Error::Refused(format!("{note}. {cure}"))
+}
+
+fn query_of_one_cell(text: &str) -> Result<(Query, String), Error> {
+    let query = Query::from_url_query(text)?;
+    let cell = query.cell.clone().ok_or_else(|| Error::Refused("name a cell".into()))?;
+    Ok((query, cell))
 }
 
 /// Sends a blank line with a flush that has had nothing to send for a while. It tells the caller

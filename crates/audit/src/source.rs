@@ -1,6 +1,7 @@
 //! A place that holds chains: a node's folder, an archive or an export.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
@@ -10,7 +11,7 @@ use qgate_history::{FileName, SignedHead, Snapshot};
 use qgate_store::{Owner, Tail};
 
 use crate::chain::Chain;
-use crate::error::{Error, at};
+use crate::error::{Error, at, unknown_name};
 use crate::export::Export;
 use crate::location::Location;
 
@@ -36,8 +37,8 @@ impl Source {
         }
         let (cells, contents) = match location.path() {
             Some(path) if path.is_file() => {
-                let export = Export::read(path)?;
-                (vec![export.signers.cell.clone()], Contents::Export(Box::new(export)))
+                let file = fs::File::open(path).map_err(at(location))?;
+                return Self::of_export(location, file);
             }
             Some(path) if is_node_folder(path) => {
                 // The log comes first: whatever leaves it meanwhile is then in the histories.
@@ -47,6 +48,13 @@ impl Source {
             _ => (archived_cells(location)?, Contents::Archive),
         };
         Ok(Self { location: location.clone(), archive: archive.cloned(), cells, contents })
+    }
+
+    /// Reads an export from `text`, which messages will say is at `location`.
+    pub(crate) fn of_export(location: &Location, text: impl Read) -> Result<Self, Error> {
+        let export = Box::new(Export::read(&location.to_string(), text)?);
+        let (cells, contents) = (vec![export.signers.cell.clone()], Contents::Export(export));
+        Ok(Self { location: location.clone(), archive: None, cells, contents })
     }
 
     /// Opens the same place again, to see what is new.
@@ -64,13 +72,19 @@ impl Source {
         self.log().is_some()
     }
 
+    /// The proper spelling of a cell's name that a user gave.
+    pub fn named_cell(&self, name: &str) -> Result<String, Error> {
+        let logged = self.log().is_some_and(|log| log.cells.contains_key(&CellId::of(name)));
+        if logged || self.cells.iter().any(|cell| cell == name) {
+            return Ok(name.to_owned());
+        }
+        let known = self.cells.iter().find(|cell| cell.eq_ignore_ascii_case(name)).cloned();
+        known.ok_or_else(|| Error::UnknownCell(unknown_name(self, "cell", name, &self.cells)))
+    }
+
     /// The chain of a cell that a user named.
     pub fn chain(&self, cell: &str) -> Result<Chain, Error> {
-        let logged = self.log().is_some_and(|log| log.cells.contains_key(&CellId::of(cell)));
-        if !logged && !self.cells.iter().any(|known| known == cell) {
-            let (cell, place, known) = (cell.into(), self.to_string(), self.cells.join(", "));
-            return Err(Error::UnknownCell { cell, place, known });
-        }
+        let cell = &self.named_cell(cell)?;
         self.export().map_or_else(|| self.chain_or_empty(cell), |export| Ok(export.shown.clone()))
     }
 

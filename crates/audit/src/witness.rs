@@ -22,7 +22,7 @@ use crate::source::{self, Source};
 
 /// The heads in a witness's file.
 #[derive(Debug, Default)]
-pub struct Testimony(BTreeMap<String, Vec<SignedHead>>);
+pub struct WitnessedHeads(BTreeMap<String, Vec<SignedHead>>);
 
 /// Watches a plant's chains, and appends their heads to a file.
 pub struct Witness {
@@ -60,7 +60,7 @@ pub enum Alarm {
     Shrunk { cell: String, signed: u64, len: u64 },
 }
 
-impl Testimony {
+impl WitnessedHeads {
     /// Reads a witness's file, which may be in use.
     pub fn read(path: &Path) -> Result<Self, Error> {
         let file = File::open(path).map_err(at(path.display()))?;
@@ -105,7 +105,7 @@ impl Witness {
                 ask(&node.name, &self.question(plant, &node.name)).map_err(|e| e.to_string());
             (node.name.as_str(), answer.and_then(|body| parse(body).map_err(|e| e.to_string())))
         });
-        let answers: BTreeMap<&str, Result<Vec<Standing>, String>> = answers.collect();
+        let answers: BTreeMap<&str, Result<Vec<CopyState>, String>> = answers.collect();
         let mut round = Round::default();
         for (&node, answer) in &answers {
             round.silent.extend(answer.as_ref().err().map(|why| (node.to_owned(), why.clone())));
@@ -145,26 +145,23 @@ impl Witness {
         &self,
         cell: &Cell,
         signers: &Signers,
-        answers: &BTreeMap<&str, Result<Vec<Standing>, String>>,
+        answers: &BTreeMap<&str, Result<Vec<CopyState>, String>>,
         round: &mut Round,
     ) -> Vec<SignedHead> {
-        let (name, lacking) = (&cell.name, Standing::default());
-        let standings = cell.nodes.iter().filter_map(|node| {
-            let standings = answers.get(node.as_str())?.as_ref().ok()?;
-            Some((
-                node,
-                standings.iter().find(|standing| standing.cell == *name).unwrap_or(&lacking),
-            ))
+        let (name, empty) = (&cell.name, CopyState::default());
+        let states = cell.nodes.iter().filter_map(|node| {
+            let states = answers.get(node.as_str())?.as_ref().ok()?;
+            Some((node, states.iter().find(|state| state.cell == *name).unwrap_or(&empty)))
         });
-        let standings: Vec<_> = standings.collect();
-        let Some(len) = standings.iter().map(|(_, standing)| standing.len).max() else {
+        let states: Vec<_> = states.collect();
+        let Some(len) = states.iter().map(|(_, state)| state.len).max() else {
             round.unseen.push(name.clone());
             return Vec::new();
         };
         let (known, alarms_before) = (self.known(name), round.alarms.len());
-        for &(node, standing) in &standings {
+        for &(node, state) in &states {
             let differs = |head: &&SignedHead| {
-                standing.hashes.get(&head.len).is_some_and(|hash| hash.0 != head.hash.0)
+                state.hashes.get(&head.len).is_some_and(|hash| hash.0 != head.hash.0)
             };
             let fork = known.clone().filter(differs).map(|head| head.len).min();
             round.alarms.extend(fork.map(|len| Alarm::Forked {
@@ -175,18 +172,18 @@ impl Witness {
         }
         // One node alone may have been wiped, and be catching up.
         let signed = reach(known.clone().map(|head| head.len));
-        if len < signed && standings.len() > 1 {
+        if len < signed && states.len() > 1 {
             round.alarms.push(Alarm::Shrunk { cell: name.clone(), signed, len });
         }
         if round.alarms.len() > alarms_before {
             return Vec::new();
         }
         let mut heads = BTreeMap::<String, SignedHead>::new();
-        for (_, standing) in standings {
-            for head in standing.heads.iter().cloned().map(SignedHead::from) {
+        for (_, state) in states {
+            for head in state.heads.iter().cloned().map(SignedHead::from) {
                 let last = heads.get(&head.node).or(known.clone().find(|h| h.node == head.node));
                 let newer = last.is_none_or(|last| last.len < head.len);
-                if newer && head.len <= standing.len && signers.signed(&head) {
+                if newer && head.len <= state.len && signers.signed(&head) {
                     heads.insert(head.node.clone(), head);
                 }
             }
@@ -238,7 +235,7 @@ struct Entry {
 
 /// What a node says of its copy of one chain.
 #[derive(Default, Serialize, Deserialize)]
-struct Standing {
+struct CopyState {
     cell: String,
     len: u64,
     /// Each node's newest head.
@@ -264,12 +261,12 @@ pub(crate) fn answer(folder: &Location, query: &str, out: &mut dyn Write) -> Res
             }
         }
         let (len, heads) = (chain.range().end, heads.iter().map(HeadLine::from).collect());
-        jsonl::write(out, &Standing { cell, len, heads, hashes })?;
+        jsonl::write(out, &CopyState { cell, len, heads, hashes })?;
     }
     Ok(out.flush()?)
 }
 
-fn parse(answer: impl Read) -> io::Result<Vec<Standing>> {
+fn parse(answer: impl Read) -> io::Result<Vec<CopyState>> {
     const ANSWER_BYTES_MAX: u64 = 64 << 20;
     let lines = jsonl::read(answer.take(ANSWER_BYTES_MAX));
     lines.map(|line| Ok(serde_json::from_slice(&line?)?)).collect()

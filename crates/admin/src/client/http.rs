@@ -19,7 +19,9 @@ use super::error::{ClientError, within};
 
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long a search may go without finding anything.
-pub(super) const SEARCH_TIME_MAX: Duration = Duration::from_secs(60);
+pub(crate) const SEARCH_TIME_MAX: Duration = Duration::from_secs(60);
+/// A longer query goes in the request's body.
+const ADDRESS_QUERY_BYTES_MAX: usize = 8 << 10;
 const ANSWER_BYTES_MAX: usize = 32 << 20;
 /// This stays under the usual limit of 1,024 open files.
 const CONNECTIONS_MAX: usize = 512;
@@ -78,9 +80,19 @@ impl Dialer {
         self.connector.connect(node).await.is_ok()
     }
 
-    /// Gets an answer of any length, on a connection of its own.
-    pub(crate) async fn stream(&self, node: &str, path: &str) -> Result<Body, ClientError> {
-        within(SEARCH_TIME_MAX, self.send(&self.fresh, node, Method::GET, path, Bytes::new())).await
+    /// Asks one of the audit routes, on a connection of its own. The answer may be of any length.
+    pub(crate) async fn audit(
+        &self,
+        node: &str,
+        route: &str,
+        query: &str,
+    ) -> Result<Body, ClientError> {
+        let (method, path, body) = match query.len() {
+            ..=ADDRESS_QUERY_BYTES_MAX => (Method::GET, format!("/audit/{route}?{query}"), ""),
+            _ => (Method::POST, format!("/audit/{route}"), query),
+        };
+        let answer = self.send(&self.fresh, node, method, &path, body.to_owned().into());
+        within(SEARCH_TIME_MAX, answer).await
     }
 
     async fn exchange<T: DeserializeOwned>(

@@ -4,6 +4,7 @@ mod connector;
 mod declare;
 mod error;
 mod http;
+mod search;
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
@@ -20,7 +21,7 @@ use crate::{Overview, Report, Reports};
 pub(crate) use connector::Credential;
 pub use declare::Objection;
 pub use error::ClientError;
-pub(crate) use http::Dialer;
+pub(crate) use http::{Dialer, SEARCH_TIME_MAX};
 
 /// A blocking client of every node in a plant, which threads may share. A key is sent only after
 /// the node has proved its own.
@@ -70,8 +71,7 @@ impl Client {
         route: &str,
         query: &str,
     ) -> Result<impl Read + Send + use<>, ClientError> {
-        let path = format!("/audit/{route}?{query}");
-        let body = self.runtime.block_on(self.dialer.stream(node, &path))?;
+        let body = self.runtime.block_on(self.dialer.audit(node, route, query))?;
         let chunks = body
             .into_data_stream()
             .map_err(|_| io::Error::other("the node broke off its answer; its log may say why"));
@@ -120,6 +120,6 @@ struct Download {
 impl Read for Download {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let read = self.body.read(buffer);
-        self.runtime.block_on(async { tokio::time::timeout(http::SEARCH_TIME_MAX, read).await? })
+        self.runtime.block_on(async { tokio::time::timeout(SEARCH_TIME_MAX, read).await? })
     }
 }

@@ -3,42 +3,63 @@
 use std::io::{self, BufWriter, Write};
 use std::thread;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::sync::oneshot;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 
 use super::priority::{NICE_QUERY, lower_priority};
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
 use crate::BackendError;
+use crate::client::SEARCH_TIME_MAX;
 
 /// The most queries that run at once, those that follow a live chain included.
 pub(super) const QUERIES_MAX: usize = 16;
+/// A search names each of its cells, and every host of a station.
+pub(super) const QUERY_BYTES_MAX: usize = 1 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
 
+/// A query comes in the address, or as the body of a POST if it may be too long for that.
 pub(super) async fn query(
     State(shared): Node,
     Path(route): Path<String>,
     RawQuery(query): RawQuery,
+    body: String,
 ) -> Result<Body, Refusal> {
-    run(&shared, route, query.unwrap_or_default()).await
+    of_backend(&shared, route, query.unwrap_or(body)).await
 }
 
-pub(super) async fn run(shared: &Shared, route: String, query: String) -> Result<Body, Refusal> {
+/// Answers from this node's own folder.
+pub(super) async fn of_backend(
+    shared: &Shared,
+    route: String,
+    query: String,
+) -> Result<Body, Refusal> {
+    let backend = shared.backend.clone();
+    stream(shared, move |out| backend.audit(&route, &query, out)).await
+}
+
+/// Runs `answer` on a thread of its own, and streams what it writes.
+pub(super) async fn stream(
+    shared: &Shared,
+    answer: impl FnOnce(&mut dyn Write) -> Result<(), BackendError> + Send + 'static,
+) -> Result<Body, Refusal> {
     let busy = |reason: String| Refusal(StatusCode::SERVICE_UNAVAILABLE, reason);
     let slot = shared.audit_slots.clone().try_acquire_owned().map_err(|_| {
         busy(format!("this node is already running {QUERIES_MAX} queries; try again or elsewhere"))
     })?;
     let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
     let (finish, finished) = oneshot::channel();
-    let (backend, writer) = (shared.backend.clone(), SyncIoBridge::new(writer));
+    let writer = SyncIoBridge::new(writer);
     let search = move || {
         lower_priority(NICE_QUERY);
-        let mut out = BufWriter::new(writer);
-        let result = backend.audit(&route, &query, &mut out);
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, writer);
+        let result = answer(&mut out);
         // This fails, like the next step, only if the caller has gone.
         let _ = out.flush();
         drop(slot);
@@ -61,4 +82,27 @@ pub(super) async fn run(shared: &Shared, route: String, query: String) -> Result
         .map_ok(|()| Default::default())
         .map_err(io::Error::other);
     Ok(Body::from_stream(stream::iter([first]).chain(chunks).chain(end)))
+}
+
+/// Reads `body` in a task, for a thread outside the runtime. It fails after a long silence, and if
+/// the runtime stops before the end.
+pub(super) fn relay(runtime: &Handle, body: Body) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+    let (sender, receiver) = mpsc::channel(1);
+    runtime.spawn(async move {
+        let mut chunks = body.into_data_stream();
+        loop {
+            let next = match timeout(SEARCH_TIME_MAX, chunks.next()).await {
+                Ok(chunk) => chunk.map(|chunk| chunk.map_err(io::Error::other)),
+                Err(elapsed) => Some(Err(elapsed.into())),
+            };
+            let is_last = !matches!(next, Some(Ok(_)));
+            if sender.send(next).await.is_err() || is_last {
+                return;
+            }
+        }
+    });
+    stream::unfold(receiver, async |mut receiver| {
+        let next = receiver.recv().await.unwrap_or(Some(Err(io::ErrorKind::BrokenPipe.into())));
+        Some((next?, receiver))
+    })
 }

@@ -1,27 +1,35 @@
 //! The web console: its files, and the answers that span several nodes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::Body;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use futures_util::future::join_all;
-use qgate_cell::Phase;
+use qgate_audit::search::{Tallies, Tally};
 use qgate_config::Cell;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::audit;
+use super::counts::Counts;
+use super::priority::{NICE_QUERY, lower_priority};
 use super::refusal::Refusal;
+use super::search;
 use super::shared::{Channel, Node, Shared};
 use super::survey::Surveyed;
 use crate::overview::problems_of;
-use crate::report::SAMPLE_SPAN;
+use crate::report::{SAMPLE_SPAN, SAMPLES_KEPT};
 use crate::{Activity, Overview};
+
+const SAMPLES_PER_MINUTE: i64 = 60_000_000 / Tallies::SAMPLE_US;
+/// How many other consoles a page can point to when its own falls silent.
+const OTHER_CONSOLES: usize = 3;
+
+// A cell's polls and writes are plotted on one axis.
+const _: () = assert!(SAMPLE_SPAN.as_micros() == Tallies::SAMPLE_US as u128);
 
 macro_rules! assets {
     ($($kind:literal: $($name:literal),+;)+) => {
@@ -36,7 +44,8 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css; charset=utf-8": "console.css";
     "image/svg+xml": "icon.svg";
     "text/javascript; charset=utf-8":
-        "main.js", "api.js", "dom.js", "format.js", "plant.js", "cell.js", "plot.js", "audit.js";
+        "main.js", "api.js", "dom.js", "format.js", "plant.js", "cell.js", "plot.js",
+        "audit.js", "search-form.js", "writes.js";
 };
 
 pub(super) fn assets() -> Router<Arc<Shared>> {
@@ -57,18 +66,37 @@ fn to_https(headers: &HeaderMap) -> Response {
     }
 }
 
+/// What the search form suggests, and where else the console can be found.
+pub(super) async fn names(State(shared): Node) -> Json<Value> {
+    let identity = shared.identity();
+    let (plant, me) = (&identity.plant, &identity.node.name);
+    let controllers = plant.cells.iter().flat_map(|cell| &cell.controllers);
+    let consoles = plant.nodes.iter().filter(|node| node.name != *me).take(OTHER_CONSOLES).map(|node| {
+        json!({ "node": node.name, "url": format!("https://{}/", node.address(node.admin_port)) })
+    });
+    Json(json!({
+        "cells": Vec::from_iter(plant.cells.iter().map(|cell| &cell.name)),
+        "controllers": BTreeSet::from_iter(controllers.map(|controller| &controller.name)),
+        "stations": Vec::from_iter(plant.stations.iter().map(|station| &station.name)),
+        "has_tags": plant.tags.is_some(),
+        "consoles": consoles.collect::<Value>(),
+    }))
+}
+
 pub(super) async fn plant(State(shared): Node) -> Response {
     #[derive(Serialize)]
     struct Page<'a> {
         served_by: &'a str,
-        deadline_ms: u128,
+        logged: Option<Logged>,
+        refused_per_second: f64,
         #[serde(flatten)]
         overview: &'a Overview,
     }
     let (survey, identity) = (shared.survey().await, shared.identity());
-    let deadline_ms = identity.plant.deadline.as_millis();
-    Json(Page { served_by: &identity.node.name, deadline_ms, overview: &survey.overview })
-        .into_response()
+    let logged = counts(&shared, None, SAMPLES_PER_MINUTE).as_deref().map(Logged::of);
+    let (served_by, overview) = (&identity.node.name, &survey.overview);
+    let refused_per_second = refused_per_second(&survey, None);
+    Json(Page { served_by, logged, refused_per_second, overview }).into_response()
 }
 
 pub(super) async fn cell(
@@ -78,7 +106,7 @@ pub(super) async fn cell(
     let (survey, identity) = (shared.survey().await, shared.identity());
     let cell = identity.plant.cell(&name).ok_or_else(Refusal::no_such_cell)?;
     let Overview { cells, nodes, .. } = &survey.overview;
-    let seats = cell.nodes.each_ref().map(|node| {
+    let replicas = cell.nodes.each_ref().map(|node| {
         let report = survey.reports.get(node).and_then(|report| report.as_ref().ok());
         json!({
             "node": nodes.iter().find(|overview| overview.name == *node),
@@ -89,83 +117,100 @@ pub(super) async fn cell(
         let address = controller.address.to_string();
         json!({ "name": controller.name, "address": address, "port": controller.port })
     });
-    let trend = trend(&shared, cell, &survey).await;
+    let counts = counts(&shared, Some(&name), SAMPLES_KEPT as i64);
     Ok(Json(json!({
         "cell": cells.iter().find(|overview| overview.name == name),
-        "seats": seats,
+        "replicas": replicas,
         "controllers": controllers.collect::<Value>(),
         "problems": problems_of(&identity.plant, cell, &survey.reports),
         "deadline_ms": identity.plant.deadline.as_millis(),
         "sample_seconds": SAMPLE_SPAN.as_secs(),
-        "trend": trend.iter().map(|sample| point(sample, identity.plant.deadline)).collect::<Value>(),
+        "logged": counts.as_deref().map(Logged::of),
+        "refused_per_second": refused_per_second(&survey, Some(&name)),
+        "trend": counts.and_then(|counts| trend(&counts, &name)).unwrap_or_default(),
+        "polls": polls(&shared, cell, &survey).await,
     })))
 }
 
-/// The sum of the nodes' samples, newest first. They are matched by age, which needs no clock.
-async fn trend(shared: &Shared, cell: &Cell, survey: &Surveyed) -> Vec<Activity> {
+/// The writes that arrive at cells which take none. No log can show them yet.
+fn refused_per_second(survey: &Surveyed, only: Option<&str>) -> f64 {
+    let cells =
+        survey.overview.cells.iter().filter(|cell| only.is_none_or(|name| name == cell.name));
+    let recent = cells.filter(|cell| !cell.writable).flat_map(|cell| {
+        survey.reports.values().flatten().filter_map(|report| report.recent.get(&cell.name))
+    });
+    recent.map(|recent| recent.latest.writes).sum::<u64>() as f64 / SAMPLE_SPAN.as_secs_f64()
+}
+
+/// The last minute of each cell's log.
+#[derive(Serialize)]
+struct Logged {
+    /// When that minute ends, in milliseconds of Unix time.
+    until_ms: i64,
+    cells: BTreeMap<String, Value>,
+}
+
+impl Logged {
+    fn of(counts: &Counts) -> Self {
+        let end = counts.samples.end;
+        let cells = counts.cells.iter().map(|(name, tallies)| {
+            let mut minute = point(&tallies.total(end - SAMPLES_PER_MINUTE..end));
+            let rate = tallies.total(end - 1..end).forwarded as f64 / SAMPLE_SPAN.as_secs_f64();
+            minute["forwarded_per_second"] = rate.into();
+            (name.clone(), minute)
+        });
+        Self { until_ms: end * Tallies::SAMPLE_US / 1000, cells: cells.collect() }
+    }
+}
+
+/// A page's recent counts. New ones are made in the background, so that no page waits for them.
+fn counts(shared: &Arc<Shared>, cell: Option<&str>, samples: i64) -> Option<Arc<Counts>> {
+    let (counts, is_due) = shared.counter.recent(cell);
+    if is_due {
+        let (shared, cell) = (shared.clone(), cell.map(str::to_owned));
+        tokio::spawn(async move {
+            let mut remote = search::remote(&shared).await;
+            std::thread::spawn(move || {
+                lower_priority(NICE_QUERY);
+                shared.counter.count(&mut remote, cell, samples);
+            });
+        });
+    }
+    counts
+}
+
+/// A cell's samples, newest first.
+fn trend(counts: &Counts, cell: &str) -> Option<Vec<Value>> {
+    let tallies = counts.cells.get(cell)?;
+    Some(counts.samples.clone().rev().map(|n| point(&tallies.total(n..n + 1))).collect())
+}
+
+fn point(tally: &Tally) -> Value {
+    json!({
+        "forwarded": tally.forwarded,
+        "dropped": tally.dropped,
+        "in_doubt": tally.in_doubt,
+        "p50_us": tally.wait_us(0.5),
+        "p99_us": tally.wait_us(0.99),
+        "max_us": tally.wait_us(1.0),
+    })
+}
+
+/// Polls aren't logged, so these are the sums of the nodes' own samples, newest first.
+async fn polls(shared: &Shared, cell: &Cell, survey: &Surveyed) -> Vec<u64> {
     let (identity, path) = (shared.identity(), format!("/api/node/trend/{}", cell.name));
-    let trends = join_all(answering(cell, survey).into_iter().map(async |node| {
-        if node == identity.node.name {
+    let answering =
+        cell.nodes.iter().filter(|node| matches!(survey.reports.get(*node), Some(Ok(_))));
+    let trends = join_all(answering.map(async |node| -> Vec<Activity> {
+        if *node == identity.node.name {
             return shared.monitor.trend(&cell.name).await;
         }
         identity.dialer.get(node, &path).await.unwrap_or_default()
     }));
     let mut sums = Vec::new();
     for trend in trends.await {
-        sums.resize(sums.len().max(trend.len()), Activity::default());
-        sums.iter_mut().zip(&trend).for_each(|(sum, sample)| *sum += sample);
+        sums.resize(sums.len().max(trend.len()), 0);
+        sums.iter_mut().zip(&trend).for_each(|(sum, sample)| *sum += sample.polls);
     }
     sums
-}
-
-fn point(sample: &Activity, deadline: Duration) -> Value {
-    json!({
-        "forwarded": sample.waits.count(),
-        "polls": sample.polls,
-        "lost": sample.lost(),
-        "in_doubt": sample.in_doubt,
-        "p50_us": sample.wait_us(0.5, deadline),
-        "p99_us": sample.wait_us(0.99, deadline),
-        "max_us": sample.wait_us(1.0, deadline),
-    })
-}
-
-/// Searches the chain on one of the cell's nodes.
-pub(super) async fn log(
-    State(shared): Node,
-    Path(name): Path<String>,
-    RawQuery(filter): RawQuery,
-) -> Result<Response, Refusal> {
-    let (survey, identity) = (shared.survey().await, shared.identity());
-    let cell = identity.plant.cell(&name).ok_or_else(Refusal::no_such_cell)?;
-    let node = *answering(cell, &survey).first().ok_or_else(|| {
-        Refusal(StatusCode::BAD_GATEWAY, "none of this cell's nodes is answering".into())
-    })?;
-    let filter = filter.map(|filter| format!("&{filter}")).unwrap_or_default();
-    let query = format!("cell={name}{filter}");
-    let body: Body = match node == identity.node.name {
-        true => audit::run(&shared, "log".into(), query).await?,
-        false => identity.dialer.stream(node, &format!("/audit/log?{query}")).await?,
-    };
-    Ok(([("qgate-node", node)], body).into_response())
-}
-
-/// The cell's nodes that answered the survey: whole copies first, and the busy leader last.
-fn answering<'a>(cell: &'a Cell, survey: &Surveyed) -> Vec<&'a str> {
-    let mut ranked: Vec<_> = cell
-        .nodes
-        .iter()
-        .filter_map(|node| {
-            let view = survey.reports.get(node)?.as_ref().ok()?.snapshot.cell(&cell.name)?;
-            let whole = view.status.phase == Phase::Active && view.damage.is_empty();
-            Some((
-                !whole,
-                !view.status.writable,
-                view.status.leader.as_ref() == Some(node),
-                &**node,
-            ))
-        })
-        .collect();
-    ranked.sort_unstable();
-    ranked.into_iter().map(|(.., node)| node).collect()
 }

@@ -4,12 +4,14 @@
 mod audit;
 mod connections;
 mod console;
+mod counts;
 mod identity;
 mod listener;
 mod monitor;
 mod priority;
 mod refusal;
 mod routes;
+mod search;
 mod shared;
 mod survey;
 
@@ -91,6 +93,7 @@ fn spawn(
         monitor: Monitor::start(&runtime, backend.clone()),
         backend,
         survey: survey::Survey::default(),
+        counter: counts::Counter::default(),
         audit_slots: Arc::new(Semaphore::new(audit::QUERIES_MAX)),
     });
     thread::Builder::new().name("admin".into()).spawn(move || {

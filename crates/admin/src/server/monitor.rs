@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::connections::CONNECTIONS_MAX;
 use crate::report::{SAMPLE_SPAN, Trends};
@@ -59,10 +59,13 @@ impl Monitor {
     pub(super) async fn keep_trends(&self) {
         let mut ticks = interval(SAMPLE_SPAN);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut sampled = Instant::now();
         loop {
             ticks.tick().await;
             if let Ok(snapshot) = self.snapshot().await {
-                self.trends.lock().await.sample(&snapshot);
+                let since = std::mem::replace(&mut sampled, Instant::now()).elapsed();
+                let spans = since.div_duration_f64(SAMPLE_SPAN).round() as usize;
+                self.trends.lock().await.sample(&snapshot, spans.saturating_sub(1));
             }
         }
     }

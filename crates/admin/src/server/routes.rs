@@ -13,7 +13,7 @@ use serde::Deserialize;
 
 use super::refusal::Refusal;
 use super::shared::{Channel, Node, Shared};
-use super::{audit, console, monitor};
+use super::{audit, console, monitor, search};
 use crate::{Activity, Declaration, Report, metrics};
 
 const BODY_BYTES_MAX: usize = 4 << 10;
@@ -25,6 +25,8 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 
 pub(super) fn router(shared: Arc<Shared>) -> Router {
     let needs = |role| from_fn_with_state((shared.clone(), role), authorise);
+    let audit = get(audit::query).post(audit::query);
+    let audit = audit.layer(DefaultBodyLimit::max(audit::QUERY_BYTES_MAX));
     let read = Router::new()
         .route("/metrics", get(scrape))
         .route("/api/node", get(report))
@@ -32,8 +34,9 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/node/authority", get(authority))
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
-        .route("/api/cell/{cell}/log", get(console::log))
-        .route("/audit/{route}", get(audit::query))
+        .route("/api/names", get(console::names))
+        .route("/api/log", get(search::log))
+        .route("/audit/{route}", audit)
         .fallback(async || Refusal(StatusCode::NOT_FOUND, "there is no such page".into()))
         .layer(needs(Role::Read));
     Router::new()

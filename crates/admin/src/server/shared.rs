@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use tokio::sync::{Semaphore, watch};
 
+use super::counts::Counter;
 use super::identity::Identity;
 use super::monitor::Monitor;
 use super::survey::{Survey, Surveyed};
@@ -18,6 +19,7 @@ pub(super) struct Shared {
     pub(super) backend: Arc<dyn Backend>,
     pub(super) monitor: Monitor,
     pub(super) survey: Survey,
+    pub(super) counter: Counter,
     pub(super) audit_slots: Arc<Semaphore>,
 }
 

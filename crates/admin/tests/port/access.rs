@@ -9,14 +9,16 @@ use qgate_config::{Plant, Role, keys};
 
 use crate::rig::{Rig, request};
 
-const KEYED: [&str; 9] = [
+const KEYED: [&str; 11] = [
     "GET /metrics",
     "GET /api/node",
     "GET /api/node/authority",
     "GET /api/node/trend/c1",
     "GET /api/plant",
     "GET /api/cell/c1",
-    "GET /api/cell/c1/log",
+    "GET /api/log",
+    "GET /api/names",
+    "POST /audit/log",
     "GET /audit/log",
     "POST /api/declare-lost",
 ];
@@ -45,7 +47,13 @@ fn nothing_else_is_served_in_the_clear_or_without_a_key() {
         let plain = |key| request(rig.connect(0), line, key).unwrap().0;
         assert_eq!([plain(""), plain(&read), plain(&admin)], [401; 3], "{line}");
         assert_eq!([web(""), web("guess"), web(&admin)], [401; 3], "{line}");
-        assert_eq!(web(&read), if line.starts_with("POST") { 403 } else { 200 }, "{line}");
+        let status = match line {
+            "POST /api/declare-lost" => 403,
+            // The rig's nodes have no chains to search.
+            "GET /api/log" => 500,
+            _ => 200,
+        };
+        assert_eq!(web(&read), status, "{line}");
     }
     assert_eq!(request(rig.connect(0), "GET /", "").unwrap().0, 307);
 }

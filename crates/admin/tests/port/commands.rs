@@ -70,8 +70,16 @@ fn queries_are_bounded_and_end_with_their_callers() {
 }
 
 #[test]
-fn the_console_searches_on_a_follower_with_a_whole_copy() {
+fn the_console_tries_a_follower_with_a_whole_copy_first_and_a_damaged_copy_last() {
     let rig = Rig::start();
     rig.edit(1, |node| node.cells[0].damage.push("segment 3".into()));
-    assert_eq!(rig.page("/api/cell/c1/log?last=5"), (200, "c cell=c1&last=5".into()));
+    let tried = ["c", "a", "b"].map(|node| format!("  {node}: no such route\n")).concat();
+    assert_eq!(rig.page("/api/log?cell=c1"), (500, format!("no node answered for c1\n{tried}")));
+}
+
+#[test]
+fn a_query_may_be_too_long_for_an_address() {
+    let (rig, query) = (Rig::start(), "x".repeat(100_000));
+    let answer = Client::new(&rig.plant).unwrap().audit("a", "log", &query).unwrap();
+    assert_eq!(io::read_to_string(answer).unwrap(), format!("a {query}"));
 }

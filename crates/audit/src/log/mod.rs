@@ -1,142 +1,70 @@
-//! `qgate log`: finds records, folds each write's outcome in, and prints them in chain order.
+//! `qgate log`: turns a user's question into a search, and prints what that finds.
 
+mod command;
+mod event_line;
+mod names;
+mod notes;
+mod printer;
 mod query;
-mod render;
-mod search;
+mod text;
+mod write_line;
 
-use std::collections::BTreeMap;
 use std::io::Write;
-use std::ops::{ControlFlow, Range};
 use std::thread;
 use std::time::Duration;
 
-use qgate_chain::WallTime;
-use qgate_history::BLOCK_RECORDS;
+pub use names::Labels;
+pub use notes::Note;
+pub(crate) use printer::{Line, RawLine};
+pub use query::{Format, Query, Time, Window, Writes};
+pub(crate) use text::{Utc, printable};
 
-pub use query::{Addresses, Fate, Filter, Format, Query, Station, Time, Window};
-pub(crate) use render::RawLine;
-pub(crate) use search::Search;
-
-use crate::chain::Chain;
+use self::printer::Printer;
 use crate::error::Error;
-use crate::signers::Signers;
-use crate::source::Source;
+use crate::search::{Item, Searcher};
 
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
 
-/// How a query is run.
-#[derive(Clone, Copy, Default)]
-pub struct Options<'a> {
-    /// With these, each line says whether two nodes' signatures were shown to cover it.
-    pub signers: Option<&'a Signers>,
-    /// Stay on this thread, so as to leave a node's cores to its writes.
-    pub one_thread: bool,
-    /// Refuse a query whose answer may lie partly in an archive, since nobody else will say so.
-    pub refuses_partial: bool,
-}
+/// Takes each [`Note`], with the number of lines printed before it. An error ends the search.
+pub type OnNote<'a> = dyn FnMut(&Note, u64) -> Result<(), Error> + 'a;
 
-/// Prints the answer to `query`. If the chain is damaged, it prints what comes before the damage
-/// and then fails. It flushes `out` after each block, matches or not. When following, it returns
-/// only once `out` fails or the window is over.
+/// Prints the answer to `query`. If a chain can't be read to its end, it prints all else and then
+/// fails. It flushes `out` after each block, matches or not. When following, it returns only once
+/// something fails or the window is over.
 pub fn print(
-    source: &Source,
+    searcher: &mut dyn Searcher,
     query: &Query,
-    options: Options<'_>,
+    labels: &Labels<'_>,
     out: &mut dyn Write,
+    on_note: &mut OnNote<'_>,
 ) -> Result<(), Error> {
-    query.check()?;
-    let wanted = query.window.indexes();
-    let (mut next, mut reopened) = (wanted.start, None);
+    let mut request = names::resolve(searcher, query, labels)?;
+    let mut printer =
+        Printer::new(query, &request, labels, searcher.uses_all_cores(), out, on_note);
     loop {
-        let source = reopened.as_ref().unwrap_or(source);
-        let chain = source.chain(&query.window.cell)?;
-        let waits_for_outcomes = query.follow && query.shows_writes();
-        let end = if waits_for_outcomes { chain.settled_len()? } else { chain.range().end };
-        let mut records = next..end.min(wanted.end);
-        let search = Search::new(&chain, query, options, records.clone())?;
-        let mut has_enough = false;
-        if let (Some(lines), None) = (query.last, &reopened) {
-            (records.start, has_enough) = search.start_of_last(lines, out)?;
-        }
-        if !has_enough && reaches_archive(&chain, &query.window, next)? {
-            own_up(chain.range().start, query, options, out)?;
-        }
-        if reopened.is_none() {
-            render::heading(query, out)?;
-        }
-        print_pages(&chain, &search, records.clone(), out)?;
-        next = next.max(records.end);
-        if next >= wanted.end {
-            return Ok(());
-        }
-        if let Some(damage) = chain.damage() {
-            return Err(chain.damaged(damage.clone()));
-        }
-        if let Some(damage) = source.log_damage() {
-            return Err(Error::DamagedLog { place: source.to_string(), damage });
-        }
-        if !query.follow {
-            return Ok(());
-        }
-        thread::sleep(FOLLOW_PAUSE);
-        reopened = Some(source.reopen()?);
-    }
-}
-
-/// Whether `window` may have records from index `start` on that `chain` no longer holds.
-fn reaches_archive(chain: &Chain, window: &Window, start: u64) -> Result<bool, Error> {
-    let first = chain.range().start;
-    let (true, Some(from)) = (start < first, window.from) else { return Ok(start < first) };
-    let from = WallTime(from.0.as_microsecond());
-    let Some(&(_, oldest)) = chain.scopes(first)?.first() else { return Ok(true) };
-    if oldest.earliest < from && from <= oldest.latest {
-        // The nodes' clocks differ, so each one's archived records end at a time of its own.
-        let mut held_since = BTreeMap::new();
-        for run in chain.walk(first..first + BLOCK_RECORDS) {
-            for record in run?.iter().map(|linked| linked.record()) {
-                if let (Some(origin), Some(time)) = (record.origin(), record.time()) {
-                    held_since.entry(origin.incarnation).or_insert(time);
+        let mut failure = None;
+        for item in searcher.search(&request)? {
+            match item {
+                Ok(Item::Entry(entry)) => printer.push(entry)?,
+                Ok(Item::Gap(cell, gap)) => printer.note(&cell, gap),
+                Ok(Item::Position(position)) => {
+                    request.resume_at(&position);
+                    printer.flush()?;
                 }
+                Ok(Item::Progress | Item::Tallies(..)) => printer.flush()?,
+                Err(error) => failure = failure.or(Some(error)),
             }
         }
-        return Ok(held_since.into_values().any(|since| from <= since));
-    }
-    Ok(from <= oldest.earliest)
-}
-
-/// Sees to it that an answer without the records before `first` can't pass for a whole one.
-fn own_up(
-    first: u64,
-    query: &Query,
-    options: Options<'_>,
-    out: &mut dyn Write,
-) -> Result<(), Error> {
-    if query.partial {
-        writeln!(out, r#"{{"archived_before":{first}}}"#)?;
-    } else if options.refuses_partial {
-        return Err(Error::Refused(format!(
-            "the records before {first} are archived, and the answer may be among them; search \
-             them with `qgate log ARCHIVE`, or start at {first}"
-        )));
-    }
-    Ok(())
-}
-
-fn print_pages(
-    chain: &Chain,
-    search: &Search<'_>,
-    records: Range<u64>,
-    out: &mut dyn Write,
-) -> Result<(), Error> {
-    let mut previous = None;
-    search.pages(records, false, |page| {
-        let (start, prev) = page.start;
-        if previous.replace(page.end).is_some_and(|(end, head)| end == start && head != prev) {
-            return Err(chain.damaged(qgate_history::Flaw::Unlinked.at(start)));
+        if printer.is_empty() && failure.is_none() && !(query.follow && printer.has_heading()) {
+            names::check_controller(searcher, query, &request, labels)?;
         }
-        out.write_all(&page.text)?;
-        out.flush()?;
-        Ok(ControlFlow::Continue(()))
-    })?;
-    Ok(out.flush()?)
+        printer.end_round()?;
+        failure.map_or(Ok(()), Err)?;
+        request.cells.retain(|_, bounds| !bounds.records.is_empty());
+        if !query.follow || request.cells.is_empty() {
+            return Ok(());
+        }
+        request.last = None;
+        thread::sleep(FOLLOW_PAUSE);
+    }
 }

@@ -1,9 +1,14 @@
 //! What `verify` reports.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
+use qgate_chain::WallTime;
 use qgate_history::{Damage, Flaw};
+
+use crate::error::abridged;
+use crate::log::{Utc, printable};
 
 /// The verdict on every copy of every chain.
 #[derive(Debug, Default)]
@@ -27,10 +32,25 @@ pub struct Verdict {
     pub writes: u64,
     /// Two nodes' signatures cover the records below this index.
     pub signed_len: u64,
+    /// The times of the first and the last signed record. Nothing is proved about other times.
+    pub signed_period: Option<(WallTime, WallTime)>,
+    /// Where an operator accepted that committed records may have been lost.
+    pub losses: Vec<AcceptedLoss>,
     /// The longest run of records whose own heads are missing, though later heads cover them.
     pub heads_gap: Option<Range<u64>>,
     /// The first thing that is wrong with it.
     pub finding: Option<Finding>,
+}
+
+/// A record which says that the chain went on from a copy that may have lacked committed records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcceptedLoss {
+    /// The record's index.
+    pub index: u64,
+    /// When the loss was accepted.
+    pub time: WallTime,
+    /// What the record says about it.
+    pub text: String,
 }
 
 /// Something wrong, and where it begins.
@@ -69,9 +89,31 @@ impl Report {
     }
 }
 
+impl fmt::Display for Report {
+    /// A line for each copy, with the bad ones last, where they are seen, and then a summary.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (good, bad): (Vec<_>, Vec<_>) = self.copies.iter().partition(|c| c.finding.is_none());
+        good.iter().chain(&bad).try_for_each(|copy| writeln!(f, "{copy}"))?;
+        for (place, damage) in &self.damaged_logs {
+            writeln!(f, "{place}: NOT INTACT after the records above: {damage}")?;
+        }
+        match bad.len() + self.damaged_logs.len() {
+            0 => write!(f, "Intact."),
+            findings => write!(f, "NOT INTACT. Findings: {findings}."),
+        }?;
+        write!(f, " Copies checked: {}.", self.copies.len())?;
+        let lossy = self.copies.iter().filter(|copy| !copy.losses.is_empty());
+        let lossy = BTreeSet::from_iter(lossy.map(|copy| &copy.cell));
+        if !lossy.is_empty() {
+            write!(f, " An operator accepted a loss of records in {}.", abridged(lossy))?;
+        }
+        writeln!(f)
+    }
+}
+
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cell, place, records, writes, signed_len, heads_gap, finding } = self;
+        let Self { cell, place, records, writes, signed_len, heads_gap, finding, .. } = self;
         if let Some(finding) = finding {
             return write!(f, "{cell} in {place}: NOT INTACT at {finding}");
         }
@@ -85,9 +127,17 @@ impl fmt::Display for Verdict {
             Some(signed) => write!(f, "signed by two nodes up to record {signed}"),
             None => write!(f, "none signed by two nodes yet"),
         }?;
-        let Some(Range { start, end }) = heads_gap else { return Ok(()) };
-        write!(f, "; the heads for records {start} to {} are missing", end - 1)?;
-        write!(f, ", but later ones cover them")
+        if let Some((from, until)) = self.signed_period {
+            write!(f, "; this proves the time from {} to {}", Utc(from), Utc(until))?;
+        }
+        if let Some(Range { start, end }) = heads_gap {
+            write!(f, "; the heads for records {start} to {} are missing", end - 1)?;
+            write!(f, ", but later ones cover them")?;
+        }
+        self.losses.iter().try_for_each(|AcceptedLoss { index, time, text }| {
+            write!(f, "\n{cell} in {place}: LOSS ACCEPTED at record {index}, {}: ", Utc(*time))?;
+            write!(f, "committed records may be missing before it ({})", printable(text))
+        })
     }
 }
 

@@ -43,8 +43,18 @@ impl Judge<'_> {
             finding = kept_heads::damage(&copy.chain)?.map(Finding::from);
             heads_gap = kept_heads::gap(&copy.chain, signed_len)?;
         }
-        let (cell, place) = (copy.chain.cell().to_owned(), copy.chain.place().to_owned());
-        Ok(Verdict { cell, place, records, writes: whole.writes, signed_len, heads_gap, finding })
+        let signed = if finding.is_none() { records.start..signed_len } else { 0..0 };
+        Ok(Verdict {
+            cell: copy.chain.cell().to_owned(),
+            place: copy.chain.place().to_owned(),
+            records,
+            writes: whole.writes,
+            signed_len,
+            signed_period: copy.chain.period(signed)?,
+            losses: whole.losses.clone(),
+            heads_gap,
+            finding,
+        })
     }
 
     /// How far two nodes vouch for a copy, counting what they signed in copies that agree with it.

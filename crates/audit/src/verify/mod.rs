@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-pub use finding::{Finding, Problem, Report, Verdict};
+pub use finding::{AcceptedLoss, Finding, Problem, Report, Verdict};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{SEGMENT_RECORDS, SignedHead};
 use rayon::prelude::*;
@@ -19,10 +19,11 @@ use rayon::prelude::*;
 use self::stretch::Stretch;
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::export::Export;
 use crate::location::Location;
 use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
-use crate::witness::Testimony;
+use crate::witness::WitnessedHeads;
 
 /// What to check, beyond the places.
 #[derive(Default)]
@@ -32,7 +33,7 @@ pub struct Options {
     /// Accept folders that have released segments, and check only what they still hold.
     pub skip_archived: bool,
     /// What a witness has seen. Read it before the places, or it may be ahead of them.
-    pub witness: Testimony,
+    pub witness: WitnessedHeads,
     /// Check only these cells, unless there are none.
     pub cells: Vec<String>,
 }
@@ -75,11 +76,18 @@ pub fn verify(
 /// Checks an export against the keys that it carries, and returns those too. They prove nothing
 /// until they have been compared with the plant's.
 pub fn verify_export(source: &Source) -> Result<(Report, Signers), Error> {
-    let export =
-        source.export().ok_or_else(|| Error::Refused(format!("{source} is not an export")))?;
+    let signers = export_in(source)?.signers.clone();
+    Ok((check_export(source, signers.clone())?, signers))
+}
+
+pub(crate) fn check_export(source: &Source, signers: Signers) -> Result<Report, Error> {
+    let export = export_in(source)?;
     let copy = Copy { chain: export.chain.clone(), source, reached: &export.heads };
-    let cell = Cell { signers: export.signers.clone(), copies: vec![copy], witnessed: &[] };
-    Ok((check(&[cell], &Progress::default())?, export.signers.clone()))
+    check(&[Cell { signers, copies: vec![copy], witnessed: &[] }], &Progress::default())
+}
+
+fn export_in(source: &Source) -> Result<&Export, Error> {
+    source.export().ok_or_else(|| Error::Refused(format!("{source} is not an export")))
 }
 
 impl Progress {

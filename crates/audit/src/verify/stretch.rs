@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qgate_chain::{Hash, Record};
-use qgate_history::{BLOCK_RECORDS, Flaw, Records, SEGMENT_RECORDS, SignedHead};
+use qgate_chain::{Hash, Record, Topic};
+use qgate_history::{BLOCK_RECORDS, Flaw, Linked, Records, SEGMENT_RECORDS, SignedHead};
 use rayon::prelude::*;
 
-use super::finding::{Finding, Problem};
+use super::finding::{AcceptedLoss, Finding, Problem};
 use super::{Cell, Progress};
 use crate::chain::Chain;
 use crate::error::Error;
@@ -18,6 +18,7 @@ pub(super) struct Stretch {
     /// The index of the first record, what it links to, and the hash of the last.
     ends: Option<(u64, Hash, Hash)>,
     pub(super) writes: u64,
+    pub(super) losses: Vec<AcceptedLoss>,
     /// The first record that is wrong in itself or in its link.
     pub(super) finding: Option<Finding>,
     /// For other copies, by number: the first record at which this one differs.
@@ -46,6 +47,7 @@ impl Stretch {
             (ends, next) => *ends = ends.or(next),
         }
         self.writes += next.writes;
+        self.losses.extend(next.losses);
         self.finding = next.finding;
         if self.contradiction.is_none() {
             self.signed.extend(next.signed);
@@ -66,7 +68,7 @@ pub(super) fn check(
     for copy in &cell.copies {
         let mut heads = copy.chain.heads(first)?;
         heads.extend(witnessed.clone().cloned());
-        heads.retain(|head| cell.signers.keys.contains_key(&head.node));
+        heads.retain(|head| cell.signers.may_sign(head));
         heads.sort_by_key(|head| head.len);
         claims.push(heads);
     }
@@ -139,6 +141,7 @@ fn check_block<'a>(
             part.heads.extend(inside.map(|head| (head, run.head_at(head.len) == Some(head.hash))));
             part.stretch.ends = Some((range.start, run.prev(), run.head()));
             part.stretch.writes = run.writes();
+            part.stretch.losses = losses(run);
             part.stretch.finding = check_beginning(&cell.signers.cell, run);
             progress.advance(range.end - range.start);
         }
@@ -163,6 +166,16 @@ fn read(chain: &Chain, block: u64) -> Result<Option<Arc<Records>>, Error> {
         }
     }
     Ok(Some(run))
+}
+
+fn losses(run: &Records) -> Vec<AcceptedLoss> {
+    let loss = |linked: Linked<'_>| match linked.record() {
+        Record::Note { topic: Topic::LossAccepted, time, text, .. } => {
+            Some(AcceptedLoss { index: linked.index, time, text: text.to_owned() })
+        }
+        _ => None,
+    };
+    run.iter().filter_map(loss).collect()
 }
 
 fn check_beginning(name: &str, run: &Records) -> Option<Finding> {

@@ -36,8 +36,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut code = ExitCode::SUCCESS;
     for cell in archiver.cells() {
         match archiver.archive(cell, release_before) {
-            Ok(Archived { copied, released }) => {
-                println!("{cell}: segments copied: {copied}, released: {released}");
+            Ok(Archived { copied, released, kept }) => {
+                let why = if released == 0 { format!(", because {kept}") } else { String::new() };
+                println!("{cell}: segments copied: {copied}, released: {released}{why}");
             }
             // One damaged chain mustn't let the others fill the disk.
             Err(error @ Error::Damaged { .. }) => {

@@ -1,46 +1,57 @@
 //! `qgate export`
 
-use std::io::{self, BufWriter};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use qgate_audit::log::Window;
+use qgate_audit::search::Searcher;
 use qgate_audit::{Location, Signers, Source, export, verify};
 use qgate_config::{Plant, PublicKeys};
 
-use super::log::unwrap_output;
+use super::log::{remote, unwrap_output};
+use super::verify::exit_code;
 
 /// Print a range of a chain with all that a third party needs to check it offline
 #[derive(clap::Args)]
-#[command(override_usage = "qgate export PLANT DIR --cell NAME [OPTIONS] > FILE\n       \
+#[command(override_usage = "qgate export PLANT [DIR] --cell NAME [OPTIONS] > FILE\n       \
                             qgate export --check FILE")]
 pub(crate) struct Args {
     /// The plant file. Only its public keys are needed
     #[arg(required_unless_present = "check")]
     plant: Option<PathBuf>,
-    /// A node's data folder, or an archive
-    #[arg(value_name = "DIR", required_unless_present = "check")]
+    /// A node's data folder, or an archive. Without one, a node is asked, with the read-only key
+    #[arg(value_name = "DIR")]
     place: Option<Location>,
     /// Where the folder's released segments are
-    #[arg(long, value_name = "PLACE")]
+    #[arg(long, value_name = "PLACE", requires = "place")]
     archive: Option<Location>,
+    /// The cell
+    #[arg(long, value_name = "NAME", required_unless_present = "check")]
+    cell: Option<String>,
     #[command(flatten)]
-    window: Option<Window>,
+    window: Window,
     /// Check an export against the keys that it carries, and print those
     #[arg(long, value_name = "FILE", exclusive = true)]
     check: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { plant: Some(plant), place: Some(place), window: Some(window), archive, .. } = args
-    else {
+    let Args { plant: Some(plant), cell: Some(cell), place, window, archive, .. } = args else {
         return check(&args.check.expect("clap demands it or the others"));
     };
     let plant = Plant::load(&plant)?;
+    let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
+    let Some(place) = place else {
+        let remote = remote(&plant, None)?;
+        let report = export::fetch(&remote, &plant, &remote.named_cell(&cell)?, &window, &mut out)?;
+        eprint!("{report}");
+        return Ok(exit_code(&report));
+    };
     let (keys, source) = (PublicKeys::load(&plant)?, Source::open(&place, archive.as_ref())?);
     source.check_plant(&keys)?;
-    let (chain, signers) = (source.chain(&window.cell)?, Signers::of(&plant, &keys, &window.cell));
-    let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
+    let cell = source.named_cell(&cell)?;
+    let (chain, signers) = (source.chain(&cell)?, Signers::of(&plant, &keys, &cell));
     let written = export::write(&chain, &window, &signers, &mut out).map_err(unwrap_output)?;
     eprintln!("Exported records {} to {}.", written.records.start, written.records.end - 1);
     if written.unsigned > 0 {
@@ -57,5 +68,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn check(file: &Path) -> anyhow::Result<ExitCode> {
     let (report, signers) = verify::verify_export(&Source::open(&file.into(), None)?)?;
     println!("Compare these with the plant's own plant.id and NODE.pub files:\n{signers}");
-    Ok(super::verify::print(&report)?)
+    write!(io::stdout(), "{report}")?;
+    Ok(exit_code(&report))
 }

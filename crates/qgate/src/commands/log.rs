@@ -1,41 +1,75 @@
 //! `qgate log`
 
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
-use anyhow::{Context, bail};
-use qgate_admin::{Client, ClientError};
-use qgate_audit::log::{self, Query};
+use anyhow::ensure;
+use qgate_admin::Client;
+use qgate_audit::log::{self, Labels, Note, Query};
+use qgate_audit::search::{Gap, Local, Remote, Searcher};
+use qgate_audit::tags::Tags;
 use qgate_audit::{Error, Location, Source};
 use qgate_config::Plant;
 
-/// Show who wrote what to a cell's controllers, and whether it got there
+/// Show who wrote what to the controllers, and whether it got there
+///
+/// Exits with 2 if a name is unknown or a cell could not be searched. Whatever else the answer may
+/// lack is noted on standard error.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// A node's data folder, an archive (a folder or s3://BUCKET/PREFIX), or an export
     #[arg(value_name = "DIR", required_unless_present = "plant")]
     place: Option<Location>,
     /// Where the folder's released segments are
-    #[arg(long, value_name = "PLACE", conflicts_with = "plant")]
+    #[arg(long, value_name = "PLACE", requires = "place")]
     archive: Option<Location>,
-    /// In place of DIR, ask a node of this plant over its admin port, with the read-only key
-    #[arg(long, value_name = "FILE", conflicts_with = "place")]
+    /// The plant file, which names stations and tags. Without DIR, its nodes are asked, with the
+    /// read-only key
+    #[arg(long, value_name = "FILE")]
     plant: Option<PathBuf>,
-    /// The node to ask; by default, the first of the cell's that answers
+    /// The one node to ask; by default, each cell is searched on any node with a current copy
     #[arg(long, value_name = "NAME", conflicts_with = "place")]
     node: Option<String>,
+    /// A list of tags in CSV, in place of the plant file's
+    #[arg(long, value_name = "FILE")]
+    tags: Option<PathBuf>,
     #[command(flatten)]
     query: Query,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    match (&args.place, &args.plant) {
-        (Some(place), _) => read(place, args.archive.as_ref(), &args.query)?,
-        (None, Some(plant)) => ask(plant, args.node.as_deref(), &args.query)?,
+    let plant = args.plant.as_ref().map(Plant::load).transpose()?;
+    let tags = args.tags.as_ref().or(plant.as_ref().and_then(|plant| plant.tags.as_ref()));
+    let tags = tags.map(|file| Tags::load(file)).transpose()?.unwrap_or_default();
+    let labels = Labels { plant: plant.as_ref(), tags };
+    let mut searcher: Box<dyn Searcher> = match (&args.place, &plant) {
+        (Some(place), _) => Box::new(Local::new(Source::open(place, args.archive.as_ref())?)),
+        (None, Some(plant)) => Box::new(remote(plant, args.node.as_deref())?),
         (None, None) => unreachable!("clap demands one of them"),
-    }
+    };
+    let mut reaches_archive = false;
+    let mut on_note = |note: &Note, _| {
+        let is_archived = matches!(note.gap, Gap::Archived { .. });
+        let has_cure = is_archived && args.place.is_some();
+        eprintln!("note: {note}{}", if has_cure { "; add --archive to search them" } else { "" });
+        reaches_archive |= is_archived && !has_cure;
+        Ok(())
+    };
+    let out = &mut io::stdout().lock();
+    log::print(&mut *searcher, &args.query, &labels, out, &mut on_note).map_err(unwrap_output)?;
+    ensure!(!reaches_archive, "search the archive for the rest, or start at a later time");
     Ok(ExitCode::SUCCESS)
+}
+
+/// A searcher that asks the plant's nodes, or just `node`.
+pub(super) fn remote(plant: &Plant, node: Option<&str>) -> anyhow::Result<Remote> {
+    let nodes = Arc::new(Client::new(plant)?);
+    Ok(match node {
+        Some(node) => Remote::of_node(plant, nodes, &plant.named_node(node)?.name),
+        None => Remote::new(plant, nodes),
+    })
 }
 
 /// Lets `main` see a failed write for what it is, since a closed pipe needs no message.
@@ -44,48 +78,4 @@ pub(super) fn unwrap_output(error: Error) -> anyhow::Error {
         Error::Output(cause) => anyhow::Error::new(cause).context("can't write the output"),
         other => other.into(),
     }
-}
-
-fn read(place: &Location, archive: Option<&Location>, query: &Query) -> anyhow::Result<()> {
-    let source = Source::open(place, archive)?;
-    let first = source.chain(&query.window.cell)?.range().start;
-    if first > query.window.start.unwrap_or(0) && source.is_node_folder() {
-        eprintln!("note: the records before {first} are archived; add --archive to search them");
-    }
-    log::print(&source, query, log::Options::default(), &mut io::stdout().lock())
-        .map_err(unwrap_output)
-}
-
-fn ask(plant: &Path, node: Option<&str>, query: &Query) -> anyhow::Result<()> {
-    let (plant, name) = (Plant::load(plant)?, &query.window.cell);
-    let nodes = match (node, plant.cell(name)) {
-        (Some(node), _) => vec![node],
-        (None, Some(cell)) => cell.nodes.iter().map(String::as_str).collect(),
-        (None, None) => bail!("the plant file has no cell {name:?}; if it once had, add --node"),
-    };
-    let client = Client::new(&plant)?;
-    let mut failures = Vec::new();
-    for node in nodes {
-        match client.audit(node, "log", &query.to_url_query()) {
-            Ok(answer) => {
-                return relay(answer).with_context(|| format!("{node}'s answer broke off"));
-            }
-            Err(ClientError::Refused(why)) => bail!("{node}: {why}"),
-            Err(error) => failures.push(format!("{node}: {error}")),
-        }
-    }
-    bail!("no node answered\n  {}", failures.join("\n  "))
-}
-
-/// Prints an answer without the blank lines that keep an idle connection alive.
-fn relay(answer: impl Read) -> io::Result<()> {
-    let mut out = io::stdout().lock();
-    for line in BufReader::new(answer).split(b'\n') {
-        let mut line = line?;
-        if !line.is_empty() {
-            line.push(b'\n');
-            out.write_all(&line)?;
-        }
-    }
-    out.flush()
 }

@@ -6,6 +6,7 @@ mod declare_lost;
 mod demo;
 mod doctor;
 mod export;
+mod feed;
 mod fence;
 mod import;
 mod init;
@@ -15,6 +16,7 @@ mod log;
 mod plant;
 mod run;
 mod status;
+mod tags;
 mod trust;
 mod verify;
 mod witness;
@@ -28,6 +30,8 @@ pub(crate) enum Command {
     Run(run::Args),
     Status(status::Args),
     Log(log::Args),
+    Feed(feed::Args),
+    Tags(tags::Args),
     Verify(verify::Args),
     Export(export::Args),
     Witness(witness::Args),
@@ -51,6 +55,8 @@ impl Command {
             Self::Run(args) => run::run(args),
             Self::Status(args) => status::run(args),
             Self::Log(args) => log::run(args),
+            Self::Feed(args) => feed::run(args),
+            Self::Tags(args) => tags::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Export(args) => export::run(args),
             Self::Witness(args) => witness::run(args),

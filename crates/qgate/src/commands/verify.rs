@@ -10,7 +10,7 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use qgate_audit::Location;
 use qgate_audit::verify::{self, Options, Progress, Report};
-use qgate_audit::witness::Testimony;
+use qgate_audit::witness::WitnessedHeads;
 use qgate_config::Plant;
 use qgate_config::keys::Roster;
 
@@ -44,7 +44,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Only the nodes that hold a cell's chain vouch for it, whichever the plant file names.
     let moves = Roster::load(&plant.keys)?.unwrap_or_default().place_cells(&mut plant, None)?;
     moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
-    let witness = witness.as_deref().map(Testimony::read).transpose()?.unwrap_or_default();
+    let witness = witness.as_deref().map(WitnessedHeads::read).transpose()?.unwrap_or_default();
     let options = Options { archive, skip_archived, witness, cells };
     let progress = &Progress::default();
     let report = thread::scope(|scope| {
@@ -52,26 +52,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         scope.spawn(move || show(progress, &ended));
         verify::verify(&plant, &places, &options, progress)
     })?;
-    Ok(print(&report)?)
+    write!(io::stdout(), "{report}")?;
+    Ok(exit_code(&report))
 }
 
-/// Prints the copies, with the bad ones last, where they are seen.
-pub(super) fn print(report: &Report) -> io::Result<ExitCode> {
-    let mut out = io::stdout().lock();
-    let (good, bad): (Vec<_>, Vec<_>) = report.copies.iter().partition(|c| c.finding.is_none());
-    for copy in good.iter().chain(&bad) {
-        writeln!(out, "{copy}")?;
-    }
-    for (place, damage) in &report.damaged_logs {
-        writeln!(out, "{place}: NOT INTACT after the records above: {damage}")?;
-    }
-    if report.is_intact() {
-        writeln!(out, "Intact. Copies checked: {}.", good.len())?;
-        return Ok(ExitCode::SUCCESS);
-    }
-    let (bad, all) = (bad.len() + report.damaged_logs.len(), report.copies.len());
-    writeln!(out, "NOT INTACT. Findings: {bad}. Copies checked: {all}.")?;
-    Ok(ExitCode::FAILURE)
+pub(super) fn exit_code(report: &Report) -> ExitCode {
+    if report.is_intact() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 /// Draws a bar on standard error, if that is a terminal, until `ended` closes.

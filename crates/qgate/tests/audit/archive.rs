@@ -1,19 +1,21 @@
 //! Retention to a folder and to a real S3 server.
 
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use qgate_chain::{Origin, Record, Topic, WallTime};
-use qgate_config::Plant;
 use qgate_history::{Folder, SEGMENT_RECORDS};
 
-use crate::log::oddities;
+use crate::records::{SECOND, oddities};
 use crate::site::{NODES, Site, traffic};
 
 const LOCAL: &str = "a/history/paint/0000000000000000.seg";
 const ARCHIVED: &str = "shelf/paint/0000000000000000.seg";
+const CREDENTIALS: [(&str, &str); 2] =
+    [("AWS_ACCESS_KEY_ID", "auditor"), ("AWS_SECRET_ACCESS_KEY", "for-tests")];
 const ACROSS_THE_CUT: &str = "--cell paint --format jsonl --start 1048000 --before 1049000";
 
 #[test]
@@ -30,14 +32,9 @@ fn a_folder_takes_over_old_segments() {
 #[test]
 fn the_admin_port_never_passes_off_part_of_an_answer_as_all_of_it() {
     let site = sealed();
-    let plant = Plant::load(site.path("plant")).unwrap();
     let serve = |query: &str| {
-        let (query, mut out) = (format!("cell=paint&{query}"), Vec::new());
-        let served = qgate_audit::serve(&site.path("a"), &plant, "log", &query, &mut out);
-        let text = String::from_utf8(out).unwrap();
-        let lines = Vec::from_iter(text.lines().filter(|l| !l.is_empty()).map(str::to_owned));
-        assert!(served.is_ok() || lines.is_empty(), "a refusal must come before any line");
-        served.map(|()| lines)
+        let text = site.serve("log", &format!("cell=paint&{query}"))?;
+        Ok::<_, String>(Vec::from_iter(text.lines().filter(|l| !l.is_empty()).map(str::to_owned)))
     };
     let last = |lines| format!("format=raw&before={}&last={lines}", SEGMENT_RECORDS + 10);
     let across_the_cut = serve(&last(11)).unwrap();
@@ -50,23 +47,23 @@ fn the_admin_port_never_passes_off_part_of_an_answer_as_all_of_it() {
     }
     assert_eq!(serve(&format!("{}&start={SEGMENT_RECORDS}", last(11))).unwrap(), held);
     let marked = serve(&(last(11) + "&partial=true")).unwrap();
-    assert_eq!((&*marked[0], &marked[1..]), (r#"{"archived_before":1048576}"#, held));
+    assert!(marked[0].contains(r#""archived_before":1048576"#) && marked[1..] == *held);
+    assert!(site.serve("export", "cell=paint").unwrap_err().contains("are archived"));
     for query in [
         "",
         "start=7",
         "from=2027-01-01T00:00:00Z",
         "last=1&before=7",
         "from=&last=1&to=2027-01-01T00:00:01Z",
-        "last=1&controller=none&format=csv",
+        "last=1&unit=9&format=csv",
         &last(11),
     ] {
-        assert!(serve(query).unwrap_err().to_string().contains("are archived"), "{query}");
+        assert!(serve(query).unwrap_err().contains("are archived"), "{query}");
     }
 }
 
 #[test]
 fn a_node_with_a_slow_clock_hides_no_archived_record_from_a_search_by_time() {
-    const SECOND: i64 = 1_000_000;
     let (mut bodies, cut) = (traffic(600_000), SEGMENT_RECORDS as usize);
     let time_of = |body: &Vec<u8>| Record::decode(body).unwrap().time();
     let at_the_cut = bodies[cut..].iter().find_map(time_of).unwrap().0;
@@ -77,13 +74,12 @@ fn a_node_with_a_slow_clock_hides_no_archived_record_from_a_search_by_time() {
     let site = Site::honest(&["a"], &bodies);
     Folder(site.path("a/history/paint")).release(SEGMENT_RECORDS).unwrap();
 
-    let plant = Plant::load(site.path("plant")).unwrap();
     let serve_from = |time| {
         let from = jiff::Timestamp::from_microsecond(time).unwrap();
         let query = format!("cell=paint&from={from}&before={}", cut + 4000);
-        qgate_audit::serve(&site.path("a"), &plant, "log", &query, &mut Vec::new())
+        site.serve("log", &query)
     };
-    assert!(serve_from(at_the_cut - SECOND).unwrap_err().to_string().contains("are archived"));
+    assert!(serve_from(at_the_cut - SECOND).unwrap_err().contains("are archived"));
     serve_from(at_the_cut + SECOND).unwrap();
 }
 
@@ -133,7 +129,8 @@ fn an_archive_never_ends_where_its_node_missed_the_signatures() {
     site.fill("a", &bodies, &heads);
     fs::create_dir(site.path("shelf")).unwrap();
     site.qgate("verify plant a").expect(0, "Intact");
-    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "copied: 0, released: 0");
+    site.qgate("archive plant a --to shelf --keep-days 0")
+        .expect(0, "copied: 0, released: 0, because this copy lacks two nodes' signatures");
 }
 
 #[test]
@@ -142,39 +139,93 @@ fn python_checks_an_archive() {
     let site = sealed();
     fs::create_dir(site.path("shelf")).unwrap();
     site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
-    site.python("shelf/paint --keys keys").expect(0, "Intact up to record 1048575");
+    site.python("shelf/paint --keys keys")
+        .expect(0, "Intact up to record 1048575")
+        .expect(0, "LOSS ACCEPTED at record 114");
     site.flip(ARCHIVED, 50_000);
     site.python("shelf/paint --keys keys").expect(1, "NOT INTACT");
 }
 
 #[test]
 #[ignore = "needs SeaweedFS"]
-fn a_bucket_takes_over_old_segments() {
+fn a_bucket_with_object_lock_takes_over_old_segments() {
     let mut site = sealed();
     site.qgate("archive plant a --to s3://audit").expect(2, "set AWS_ACCESS_KEY_ID");
-    let _server = Seaweed::start(&mut site);
-    site.qgate("archive plant a --to s3://absent --keep-days 0").expect(2, "the bucket exists");
+    let server = Seaweed::start(&mut site);
+    let absent = site.qgate("archive plant a --to s3://absent --keep-days 0");
+    absent.expect(2, "(NoSuchBucket: ").expect(2, "the bucket exists");
     site.environment.push(("AWS_SECRET_ACCESS_KEY", "wrong".into()));
     site.qgate("archive plant a --to s3://audit --keep-days 0").expect(2, "check the AWS_*");
     site.environment.pop();
+
+    // Another node got there first with its heads, and this one must leave them alone.
+    let heads = "plant%2B1/hall/paint/0000000000000000.heads";
+    let upload =
+        format!("-XPUT --data-binary @{}", site.path(&LOCAL.replace("seg", "heads")).display());
+    server.curl(&upload, &format!("audit/{heads}")).unwrap();
     takes_over(&site, "s3://audit/plant+1/hall");
+    let versions = server.curl("-XGET", "audit?versions=").unwrap();
+    assert_eq!(versions.matches("<Version>").count(), 2, "{versions}");
+    let segment = format!("audit/{}", heads.replace("heads", "seg"));
+    let retention = server.curl("-XGET", &format!("{segment}?retention=")).unwrap();
+    assert!(retention.contains("COMPLIANCE"), "{retention}");
+}
+
+/// SeaweedFS can't be made to time out, and takes an object without a checksum.
+#[test]
+fn an_upload_has_a_checksum_and_is_tried_again_after_a_timeout() {
+    let (mut site, listener) = (sealed(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    site.environment.extend(CREDENTIALS.map(|(name, value)| (name, value.to_owned())));
+    site.environment.push(("AWS_ENDPOINT_URL", endpoint));
+    let refusal =
+        |code| format!("<Error><Code>{code}</Code><Message>so it is</Message><Id>1</Id></Error>");
+    let empty = r#"<ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/"/>"#.to_owned();
+    let answers = [
+        (200, empty.clone()),
+        (200, empty),
+        (400, refusal("RequestTimeout")),
+        (400, refusal("Full")),
+    ];
+    let server = thread::spawn(move || {
+        answers.map(|(status, body)| {
+            let mut stream = BufReader::new(listener.accept().unwrap().0);
+            let lines = stream.by_ref().lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let length = head.iter().find_map(|line| line.strip_prefix("content-length: "));
+            stream.read_exact(&mut vec![0; length.map_or(0, |n| n.parse().unwrap())]).unwrap();
+            let fields = format!("connection: close\r\ncontent-length: {}", body.len());
+            write!(stream.get_mut(), "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n{body}").unwrap();
+            head.join("\n")
+        })
+    });
+    site.qgate("archive plant a --to s3://audit").expect(2, "400 Bad Request (Full: so it is)");
+    let [.., first, second] = server.join().unwrap();
+    assert!(
+        first == second && first.contains("content-md5: ") && first.contains("if-none-match: *")
+    );
 }
 
 /// A site whose node `a` has one sealed segment.
 fn sealed() -> Site {
     let mut bodies = traffic(600_000);
-    bodies.splice(100..106, oddities(100));
+    let oddities = oddities(100);
+    bodies.splice(100..100 + oddities.len(), oddities);
     Site::honest(&["a"], &bodies)
 }
 
 fn takes_over(site: &Site, archive: &str) {
     let run = |words: &str| site.qgate(&words.replace("ARCHIVE", archive));
     let before = run(&format!("log a {ACROSS_THE_CUT}")).json();
-    run("archive plant a --to ARCHIVE").expect(0, "copied: 1, released: 0");
-    run("archive plant a --to ARCHIVE --keep-days 60000").expect(0, "copied: 0, released: 0");
+    run("archive plant a --to ARCHIVE")
+        .expect(0, "copied: 1, released: 0, because nothing is released without");
+    run("archive plant a --to ARCHIVE --keep-days 60000")
+        .expect(0, "copied: 0, released: 0")
+        .expect(0, "too recent");
     assert!(site.path(LOCAL).exists());
     run("archive plant a --to ARCHIVE --keep-days 0").expect(0, "copied: 0, released: 1");
     assert!(!site.path(LOCAL).exists());
+    run("archive plant a --to ARCHIVE --keep-days 0").expect(0, "because only full segments");
 
     run("verify plant a").expect(2, "add --archive");
     run("verify plant a --skip-archived").expect(0, "intact, records 1048576 to");
@@ -185,8 +236,11 @@ fn takes_over(site: &Site, archive: &str) {
     assert_eq!(run(&format!("log ARCHIVE {ACROSS_THE_CUT}")).json()[0], before[0]);
 }
 
-/// A server on loopback with the bucket `audit`.
-struct Seaweed(Child);
+/// A server on loopback with the bucket `audit`, which locks each object for a day.
+struct Seaweed {
+    process: Child,
+    endpoint: String,
+}
 
 impl Seaweed {
     fn start(site: &mut Site) -> Self {
@@ -194,8 +248,6 @@ impl Seaweed {
         let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
         let flags = ["s3", "master", "volume", "filer"]
             .map(|s| [format!("{s}.port"), format!("{s}.port.grpc")]);
-        let credentials =
-            [("AWS_ACCESS_KEY_ID", "auditor"), ("AWS_SECRET_ACCESS_KEY", "for-tests")];
         let dir = site.path("seaweed");
         fs::create_dir(&dir).unwrap();
         let mut command = Command::new("weed");
@@ -214,30 +266,38 @@ impl Seaweed {
                     .zip(ports)
                     .map(|(flag, port)| format!("-{flag}={port}")),
             );
-        let child = command.envs(credentials).current_dir(dir).stderr(Stdio::null()).spawn();
-        let server = Self(child.unwrap());
+        let child = command.envs(CREDENTIALS).current_dir(dir).stderr(Stdio::null()).spawn();
+        let server =
+            Self { process: child.unwrap(), endpoint: format!("http://127.0.0.1:{}", ports[0]) };
 
-        let endpoint = format!("http://127.0.0.1:{}", ports[0]);
-        let make_bucket = || {
-            let mut curl = Command::new("curl");
-            curl.args(["-sf", "--noproxy", "*", "-XPUT", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
-            curl.args(["-u", "auditor:for-tests", &format!("{endpoint}/audit")]);
-            curl.status().unwrap().success()
-        };
         let started = Instant::now();
-        while !make_bucket() {
+        while server.curl("-XPUT -Hx-amz-bucket-object-lock-enabled:true", "audit").is_none() {
             assert!(started.elapsed() < Duration::from_secs(90), "the server didn't start");
             thread::sleep(Duration::from_millis(200));
         }
-        site.environment.extend(credentials.map(|(name, value)| (name, value.to_owned())));
-        site.environment.push(("AWS_ENDPOINT_URL", endpoint));
+        let lock = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+                    <DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention>\
+                    </Rule></ObjectLockConfiguration>";
+        server.curl(&format!("-XPUT -d {lock}"), "audit?object-lock=").unwrap();
+        site.environment.extend(CREDENTIALS.map(|(name, value)| (name, value.to_owned())));
+        site.environment.push(("AWS_ENDPOINT_URL", server.endpoint.clone()));
         server
+    }
+
+    /// The answer to a signed request, if it succeeds.
+    fn curl(&self, options: &str, path: &str) -> Option<String> {
+        let mut curl = Command::new("curl");
+        curl.args(["-sf", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
+        curl.args(["-u", "auditor:for-tests", "-Hx-amz-content-sha256:UNSIGNED-PAYLOAD"]);
+        curl.arg("-Hcontent-type:application/octet-stream").args(options.split(' '));
+        let output = curl.arg(format!("{}/{path}", self.endpoint)).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
     }
 }
 
 impl Drop for Seaweed {
     fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
     }
 }

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use qgate_audit::Source;
-use qgate_audit::log::{self, Query};
-use qgate_chain::{
-    Answer, Hash, Origin, Outcome, Outcomes, Record, Topic, WallTime, Write, WriteVersion,
-};
-use qgate_history::synthetic::START;
+use qgate_audit::log::{self, Labels, Query};
+use qgate_audit::search::Local;
+use qgate_chain::{Answer, Hash, Outcome, Record};
 use serde_json::{Value, json};
 
-use crate::site::{Bodies, Site, traffic};
+use crate::records::{note, outcome, write};
+use crate::site::{Site, traffic};
 
 #[test]
 fn every_write_has_its_last_outcome_however_late_it_came() {
@@ -71,6 +70,9 @@ fn filters_choose_what_a_scan_of_all_lines_would() {
     check("--outcome dropped", &|line| line["outcome"] == "dropped");
     check("--station 10.1.7.21:50004", &|line| line["station"] == "10.1.7.21:50004");
     check("--station 10.1.7.21", &|l| l["station"].as_str().unwrap().starts_with("10.1.7.21:"));
+    check("--station 10.1.7.20/31", &|l| {
+        ("10.1.7.20".."10.1.7.22").contains(&l["station"].as_str().unwrap())
+    });
     check("--controller oven --register 40", &|line| {
         let start = line["address"].as_u64().unwrap() as usize;
         let end = start + line["values"].as_array().unwrap().len();
@@ -95,7 +97,7 @@ fn the_table_says_who_set_what_and_whether_it_got_there() {
             .map(|row| row.split_whitespace().collect::<Vec<_>>().join(" "))
             .collect()
     };
-    let first = "2027-01-01T00:00:00.000007Z 2 10.0.0.7:50122 oven forwarded: exception 2";
+    let first = "2027-01-01T00:00:00.000007Z 2 10.0.0.7:50122 oven 1 forwarded: exception 2";
     assert_eq!(
         rows(" --register 40"),
         [format!("{first} holding 40 = 180 (part of holding 39-40)")]
@@ -122,7 +124,7 @@ fn damage_and_mistakes_get_a_message() {
     let site = Site::honest(&["a"], &traffic(9_000));
     site.qgate("log a --cell ../a").expect(2, "it has: paint");
     site.qgate("log a --cell paint --from noon").expect(2, "write a time as");
-    site.qgate("log a --cell paint --from 03:00 --to 02:00").expect(2, "later than --to");
+    site.qgate("log a --cell paint --from 03:00 --to 02:00").expect(2, "ends before it starts");
     site.qgate("log a --cell paint --register 9-1").expect(2, "write an address");
     site.qgate("log a --cell paint --format raw --outcome dropped").expect(2, "don't go with");
     site.flip("a/history/paint/0000000000000000.seg", 200_000);
@@ -130,48 +132,9 @@ fn damage_and_mistakes_get_a_message() {
     assert_eq!(output.out.lines().count(), 2 * 4096);
 }
 
-const ORIGIN: Origin = Origin { incarnation: 1, sequence: 1 };
-
-fn write(controller: &str, after_us: i64, pdu: &[u8]) -> Vec<u8> {
-    let write = Write {
-        origin: ORIGIN,
-        time: WallTime(START.0 + after_us),
-        version: WriteVersion::V1 { retry_of: None, ids_advance: true },
-        station: "10.0.0.7:50122".parse().unwrap(),
-        controller,
-        unit: 1,
-        transaction: 7,
-        pdu,
-    };
-    Record::Write(write).to_body()
-}
-
-fn outcome(index: u64, outcome: Outcome<&[u8]>) -> Vec<u8> {
-    let mut list = Vec::new();
-    outcome.encode(index, &mut list);
-    Record::Outcomes(Outcomes::parse(&list).unwrap()).to_body()
-}
-
-fn note(text: &str) -> Vec<u8> {
-    Record::Note { origin: ORIGIN, time: START, topic: Topic::Operator, node: "a", text }.to_body()
-}
-
-/// Records of the rarer shapes, for the verifier in Python.
-pub(crate) fn oddities(first: u64) -> Bodies {
-    let forwarded = |answer| Outcome::Forwarded { waited_us: 70_000, answer };
-    vec![
-        write("oven", -5, &[100]),
-        write("oven", 5, &[101]),
-        note("déjà vu"),
-        outcome(first, forwarded(Answer::Pdu(&[0xe4, 1][..]))),
-        outcome(first + 1, Outcome::InDoubt),
-        outcome(first + 1, forwarded(Answer::Unknown)),
-    ]
-}
-
 /// Over the admin port, those flushes keep the caller waiting and notice when it has left.
 #[test]
-fn a_search_without_matches_flushes_after_every_block() {
+fn a_search_without_matches_flushes_as_it_goes() {
     struct Flushes(u64);
     impl std::io::Write for Flushes {
         fn write(&mut self, _: &[u8]) -> std::io::Result<usize> {
@@ -184,13 +147,15 @@ fn a_search_without_matches_flushes_after_every_block() {
     }
     let bodies = traffic(20_000);
     let site = Site::honest(&["a"], &bodies);
-    let source = Source::open(&site.path("a").as_path().into(), None).unwrap();
-    for query in ["cell=paint&controller=none", "cell=paint&controller=none&last=1"] {
+    let mut searcher = Local::new(Source::open(&site.path("a").as_path().into(), None).unwrap());
+    let blocks = bodies.len() as u64 / qgate_history::BLOCK_RECORDS;
+    // A search for the newest lines goes back in steps that double, up to a bound.
+    for (query, flushes) in [("unit=9", blocks), ("unit=9&last=1", blocks.ilog2().into())] {
         let mut out = Flushes(0);
         let query = Query::from_url_query(query).unwrap();
-        log::print(&source, &query, Default::default(), &mut out).unwrap();
-        let blocks = bodies.len() as u64 / qgate_history::BLOCK_RECORDS;
-        assert!(out.0 >= blocks);
-        assert!(out.0 < 2 * blocks, "the chain was read twice");
+        log::print(&mut searcher, &query, &Labels::default(), &mut out, &mut |_, _| Ok(()))
+            .unwrap();
+        assert!(out.0 >= flushes);
+        assert!(out.0 < flushes + blocks, "the chain was read twice");
     }
 }

@@ -63,6 +63,20 @@ impl Site {
         self.root.path().join(name)
     }
 
+    pub(crate) fn extend_plant(&self, text: &str) {
+        fs::write(self.path("plant"), fs::read_to_string(self.path("plant")).unwrap() + text)
+            .unwrap();
+    }
+
+    /// What the admin port of node `a` would answer.
+    pub(crate) fn serve(&self, route: &str, query: &str) -> Result<String, String> {
+        let mut out = Vec::new();
+        let served = qgate_audit::serve(&self.path("a"), &self.plant, route, query, &mut out);
+        let text = String::from_utf8(out).unwrap();
+        assert!(served.is_ok() || text.trim().is_empty(), "a refusal must come before any line");
+        served.map(|()| text).map_err(|error| error.to_string())
+    }
+
     /// The heads that `nodes` would sign as `bodies` are committed.
     pub(crate) fn sign(&self, nodes: &[&str], bodies: &[Vec<u8>]) -> Vec<SignedHead> {
         let id = PlantId::load(&self.plant).unwrap();

@@ -142,13 +142,13 @@ fn a_flipped_bit_is_located_to_its_block_or_better() {
 fn damaged_or_missing_heads_are_reported_though_later_ones_cover_their_records() {
     const HEADS: &str = "a/history/paint/0000000000000000.heads";
     let site = Site::honest(&["a"], &traffic(WRITES));
-    site.qgate("verify plant a").expect(0, "all signed by two nodes\n");
+    site.qgate("verify plant a").expect(0, "all signed by two nodes").expect(0, "Z\nIntact");
     site.flip(HEADS, 500);
     site.qgate("verify plant a").expect(1, "the heads file is corrupt");
     let (mut history, _) = History::open(&site.path("a/history/paint")).unwrap();
     assert!(history.mend_heads(0).unwrap().is_some());
     assert!(site.path("a/history/paint/damaged/0000000000000000.heads.1").exists());
-    site.qgate("verify plant a").expect(0, "all signed by two nodes\n");
+    site.qgate("verify plant a").expect(0, "all signed by two nodes").expect(0, "Z\nIntact");
 
     let file = fs::read(site.path(HEADS)).unwrap();
     fs::write(site.path(HEADS), &file[..file.len() / 2]).unwrap();

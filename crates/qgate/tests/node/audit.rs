@@ -1,9 +1,10 @@
 //! The auditor's commands beside running nodes.
 
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::{fs, thread};
 
 use serde_json::Value;
 
@@ -68,6 +69,71 @@ fn the_admin_port_searches_and_follows() {
 }
 
 #[test]
+fn the_whole_plant_is_searched_and_exported_with_the_read_key_alone() {
+    let mut rig = Rig::start();
+    for value in 0..10 {
+        rig.station(usize::from(value) % 3, 0).set(value);
+    }
+    let secrets = fs::read_dir(&rig.plant.keys).unwrap().map(|entry| entry.unwrap().path());
+    let is_secret =
+        |path: &PathBuf| path.ends_with("admin.token") || path.extension() == Some("key".as_ref());
+    assert_eq!(secrets.filter(is_secret).map(|path| fs::remove_file(path).unwrap()).count(), 4);
+    let values = |text: &str| -> Vec<u64> {
+        let lines = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        lines.filter_map(|line| line["values"][0].as_u64()).collect()
+    };
+    let search = "log --plant PLANT --station 127.0.0.0/8 --outcome forwarded --format jsonl";
+    until(&rig, search, |text| values(text) == Vec::from_iter(0..10));
+    until(&rig, "export PLANT --cell CELL", |text| text.contains("this proves the time from"));
+    assert_eq!(run(&rig, "log --plant PLANT --controller ovn").0, 2);
+
+    rig.cluster.nodes[0].kill();
+    until(&rig, &format!("{search} --last 3"), |text| values(text) == [7, 8, 9]);
+    rig.cluster.nodes[1].kill();
+    until(&rig, search, |text| text.contains("not part of a quorum"));
+    rig.cluster.nodes[2].kill();
+    let (code, text) = run(&rig, search);
+    assert!(code == 2 && text.contains("no node answered for"), "{text}");
+}
+
+#[test]
+fn a_feed_outlasts_the_loss_of_each_node_and_its_own_death() {
+    let mut rig = Rig::start();
+    let out = rig.plant_file().with_file_name("feed.jsonl");
+    let words = format!("feed PLANT --state FILE --to {}", out.display());
+    let lines = |text: &str| -> Vec<Value> {
+        text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    };
+    let fed = || lines(&fs::read_to_string(&out).unwrap_or_default());
+    let await_value = |value: u16| {
+        let is_fed = || fed().iter().any(|line| line["values"][0] == value);
+        eventually(|| if is_fed() { Ok(()) } else { Err(format!("{value} isn't in the feed")) });
+    };
+    for (node, value) in (0..3).zip((0..).step_by(100)) {
+        let feed = Running(command(&rig, &words).spawn().unwrap());
+        let mut station = rig.station((node + 1) % 3, 0);
+        station.set(value);
+        await_value(value);
+        rig.cluster.nodes[node].kill();
+        (value + 1..=value + 50).for_each(|value| station.set(value));
+        await_value(value + 1);
+        drop(feed);
+        rig.cluster.nodes[node].start().unwrap();
+        rig.cluster.wait_until_ready().unwrap();
+    }
+    until(&rig, &format!("{words} --once"), |_| fed().iter().any(|line| line["values"][0] == 250));
+    let mut seen = Vec::new();
+    for line in fed().into_iter().filter(|line| line["kind"] == "write") {
+        match seen.contains(&line["hash"]) {
+            true => assert_eq!(line["repeat"], true, "{line}"),
+            false => seen.push(line["hash"].clone()),
+        }
+    }
+    let hashes = |text: &str| Vec::from_iter(lines(text).iter().map(|line| line["hash"].clone()));
+    until(&rig, "log DIR0 --cell CELL --format jsonl", |text| hashes(text) == seen);
+}
+
+#[test]
 fn a_witness_forgives_one_lost_disk_but_not_three() {
     let mut rig = Rig::start();
     let mut station = rig.station(0, 0);
@@ -92,6 +158,16 @@ fn a_witness_forgives_one_lost_disk_but_not_three() {
     (0..100).for_each(|value| station.set(value));
     until(&rig, witness, |text| text.contains("has forked"));
     alarm(&rig, &format!("{verify} --witness FILE"), "the chain was rewritten");
+}
+
+/// A command that is killed when this is dropped.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
 }
 
 fn wipe(rig: &mut Rig, nodes: std::ops::Range<usize>) {

@@ -1,0 +1,96 @@
+// The form of the Audit page. The search lives in the address, so it can be bookmarked and shared.
+
+import { h } from "./dom.js";
+
+/** @import { Names } from "./api.js" */
+
+const OUTCOMES = { "": "any", forwarded: "forwarded", dropped: "dropped", in_doubt: "in doubt", pending: "pending" };
+const KINDS = { "": "all writes", changes: "changes only", events: "events" };
+
+/**
+ * It is shown at once, and gets its suggestions when they come.
+ * @param {URLSearchParams} search
+ * @param {Promise<?Names>} names
+ */
+export function searchForm(search, names) {
+  /** @type {(label: string, name: string, more: import("./dom.js").Attributes) => HTMLElement} */
+  const input = (label, name, more) =>
+    h("label", {}, label, h("input", { name, value: search.get(name) ?? "", ...more }));
+  /** @type {(label: string, name: string, choices: Record<string, string>) => HTMLElement} */
+  const select = (label, name, choices) => {
+    const options = Object.entries(choices).map(([value, text]) =>
+      h("option", { value, selected: value === search.get(name) }, text),
+    );
+    return h("label", {}, label, h("select", { name }, options));
+  };
+  /** @type {(label: string, name: string) => HTMLElement} */
+  const time = (label, name) => {
+    const value = utc(search.get(name) ?? "")?.slice(0, 19) ?? "";
+    return input(label, name, { type: "datetime-local", step: 1, value });
+  };
+  const tag = input("Tag", "tag", { placeholder: "any" });
+  tag.hidden = !search.has("tag");
+  const form = h(
+    "form",
+    { class: "search" },
+    input("Cell", "cell", { placeholder: "all", list: "cells" }),
+    input("Controller", "controller", { placeholder: "any", list: "controllers" }),
+    input("Unit", "unit", { placeholder: "any", inputmode: "numeric" }),
+    input("Register", "register", { placeholder: "40, or 40-49" }),
+    input("Coil", "coil", { placeholder: "counted from 0" }),
+    tag,
+    input("Station", "station", { placeholder: "name or subnet", list: "stations" }),
+    select("Outcome", "outcome", OUTCOMES),
+    select("Show", "show", KINDS),
+    time("From (UTC)", "from"),
+    time("To (UTC)", "to"),
+    h("button", {}, "Search"),
+  );
+  names.then((found) => {
+    if (!found) return;
+    if (found.has_tags) tag.hidden = false;
+    for (const id of /** @type {const} */ (["cells", "controllers", "stations"])) {
+      const options = found[id].map((value) => h("option", { value }));
+      form.append(h("datalist", { id }, options));
+    }
+  });
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
+    const hash = `#/audit?${new URLSearchParams(fields.filter(([, value]) => value))}`;
+    if (location.hash === hash) dispatchEvent(new HashChangeEvent("hashchange"));
+    else location.hash = hash;
+  });
+  return form;
+}
+
+/**
+ * What to ask the node for every match of `search`, whichever page of them is shown.
+ * @param {URLSearchParams} search
+ */
+export function toQuery(search) {
+  const query = new URLSearchParams(search);
+  for (const name of ["show", "before", "rows"]) query.delete(name);
+  const show = search.get("show");
+  if (show) query.set(show, "true");
+  for (const name of ["from", "to"]) {
+    const text = search.get(name);
+    if (!text) continue;
+    const time = utc(text);
+    if (!time) throw new Error(`"${text}" is not a time such as 2027-01-05T02:00:00Z.`);
+    query.set(name, time);
+  }
+  return query;
+}
+
+/**
+ * A time from the form or a link in RFC 3339, or null if it isn't one. Without a zone it is UTC.
+ * @param {string} text
+ */
+function utc(text) {
+  // In a link, the plus sign of an offset reads as a space.
+  const parts = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d(?::[\d.]+)?)(Z|[-+ ]\d\d:\d\d)?)?$/i.exec(text);
+  if (!parts) return null;
+  const [, date, time = "00:00", zone = "Z"] = parts;
+  return new Date(`${date}T${time}${zone.replace(" ", "+")}`).toJSON();
+}

@@ -1,0 +1,136 @@
+// The tables of the Audit page.
+
+import { badge, h, table } from "./dom.js";
+import { millis, whole } from "./format.js";
+
+/**
+ * @typedef {{ cell: string, index: number, time: ?string, hash: string, signed?: boolean }} Entry
+ * @typedef {{ name: string, address: number, count: number, text: string }} Tag
+ * @typedef {Entry & { station: string, station_name?: string, controller: string, unit: number,
+ *   function: number, pdu: string, outcome: string, retry_of: ?number, table: ?string,
+ *   address: ?number, values: number[], old_values?: (number | null)[], tags?: Tag[],
+ *   and_mask?: number, or_mask?: number, reason?: string, waited_us?: number, answer?: string,
+ *   exception?: number, late_us?: number, overtaken?: boolean, early_ms?: number }} Write
+ * @typedef {Entry & { event: string, node: ?string, details: string }} CellEvent
+ */
+
+const VALUES_SHOWN = 8;
+
+/**
+ * @param {Write[]} writes
+ * @param {URLSearchParams} search
+ */
+export function writeTable(writes, search) {
+  const rows = writes.map((write) => [
+    ...place(write),
+    write.station_name ? [write.station_name, h("small", {}, write.station)] : write.station,
+    [write.controller, h("small", {}, `unit ${write.unit}`)],
+    h("div", { class: "values" }, command(write, search)),
+    outcome(write),
+    proof(write),
+  ]);
+  return table(["Time (UTC)", "Cell", "Station", "Controller", "Command", "Outcome", "Chain"], rows);
+}
+
+/** @param {CellEvent[]} events */
+export function eventTable(events) {
+  const rows = events.map((event) => [
+    ...place(event),
+    event.event.replace("_", " "),
+    event.node,
+    h("div", { class: "values" }, event.details),
+    proof(event),
+  ]);
+  return table(["Time (UTC)", "Cell", "Event", "Node", "Details", "Chain"], rows);
+}
+
+/** @param {Entry} entry */
+function place({ time, cell, index }) {
+  return [
+    time?.replace("T", " ").slice(0, 23) ?? "",
+    [h("a", { href: `#/cell/${cell}` }, cell), h("small", {}, `record ${whole(index)}`)],
+  ];
+}
+
+/** @param {Entry} entry */
+function proof({ signed, hash }) {
+  return [
+    signed ? badge("ok", "signed") : badge("plain", "not signed yet"),
+    h("small", {}, h("code", { title: hash }, hash.slice(0, 8))),
+  ];
+}
+
+/**
+ * Only a write that its controller confirmed in time is green.
+ * @param {Write} write
+ */
+function verdict({ outcome, answer, exception, late_us }) {
+  if (late_us !== undefined) return badge("critical", "forwarded late");
+  if (outcome === "in_doubt") return badge("critical", "in doubt");
+  if (outcome === "dropped") return badge("warning", "dropped");
+  if (outcome === "pending") return badge("plain", "pending");
+  if (exception !== undefined) return badge("warning", "rejected");
+  return answer === undefined ? badge("warning", "no answer") : badge("ok", "forwarded");
+}
+
+/** @param {Write} write */
+function outcome(write) {
+  const { exception, late_us, waited_us, retry_of, early_ms } = write;
+  const details = [
+    write.reason?.replace("_", " "),
+    exception !== undefined && `exception ${exception}`,
+    waited_us !== undefined && `sent after ${millis(waited_us)}`,
+    late_us !== undefined && `acknowledged ${millis(late_us)} past its deadline`,
+    write.overtaken && "perhaps after a later write",
+    retry_of !== null && `retry of ${whole(retry_of)}`,
+    early_ms !== undefined && `arrived up to ${whole(early_ms)} ms earlier`,
+  ];
+  return [verdict(write), h("small", {}, details.filter(Boolean).join(", "))];
+}
+
+/**
+ * What a write does. The values that were searched for, that changed or that have a tag come first.
+ * @param {Write} write
+ * @param {URLSearchParams} search
+ */
+function command(write, search) {
+  const { table, address, values, and_mask, or_mask } = write;
+  if (address === null) return [`function ${write.function}, PDU ${write.pdu}`];
+  if (and_mask !== undefined && or_mask !== undefined) {
+    return [`${table} ${address} masked with AND ${hex(and_mask)}, OR ${hex(or_mask)}`];
+  }
+  const span = values.length > 1 ? `${address}–${address + values.length - 1}` : address;
+  const picked = pick(write, address, search);
+  if (picked.length === 1 && values.length === 1 && !write.tags) return [h("mark", {}, picked[0])];
+  const start = `${table} ${span} = ${values.slice(0, VALUES_SHOWN).join(" ")}`;
+  const rest = values.slice(VALUES_SHOWN).join(" ");
+  const all = rest ? h("details", {}, h("summary", {}, `${start} …`), rest) : start;
+  return picked.length ? [h("mark", {}, picked.join(", ")), h("small", {}, all)] : [all];
+}
+
+/**
+ * @param {Write} write
+ * @param {number} address
+ * @param {URLSearchParams} search
+ */
+function pick({ table, values, old_values, tags = [] }, address, search) {
+  const asked = (search.get("register") || search.get("coil"))?.split("-").map(Number);
+  const askedTag = search.get("tag")?.toLowerCase();
+  const texts = values.flatMap((value, i) => {
+    const at = address + i;
+    const tag = tags.find((tag) => tag.address <= at && at < tag.address + tag.count);
+    const isAsked = askedTag
+      ? tag?.name.toLowerCase() === askedTag
+      : !asked || (asked[0] <= at && at <= asked[asked.length - 1]);
+    if (!isAsked || old_values?.[i] === value) return [];
+    if (tag) return [tag.text];
+    if (old_values) return [`${table} ${at} = ${old_values[i] ?? "?"} → ${value}`];
+    return asked ? [`${table} ${at} = ${value}`] : [];
+  });
+  return [...new Set(texts)];
+}
+
+/** @param {number} word */
+function hex(word) {
+  return `0x${word.toString(16).padStart(4, "0")}`;
+}

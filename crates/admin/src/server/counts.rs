@@ -1,0 +1,85 @@
+//! The console's counts of writes. They are read from the chains, since a node's own counters
+//! start afresh when it does and stand still while it is paused.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+use qgate_audit::search::{Bounds, Item, Kinds, Request, Searcher, Tallies};
+use qgate_chain::WallTime;
+
+/// A node knows of a write's outcome within this time, so newer samples are left for later.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+/// Counting waits this many times as long as it took, which bounds what it costs the nodes.
+const REST_FACTOR: u32 = 4;
+const REST_MIN: Duration = Duration::from_secs(1);
+/// Older counts aren't shown.
+const AGE_MAX: Duration = Duration::from_secs(20);
+
+/// What some cells' chains say about a stretch of time.
+pub(super) struct Counts {
+    pub(super) samples: Range<i64>,
+    /// The cells that could be read.
+    pub(super) cells: BTreeMap<String, Tallies>,
+}
+
+/// The newest counts for each page, which all open consoles share. The plant's page has no cell.
+#[derive(Default)]
+pub(super) struct Counter(Mutex<HashMap<Option<String>, Kept>>);
+
+#[derive(Default)]
+struct Kept {
+    newest: Option<(Instant, Arc<Counts>)>,
+    /// When to count again.
+    due: Option<Instant>,
+    is_counting: bool,
+}
+
+impl Counter {
+    /// The page's recent counts, and whether the caller should now [`count`](Self::count) again.
+    pub(super) fn recent(&self, cell: Option<&str>) -> (Option<Arc<Counts>>, bool) {
+        let mut pages = self.0.lock().expect("no holder panics");
+        for kept in pages.values_mut() {
+            kept.newest.take_if(|(made, _)| made.elapsed() > AGE_MAX);
+        }
+        let kept = pages.entry(cell.map(str::to_owned)).or_default();
+        let is_due = !kept.is_counting && kept.due.is_none_or(|due| due <= Instant::now());
+        kept.is_counting |= is_due;
+        (kept.newest.as_ref().map(|(_, counts)| counts.clone()), is_due)
+    }
+
+    /// Reads the last `samples` of a cell with their waits, or those of every cell without.
+    pub(super) fn count(&self, searcher: &mut dyn Searcher, cell: Option<String>, samples: i64) {
+        let began = Instant::now();
+        let settled = (SystemTime::now() - SETTLING_TIME).duration_since(SystemTime::UNIX_EPOCH);
+        let end = Tallies::sample_of(WallTime(settled.unwrap_or_default().as_micros() as i64));
+        let cells = cell.clone().map_or_else(|| searcher.cells(), |cell| vec![cell]);
+        let start_of = |sample| WallTime(sample * Tallies::SAMPLE_US);
+        let request = Request {
+            cells: cells.into_iter().map(|cell| (cell, Bounds::default())).collect(),
+            times: Some(start_of(end - samples)..start_of(end)),
+            kinds: Kinds::Tallies { with_waits: cell.is_some() },
+            ..Request::default()
+        };
+        let counts = Counts { samples: end - samples..end, cells: tallies(searcher, &request) };
+        let due = Some(Instant::now() + REST_MIN.max(REST_FACTOR * began.elapsed()));
+        let kept =
+            Kept { newest: Some((Instant::now(), Arc::new(counts))), due, is_counting: false };
+        self.0.lock().expect("no holder panics").insert(cell, kept);
+    }
+}
+
+fn tallies(searcher: &mut dyn Searcher, request: &Request) -> BTreeMap<String, Tallies> {
+    let (mut partial, mut whole) = (HashMap::<_, Tallies>::new(), BTreeMap::new());
+    for item in searcher.search(request).into_iter().flatten().flatten() {
+        match item {
+            Item::Tallies(cell, tallies) => *partial.entry(cell).or_default() += &tallies,
+            Item::Position(end) if end.is_last => {
+                whole.insert(end.cell.to_string(), partial.remove(&end.cell).unwrap_or_default());
+            }
+            _ => {}
+        }
+    }
+    whole
+}

@@ -1,0 +1,89 @@
+//! The console's search of the whole plant, which this node shares out among the cells' nodes.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::sync::Arc;
+
+use axum::extract::{RawQuery, State};
+use axum::response::{IntoResponse, Response};
+use qgate_audit::log::{Labels, Query};
+use qgate_audit::search::{Nodes, Remote, Replica};
+use tokio::runtime::Handle;
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use super::audit;
+use super::refusal::Refusal;
+use super::shared::{Node, Shared};
+use super::survey::Surveyed;
+use crate::{BackendError, replicas};
+
+/// Answers as `qgate log --plant` does. The header `qgate-warning` says if the tags are unreadable.
+pub(super) async fn log(
+    State(shared): Node,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Refusal> {
+    let query = Query::from_url_query(&query.unwrap_or_default()).map_err(BackendError::from)?;
+    let (mut remote, plant) = (remote(&shared).await, shared.identity().plant.clone());
+    let (warn, warning) = std::sync::mpsc::channel();
+    let body = audit::stream(&shared, move |out| {
+        // A bad list of tags mustn't keep anyone from the log.
+        let labels = Labels::of(&plant).unwrap_or_else(|error| {
+            let _ = warn.send(error.to_string().escape_default().to_string());
+            Labels { plant: Some(&plant), ..Labels::default() }
+        });
+        Ok(qgate_audit::answer(&mut remote, &query, &labels, out)?)
+    });
+    let body = body.await?;
+    Ok((warning.try_recv().ok().map(|text| [("qgate-warning", text)]), body).into_response())
+}
+
+/// A searcher of the plant, for use on a thread that may block.
+pub(super) async fn remote(shared: &Arc<Shared>) -> Remote {
+    let (survey, runtime) = (shared.survey().await, Handle::current());
+    Remote::new(
+        &shared.identity().plant,
+        Arc::new(Peers { shared: shared.clone(), survey, runtime }),
+    )
+}
+
+/// The plant's nodes as this one reaches them, itself included.
+struct Peers {
+    shared: Arc<Shared>,
+    survey: Arc<Surveyed>,
+    runtime: Handle,
+}
+
+impl Nodes for Peers {
+    fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
+        replicas::rank(&self.shared.identity().plant, cells, &self.survey.reports)
+    }
+
+    fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {
+        let (shared, node) = (self.shared.clone(), node.to_owned());
+        let (route, query) = (route.to_owned(), query.to_owned());
+        // As a task, it is cancelled if the port closes, where a timer polled from here would panic.
+        let asked = self.runtime.spawn(async move {
+            let identity = shared.identity();
+            match node == identity.node.name {
+                true => audit::of_backend(&shared, route, query).await.map_err(|refusal| refusal.1),
+                false => {
+                    identity.dialer.audit(&node, &route, &query).await.map_err(|e| e.to_string())
+                }
+            }
+        });
+        let body = self.runtime.block_on(asked).map_err(|error| error.to_string())??;
+        let chunks = Box::pin(audit::relay(&self.runtime, body));
+        Ok(Box::new(SyncIoBridge::new_with_handle(StreamReader::new(chunks), self.runtime.clone())))
+    }
+}
+
+impl From<qgate_audit::Error> for BackendError {
+    fn from(error: qgate_audit::Error) -> Self {
+        use qgate_audit::Error::{Refused, UnknownCell};
+
+        match error {
+            Refused(_) | UnknownCell(_) => Self::Refused(error.to_string()),
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}

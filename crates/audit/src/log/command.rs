@@ -1,0 +1,105 @@
+//! Says in words what a write does, with the names and scales of its tags.
+
+use std::fmt;
+
+use qgate_modbus::{Span, Write};
+use serde::Serialize;
+
+use super::text::{printable, spaced};
+use crate::tags::{Reading, Tag};
+
+/// A write of known effect.
+#[derive(Clone, Copy)]
+pub(super) struct Command<'a> {
+    pub(super) effect: Write<'a>,
+    /// In a search for changes, what each of its addresses held.
+    pub(super) old_values: Option<&'a [Option<u32>]>,
+}
+
+/// What a write sets a tag to.
+#[derive(Serialize)]
+pub(super) struct TagValue<'a> {
+    name: &'a str,
+    address: u16,
+    /// How many addresses it takes.
+    count: u32,
+    value: Reading,
+    /// In a search for changes, the last forwarded value if that is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    old: Option<Option<Reading>>,
+    units: &'a str,
+    /// The same in words.
+    text: String,
+    #[serde(skip)]
+    span: Span,
+}
+
+impl Command<'_> {
+    /// The values of those `tags` that the write sets whole.
+    pub(super) fn tag_values(self, tags: Vec<&Tag>) -> Vec<TagValue<'_>> {
+        let values = tags.into_iter().filter_map(|tag| {
+            let Tag { name, span, units, .. } = tag;
+            let value = tag.read(|address| self.effect.value_at(address))?;
+            let old = self.old_values.map(|_| tag.read(|address| self.old_value(address)));
+            let change = match &old {
+                Some(Some(old)) => format!("{old} → "),
+                Some(None) => "? → ".into(),
+                None => String::new(),
+            };
+            let text = format!("{name} {change}{value} {units}").trim_end().to_owned();
+            let (address, count) = (span.start, span.count());
+            Some(TagValue { name, address, count, value, old, units, text, span: *span })
+        });
+        values.collect()
+    }
+
+    /// What it does to the addresses that were `asked` about, or to all.
+    pub(super) fn words(self, tags: &[TagValue<'_>], asked: Option<Span>) -> String {
+        let span = self.effect.span;
+        if let Some((and, or)) = self.effect.masks() {
+            return format!("{span} masked with AND {and:#06x}, OR {or:#06x}");
+        }
+        let is_shown = |&address: &u16| {
+            asked.is_none_or(|asked| asked.contains(address))
+                && (self.old_values.is_none()
+                    || self.old_value(address) != self.effect.value_at(address))
+        };
+        let mut parts = Vec::new();
+        let mut addresses = (span.start..=span.last).filter(is_shown).peekable();
+        let tag_at = |address| tags.iter().find(|tag| tag.span.contains(address));
+        while let Some(start) = addresses.next() {
+            if let Some(tag) = tag_at(start) {
+                while addresses.next_if(|&next| tag.span.contains(next)).is_some() {}
+                parts.push(printable(&tag.text));
+                continue;
+            }
+            let mut last = start;
+            while let Some(next) = addresses.next_if(|&n| n == last + 1 && tag_at(n).is_none()) {
+                last = next;
+            }
+            parts.push(self.untagged(Span { start, last, ..span }));
+        }
+        let is_whole =
+            asked.is_none_or(|asked| asked.start <= span.start && span.last <= asked.last);
+        parts.join(", ") + &if is_whole { String::new() } else { format!(" (part of {span})") }
+    }
+
+    fn untagged(self, span: Span) -> String {
+        let addresses = span.start..=span.last;
+        let new = spaced(addresses.clone().map(|address| self.effect.value_at(address)));
+        match self.old_values {
+            Some(_) => format!("{span} = {} → {new}", spaced(addresses.map(|a| self.old_value(a)))),
+            None => format!("{span} = {new}"),
+        }
+    }
+
+    fn old_value(self, address: u16) -> Option<u32> {
+        *self.old_values?.get(usize::from(address.checked_sub(self.effect.span.start)?))?
+    }
+}
+
+impl fmt::Display for TagValue<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.text)
+    }
+}

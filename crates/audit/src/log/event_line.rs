@@ -1,0 +1,101 @@
+//! The line that shows something which happened to a cell.
+
+use std::{fmt, io};
+
+use qgate_chain::{Outcome, Outcomes, Record};
+use serde::Serialize;
+
+use super::text::{Utc, csv_row, printable, spreadsheet_text};
+use crate::search::Entry;
+use crate::signers::Hex;
+
+#[derive(Serialize)]
+pub(crate) struct EventLine<'a> {
+    cell: &'a str,
+    index: u64,
+    time: Option<Utc>,
+    pub(crate) event: &'static str,
+    node: Option<&'a str>,
+    details: String,
+    /// The writes that it is about.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    writes: Vec<u64>,
+    hash: Hex<32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signed: Option<bool>,
+}
+
+impl<'a> EventLine<'a> {
+    pub(super) const COLUMNS: &'static str = "cell,index,time,event,node,details,hash";
+
+    pub(super) fn new(entry: &'a Entry) -> Self {
+        let record = entry.record();
+        let (node, details) = match record {
+            Record::Genesis { version, .. } => (None, format!("record format {version}")),
+            Record::Term { term, leader, .. } => (Some(leader), format!("leads in term {term}")),
+            Record::Note { node, text, .. } => (Some(node), text.to_owned()),
+            Record::Resend { station, of, .. } => {
+                (None, format!("{station} sent write {of} again, and got its first answer"))
+            }
+            Record::Refused { until, count, .. } => {
+                (None, format!("{count} more writes were refused until {}", Utc(until)))
+            }
+            Record::Late { of, late_us, overtaken, .. } => {
+                let order = if overtaken { ", perhaps after a later write" } else { "" };
+                (None, format!("write {of} was acknowledged {late_us} µs past its deadline{order}"))
+            }
+            Record::Address { address, holder, .. } => (Some(holder), format!("holds {address}")),
+            Record::Members { nodes, .. } => (None, format!("the nodes are {}", nodes.join(", "))),
+            Record::Outcomes(outcomes) => (None, amendments(outcomes, &entry.amended)),
+            Record::Write(_) => unreachable!("a write is not an event"),
+        };
+        let (event, writes) = match record {
+            Record::Note { topic, .. } => (topic.name(), Vec::new()),
+            Record::Outcomes(_) => ("amended", entry.amended.clone()),
+            Record::Resend { of, .. } | Record::Late { of, .. } => (record.kind(), vec![of]),
+            _ => (record.kind(), Vec::new()),
+        };
+        let (Entry { cell, index, hash, signed, .. }, time) = (entry, record.time().map(Utc));
+        Self {
+            cell,
+            index: *index,
+            time,
+            event,
+            node,
+            details,
+            writes,
+            hash: *hash,
+            signed: *signed,
+        }
+    }
+
+    pub(super) fn heading(out: &mut dyn io::Write) -> io::Result<()> {
+        row(out, [&"TIME (UTC)", &"INDEX", &"EVENT", &"NODE", &"DETAILS"])
+    }
+
+    pub(super) fn table(&self, out: &mut Vec<u8>) -> io::Result<()> {
+        let time = self.time.map(|time| time.to_string()).unwrap_or_default();
+        let (node, details) = (printable(self.node.unwrap_or_default()), printable(&self.details));
+        row(out, [&time, &self.index, &self.event, &node, &details])
+    }
+
+    pub(super) fn csv(&self, out: &mut Vec<u8>) -> io::Result<()> {
+        let (node, details) = (self.node.map(spreadsheet_text), spreadsheet_text(&self.details));
+        let (cell, hash) = (spreadsheet_text(self.cell), hex::encode_prefixed(self.hash.0));
+        csv_row(out, &(cell, self.index, self.time, self.event, node, details, hash))
+    }
+}
+
+fn amendments(outcomes: Outcomes<'_>, amended: &[u64]) -> String {
+    let amendment = |(write, outcome): (u64, Outcome<&[u8]>)| {
+        format!("write {write} is now known to have been {}", outcome.name())
+    };
+    let outcomes =
+        outcomes.filter(|(write, outcome)| outcome.is_final() && amended.contains(write));
+    Vec::from_iter(outcomes.map(amendment)).join(", ")
+}
+
+fn row(out: &mut dyn io::Write, columns: [&dyn fmt::Display; 5]) -> io::Result<()> {
+    let [time, index, event, node, details] = columns;
+    writeln!(out, "{time:27}  {index:>10}  {event:13}  {node:12}  {details}")
+}

@@ -1,0 +1,178 @@
+//! Looks up the names in a question. A wrong one is an error, since an empty answer would read as
+//! "nobody wrote".
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+
+use qgate_config::{Plant, Subnet};
+use qgate_modbus::Table;
+
+use super::query::{Format, Query};
+use crate::error::{Error, unknown_name};
+use crate::search::{Addresses, Bounds, Filter, Item, Kinds, Request, Searcher};
+use crate::tags::Tags;
+
+/// How many of a chain's newest writes are read for the names to suggest.
+const SUGGESTION_WRITES: u64 = 200;
+
+/// The names that a plant gives to things which its chains know only by number.
+#[derive(Default)]
+pub struct Labels<'a> {
+    /// Names stations, and knows which controllers there are.
+    pub plant: Option<&'a Plant>,
+    /// Names registers and coils.
+    pub tags: Tags,
+}
+
+impl<'a> Labels<'a> {
+    /// A plant's stations, and the tags that its file points to.
+    pub fn of(plant: &'a Plant) -> Result<Self, Error> {
+        let tags = plant.tags.as_deref().map(Tags::load).transpose()?.unwrap_or_default();
+        Ok(Self { plant: Some(plant), tags })
+    }
+
+    pub(super) fn station(&self, host: IpAddr) -> Option<&'a str> {
+        Some(&self.plant?.stations.iter().find(|station| station.has_host(host))?.name)
+    }
+}
+
+/// The search that answers `query`.
+pub(super) fn resolve(
+    searcher: &dyn Searcher,
+    query: &Query,
+    labels: &Labels<'_>,
+) -> Result<Request, Error> {
+    query.check()?;
+    let Query { window, writes, .. } = query;
+    let cells = match &query.cell {
+        Some(name) => vec![searcher.named_cell(name)?],
+        None if window.start.or(window.before).is_some() => {
+            return Err(Error::Refused("each cell has its own indexes; name the cell".into()));
+        }
+        None => searcher.cells(),
+    };
+    let station = writes.station.as_deref().map(|text| station(text, labels.plant)).transpose()?;
+    let mut request = Request {
+        cells: cells.into_iter().map(|cell| (cell, window.indexes().into())).collect(),
+        times: window.times(),
+        kinds: query.kinds(),
+        filter: Filter {
+            controller: writes.controller.as_ref().map(|name| name.trim().to_owned()),
+            unit: writes.unit,
+            port: station.as_ref().and_then(|(_, port)| *port),
+            hosts: station.map(|(hosts, _)| hosts),
+            registers: writes.register,
+            coils: writes.coil,
+            outcome: writes.outcome,
+            changes: writes.changes,
+        },
+        last: query.last,
+        settled: query.follow && query.kinds() == Kinds::Writes,
+        signed: query.format == Format::Jsonl,
+    };
+    // Nothing but a search of every record could show that it is the name of a former controller.
+    if window.from.is_none() && window.start.is_none() {
+        missing_from_plant(&request, labels).map_or(Ok(()), Err)?;
+    }
+    if let Some(name) = &writes.tag {
+        narrow_to_tag(&mut request, name, &labels.tags)?;
+    }
+    Ok(request)
+}
+
+/// Checks the controller's name in a search that found nothing.
+pub(super) fn check_controller(
+    searcher: &mut dyn Searcher,
+    query: &Query,
+    request: &Request,
+    labels: &Labels<'_>,
+) -> Result<(), Error> {
+    let (Some(name), None) = (&request.filter.controller, &query.writes.tag) else { return Ok(()) };
+    let missing = missing_from_plant(request, labels);
+    if labels.plant.is_some() && missing.is_none() {
+        return Ok(());
+    }
+    let mut controllers = |controller: Option<&String>, last| {
+        let probe = Request {
+            cells: request.cells.keys().map(|cell| (cell.clone(), Bounds::default())).collect(),
+            times: request.times.clone().filter(|_| labels.plant.is_some()),
+            filter: Filter { controller: controller.cloned(), ..Filter::default() },
+            last: Some(last),
+            ..Request::default()
+        };
+        let mut names = BTreeSet::new();
+        for item in searcher.search(&probe)? {
+            if let Item::Entry(entry) = item? {
+                names.extend(entry.write().map(|write| write.controller.to_owned()));
+            }
+        }
+        Ok::<_, Error>(names)
+    };
+    if !controllers(Some(name), 1)?.is_empty() {
+        return Ok(());
+    }
+    missing.map_or(Ok(()), Err)?;
+    let known = controllers(None, SUGGESTION_WRITES)?;
+    Err(Error::Refused(unknown_name("the log", "write to a controller", name, known)))
+}
+
+/// The error to give if the plant file has no such controller in the cells that are searched.
+fn missing_from_plant(request: &Request, labels: &Labels<'_>) -> Option<Error> {
+    let (name, plant) = (request.filter.controller.as_ref()?, labels.plant?);
+    let cells = plant.cells.iter().filter(|cell| request.cells.contains_key(&cell.name));
+    let known: BTreeSet<_> = cells.flat_map(|cell| &cell.controllers).map(|c| &c.name).collect();
+    let only_cell = request.cells.keys().next().filter(|_| request.cells.len() == 1);
+    (!known.iter().any(|known| known.eq_ignore_ascii_case(name))).then(|| {
+        let owner = only_cell.map_or("the plant", String::as_str);
+        let problem = unknown_name(owner, "controller", name, known);
+        Error::Refused(format!("{problem}. For a former one, search a time when it was there"))
+    })
+}
+
+/// The hosts, and perhaps the port, that a user means by `text`.
+fn station(text: &str, plant: Option<&Plant>) -> Result<(Vec<Subnet>, Option<u16>), Error> {
+    let (text, stations) = (text.trim(), plant.map_or(&[][..], |plant| &plant.stations));
+    if let Some(station) = stations.iter().find(|station| station.name.eq_ignore_ascii_case(text)) {
+        return Ok((station.hosts.clone(), None));
+    }
+    if let Ok(address) = text.parse::<SocketAddr>() {
+        return Ok((vec![address.ip().into()], Some(address.port())));
+    }
+    text.parse().map(|subnet| (vec![subnet], None)).map_err(|problem| {
+        let is_name = text.starts_with(char::is_alphabetic) && !text.contains([':', '/']);
+        let known = stations.iter().map(|station| &station.name);
+        Error::Refused(match plant {
+            Some(_) if is_name => unknown_name("the plant file", "station", text, known),
+            None if is_name => format!("{problem}, or add --plant for the stations' names"),
+            _ => problem,
+        })
+    })
+}
+
+/// Limits a search to the cells and addresses that have the tag.
+fn narrow_to_tag(request: &mut Request, name: &str, tags: &Tags) -> Result<(), Error> {
+    let Request { cells, filter, .. } = request;
+    let in_search = tags.iter().filter(|tag| {
+        cells.keys().any(|cell| tag.is_in(cell))
+            && filter.controller.as_ref().is_none_or(|c| c.eq_ignore_ascii_case(&tag.controller))
+            && filter.unit.zip(tag.unit).is_none_or(|(asked, unit)| asked == unit)
+    });
+    let wanted = name.trim().to_lowercase();
+    let (named, others): (Vec<_>, Vec<_>) =
+        in_search.partition(|t| t.name.to_lowercase() == wanted);
+    let Some(&tag) = named.first() else {
+        let known = BTreeSet::from_iter(others.iter().map(|tag| &tag.name));
+        return Err(Error::Refused(unknown_name("the list of tags", "tag", name, known)));
+    };
+    if !named.iter().all(|other| other.has_place_of(tag)) {
+        let problem =
+            format!("several tags are named {name:?}; add a cell, a controller or a unit");
+        return Err(Error::Refused(problem));
+    }
+    cells.retain(|cell, _| named.iter().any(|tag| tag.is_in(cell)));
+    (filter.controller, filter.unit) = (Some(tag.controller.clone()), tag.unit.or(filter.unit));
+    let asked =
+        if tag.span.table == Table::Coils { &mut filter.coils } else { &mut filter.registers };
+    *asked = Some(Addresses(tag.span.start, tag.span.last));
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! Says what an answer may lack, once for all the cells that it concerns.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::mem::discriminant;
+
+use serde::Serialize;
+
+use super::text::Utc;
+use crate::error::abridged;
+use crate::search::Gap;
+
+/// A reason why the printed lines may not be the whole answer.
+#[derive(Clone, Debug, Serialize)]
+pub struct Note {
+    /// The reason, with the counts and times of all the cells together.
+    #[serde(flatten)]
+    pub gap: Gap,
+    /// The cells that it concerns.
+    pub cells: BTreeSet<String>,
+}
+
+impl Note {
+    /// A note on one cell.
+    pub(crate) fn new(cell: &str, gap: Gap) -> Self {
+        Self { gap, cells: [cell.to_owned()].into() }
+    }
+
+    /// Takes in another cell's gap, if that is of the same kind.
+    pub(super) fn absorb(&mut self, cell: &str, gap: Gap) -> bool {
+        match (&mut self.gap, gap) {
+            (Gap::Counted { count, from, until }, Gap::Counted { count: n, from: a, until: b }) => {
+                (*count, *from, *until) = (count.saturating_add(n), a.min(*from), b.max(*until));
+            }
+            (Gap::Excerpt { from, until }, Gap::Excerpt { from: a, until: b }) => {
+                (*from, *until) = (a.max(*from), b.min(*until));
+            }
+            (Gap::UnknownEffect { count }, Gap::UnknownEffect { count: more }) => *count += more,
+            (own, other) if discriminant(own) == discriminant(&other) => {}
+            _ => return false,
+        }
+        self.cells.insert(cell.to_owned());
+        true
+    }
+
+    /// Whether it holds a count, which is complete only once the search is.
+    pub(super) fn is_count(&self) -> bool {
+        matches!(self.gap, Gap::Counted { .. } | Gap::UnknownEffect { .. })
+    }
+}
+
+impl fmt::Display for Note {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: ", abridged(&self.cells))?;
+        let writes = |count| format!("{count} {}", if count == 1 { "write" } else { "writes" });
+        match self.gap {
+            Gap::Archived { archived_before } if self.cells.len() == 1 => {
+                write!(f, "the records before {archived_before} are archived, and weren't searched")
+            }
+            Gap::Archived { .. } => write!(f, "older records are archived, and weren't searched"),
+            Gap::Counted { count, from, until } => write!(
+                f,
+                "the gate refused {} more between {} and {}, and only counted them. None was \
+                 forwarded, and the log can't tell who sent them or to what",
+                writes(count),
+                Utc(from),
+                Utc(until)
+            ),
+            Gap::UnknownEffect { count } => write!(
+                f,
+                "{} used a function that doesn't say which addresses it changes. To see such \
+                 writes, search without an address",
+                writes(count)
+            ),
+            Gap::Excerpt { from, until } => {
+                write!(f, "this copy covers only the time from {} to {}", Utc(from), Utc(until))
+            }
+            Gap::Numbering { register, on_wire } => write!(
+                f,
+                "addresses count from 0, as on the wire. If {register} is from a manual that calls \
+                 the first holding register 40001, search for {on_wire}"
+            ),
+            Gap::NoQuorum => write!(
+                f,
+                "the node that answered is not part of a quorum. Its newest records may be \
+                 missing, and writes that are refused now are logged once there is a quorum"
+            ),
+            Gap::Diverged => write!(f, "the chain is no longer the one that was read before"),
+        }
+    }
+}

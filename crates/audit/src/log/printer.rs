@@ -1,0 +1,248 @@
+//! Prints entries in one of the formats, and holds notes back until they are complete.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::io::{self, Write};
+
+use qgate_chain::{Hash, Record};
+use qgate_modbus::Span;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::OnNote;
+use super::event_line::EventLine;
+use super::names::Labels;
+use super::notes::Note;
+use super::query::{Format, Query};
+use super::text::printable;
+use super::write_line::WriteLine;
+use crate::error::Error;
+use crate::jsonl;
+use crate::search::{Entry, Gap, Request};
+use crate::signers::Hex;
+use crate::tags::on_wire;
+
+/// Lines are printed once this many are waiting, or the search shows progress.
+const BATCH_LINES: usize = 4096;
+/// How many lines one core makes at a time.
+const CHUNK_LINES: usize = 128;
+
+pub(super) struct Printer<'a, 'b> {
+    style: Style<'a>,
+    query: &'a Query,
+    out: &'a mut dyn Write,
+    on_note: &'a mut OnNote<'b>,
+    waiting: VecDeque<Entry>,
+    /// Set while only the newest lines of several cells are wanted, which the end will show.
+    newest: Option<usize>,
+    notes: Vec<Note>,
+    /// To be said if nothing matches.
+    hint: Option<Note>,
+    lines: u64,
+    has_heading: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Style<'a> {
+    format: Format,
+    labels: &'a Labels<'a>,
+    /// The addresses that were asked about.
+    asked: Option<Span>,
+    /// The width of a table's first column, if that names the cell.
+    cell_width: Option<usize>,
+    uses_all_cores: bool,
+}
+
+/// An entry as users see it.
+#[derive(Serialize)]
+#[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "one is made at a time, on the stack")]
+pub(crate) enum Line<'a> {
+    Write(WriteLine<'a>),
+    Event(EventLine<'a>),
+}
+
+/// A record of any kind, with all that is needed to check its link.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RawLine {
+    pub(crate) index: u64,
+    pub(crate) kind: Cow<'static, str>,
+    pub(crate) prev: Hex<32>,
+    #[serde(with = "hex::serde::no_prefix")]
+    pub(crate) body: Vec<u8>,
+    pub(crate) hash: Hex<32>,
+}
+
+impl<'a, 'b> Printer<'a, 'b> {
+    pub(super) fn new(
+        query: &'a Query,
+        request: &Request,
+        labels: &'a Labels<'a>,
+        uses_all_cores: bool,
+        out: &'a mut dyn Write,
+        on_note: &'a mut OnNote<'b>,
+    ) -> Self {
+        let widest = request.cells.keys().map(String::len).fold("CELL".len(), usize::max);
+        let cell_width = query.cell.is_none().then_some(widest);
+        let (format, asked) = (query.format, request.filter.span());
+        let style = Style { format, labels, asked, cell_width, uses_all_cores };
+        let newest = query.last.filter(|_| request.cells.len() > 1);
+        let numbering = query.writes.register.and_then(|registers| {
+            let (register, on_wire) = (registers.0, on_wire(registers.0)?);
+            let cells = request.cells.keys().cloned().collect();
+            Some(Note { gap: Gap::Numbering { register, on_wire }, cells })
+        });
+        Self {
+            style,
+            query,
+            out,
+            on_note,
+            waiting: VecDeque::new(),
+            newest: newest.map(|lines| usize::try_from(lines).unwrap_or(usize::MAX)),
+            notes: Vec::new(),
+            hint: numbering,
+            lines: 0,
+            has_heading: false,
+        }
+    }
+
+    /// Whether nothing has matched.
+    pub(super) fn is_empty(&self) -> bool {
+        self.lines == 0 && self.waiting.is_empty()
+    }
+
+    pub(super) fn has_heading(&self) -> bool {
+        self.has_heading
+    }
+
+    pub(super) fn push(&mut self, entry: Entry) -> Result<(), Error> {
+        self.waiting.push_back(entry);
+        match self.newest {
+            Some(lines) if self.waiting.len() > lines => _ = self.waiting.pop_front(),
+            None if self.waiting.len() >= BATCH_LINES => self.flush()?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn note(&mut self, cell: &str, gap: Gap) {
+        // Each round of following would repeat these.
+        let is_news = !self.has_heading || !matches!(gap, Gap::NoQuorum | Gap::Excerpt { .. });
+        if (is_news || !self.query.follow) && !self.notes.iter_mut().any(|n| n.absorb(cell, gap)) {
+            self.notes.push(Note::new(cell, gap));
+        }
+    }
+
+    /// Prints the lines that are certain by now.
+    pub(super) fn flush(&mut self) -> Result<(), Error> {
+        if self.newest.is_none() && !self.waiting.is_empty() {
+            self.print_notes(|note| !note.is_count())?;
+            self.print_heading()?;
+            let (style, entries) = (self.style, Vec::from(std::mem::take(&mut self.waiting)));
+            self.lines += entries.len() as u64;
+            for text in style.render_all(entries) {
+                self.out.write_all(&text)?;
+            }
+        }
+        Ok(self.out.flush()?)
+    }
+
+    /// Prints all that is left of one search.
+    pub(super) fn end_round(&mut self) -> Result<(), Error> {
+        self.newest = None;
+        self.flush()?;
+        self.notes.extend(self.hint.take().filter(|_| self.lines == 0));
+        self.print_notes(|_| true)?;
+        self.print_heading()?;
+        Ok(self.out.flush()?)
+    }
+
+    fn print_notes(&mut self, is_due: impl Fn(&Note) -> bool) -> Result<(), Error> {
+        #[derive(Serialize)]
+        struct NoteLine<'a> {
+            note: String,
+            #[serde(flatten)]
+            fields: &'a Note,
+        }
+        for note in self.notes.extract_if(.., |note| is_due(note)) {
+            if self.query.partial {
+                jsonl::write(self.out, &NoteLine { note: note.to_string(), fields: &note })?;
+            }
+            if note.gap == Gap::Diverged {
+                return Err(Error::Refused(note.to_string()));
+            }
+            (self.on_note)(&note, self.lines)?;
+        }
+        Ok(())
+    }
+
+    fn print_heading(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.has_heading, true) {
+            return Ok(());
+        }
+        match (self.style.format, self.query.events) {
+            (Format::Jsonl | Format::Raw, _) => Ok(()),
+            (Format::Csv, false) => writeln!(self.out, "{}", WriteLine::COLUMNS),
+            (Format::Csv, true) => writeln!(self.out, "{}", EventLine::COLUMNS),
+            (Format::Table, events) => {
+                self.style.name_cell("CELL", self.out)?;
+                if events { EventLine::heading(self.out) } else { WriteLine::heading(self.out) }
+            }
+        }
+    }
+}
+
+impl Style<'_> {
+    fn render_all(self, entries: Vec<Entry>) -> Vec<Vec<u8>> {
+        let render = |entries: Vec<Entry>| {
+            let mut text = Vec::with_capacity(entries.len() * 512);
+            let printed = entries.iter().try_for_each(|entry| self.render(entry, &mut text));
+            printed.expect("printing into memory can't fail");
+            text
+        };
+        if !self.uses_all_cores || entries.len() <= CHUNK_LINES {
+            return vec![render(entries)];
+        }
+        entries.into_par_iter().chunks(CHUNK_LINES).map(render).collect()
+    }
+
+    fn render(self, entry: &Entry, out: &mut Vec<u8>) -> io::Result<()> {
+        if self.format == Format::Raw {
+            let Entry { index, prev, hash, .. } = *entry;
+            return jsonl::write(
+                out,
+                &RawLine::new(index, Hash(prev.0), entry.body(), Hash(hash.0)),
+            );
+        }
+        if self.format == Format::Table {
+            self.name_cell(&printable(&entry.cell), out)?;
+        }
+        match (self.format, Line::new(entry, self.labels)) {
+            (Format::Table, Line::Write(line)) => line.table(self.asked, out),
+            (Format::Table, Line::Event(line)) => line.table(out),
+            (Format::Csv, Line::Write(line)) => line.csv(out),
+            (Format::Csv, Line::Event(line)) => line.csv(out),
+            (Format::Jsonl | Format::Raw, line) => jsonl::write(out, &line),
+        }
+    }
+
+    fn name_cell(self, cell: &str, out: &mut dyn Write) -> io::Result<()> {
+        self.cell_width.map_or(Ok(()), |width| write!(out, "{cell:width$}  "))
+    }
+}
+
+impl<'a> Line<'a> {
+    pub(crate) fn new(entry: &'a Entry, labels: &'a Labels<'_>) -> Self {
+        match entry.write() {
+            Some(write) => Self::Write(WriteLine::new(entry, &write, labels)),
+            None => Self::Event(EventLine::new(entry)),
+        }
+    }
+}
+
+impl RawLine {
+    pub(crate) fn new(index: u64, prev: Hash, body: &[u8], hash: Hash) -> Self {
+        let kind = Record::decode(body).expect("the body came from a checked run").kind().into();
+        Self { index, kind, prev: Hex(prev.0), body: body.to_vec(), hash: Hex(hash.0) }
+    }
+}

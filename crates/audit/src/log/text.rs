@@ -1,0 +1,50 @@
+//! Times and users' text, made safe for terminals and spreadsheets.
+
+use std::{fmt, io};
+
+use jiff::Timestamp;
+use qgate_chain::WallTime;
+use serde::Serialize;
+use serde_with::SerializeDisplay;
+
+/// A time in RFC 3339, with microseconds.
+#[derive(Clone, Copy, SerializeDisplay)]
+pub(crate) struct Utc(pub(crate) WallTime);
+
+impl fmt::Display for Utc {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let micros =
+            self.0.0.clamp(Timestamp::MIN.as_microsecond(), Timestamp::MAX.as_microsecond());
+        write!(f, "{:.6}", Timestamp::from_microsecond(micros).map_err(|_| fmt::Error)?)
+    }
+}
+
+/// Text that can't move a terminal's cursor or start a line of its own.
+pub(crate) fn printable(text: &str) -> String {
+    let escaped = text.split_inclusive(['"', '\'', '\\']).map(|part| {
+        let (plain, quote) = part.split_at(part.trim_end_matches(['"', '\'', '\\']).len());
+        format!("{}{quote}", plain.escape_debug())
+    });
+    escaped.collect()
+}
+
+/// Text that a spreadsheet won't take for a formula, a number or a date.
+pub(super) fn spreadsheet_text(text: &str) -> String {
+    // Where the list separator is a semicolon, a spreadsheet starts a new cell at each.
+    let text = printable(text).replace(';', ";'");
+    if text.starts_with(|first: char| !first.is_alphabetic()) { format!("'{text}") } else { text }
+}
+
+pub(super) fn csv_row(out: &mut Vec<u8>, row: &impl Serialize) -> io::Result<()> {
+    const ROW_BYTES: usize = 512;
+    let mut builder = csv::WriterBuilder::new();
+    let mut writer = builder.has_headers(false).buffer_capacity(ROW_BYTES).from_writer(out);
+    writer.serialize(row)?;
+    writer.flush()
+}
+
+/// Values with spaces between them, and `?` for one that is unknown.
+pub(super) fn spaced(values: impl IntoIterator<Item = Option<u32>>) -> String {
+    let word = |value: Option<u32>| value.map_or("?".into(), |value| value.to_string());
+    Vec::from_iter(values.into_iter().map(word)).join(" ")
+}

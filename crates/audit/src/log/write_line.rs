@@ -1,0 +1,182 @@
+//! The line that shows a write and what became of it.
+
+use std::net::SocketAddr;
+use std::{fmt, io};
+
+use qgate_chain::{Outcome, Write};
+use qgate_modbus::Span;
+use serde::Serialize;
+
+use super::command::{Command, TagValue};
+use super::names::Labels;
+use super::text::{Utc, csv_row, printable, spaced, spreadsheet_text};
+use crate::search::{Entry, Late};
+use crate::signers::Hex;
+
+#[derive(Serialize)]
+pub(crate) struct WriteLine<'a> {
+    cell: &'a str,
+    index: u64,
+    time: Utc,
+    station: SocketAddr,
+    controller: &'a str,
+    unit: u8,
+    transaction: u16,
+    function: u8,
+    pdu: String,
+    outcome: &'static str,
+    retry_of: Option<u64>,
+    hash: Hex<32>,
+    table: Option<&'static str>,
+    address: Option<u16>,
+    values: Vec<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    and_mask: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    or_mask: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    old_values: Option<&'a [Option<u32>]>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    tags: Vec<TagValue<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    station_name: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    early_ms: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    waited_us: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    answer: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    exception: Option<u8>,
+    #[serde(flatten)]
+    late: Option<Late>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signed: Option<bool>,
+    #[serde(skip)]
+    effect: Option<qgate_modbus::Write<'a>>,
+}
+
+impl<'a> WriteLine<'a> {
+    pub(super) const COLUMNS: &'static str = "cell,index,time,station,controller,unit,transaction,\
+        function,table,address,values,outcome,reason,exception,waited_us,retry_of,pdu,answer,hash,\
+        station_name,old_values,tags,early_ms,late_us,overtaken";
+
+    pub(super) fn new(entry: &'a Entry, write: &Write<'a>, labels: &'a Labels<'_>) -> Self {
+        let (resolution, old_values) = (&entry.resolution, entry.old_values.as_deref());
+        let (reason, waited_us) = match resolution.outcome {
+            Some(Outcome::Forwarded { waited_us, .. }) => (None, Some(waited_us)),
+            Some(Outcome::Dropped(reason)) => (Some(reason.name()), None),
+            Some(Outcome::InDoubt) | None => (None, None),
+        };
+        let effect = qgate_modbus::Write::decode(write.pdu);
+        let tags = effect.map(|effect| {
+            let tags = labels.tags.within(&entry.cell, write.controller, write.unit, effect.span);
+            Command { effect, old_values }.tag_values(tags)
+        });
+        let (and_mask, or_mask) = effect.and_then(|effect| effect.masks()).unzip();
+        Self {
+            cell: &entry.cell,
+            index: entry.index,
+            time: Utc(write.time),
+            station: write.station,
+            controller: write.controller,
+            unit: write.unit,
+            transaction: write.transaction,
+            function: write.pdu[0],
+            pdu: hex::encode(write.pdu),
+            outcome: resolution.outcome.as_ref().map_or("pending", Outcome::name),
+            retry_of: entry.retry_of,
+            hash: entry.hash,
+            table: effect.map(|effect| effect.span.table.name()),
+            address: effect.map(|effect| effect.span.start),
+            values: effect.iter().flat_map(|effect| effect.values()).collect(),
+            and_mask,
+            or_mask,
+            old_values,
+            tags: tags.unwrap_or_default(),
+            station_name: labels.station(write.station.ip()),
+            early_ms: Some(write.version.early_ms()).filter(|&early| early > 0),
+            reason,
+            waited_us,
+            answer: resolution.answer(write.pdu).map(hex::encode),
+            exception: resolution.exception(write.pdu).map(|exception| exception.0),
+            late: resolution.late,
+            signed: entry.signed,
+            effect,
+        }
+    }
+
+    /// Whether the controller accepted it in time.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.answer.is_some() && self.exception.is_none() && self.late.is_none()
+    }
+
+    pub(super) fn heading(out: &mut dyn io::Write) -> io::Result<()> {
+        row(
+            out,
+            [&"TIME (UTC)", &"INDEX", &"STATION", &"CONTROLLER", &"UNIT", &"OUTCOME", &"COMMAND"],
+        )
+    }
+
+    /// A row of the table, which shows only the addresses that were `asked` about.
+    pub(super) fn table(&self, asked: Option<Span>, out: &mut Vec<u8>) -> io::Result<()> {
+        let detail = match (self.reason, self.exception) {
+            (Some(reason), _) => format!(": {reason}"),
+            (_, Some(code)) => format!(": exception {code}"),
+            _ if self.waited_us.is_some() && self.answer.is_none() => ": no answer".into(),
+            _ => String::new(),
+        };
+        let outcome = [self.outcome, &detail, if self.late.is_some() { ", LATE" } else { "" }];
+        let mut command = match self.effect {
+            Some(effect) => {
+                Command { effect, old_values: self.old_values }.words(&self.tags, asked)
+            }
+            None => format!("function {}, PDU {}", self.function, self.pdu),
+        };
+        self.remarks().for_each(|remark| command += &format!(" ({remark})"));
+        let station = match self.station_name {
+            Some(name) => format!("{name} {}", self.station.ip().to_canonical()),
+            None => self.station.to_string(),
+        };
+        let (time, controller) = (self.time.to_string(), printable(self.controller));
+        row(
+            out,
+            [&time, &self.index, &station, &controller, &self.unit, &outcome.concat(), &command],
+        )
+    }
+
+    pub(super) fn csv(&self, out: &mut Vec<u8>) -> io::Result<()> {
+        // Without the prefix, a spreadsheet would take 0600010003 or 10e5 for a number.
+        let hex = |digits: &str| format!("0x{digits}");
+        let (cell, controller) = (spreadsheet_text(self.cell), spreadsheet_text(self.controller));
+        let who = (cell, self.index, self.time, self.station, controller);
+        let what = (self.unit, self.transaction, self.function, self.table, self.address);
+        let values = spaced(self.values.iter().copied().map(Some));
+        let end = (self.outcome, self.reason, self.exception, self.waited_us, self.retry_of);
+        let bytes = (hex(&self.pdu), self.answer.as_deref().map(hex));
+        let hash = hex::encode_prefixed(self.hash.0);
+        let old_values = self.old_values.map(|values| spaced(values.iter().copied()));
+        let tags = Vec::from_iter(self.tags.iter().map(TagValue::to_string)).join(", ");
+        let named = (self.station_name.map(spreadsheet_text), old_values, spreadsheet_text(&tags));
+        let late = self.late.map(|late| (late.late_us, late.overtaken)).unzip();
+        csv_row(out, &(who, what, values, end, bytes, hash, named, self.early_ms, late))
+    }
+
+    fn remarks(&self) -> impl Iterator<Item = String> {
+        let late = self.late.map(|Late { late_us, overtaken }| {
+            let order = if overtaken { ", perhaps after a later write" } else { "" };
+            format!("acknowledged {:.1} ms past its deadline{order}", f64::from(late_us) / 1000.0)
+        });
+        let retry = self.retry_of.map(|first| format!("retry of {first}"));
+        let early = self.early_ms.map(|early| format!("arrived up to {early} ms earlier"));
+        [retry, late, early].into_iter().flatten()
+    }
+}
+
+fn row(out: &mut dyn io::Write, columns: [&dyn fmt::Display; 7]) -> io::Result<()> {
+    let [time, index, station, controller, unit, outcome, command] = columns;
+    write!(out, "{time:27}  {index:>10}  {station:21}  {controller:12}  {unit:>4}  ")?;
+    writeln!(out, "{outcome:24}  {command}")
+}

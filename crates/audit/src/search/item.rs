@@ -1,0 +1,171 @@
+//! What a search yields. Nodes send these to commands as lines of JSON.
+
+use std::sync::Arc;
+
+use qgate_chain::{Outcome, Record, WallTime, Write};
+use qgate_history::Linked;
+use qgate_modbus::Exception;
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+use super::tally::Tallies;
+use crate::signers::Hex;
+
+/// One step of a search.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Item {
+    /// A match.
+    Entry(Entry),
+    /// A reason why the entries of this cell may not be the whole answer.
+    Gap(Arc<str>, Gap),
+    /// How far the search of a cell has come.
+    Position(Position),
+    /// Counts of some of this cell's writes, in place of their entries.
+    Tallies(Arc<str>, Tallies),
+    /// The search is still at work.
+    Progress,
+}
+
+/// A record, with what the rest of the chain says about it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// The cell's name.
+    pub cell: Arc<str>,
+    /// The record's place in the chain.
+    pub index: u64,
+    /// The hash of the record before.
+    pub prev: Hex<32>,
+    /// Its own hash.
+    pub hash: Hex<32>,
+    #[serde(serialize_with = "hex::serde::no_prefix::serialize", deserialize_with = "valid_body")]
+    body: Vec<u8>,
+    /// Whether two nodes' signatures cover it, if that was checked.
+    pub signed: Option<bool>,
+    /// What became of a write.
+    pub resolution: Resolution,
+    /// The first attempt, if this write is a retry.
+    pub retry_of: Option<u64>,
+    /// In a search for changes, the last forwarded value of each address that a write sets.
+    pub old_values: Option<Vec<Option<u32>>>,
+    /// In a record of outcomes, the writes that had been in doubt.
+    pub amended: Vec<u64>,
+}
+
+/// What later records say about a write.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Resolution {
+    /// Its latest outcome.
+    pub outcome: Option<Outcome>,
+    /// Set if its controller acknowledged it after the deadline.
+    pub late: Option<Late>,
+}
+
+/// How late a write was acknowledged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Late {
+    /// Microseconds after its deadline.
+    pub late_us: u32,
+    /// Whether a later write may have reached the controller first.
+    pub overtaken: bool,
+}
+
+/// A reason why a search's entries may not be the whole answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "gap", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Gap {
+    /// The records before this index have left the copy that was searched.
+    Archived { archived_before: u64 },
+    /// Writes were refused in this time, and the chain has only their count.
+    Counted { count: u64, from: WallTime, until: WallTime },
+    /// Writes passed the other filters, and their functions don't say which addresses they touch.
+    UnknownEffect { count: u64 },
+    /// The copy is an export or an archive, whose records cover only this time.
+    Excerpt { from: WallTime, until: WallTime },
+    /// Nothing matched a register whose number looks as if it were counted from 40001.
+    Numbering { register: u16, on_wire: u16 },
+    /// The node that answered isn't part of a quorum, so it may lack the newest records.
+    NoQuorum,
+    /// The chain is no longer the one that an earlier search read.
+    Diverged,
+}
+
+/// How far the search of a cell has come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Position {
+    /// The cell's name.
+    pub cell: Arc<str>,
+    /// No further entry has a lower index.
+    pub len: u64,
+    /// The chain's hash at that length, if the copy has it.
+    pub head: Option<Hex<32>>,
+    /// Whether this is the cell's last item.
+    pub is_last: bool,
+}
+
+impl Entry {
+    pub(super) fn new(cell: &Arc<str>, linked: Linked<'_>) -> Self {
+        Self {
+            cell: Arc::clone(cell),
+            index: linked.index,
+            prev: Hex(linked.prev.0),
+            hash: Hex(linked.hash.0),
+            body: linked.body.to_vec(),
+            signed: None,
+            resolution: Resolution::default(),
+            retry_of: None,
+            old_values: None,
+            amended: Vec::new(),
+        }
+    }
+
+    /// The record, taken apart.
+    pub fn record(&self) -> Record<'_> {
+        Record::decode(&self.body).expect("an entry's body is valid")
+    }
+
+    /// The station's command, if the record is one.
+    pub fn write(&self) -> Option<Write<'_>> {
+        if let Record::Write(write) = self.record() { Some(write) } else { None }
+    }
+
+    /// The hashed bytes.
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+
+    /// Where a search stands once it has yielded this.
+    pub fn position(&self) -> Position {
+        let cell = Arc::clone(&self.cell);
+        Position { cell, len: self.index + 1, head: Some(self.hash), is_last: false }
+    }
+}
+
+impl Resolution {
+    /// What the controller said to `request`, if that is known.
+    pub fn answer<'a>(&'a self, request: &'a [u8]) -> Option<&'a [u8]> {
+        match self.outcome.as_ref()?.borrowed() {
+            Outcome::Forwarded { answer, .. } => answer.pdu(request),
+            Outcome::Dropped(_) | Outcome::InDoubt => None,
+        }
+    }
+
+    /// The exception with which the controller rejected `request`.
+    pub fn exception(&self, request: &[u8]) -> Option<Exception> {
+        self.answer(request).and_then(Exception::of_reply)
+    }
+}
+
+/// The earliest and the latest time that a record speaks of.
+pub(super) fn period(record: &Record<'_>) -> Option<(WallTime, WallTime)> {
+    match *record {
+        Record::Refused { time, until, .. } => Some((time.min(until), time.max(until))),
+        Record::Write(write) => Some((write.earliest(), write.time)),
+        _ => record.time().map(|time| (time, time)),
+    }
+}
+
+fn valid_body<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    let body: Vec<u8> = hex::serde::no_prefix::deserialize(deserializer)?;
+    Record::decode(&body).map_err(de::Error::custom)?;
+    Ok(body)
+}

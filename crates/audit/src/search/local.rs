@@ -1,0 +1,128 @@
+//! Searches a folder, an archive or an export.
+
+use std::collections::BTreeMap;
+use std::iter;
+use std::ops::Range;
+use std::sync::Arc;
+
+use qgate_chain::WallTime;
+use qgate_config::{Plant, PublicKeys};
+use qgate_history::BLOCK_RECORDS;
+
+use super::item::{Gap, Item, Position};
+use super::merge::merge;
+use super::pages::Pages;
+use super::request::{Bounds, Request};
+use super::scan::Scan;
+use super::{Items, Searcher};
+use crate::chain::Chain;
+use crate::error::Error;
+use crate::signers::Signers;
+use crate::source::Source;
+
+/// Searches the chains in one place.
+pub struct Local<'a> {
+    source: Source,
+    /// Whether `source` has been searched, and so must be opened again to show what is new.
+    is_stale: bool,
+    /// Set on a node.
+    plant: Option<(&'a Plant, PublicKeys)>,
+}
+
+impl<'a> Local<'a> {
+    /// Searches on all cores.
+    pub fn new(source: Source) -> Self {
+        Self { source, is_stale: false, plant: None }
+    }
+
+    /// Searches a node's own folder on the calling thread alone, which leaves the node's cores to
+    /// its writes. It can check signatures.
+    pub(crate) fn on_node(source: Source, plant: &'a Plant) -> Result<Self, Error> {
+        Ok(Self { plant: Some((plant, PublicKeys::load(plant)?)), ..Self::new(source) })
+    }
+
+    fn scan(&self, request: &Arc<Request>, cell: &str, bounds: &Bounds) -> Result<Items, Error> {
+        let (chain, name) = (self.source.chain(cell)?, Arc::<str>::from(cell));
+        let Bounds { records: wanted, prev } = bounds;
+        let head = prev.map(|_| chain.hash_at(wanted.start)).transpose()?.flatten();
+        if prev.zip(head).is_some_and(|(prev, head)| prev.0 != head.0) {
+            let end = Position { cell: name.clone(), len: 0, head: None, is_last: true };
+            let items = [Item::Gap(name, Gap::Diverged), Item::Position(end)];
+            return Ok(Box::new(items.into_iter().map(Ok)));
+        }
+        let len = if request.settled { chain.settled_len()? } else { chain.range().end };
+        let records = wanted.start..len.min(wanted.end);
+        let damage = (len < wanted.end).then(|| self.damage(&chain)).flatten();
+        let (mut archived, mut excerpt) = (None, None);
+        if !self.source.is_node_folder() {
+            let period = chain.period(chain.range())?;
+            excerpt = period.map(|(from, until)| Ok(Item::Gap(name, Gap::Excerpt { from, until })));
+        } else if reaches_archive(&chain, wanted.start, request.times.as_ref())? {
+            archived = Some(Gap::Archived { archived_before: chain.range().start });
+        }
+        let signers = self.plant.as_ref().filter(|_| request.signed);
+        let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
+        let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
+        let batch_len = (2 * threads / request.cells.len()).max(1);
+        let pages = Pages::new(chain, request.clone(), signers, batch_len);
+        let scan = Scan::new(pages, records, request.last, archived, damage)?;
+        Ok(Box::new(excerpt.into_iter().chain(scan)))
+    }
+
+    /// Why `chain` ends where it does, if not because there is no more.
+    fn damage(&self, chain: &Chain) -> Option<Error> {
+        let in_log = |damage| Error::DamagedLog { place: self.source.to_string(), damage };
+        let in_chain = chain.damage().map(|damage| chain.damaged(damage.clone()));
+        in_chain.or_else(|| self.source.log_damage().map(in_log))
+    }
+}
+
+impl Searcher for Local<'_> {
+    fn cells(&self) -> Vec<String> {
+        self.source.cells().to_vec()
+    }
+
+    fn named_cell(&self, name: &str) -> Result<String, Error> {
+        self.source.named_cell(name)
+    }
+
+    fn uses_all_cores(&self) -> bool {
+        self.plant.is_none()
+    }
+
+    fn search(&mut self, request: &Request) -> Result<Items, Error> {
+        if std::mem::replace(&mut self.is_stale, true) {
+            self.source = self.source.reopen()?;
+        }
+        let shared = Arc::new(request.clone());
+        let scans = request.cells.iter().map(|(cell, bounds)| {
+            self.scan(&shared, cell, bounds)
+                .unwrap_or_else(|error| Box::new(iter::once(Err(error))))
+        });
+        Ok(merge(scans.collect()))
+    }
+}
+
+/// Whether records from index `start` on that lie in `times` may have left `chain`.
+pub(crate) fn reaches_archive(
+    chain: &Chain,
+    start: u64,
+    times: Option<&Range<WallTime>>,
+) -> Result<bool, Error> {
+    let first = chain.range().start;
+    let (true, Some(times)) = (start < first, times) else { return Ok(start < first) };
+    let Some(&(_, oldest)) = chain.scopes(first)?.first() else { return Ok(true) };
+    if oldest.earliest < times.start && times.start <= oldest.latest {
+        // The nodes' clocks differ, so each one's archived records end at a time of its own.
+        let mut held_since = BTreeMap::new();
+        for run in chain.walk(first..first + BLOCK_RECORDS) {
+            for record in run?.iter().map(|linked| linked.record()) {
+                if let (Some(origin), Some(time)) = (record.origin(), record.time()) {
+                    held_since.entry(origin.incarnation).or_insert(time);
+                }
+            }
+        }
+        return Ok(held_since.into_values().any(|since| times.start <= since));
+    }
+    Ok(times.start <= oldest.earliest)
+}

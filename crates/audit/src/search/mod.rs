@@ -1,0 +1,48 @@
+//! Finds records, and works out what the rest of the chain says about each write.
+//!
+//! A [`Searcher`] turns a [`Request`] into a stream of [`Item`]s. [`Local`] reads a folder, an
+//! archive or an export. [`Remote`] shares the cells out among their nodes, each of which runs a
+//! [`Local`] search. Printing is left to [`log`](crate::log) and [`feed`](crate::feed).
+
+mod changes;
+mod item;
+mod local;
+mod merge;
+mod outcomes;
+mod pages;
+mod remote;
+mod request;
+mod retries;
+mod scan;
+mod tally;
+
+pub use item::{Entry, Gap, Item, Late, Position, Resolution};
+pub use local::Local;
+pub(crate) use local::reaches_archive;
+pub use remote::{Nodes, Remote, Replica};
+pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Request};
+pub(crate) use scan::extent;
+pub use tally::{Tallies, Tally};
+
+use crate::error::Error;
+
+/// The answer to a [`Request`]. Each cell's entries are in chain order, and the cells are
+/// interleaved by time. An error ends the items of the cells that it is about, and no others.
+pub type Items = Box<dyn Iterator<Item = Result<Item, Error>> + Send>;
+
+/// Something that can search chains.
+pub trait Searcher {
+    /// The cells that a search of everything covers.
+    fn cells(&self) -> Vec<String>;
+
+    /// The proper spelling of a cell's name that a user gave, or an error if there is no such cell.
+    fn named_cell(&self, name: &str) -> Result<String, Error>;
+
+    /// Whether the work on its items may be spread over this machine's cores.
+    fn uses_all_cores(&self) -> bool {
+        false
+    }
+
+    /// Searches the chains as they are now.
+    fn search(&mut self, request: &Request) -> Result<Items, Error>;
+}

@@ -1,0 +1,189 @@
+//! Turns each run of a chain into a page of matches. A page needs nothing from the one before, so
+//! memory stays bounded however late an outcome is amended, and pages are made on all cores.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use qgate_chain::{Record, WallTime};
+use qgate_history::{BLOCK_RECORDS, Records, Scope};
+use rayon::prelude::*;
+
+use super::changes::{LOOKBACK_RECORDS, Past, Values};
+use super::item::{Entry, Gap};
+use super::outcomes::{self, Amendments, Resolved};
+use super::request::{Fate, Kinds, Request};
+use super::retries;
+use super::tally::Tallies;
+use crate::chain::Chain;
+use crate::error::Error;
+use crate::signers::Signers;
+
+/// A count of refused writes is logged behind the refused writes that were kept in full, and its
+/// block's scope omits when the count ended. That backlog is shorter than this many runs.
+const BACKLOG_RUNS_MAX: usize = 64;
+
+/// A request's pages in one copy of a chain.
+pub(super) struct Pages {
+    pub(super) cell: Arc<str>,
+    pub(super) chain: Chain,
+    request: Arc<Request>,
+    signers: Option<Signers>,
+    amendments: Amendments,
+    /// How many pages are made at once.
+    pub(super) batch_len: usize,
+}
+
+/// The matches in one run.
+pub(super) struct Page {
+    pub(super) run: Arc<Records>,
+    pub(super) entries: Vec<Entry>,
+    pub(super) gaps: Vec<Gap>,
+    pub(super) tallies: Option<Tallies>,
+    /// Kept for a search for changes.
+    resolved: Option<Resolved>,
+}
+
+impl Pages {
+    pub(super) fn new(
+        chain: Chain,
+        request: Arc<Request>,
+        signers: Option<Signers>,
+        batch_len: usize,
+    ) -> Self {
+        // A page reads the run on either side of its own, and a proof of signatures one more.
+        let (cell, chain) = (chain.cell().into(), chain.keeping_runs(batch_len + 3));
+        Self { cell, chain, request, signers, amendments: Amendments::default(), batch_len }
+    }
+
+    /// Reads the segments' indexes, and returns the runs in `records` that may hold a match.
+    pub(super) fn plan(&mut self, records: &Range<u64>) -> Result<Vec<u64>, Error> {
+        let lookback = if self.request.filter.changes { LOOKBACK_RECORDS } else { 0 };
+        let end = if self.request.kinds.needs_outcomes() { u64::MAX } else { records.end };
+        let segments =
+            Vec::from_iter(self.chain.segments(records.start.saturating_sub(lookback)..end));
+        let mut scopes = Vec::new();
+        for batch in segments.chunks(self.batch_len) {
+            for segment in map(batch, |first| self.chain.scopes(first)) {
+                scopes.extend(segment?);
+            }
+        }
+        scopes.iter().for_each(|(run, scope)| self.amendments.note(*run, scope));
+        let in_time =
+            |place| self.request.times.as_ref().is_none_or(|t| may_cover(&scopes, place, t));
+        let runs = (0..scopes.len()).filter(|&place| in_time(place)).map(|place| scopes[place].0);
+        Ok(runs.filter(|run| *run < records.end && run + BLOCK_RECORDS > records.start).collect())
+    }
+
+    /// The pages of `runs`, cut to `records`. `values` is carried from one call to the next.
+    pub(super) fn make(
+        &self,
+        runs: &[u64],
+        records: &Range<u64>,
+        values: &mut Values,
+    ) -> Vec<Result<Page, Error>> {
+        let mut pages = map(runs, |run| self.page(run, records));
+        let past =
+            Past { chain: &self.chain, amendments: &self.amendments, filter: &self.request.filter };
+        for page in pages.iter_mut().flatten() {
+            if let Some(resolved) = page.resolved.take() {
+                values.apply(past, &resolved, &mut page.entries);
+            }
+        }
+        pages
+    }
+
+    fn page(&self, index: u64, records: &Range<u64>) -> Result<Page, Error> {
+        let Request { kinds, filter, .. } = &*self.request;
+        let run = self.chain.run(index)?;
+        if let Kinds::Tallies { with_waits } = *kinds {
+            let resolved = self.amendments.resolve(&self.chain, run.clone())?;
+            let tallies = Some(Tallies::of(&resolved, records, &self.request, with_waits));
+            return Ok(Page {
+                run,
+                entries: Vec::new(),
+                gaps: Vec::new(),
+                tallies,
+                resolved: None,
+            });
+        }
+        let (mut entries, mut gaps) = self.select(&run, records);
+        let mut resolved = None;
+        if kinds.has_writes() && (filter.changes || !entries.is_empty()) {
+            let resolved = resolved.insert(self.amendments.resolve(&self.chain, run.clone())?);
+            entries
+                .iter_mut()
+                .for_each(|entry| entry.resolution = resolved.of(entry.index).clone());
+            entries.retain(|entry| filter.admits_fate(Fate::of(entry.resolution.outcome.as_ref())));
+            retries::label(&self.chain, &run, &mut entries)?;
+        }
+        if kinds.has_events() && self.request.times.is_none() {
+            let previous = self.chain.runs_before(index, BLOCK_RECORDS).next();
+            let previous = previous.and_then(|index| self.chain.run(index).ok());
+            let amendments = outcomes::amendments(&self.cell, previous.as_deref(), &run);
+            entries.extend(amendments.into_iter().filter(|entry| records.contains(&entry.index)));
+            entries.sort_by_key(|entry| entry.index);
+        }
+        if let (Some(signers), false) = (&self.signers, entries.is_empty()) {
+            let heads = signers.prove(&self.chain, run.range().end)?;
+            let signed_len = heads.first().map_or(0, |shorter| shorter.len);
+            entries.iter_mut().for_each(|entry| entry.signed = Some(entry.index < signed_len));
+        }
+        if filter.changes || !filter.admits_fate(Fate::Dropped) {
+            gaps.retain(|gap| !matches!(gap, Gap::Counted { .. }));
+        }
+        Ok(Page {
+            run,
+            entries,
+            gaps,
+            tallies: None,
+            resolved: resolved.filter(|_| filter.changes),
+        })
+    }
+
+    /// The records that match as far as they show by themselves, and the gaps among them.
+    fn select(&self, run: &Records, records: &Range<u64>) -> (Vec<Entry>, Vec<Gap>) {
+        let Request { kinds, filter, .. } = &*self.request;
+        let (mut entries, mut gaps, mut of_unknown_effect) = (Vec::new(), Vec::new(), 0);
+        for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
+            let record = linked.record();
+            let is_match = match record {
+                _ if !self.request.covers_time_of(&record) => false,
+                _ if *kinds == Kinds::Raw => true,
+                Record::Write(write) => {
+                    kinds.has_writes()
+                        && filter.admits_station(&write)
+                        && filter.admits_device(&write)
+                        && filter.admits_addresses(&write).unwrap_or_else(|| {
+                            of_unknown_effect += 1;
+                            false
+                        })
+                }
+                Record::Refused { time, until, count, .. } if *kinds == Kinds::Writes => {
+                    gaps.push(Gap::Counted { count, from: time, until });
+                    false
+                }
+                Record::Outcomes(_) => false,
+                _ => kinds.has_events(),
+            };
+            entries.extend(is_match.then(|| Entry::new(&self.cell, linked)));
+        }
+        gaps.extend(
+            (of_unknown_effect > 0).then_some(Gap::UnknownEffect { count: of_unknown_effect }),
+        );
+        (entries, gaps)
+    }
+}
+
+/// Whether the run at `place` may have a record that speaks of `times`.
+fn may_cover(scopes: &[(u64, Scope)], place: usize, times: &Range<WallTime>) -> bool {
+    let around = &scopes[place.saturating_sub(BACKLOG_RUNS_MAX)..scopes.len().min(place + 2)];
+    scopes[place].1.earliest < times.end && around.iter().any(|(_, s)| s.latest >= times.start)
+}
+
+/// A batch of one stays on this thread, so that a node's search leaves the other cores alone.
+fn map<T: Send>(batch: &[u64], job: impl Fn(u64) -> T + Sync) -> Vec<T> {
+    match *batch {
+        [only] => vec![job(only)],
+        _ => batch.par_iter().map(|&item| job(item)).collect(),
+    }
+}

@@ -1,0 +1,220 @@
+//! What a search is asked for, with every name already looked up.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use qgate_chain::{Outcome, Record, WallTime, Write};
+use qgate_config::Subnet;
+use qgate_modbus::{Span, Table};
+use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+
+use super::item::{Position, period};
+use crate::error::Error;
+use crate::signers::Hex;
+
+/// What a search is asked for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Request {
+    /// The cells, and which records of each.
+    pub cells: BTreeMap<String, Bounds>,
+    /// Only records of these times.
+    pub times: Option<Range<WallTime>>,
+    /// Which kinds of record.
+    pub kinds: Kinds,
+    /// Which writes.
+    pub filter: Filter,
+    /// Only this many of each cell's newest matches.
+    pub last: Option<u64>,
+    /// Stop before the first write that has no outcome yet.
+    pub settled: bool,
+    /// Say whether two nodes' signatures cover each entry, if the keys are at hand.
+    pub signed: bool,
+}
+
+/// The part of one chain to search.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// The indexes of the records.
+    pub records: Range<u64>,
+    /// The hash that the first of them must link to, when an earlier search is being continued.
+    pub prev: Option<Hex<32>>,
+}
+
+/// Which kinds of record a search finds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kinds {
+    /// Stations' commands.
+    #[default]
+    Writes,
+    /// What happened to the cell.
+    Events,
+    /// Both of those.
+    WritesAndEvents,
+    /// Every record as it is stored, with nothing worked out.
+    Raw,
+    /// No entries, but counts of all writes, with their waits if those are wanted.
+    Tallies {
+        /// Whether to count the waits too.
+        with_waits: bool,
+    },
+}
+
+/// Which writes a search finds. The default admits all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Filter {
+    /// The controller's name, in any case.
+    pub controller: Option<String>,
+    /// The Modbus unit id.
+    pub unit: Option<u8>,
+    /// The station's address lies in one of these.
+    pub hosts: Option<Vec<Subnet>>,
+    /// The station's port.
+    pub port: Option<u16>,
+    /// It touches one of these holding registers.
+    pub registers: Option<Addresses>,
+    /// It touches one of these coils.
+    pub coils: Option<Addresses>,
+    /// How it ended.
+    pub outcome: Option<Fate>,
+    /// It doesn't just repeat the last forwarded values.
+    pub changes: bool,
+}
+
+/// How a write ended, as far as the chain says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum Fate {
+    /// It reached the controller
+    Forwarded,
+    /// It never left
+    Dropped,
+    /// Nothing can tell
+    InDoubt,
+    /// No outcome is committed yet
+    Pending,
+}
+
+/// The first and the last of some Modbus addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
+pub struct Addresses(pub u16, pub u16);
+
+impl Request {
+    /// Leaves out what a search has already covered.
+    pub fn resume_at(&mut self, Position { cell, len, head, .. }: &Position) {
+        if let Some(bounds) = self.cells.get_mut(&**cell).filter(|b| b.records.start <= *len) {
+            *bounds = Bounds { records: *len..bounds.records.end, prev: *head };
+        }
+    }
+
+    /// The query string that asks this of a node's `search` route.
+    pub(super) fn to_url_query(&self) -> String {
+        let json = serde_json::to_string(self).expect("a request has only plain fields");
+        serde_urlencoded::to_string([("request", json)]).expect("this is a plain pair")
+    }
+
+    pub(crate) fn from_url_query(query: &str) -> Result<Self, Error> {
+        let refused = |error: &dyn fmt::Display| Error::Refused(format!("bad request: {error}"));
+        let pairs: BTreeMap<String, String> =
+            serde_urlencoded::from_str(query).map_err(|error| refused(&error))?;
+        let json = pairs.get("request").map_or("", String::as_str);
+        serde_json::from_str(json).map_err(|error| refused(&error))
+    }
+
+    pub(super) fn covers_time_of(&self, record: &Record<'_>) -> bool {
+        self.times.as_ref().is_none_or(|times| {
+            period(record).is_some_and(|(from, until)| until >= times.start && from < times.end)
+        })
+    }
+}
+
+impl Default for Bounds {
+    /// The whole chain.
+    fn default() -> Self {
+        (0..u64::MAX).into()
+    }
+}
+
+impl From<Range<u64>> for Bounds {
+    fn from(records: Range<u64>) -> Self {
+        Self { records, prev: None }
+    }
+}
+
+impl Kinds {
+    pub(super) fn has_writes(self) -> bool {
+        matches!(self, Self::Writes | Self::WritesAndEvents)
+    }
+
+    pub(super) fn needs_outcomes(self) -> bool {
+        !matches!(self, Self::Events | Self::Raw)
+    }
+
+    pub(super) fn has_events(self) -> bool {
+        matches!(self, Self::Events | Self::WritesAndEvents)
+    }
+}
+
+impl Filter {
+    /// The addresses asked about.
+    pub(crate) fn span(&self) -> Option<Span> {
+        let span = |table| move |Addresses(start, last)| Span { table, start, last };
+        self.registers.map(span(Table::HoldingRegisters)).or(self.coils.map(span(Table::Coils)))
+    }
+
+    pub(super) fn admits_device(&self, write: &Write<'_>) -> bool {
+        self.controller.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(write.controller))
+            && self.unit.is_none_or(|unit| unit == write.unit)
+    }
+
+    pub(super) fn admits_station(&self, write: &Write<'_>) -> bool {
+        let has_host = |hosts: &Vec<Subnet>| hosts.iter().any(|h| h.contains(write.station.ip()));
+        self.hosts.as_ref().is_none_or(has_host)
+            && self.port.is_none_or(|port| port == write.station.port())
+    }
+
+    /// Whether the write touches the addresses asked about, unless its function doesn't say.
+    pub(super) fn admits_addresses(&self, write: &Write<'_>) -> Option<bool> {
+        let Some(span) = self.span() else { return Some(true) };
+        let touched = qgate_modbus::Write::decode(write.pdu).map(|effect| effect.span);
+        touched.or_else(|| Span::read_by(write.pdu)).map(|touched| touched.overlaps(&span))
+    }
+
+    pub(super) fn admits_fate(&self, fate: Fate) -> bool {
+        self.outcome.is_none_or(|wanted| wanted == fate)
+    }
+}
+
+impl Fate {
+    pub(crate) fn of(outcome: Option<&Outcome>) -> Self {
+        match outcome {
+            Some(Outcome::Forwarded { .. }) => Self::Forwarded,
+            Some(Outcome::Dropped(_)) => Self::Dropped,
+            Some(Outcome::InDoubt) => Self::InDoubt,
+            None => Self::Pending,
+        }
+    }
+}
+
+impl FromStr for Addresses {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (start, last) = text.split_once('-').unwrap_or((text, text));
+        match (start.trim().parse(), last.trim().parse()) {
+            (Ok(start), Ok(last)) if start <= last => Ok(Self(start, last)),
+            _ => Err("write an address from 0 to 65535 as 40, or several as 40-49"),
+        }
+    }
+}
+
+impl fmt::Display for Addresses {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.0, self.1)
+    }
+}

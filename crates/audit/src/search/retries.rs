@@ -1,0 +1,96 @@
+//! Works out `retry_of` for writes in record format 2.
+//!
+//! Two writes are *alike* if they have the same host, controller, unit, transaction id and PDU. A
+//! write is a retry if the last one like it went unanswered: it was dropped, was ever in doubt, or
+//! was forwarded without an answer. `retry_of` is the first of that unbroken series of unanswered
+//! writes, looking back no more than [`TIME_MAX`] and [`RECORDS_MAX`] records.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use qgate_chain::{Answer, Outcome, Record, WallTime, Write, WriteVersion};
+use qgate_history::{BLOCK_RECORDS, Records, block_of};
+
+use super::item::Entry;
+use super::outcomes::outcomes_in;
+use crate::chain::Chain;
+use crate::error::Error;
+
+const TIME_MAX: Duration = Duration::from_secs(10);
+const RECORDS_MAX: u64 = 4 * BLOCK_RECORDS;
+
+type Likeness<'a> = (IpAddr, &'a str, u8, u16, &'a [u8]);
+
+/// Labels `entries`, which lie in `run`. It reads the same runs whatever the search was for.
+pub(super) fn label(chain: &Chain, run: &Arc<Records>, entries: &mut [Entry]) -> Result<(), Error> {
+    let mut unlabelled = Vec::new();
+    for entry in entries {
+        match entry.record() {
+            Record::Write(Write { version: WriteVersion::V1 { retry_of, .. }, .. }) => {
+                entry.retry_of = retry_of.map(u64::from);
+            }
+            Record::Write(_) => unlabelled.push(entry),
+            _ => {}
+        }
+    }
+    if unlabelled.is_empty() {
+        return Ok(());
+    }
+    let next = block_of(run.range().start) + BLOCK_RECORDS;
+    let next = chain.runs(next..next + 1).next().map(|index| chain.run(index)).transpose()?;
+    let runs = with_earlier(chain, run);
+    let outcomes = runs.iter().chain(&next).flat_map(|run| outcomes_in(run));
+    let unanswered = outcomes.filter(|(.., outcome)| !is_answered(outcome));
+    let retries = first_attempts(&runs, &unanswered.map(|(_, write, _)| write).collect());
+    for entry in unlabelled {
+        entry.retry_of = retries.get(&entry.index).copied();
+    }
+    Ok(())
+}
+
+/// `run` after the runs that may hold first attempts of its writes, as far as those can be read.
+fn with_earlier(chain: &Chain, run: &Arc<Records>) -> Vec<Arc<Records>> {
+    let first_time = |run: &Records| run.iter().find_map(|linked| linked.record().time());
+    let (mut runs, begins) = (vec![Arc::clone(run)], first_time(run));
+    for earlier in chain.runs_before(run.range().start, RECORDS_MAX) {
+        let Ok(earlier) = chain.run(earlier) else { break };
+        let age = begins.zip(first_time(&earlier)).map(|(begins, time)| begins.since(time));
+        runs.push(earlier);
+        if age > Some(TIME_MAX) {
+            break;
+        }
+    }
+    runs.reverse();
+    runs
+}
+
+/// For each retry in `runs`, by its index, that of the first attempt.
+fn first_attempts(runs: &[Arc<Records>], unanswered: &HashSet<u64>) -> HashMap<u64, u64> {
+    let mut retries = HashMap::default();
+    let Some(&first) = unanswered.iter().min() else { return retries };
+    let mut open = HashMap::<Likeness<'_>, VecDeque<(u64, WallTime)>>::default();
+    for linked in runs.iter().flat_map(|run| run.iter()).filter(|linked| linked.index >= first) {
+        let Record::Write(write) = linked.record() else { continue };
+        let Write { station, controller, unit, transaction, pdu, time, .. } = write;
+        let likeness = (station.ip().to_canonical(), controller, unit, transaction, pdu);
+        let mut series = open.remove(&likeness).unwrap_or_default();
+        while series.front().is_some_and(|&(index, then)| {
+            linked.index - index > RECORDS_MAX || time.since(then) > TIME_MAX
+        }) {
+            series.pop_front();
+        }
+        retries.extend(series.front().map(|&(first, _)| (linked.index, first)));
+        if unanswered.contains(&linked.index) {
+            series.push_back((linked.index, time));
+            open.insert(likeness, series);
+        }
+    }
+    retries
+}
+
+fn is_answered(outcome: &Outcome<&[u8]>) -> bool {
+    matches!(outcome, Outcome::Forwarded { answer: Answer::Echo | Answer::Pdu(_), .. })
+}

@@ -1,0 +1,173 @@
+//! The search of one copy of one chain, a batch of pages at a time.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use qgate_chain::{Hash, WallTime};
+use qgate_history::{BLOCK_RECORDS, Flaw, block_of};
+
+use super::changes::Values;
+use super::item::{Gap, Item, Position};
+use super::pages::{Page, Pages};
+use super::request::{Kinds, Request};
+use crate::chain::Chain;
+use crate::error::Error;
+use crate::signers::Hex;
+
+/// The most runs that a search for the newest matches reads between two signs of progress.
+const SEEK_RUNS_MAX: usize = 256;
+
+/// Yields one cell's items.
+pub(super) struct Scan {
+    pages: Pages,
+    records: Range<u64>,
+    /// The runs that may hold a match and haven't been yielded.
+    runs: VecDeque<u64>,
+    /// Set until the first of the newest matches has been found.
+    seek: Option<Seek>,
+    values: Values,
+    /// The length and hash of the chain after the last page.
+    reached: Option<(u64, Hash)>,
+    ready: VecDeque<Result<Item, Error>>,
+    /// The last item, until it is ready.
+    end: Option<Result<Item, Error>>,
+}
+
+/// Goes back from the end in ever larger steps, each of which is read forwards.
+struct Seek {
+    /// How many more matches are wanted.
+    wanted: usize,
+    /// The index of the oldest match so far.
+    start: u64,
+    /// How many of the runs are older than those read.
+    unread: usize,
+    step: usize,
+    /// To be reported if the chain runs out first, each with the index where its run ends.
+    gaps: Vec<(u64, Gap)>,
+}
+
+impl Scan {
+    /// `damage` is why the copy ends before the records that were asked for do, if it does.
+    pub(super) fn new(
+        mut pages: Pages,
+        records: Range<u64>,
+        last: Option<u64>,
+        archived: Option<Gap>,
+        damage: Option<Error>,
+    ) -> Result<Self, Error> {
+        let runs = VecDeque::from(pages.plan(&records)?);
+        let head = pages.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
+        let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
+        let seek = last.map(|last| Seek {
+            wanted: usize::try_from(last).unwrap_or(usize::MAX),
+            start: records.end,
+            unread: runs.len(),
+            step: 1,
+            gaps: archived.map(|gap| (0, gap)).into_iter().collect(),
+        });
+        let archived = archived.filter(|_| seek.is_none());
+        let ready =
+            archived.map(|gap| Ok(Item::Gap(pages.cell.clone(), gap))).into_iter().collect();
+        let end = Some(damage.map_or(Ok(Item::Position(position)), Err));
+        Ok(Self {
+            pages,
+            records,
+            runs,
+            seek,
+            values: Values::default(),
+            reached: None,
+            ready,
+            end,
+        })
+    }
+
+    fn step_back(&mut self, mut seek: Seek) -> Result<(), Error> {
+        let from = seek.unread.saturating_sub(seek.step);
+        let runs = Vec::from_iter(self.runs.range(from..seek.unread).copied());
+        let (mut indexes, mut values) = (Vec::new(), Values::default());
+        self.pages.chain.forget_runs();
+        for batch in runs.chunks(self.pages.batch_len) {
+            for page in self.pages.make(batch, &self.records, &mut values) {
+                let Page { run, entries, gaps, .. } = page?;
+                indexes.extend(entries.iter().map(|entry| entry.index));
+                seek.gaps.extend(gaps.into_iter().map(|gap| (run.range().end, gap)));
+            }
+        }
+        for &index in indexes.iter().rev().take(seek.wanted) {
+            (seek.start, seek.wanted) = (index, seek.wanted - 1);
+        }
+        (seek.unread, seek.step) = (from, SEEK_RUNS_MAX.min(2 * seek.step));
+        self.ready.push_back(Ok(Item::Progress));
+        if seek.wanted == 0 {
+            self.records.start = seek.start;
+        } else if seek.unread == 0 {
+            // The answer covers all that was asked for, though its older runs have only gaps.
+            let gaps = seek.gaps.iter().filter(|&&(end, _)| end <= block_of(seek.start));
+            self.ready.extend(gaps.map(|&(_, gap)| Ok(Item::Gap(self.pages.cell.clone(), gap))));
+        } else {
+            self.seek = Some(seek);
+            return Ok(());
+        }
+        self.runs.retain(|run| run + BLOCK_RECORDS > seek.start);
+        self.pages.chain.forget_runs();
+        Ok(())
+    }
+
+    fn step_forward(&mut self) -> Result<(), Error> {
+        let batch = Vec::from_iter(self.runs.drain(..self.pages.batch_len.min(self.runs.len())));
+        for page in self.pages.make(&batch, &self.records, &mut self.values) {
+            let Page { run, entries, gaps, tallies, .. } = page?;
+            let Range { start, end } = run.range();
+            let previous = self.reached.replace((end, run.head()));
+            if previous.is_some_and(|(len, head)| len == start && head != run.prev()) {
+                return Err(self.pages.chain.damaged(Flaw::Unlinked.at(start)));
+            }
+            let (cell, len) = (&self.pages.cell, end.min(self.records.end));
+            let head = run.head_at(len).map(|hash| Hex(hash.0));
+            let position = Position { cell: cell.clone(), len, head, is_last: false };
+            self.ready.extend(entries.into_iter().map(Item::Entry).map(Ok));
+            self.ready.extend(gaps.into_iter().map(|gap| Ok(Item::Gap(cell.clone(), gap))));
+            self.ready.extend(tallies.map(|tallies| Ok(Item::Tallies(cell.clone(), tallies))));
+            self.ready.push_back(Ok(Item::Position(position)));
+        }
+        Ok(())
+    }
+}
+
+impl Iterator for Scan {
+    type Item = Result<Item, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.ready.is_empty() {
+            let step = match self.seek.take() {
+                Some(seek) => self.step_back(seek),
+                None if self.runs.is_empty() => return self.end.take(),
+                None => self.step_forward(),
+            };
+            if let Err(error) = step {
+                self.runs.clear();
+                self.end = None;
+                self.ready.push_back(Err(error));
+            }
+        }
+        self.ready.pop_front()
+    }
+}
+
+/// The indexes from the first of `records` that lies in `times` to the last, if any does.
+pub(crate) fn extent(
+    chain: &Chain,
+    records: Range<u64>,
+    times: Option<Range<WallTime>>,
+) -> Result<Option<Range<u64>>, Error> {
+    let request = Arc::new(Request { times, kinds: Kinds::Raw, ..Request::default() });
+    let records = records.start..records.end.min(chain.range().end);
+    let first_of = |last| {
+        let pages = Pages::new(chain.clone(), request.clone(), None, 1);
+        let mut scan = Scan::new(pages, records.clone(), last, None, None)?;
+        let index = |item| if let Item::Entry(entry) = item { Some(entry.index) } else { None };
+        scan.find_map(|item| item.map(index).transpose()).transpose()
+    };
+    Ok(first_of(None)?.zip(first_of(Some(1))?).map(|(first, last)| first..last + 1))
+}

@@ -1,0 +1,113 @@
+//! A list of tags, which gives registers and coils their names, types and scales.
+
+mod sheet;
+mod value;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use qgate_modbus::Span;
+pub(crate) use sheet::on_wire;
+pub(crate) use value::Reading;
+
+use self::value::Encoding;
+use crate::error::{Error, at};
+use crate::log::printable;
+
+/// A plant's tags. The default is none.
+#[derive(Debug, Default)]
+pub struct Tags {
+    /// By cell and controller in lower case, and in the order of their addresses. The cell is empty
+    /// for the tags of every cell.
+    by_controller: BTreeMap<(String, String), Vec<Tag>>,
+}
+
+/// One named value in a controller.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Tag {
+    pub(crate) name: String,
+    /// Without one, the tag is in every cell that has such a controller.
+    cell: Option<String>,
+    pub(crate) controller: String,
+    /// Without one, the tag is in every unit.
+    pub(crate) unit: Option<u8>,
+    pub(crate) span: Span,
+    encoding: Encoding,
+    /// Engineering units, such as °C.
+    pub(crate) units: String,
+}
+
+impl Tags {
+    /// Reads a spreadsheet that was saved as CSV.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let bytes = qgate_config::read_limited(path).map_err(at(path.display()))?;
+        let tags = sheet::read(&bytes).map_err(|error| Error::Line {
+            place: path.display().to_string(),
+            line: error.line,
+            problem: error.message,
+        })?;
+        let mut by_controller = BTreeMap::<_, Vec<_>>::new();
+        for tag in tags {
+            let key = key(tag.cell.as_deref().unwrap_or_default(), &tag.controller);
+            by_controller.entry(key).or_default().push(tag);
+        }
+        by_controller.values_mut().for_each(|tags| tags.sort_by_key(|tag| tag.span.start));
+        Ok(Self { by_controller })
+    }
+
+    /// Every tag, by cell, controller and address.
+    pub fn iter(&self) -> impl Iterator<Item = &Tag> {
+        self.by_controller.values().flatten()
+    }
+
+    /// The tags that start in `span`. Where two do at one address, the more specific one counts.
+    pub(crate) fn within(&self, cell: &str, controller: &str, unit: u8, span: Span) -> Vec<&Tag> {
+        if self.by_controller.is_empty() {
+            return Vec::new();
+        }
+        let lists = [cell, ""].map(|cell| self.by_controller.get(&key(cell, controller)));
+        let starting = lists.into_iter().flatten().flat_map(|tags| {
+            let from = tags.partition_point(|tag| tag.span.start < span.start);
+            tags[from..].iter().take_while(|tag| tag.span.start <= span.last)
+        });
+        let in_unit =
+            |tag: &&Tag| tag.span.table == span.table && tag.unit.is_none_or(|u| u == unit);
+        let mut tags = Vec::from_iter(starting.filter(in_unit));
+        tags.sort_by_key(|tag| (tag.span.start, tag.cell.is_none(), tag.unit.is_none()));
+        tags.dedup_by_key(|tag| tag.span.start);
+        tags
+    }
+}
+
+impl Tag {
+    pub(crate) fn is_in(&self, cell: &str) -> bool {
+        self.cell.as_ref().is_none_or(|own| own.eq_ignore_ascii_case(cell))
+    }
+
+    /// Whether the two lie at the same place, each in its own cell.
+    pub(crate) fn has_place_of(&self, other: &Self) -> bool {
+        self.controller.eq_ignore_ascii_case(&other.controller)
+            && (self.unit, self.span) == (other.unit, other.span)
+    }
+
+    /// Its value, if `word_at` has all of its addresses.
+    pub(crate) fn read(&self, word_at: impl Fn(u16) -> Option<u32>) -> Option<Reading> {
+        self.encoding.read(word_at(self.span.start)?, word_at(self.span.last)?)
+    }
+}
+
+impl fmt::Display for Tag {
+    /// Writes `paint/oven holding 40: setpoint, int16 × 0.1, °C`.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cell = printable(self.cell.as_deref().unwrap_or("*"));
+        write!(f, "{cell}/{}", printable(&self.controller))?;
+        self.unit.iter().try_for_each(|unit| write!(f, " unit {unit}"))?;
+        write!(f, " {}: {}, {}", self.span, printable(&self.name), self.encoding)?;
+        if self.units.is_empty() { Ok(()) } else { write!(f, ", {}", printable(&self.units)) }
+    }
+}
+
+fn key(cell: &str, controller: &str) -> (String, String) {
+    (cell.to_ascii_lowercase(), controller.to_ascii_lowercase())
+}

@@ -1,0 +1,107 @@
+//! How a tag's value is stored in one or two registers.
+
+use std::fmt;
+
+use serde::{Serialize, Serializer};
+
+/// The most decimals that a scaled value is shown with.
+const DECIMALS_MAX: usize = 6;
+
+/// The value is the stored number times `scale`, plus `offset`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Encoding {
+    pub(super) kind: Type,
+    /// Modbus doesn't say which of two registers holds the high word, and makers differ.
+    pub(super) low_word_first: bool,
+    pub(super) scale: f64,
+    pub(super) offset: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Type {
+    Bool,
+    Uint16,
+    Int16,
+    Uint32,
+    Int32,
+    Float32,
+}
+
+/// A tag's value, with as many decimals as its scale gives it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Reading(String);
+
+impl Type {
+    /// The type that a list calls `name`, which is in lower case and has no spaces.
+    pub(super) fn named(name: &str) -> Option<Self> {
+        Some(match name {
+            "bool" | "boolean" | "bit" => Self::Bool,
+            "uint16" | "u16" | "uint" | "word" => Self::Uint16,
+            "int16" | "i16" | "int" | "short" => Self::Int16,
+            "uint32" | "u32" | "udint" | "dword" => Self::Uint32,
+            "int32" | "i32" | "dint" | "long" => Self::Int32,
+            "float32" | "f32" | "real" | "float" => Self::Float32,
+            _ => return None,
+        })
+    }
+
+    pub(super) fn registers(self) -> u16 {
+        if matches!(self, Self::Bool | Self::Uint16 | Self::Int16) { 1 } else { 2 }
+    }
+}
+
+impl Encoding {
+    /// Takes the values of the tag's first and last address. Wider ones than 16 bits have none.
+    pub(super) fn read(self, first: u32, last: u32) -> Option<Reading> {
+        let (first, last) = (u16::try_from(first).ok()?, u16::try_from(last).ok()?);
+        let (high, low) = if self.low_word_first { (last, first) } else { (first, last) };
+        let both = u32::from(high) << 16 | u32::from(low);
+        let stored = match self.kind {
+            Type::Bool | Type::Uint16 => f64::from(first),
+            Type::Int16 => first.cast_signed().into(),
+            Type::Uint32 => both.into(),
+            Type::Int32 => both.cast_signed().into(),
+            Type::Float32 => f32::from_bits(both).into(),
+        };
+        let value = stored * self.scale + self.offset;
+        let decimals = decimals(self.scale).max(decimals(self.offset));
+        Some(Reading(match self.kind {
+            Type::Float32 => format!("{:?}", value as f32),
+            _ => format!("{value:.decimals$}"),
+        }))
+    }
+}
+
+fn decimals(number: f64) -> usize {
+    number.to_string().split_once('.').map_or(0, |(_, digits)| digits.len().min(DECIMALS_MAX))
+}
+
+impl fmt::Display for Encoding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{:?}", self.kind).to_lowercase())?;
+        if self.kind.registers() > 1 {
+            f.write_str(if self.low_word_first {
+                " (low word first)"
+            } else {
+                " (high word first)"
+            })?;
+        }
+        if self.scale != 1.0 {
+            write!(f, " × {}", self.scale)?;
+        }
+        if self.offset == 0.0 { Ok(()) } else { write!(f, " {:+}", self.offset) }
+    }
+}
+
+impl fmt::Display for Reading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl Serialize for Reading {
+    /// A number in JSON, which makes null of an infinity or a NaN.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_f64(self.0.parse().expect("it was printed from a number"))
+    }
+}

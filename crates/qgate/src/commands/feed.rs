@@ -1,0 +1,90 @@
+//! `qgate feed`
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread;
+use std::time::Duration;
+
+use qgate_audit::Error;
+use qgate_audit::feed::{Destination, Feed, Format};
+use qgate_audit::log::Labels;
+use qgate_config::Plant;
+
+use super::log::remote;
+
+const ROUND_PAUSE: Duration = Duration::from_secs(1);
+
+/// Pass every write and event of the plant on to a SIEM, with no gap and with repeats marked
+///
+/// It asks the nodes with the read-only key, and goes on where its state file says it stopped.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The plant file. Changes to it are taken up as they are made
+    plant: PathBuf,
+    /// The file in which the feed keeps its place
+    #[arg(long, value_name = "FILE")]
+    state: PathBuf,
+    /// A file to append to, or tcp://HOST:PORT; by default, standard output
+    #[arg(long, value_name = "PLACE")]
+    to: Option<Destination>,
+    /// How to write the lines
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+    /// If the state file is new, start with what is logged from now on
+    #[arg(long)]
+    skip_history: bool,
+    /// Deliver what has been logged so far, and stop. Exits with 2 if that failed for some cell
+    #[arg(long)]
+    once: bool,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let destination = args.to.unwrap_or_default();
+    // A file or a server may come back, but the reader of a pipe doesn't.
+    let can_retry = !args.once && !matches!(destination, Destination::StandardOutput);
+    let mut feed = Feed::open(&args.state, destination, args.format)?;
+    let mut plant = Plant::load(&args.plant)?;
+    if args.skip_history {
+        feed.skip_history(&mut remote(&plant, None)?)?;
+    }
+    let mut reported = Vec::new();
+    loop {
+        let (mut searcher, labels) = (remote(&plant, None)?, Labels::of(&plant)?);
+        plant = loop {
+            let failures = match feed.round(&mut searcher, &labels) {
+                Ok(round) => round.failures,
+                Err(error) if can_retry => vec![error],
+                Err(error) => return Err(error.into()),
+            };
+            if args.once {
+                return failures
+                    .into_iter()
+                    .next()
+                    .map_or(Ok(ExitCode::SUCCESS), |e| Err(e.into()));
+            }
+            report(&failures, &mut reported);
+            thread::sleep(ROUND_PAUSE);
+            if let Some(changed) = changed(&args.plant, &plant) {
+                break changed;
+            }
+        };
+    }
+}
+
+/// Logs each failure when it begins, and when all have ended.
+fn report(failures: &[Error], reported: &mut Vec<String>) {
+    let failures = Vec::from_iter(failures.iter().map(Error::to_string));
+    for failure in failures.iter().filter(|failure| !reported.contains(failure)) {
+        tracing::warn!("the feed is held up, and will catch up: {failure}");
+    }
+    if failures.is_empty() && !reported.is_empty() {
+        tracing::info!("the feed has caught up");
+    }
+    *reported = failures;
+}
+
+/// The plant, if its file has changed into one that can be used.
+fn changed(file: &Path, plant: &Plant) -> Option<Plant> {
+    let loaded = Plant::load(file).ok().filter(|loaded| loaded != plant)?;
+    (Labels::of(&loaded).is_ok() && remote(&loaded, None).is_ok()).then_some(loaded)
+}

@@ -1,0 +1,20 @@
+//! `qgate tags`
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use qgate_audit::tags::Tags;
+
+/// Check a list of tags, and show how it is read
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A spreadsheet saved as CSV, with the columns name, controller and address
+    file: PathBuf,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut out = io::stdout().lock();
+    Tags::load(&args.file)?.iter().try_for_each(|tag| writeln!(out, "{tag}"))?;
+    Ok(ExitCode::SUCCESS)
+}

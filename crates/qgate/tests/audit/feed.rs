@@ -1,0 +1,141 @@
+//! A feed against nodes that fail at chosen moments, and receivers that do.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+use std::{fs, thread};
+
+use qgate_audit::feed::{Destination, Feed, Format, Round};
+use qgate_audit::log::Labels;
+use qgate_audit::search::{Nodes, Remote, Replica};
+use qgate_audit::{Error, serve};
+use qgate_config::Plant;
+use serde_json::Value;
+
+use crate::records::{CONFIRMED, command, settle, write};
+use crate::site::{NODES, Site, traffic};
+
+/// The site's folders as nodes, each of which breaks off its answers after some bytes.
+struct Folders {
+    site: Site,
+    plant: Plant,
+    bytes_max: Mutex<[usize; 3]>,
+}
+
+impl Nodes for Folders {
+    fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
+        let replicas = NODES.map(|node| Replica { node: node.into(), is_current: true });
+        cells.iter().map(|&cell| (cell.to_owned(), replicas.to_vec())).collect()
+    }
+
+    fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {
+        let mut answer = Vec::new();
+        serve(&self.site.path(node), &self.plant, route, query, &mut answer).unwrap();
+        let place = NODES.iter().position(|&name| name == node).unwrap();
+        answer.truncate(self.bytes_max.lock().unwrap()[place]);
+        Ok(Box::new(io::Cursor::new(answer)))
+    }
+}
+
+fn folders(bodies: &[Vec<u8>]) -> Arc<Folders> {
+    let site = Site::honest(&NODES, bodies);
+    let plant = Plant::load(site.path("plant")).unwrap();
+    Arc::new(Folders { site, plant, bytes_max: Mutex::new([usize::MAX; 3]) })
+}
+
+fn open(folders: &Folders, to: Destination, format: Format) -> Feed {
+    Feed::open(&folders.site.path("state"), to, format).unwrap()
+}
+
+fn round(feed: &mut Feed, folders: &Arc<Folders>) -> Result<Round, Error> {
+    feed.round(&mut Remote::new(&folders.plant, folders.clone()), &Labels::default())
+}
+
+/// Starts a feed into the file `out`, makes one round, and gives all the lines so far.
+fn run_once(folders: &Arc<Folders>) -> (Round, Vec<Value>) {
+    let out = folders.site.path("out");
+    let round = round(&mut open(folders, Destination::File(out.clone()), Format::Jsonl), folders);
+    let text = fs::read_to_string(out).unwrap_or_default();
+    (round.unwrap(), text.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
+}
+
+fn writes(lines: &[Value]) -> Vec<(&Value, &Value)> {
+    let writes = lines.iter().filter(|line| line["pdu"].is_string());
+    writes.map(|line| (&line["hash"], &line["outcome"])).collect()
+}
+
+#[test]
+fn nodes_that_fail_in_mid_answer_and_restarts_leave_no_gap_and_no_repeat() {
+    let mut bodies = traffic(12_000);
+    let waiting = bodies.len() as u64;
+    bodies.push(write("oven", 0, &[6, 0, 1, 0, 1]));
+    let folders = folders(&bodies);
+    *folders.bytes_max.lock().unwrap() = [700_001, 0, 1_300_000];
+    let (first, lines) = run_once(&folders);
+    assert!(matches!(first.failures[..], [Error::Unanswered { .. }]));
+    assert!((2_000..10_000).contains(&lines.len()), "{}", lines.len());
+
+    *folders.bytes_max.lock().unwrap() = [99_999, usize::MAX, 0];
+    let (second, lines) = run_once(&folders);
+    assert!(second.failures.is_empty() && lines.iter().all(|line| line["repeat"] == false));
+    let logged = folders.site.qgate("log a --format jsonl").json();
+    assert_eq!(writes(&lines), writes(&logged[..12_000]), "the last one has no outcome yet");
+    assert_eq!((&lines[1]["kind"], &lines[1]["event"]), (&"event".into(), &"term".into()));
+
+    bodies.push(crate::records::outcome(waiting, CONFIRMED));
+    NODES.iter().for_each(|node| folders.site.fill(node, &bodies, &[]));
+    assert_eq!(run_once(&folders).0.lines, 1);
+    assert_eq!(run_once(&folders).0.lines, 0);
+}
+
+#[test]
+fn a_batch_that_a_receiver_did_not_read_to_the_end_comes_again_and_is_marked() {
+    let folders = folders(&traffic(50));
+    let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
+    let to = Destination::Tcp(receiver.local_addr().unwrap().to_string());
+    let received = thread::spawn(move || {
+        receiver.accept().unwrap().0.read_exact(&mut [0; 100]).unwrap();
+        io::read_to_string(receiver.accept().unwrap().0).unwrap()
+    });
+    round(&mut open(&folders, to.clone(), Format::Syslog), &folders).unwrap_err();
+    let mut feed = open(&folders, to.clone(), Format::Syslog);
+    assert!(Feed::open(&folders.site.path("state"), to, Format::Syslog).is_err());
+    assert_eq!(round(&mut feed, &folders).unwrap().lines, 52);
+    let text = received.join().unwrap();
+    assert_eq!(text.lines().filter(|line| line.contains("\"repeat\":true")).count(), 52);
+    let term = "<109>1 2027-01-01T00:00:00.000000Z paint qgate - term - {\"kind\":\"event\"";
+    assert!(text.lines().nth(1).unwrap().starts_with(term), "{text}");
+}
+
+#[test]
+fn a_chain_that_lost_records_is_reported_and_sent_again() {
+    for new_writes in [1, 200] {
+        let folders = folders(&traffic(50));
+        assert_eq!(run_once(&folders).0.lines, 52);
+        let mut bodies = traffic(0);
+        for time in 0..new_writes {
+            settle(&mut bodies, command("new", time, &[6, 0, 1, 0, 1]), CONFIRMED);
+        }
+        NODES.iter().for_each(|node| folders.site.fill(node, &bodies, &[]));
+        let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
+        (0..30).for_each(|_| drop(round(&mut feed, &folders).unwrap()));
+        drop(feed);
+        let lines = run_once(&folders).1;
+        assert_eq!(lines[52]["kind"], "gap");
+        assert_eq!(writes(&lines[53..]).len() as i64, new_writes);
+    }
+}
+
+#[test]
+fn only_a_new_feed_skips_history() {
+    let mut bodies = traffic(50);
+    let folders = folders(&bodies);
+    for expected in [0, 1] {
+        let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
+        feed.skip_history(&mut Remote::new(&folders.plant, folders.clone())).unwrap();
+        assert_eq!(round(&mut feed, &folders).unwrap().lines, expected);
+        settle(&mut bodies, command("oven", 0, &[6, 0, 1, 0, 1]), CONFIRMED);
+        NODES.iter().for_each(|node| folders.site.fill(node, &bodies, &[]));
+    }
+}

@@ -1,0 +1,184 @@
+//! What readers work out about a write from the rest of its chain.
+
+use std::collections::HashMap;
+use std::fs;
+
+use qgate_chain::{Answer, DropReason, Outcome, Record, Write, WriteVersion};
+use serde_json::{Value, json};
+
+use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, settle};
+use crate::site::{Site, traffic};
+
+const SET_40: &[u8] = &[6, 0, 40, 0, 3];
+
+#[test]
+fn a_retry_names_its_first_attempt_whatever_the_search() {
+    let (mut bodies, mut expected) = (traffic(0), Vec::new());
+    pad(&mut bodies, 4090);
+    let at = |second| command("oven", second * SECOND, SET_40);
+    let from = |station: &str| Write { station: station.parse().unwrap(), ..at(2) };
+    let first = settle(&mut bodies, at(1), DROPPED);
+    pad(&mut bodies, 3 * 4096);
+    let mut log = |write, end, retry_of: Option<u64>| {
+        let index = settle(&mut bodies, write, end);
+        expected.push(json!([index, retry_of]));
+        Some(index)
+    };
+    log(from("10.0.0.8:50122"), CONFIRMED, None);
+    log(Write { transaction: 8, ..at(2) }, CONFIRMED, None);
+    log(Write { unit: 2, ..at(2) }, CONFIRMED, None);
+    log(Write { pdu: &[6, 0, 40, 0, 4], ..at(2) }, CONFIRMED, None);
+    log(from("10.0.0.7:60000"), Outcome::InDoubt, Some(first));
+    log(at(3), CONFIRMED, Some(first));
+    let unanswered = log(at(4), Outcome::Forwarded { waited_us: 1, answer: Answer::Unknown }, None);
+    log(at(5), DROPPED, unanswered);
+    log(at(16), DROPPED, None);
+    let version = WriteVersion::V1 { retry_of: 2.try_into().ok(), ids_advance: true };
+    log(Write { version, ..at(17) }, CONFIRMED, Some(2));
+
+    let site = Site::honest(&["a"], &bodies);
+    let labels = |words: &str| {
+        let lines = site.qgate(&format!("log a --cell paint --format jsonl {words}")).json();
+        Vec::from_iter(lines.iter().map(|line| json!([line["index"], line["retry_of"]])))
+    };
+    assert_eq!(labels("--start 4096"), expected);
+    assert_eq!(labels("--from 2027-01-01T00:00:02Z"), expected);
+    assert_eq!(labels("--station 10.0.0.7:60000"), expected[4..5]);
+    assert_eq!(labels("--outcome forwarded --last 3")[0], expected[5]);
+}
+
+#[test]
+fn a_late_mark_and_a_reason_are_on_their_writes_line() {
+    let mut bodies = traffic(0);
+    let of = settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
+    for reason in [DropReason::Denied, DropReason::AddressMoved] {
+        settle(
+            &mut bodies,
+            command("oven", 0, &[6, 0, 1, 0, reason as u8]),
+            Outcome::Dropped(reason),
+        );
+    }
+    pad(&mut bodies, 3 * 4096);
+    let late = Record::Late { origin: ORIGIN, time: after(0), of, late_us: 1500, overtaken: true };
+    bodies.push(late.to_body());
+    pad(&mut bodies, 4 * 4096);
+    let site = Site::honest(&["a"], &bodies);
+    let lines = site.qgate("log a --format jsonl").json();
+    let lines =
+        lines.iter().map(|line| json!([line["late_us"], line["overtaken"], line["reason"]]));
+    let expected =
+        json!([[1500, true, null], [null, null, "denied"], [null, null, "address_moved"]]);
+    assert_eq!(Value::from_iter(lines), expected);
+    site.qgate("log a").expect(0, "forwarded, LATE").expect(0, "1.5 ms past its deadline, perhaps");
+}
+
+#[test]
+fn changes_are_those_that_a_scan_from_the_start_finds() {
+    let (mut bodies, mut rng) = (traffic(0), fastrand::Rng::with_seed(1));
+    let (mut values, mut expected) = (HashMap::new(), Vec::new());
+    for time in 0..9_000 {
+        // The higher registers are written so rarely that their old values lie blocks back.
+        let register = if rng.u8(..) == 0 { rng.u8(4..20) } else { rng.u8(..4) };
+        let (unit, value, host) = (rng.u8(1..3), rng.u8(..2), rng.u8(7..9));
+        let rejected = Outcome::Forwarded { waited_us: 1, answer: Answer::Pdu(&[0x86, 2][..]) };
+        let end = [DROPPED, rejected, Outcome::InDoubt].get(rng.usize(..20)).copied();
+        let (pdu, station) = ([6, 0, register, 0, value], ([10, 0, 0, host], 1).into());
+        let write = Write { unit, station, ..command("oven", time * 1000, &pdu) };
+        let index = settle(&mut bodies, write, end.unwrap_or(CONFIRMED));
+        let old = values.entry((unit, register)).or_insert(None);
+        if *old != Some(value) {
+            expected.push((host, index, json!([index, [*old]])));
+        }
+        match end {
+            None => *old = Some(value),
+            Some(Outcome::InDoubt) => *old = None,
+            Some(_) => {}
+        }
+    }
+    let site = Site::honest(&["a"], &bodies);
+    let check = |words: &str, wanted: &dyn Fn(u8, u64) -> bool| {
+        let lines =
+            site.qgate(&format!("log a --cell paint --format jsonl --changes{words}")).json();
+        let lines = lines.iter().map(|line| json!([line["index"], line["old_values"]]));
+        let expected = expected.iter().filter(|(host, index, _)| wanted(*host, *index));
+        assert!(lines.eq(expected.map(|(.., line)| line.clone())), "{words}");
+    };
+    check("", &|_, _| true);
+    check(" --station 10.0.0.8", &|host, _| host == 8);
+    check(" --from 2027-01-01T00:00:07Z", &|_, index| index >= 14_002);
+    check(" --last 2000", &|_, index| index >= expected[expected.len() - 2000].1);
+}
+
+const TAGS: &str = "Oven tags, revision 3\r\n\r\n\
+    Tag name;PLC;Reference;Data type;Scale;Word order;Unit;Comment\r\n\
+    oven setpoint;Oven;40041;INT;0,1;;°C;\"zone 1; upper\"\r\n\
+    =flow;oven;40042;REAL;;low first;l/min;\r\n\
+    door;oven;00008;BOOL;;;;\r\n\
+    sensor;oven;30001;INT;;;;read only\r\n";
+
+#[test]
+fn tags_give_values_their_names_and_scales() {
+    let mut bodies = traffic(0);
+    let block = [16, 0, 39, 0, 4, 8, 0, 9, 0x07, 0x08, 0, 0, 0x3f, 0xc0];
+    settle(&mut bodies, command("oven", 0, &block), CONFIRMED);
+    settle(&mut bodies, command("oven", 1, &block), CONFIRMED);
+    settle(&mut bodies, command("oven", 2, &[6, 0, 40, 0x07, 0x21]), CONFIRMED);
+    settle(&mut bodies, command("oven", 3, &[6, 0, 40, 0xff, 0xfb]), DROPPED);
+    settle(&mut bodies, command("oven", 4, &[5, 0, 7, 0xff, 0]), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    fs::write(site.path("tags.csv"), TAGS).unwrap();
+    let commands = |words: &str| {
+        let table = site.qgate(&format!("log a --tags tags.csv {words}")).expect(0, "").out;
+        let column = table.find("COMMAND").unwrap();
+        Vec::from_iter(table.lines().skip(1).map(|row| row[column..].to_owned()))
+    };
+    assert_eq!(commands("--unit 1")[0], "holding 39 = 9, oven setpoint 180.0 °C, =flow 1.5 l/min");
+    let changes = [
+        "holding 39 = ? → 9, oven setpoint ? → 180.0 °C, =flow ? → 1.5 l/min",
+        "oven setpoint 180.0 → 182.5 °C",
+        "oven setpoint 182.5 → -0.5 °C",
+        "door ? → 1",
+    ];
+    assert_eq!(commands("--changes"), changes);
+    assert_eq!(commands("--tag DOOR"), ["door 1"]);
+    site.qgate("log a --tags tags.csv --tag dor").expect(2, "it has: door, ");
+    let tag = &site.qgate("log a --tags tags.csv --changes --format jsonl").json()[1]["tags"][0];
+    assert_eq!((&tag["old"], &tag["value"]), (&180.0.into(), &182.5.into()));
+}
+
+#[test]
+fn a_list_that_could_be_misread_is_refused_with_the_line_and_the_cure() {
+    let site = Site::new();
+    for (sheet, complaint) in [
+        ("address\nt,oven,40001", "line 1: an address such as 40001 can mean two things"),
+        ("address,scale\nt,oven,1,\"1,000\"", "line 2: \"1,000\" could have a decimal or"),
+        ("address,scale\nt,oven,1,0,1", "line 2: the row has more fields than the header"),
+        ("address,unit\nt,oven,1,3", "title a column of unit ids"),
+        (
+            "address,type\nt,oven,1,real\nu,oven,2,int",
+            "line 3: line 2 already has a tag at holding 2",
+        ),
+        ("address,type\nt,oven,1,string", "\"string\" is not a type"),
+        ("address,register\nt,oven,1,2", "both give the address"),
+        ("reference\nt,oven,40000", "not a reference"),
+    ] {
+        fs::write(site.path("tags.csv"), format!("name,controller,{sheet}")).unwrap();
+        site.qgate("tags tags.csv").expect(2, complaint);
+    }
+}
+
+#[test]
+fn an_amended_outcome_is_an_event() {
+    let mut bodies = traffic(0);
+    let [soon, late] =
+        [0, 1].map(|t| settle(&mut bodies, command("oven", t, SET_40), Outcome::InDoubt));
+    bodies.push(outcome(soon, DROPPED));
+    pad(&mut bodies, 3 * 4096);
+    bodies.push(outcome(late, CONFIRMED));
+    let events = Site::honest(&["a"], &bodies).qgate("log a --events --format jsonl").json();
+    let amended = events.iter().filter(|event| event["event"] == "amended");
+    assert_eq!(
+        Value::from_iter(amended.map(|event| event["writes"].clone())),
+        json!([[soon], [late]])
+    );
+}
