@@ -3,7 +3,7 @@
 //! It travels as JSON between nodes and commands of different versions, so a new field needs a
 //! default. Counts run from the start of the process.
 
-use qgate_cell::CellStatus;
+use qgate_cell::{AddressStatus, CellStatus};
 use qgate_paths::Path;
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +110,9 @@ pub struct CellSnapshot {
     /// Damage that this node has found in its copy and not yet repaired, a sentence each.
     #[serde(default)]
     pub damage: Vec<String>,
+    /// Its source address and floating addresses.
+    #[serde(default)]
+    pub addresses: Vec<AddressStatus>,
     /// Its controllers, in the order of the plant file.
     #[serde(default)]
     pub controllers: Vec<ControllerSnapshot>,

@@ -13,6 +13,7 @@
 //!
 //! To follow one write, start at `EventLoop::turn`.
 
+mod addresses;
 mod backend;
 mod clock;
 mod command;

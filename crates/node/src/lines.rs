@@ -129,6 +129,7 @@ impl Lines {
         {
             let entry = &mut self.lines[slot];
             entry.queued = false;
+            entry.line.set_write_source(engine.write_source(entry.controller));
             entry.line.drive(now, &mut entry.sockets, engine);
             self.timers_from = self.timers_from.min(entry.line.wake_at());
             now = clock::now();

@@ -10,6 +10,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use qgate_address::Addresses;
 use qgate_admin::BackendError;
 use qgate_cell::CellId;
 use qgate_chain::Topic;
@@ -74,6 +75,9 @@ impl Supervisor {
             node: setup.name.clone(),
             memo_dir: None,
         })?;
+        // This comes first, since it adds the routes to controllers that share a floating address.
+        let addresses = Addresses::start()?;
+        addresses.set_plant(&setup.plant, &setup.name);
         let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = TcpListener::bind(address).map_err(|cause| Error::Listen {
@@ -83,7 +87,7 @@ impl Supervisor {
         })?;
         let shared = SharedSetup::new(setup.clone());
         let history = History::start(&store, shared.clone());
-        let surroundings = Surroundings { setup: shared, store, fence, history };
+        let surroundings = Surroundings { setup: shared, store, addresses, fence, history };
 
         let mut loops = Vec::new();
         for number in 0..setup.plant.loops {
@@ -207,6 +211,7 @@ impl Supervisor {
             HashSet::difference(&wanted, &self.cells).for_each(|&cell| store.release(cell));
         })?;
         self.surroundings.setup.replace(setup.clone());
+        self.surroundings.addresses.set_plant(&setup.plant, &setup.name);
         let ask =
             |(each, plan): (&RunningLoop, _)| each.handle.ask(|done| Command::Apply(plan, done));
         let answers: Vec<_> = self.loops.iter().zip(plans).map(ask).collect();
@@ -276,7 +281,7 @@ impl Supervisor {
                         let what = format!("{} of cell {}", controller.name, cell.name);
                         Error::Listen { address, what, cause }
                     })?;
-                    Arc::new(Listener { socket, opened_at })
+                    Arc::new(Listener { socket, is_floating: floating, opened_at })
                 }
             };
             open.insert(address, listener.clone());
@@ -296,6 +301,7 @@ impl Supervisor {
         for each in self.loops {
             each.thread.join().expect("a panic stops the process");
         }
+        self.surroundings.addresses.clear();
         self.surroundings.store.close().map_err(Error::DiskFailed)?;
         tracing::info!("stopped");
         Ok(())

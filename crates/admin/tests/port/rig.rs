@@ -154,6 +154,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
         waits: Default::default(),
         signed: 18,
         damage: Vec::new(),
+        addresses: Vec::new(),
         controllers: Vec::from_iter(cell.controllers.iter().map(|controller| ControllerSnapshot {
             name: controller.name.clone(),
             line: if cell.nodes[0] == node { LineState::Up } else { LineState::Idle },

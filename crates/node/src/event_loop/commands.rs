@@ -100,6 +100,7 @@ impl EventLoop {
             }
         }
         self.stations.set_ports(ports)?;
+        self.addresses.set_cells(&mut self.engine, now, cells.iter().map(|plan| &plan.cell));
         // Lines go before their cells, so that they can hand back what they have in flight.
         self.lines.set_controllers(&mut self.engine, &controllers);
         removed.into_keys().for_each(|id| self.engine.remove_cell(id));
@@ -127,6 +128,7 @@ impl EventLoop {
                 waits: self.engine.journal().waits(id),
                 signed: 0,
                 damage: Vec::new(),
+                addresses: self.addresses.statuses(&self.engine, id),
                 controllers: Vec::from_iter(
                     cell.controllers
                         .iter()

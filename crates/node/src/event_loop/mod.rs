@@ -9,12 +9,14 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use mio::{Events, Poll, Waker};
+use qgate_address::Addresses;
 use qgate_cell::{CellId, Event, Identity, Instant, Now};
 use qgate_config::Cell;
 use qgate_fence::Fence;
 use qgate_paths::Paths;
 use qgate_store::{Notice, Store};
 
+use crate::addresses::CellAddresses;
 use crate::clock::{self, Alarm};
 use crate::command::{Command, LoopHandle};
 use crate::history::History;
@@ -25,7 +27,7 @@ use crate::peers::Peers;
 use crate::probes::{Probe, Probes};
 use crate::setup::SharedSetup;
 use crate::source::Source;
-use crate::stations::{RequestKind, Stations};
+use crate::stations::{RequestKind, StationChange, Stations};
 use crate::throttle::Throttle;
 use crate::{Engine, Error};
 
@@ -47,6 +49,7 @@ const SWEEP_GAP: Duration = Duration::from_millis(250);
 pub(crate) struct Surroundings {
     pub(crate) setup: SharedSetup,
     pub(crate) store: Store,
+    pub(crate) addresses: Addresses,
     pub(crate) fence: Fence,
     pub(crate) history: History,
 }
@@ -67,6 +70,7 @@ pub(crate) struct EventLoop {
     peers: Peers,
     probes: Probes,
     lines: Lines,
+    addresses: CellAddresses,
     fence: Fence,
     history: History,
     inbox: Receiver<Command>,
@@ -88,7 +92,7 @@ impl EventLoop {
     /// A loop without cells, with the ways to reach it from the node and from the store.
     pub(crate) fn new(
         number: usize,
-        Surroundings { setup, store, fence, history }: Surroundings,
+        Surroundings { setup, store, addresses, fence, history }: Surroundings,
         connections_max: usize,
     ) -> io::Result<(Self, LoopHandle, qgate_store::NoticeSender)> {
         let (poll, now) = (Poll::new()?, clock::now());
@@ -96,6 +100,8 @@ impl EventLoop {
         let (handle, inbox) = LoopHandle::new(number, Waker::new(registry, Source::Wakeup.into())?);
         let waker = handle.clone();
         let log = store.log(move || waker.wake());
+        let waker = handle.clone();
+        let addresses = CellAddresses::new(addresses, move || waker.wake());
         let notices = log.notifier();
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
@@ -113,6 +119,7 @@ impl EventLoop {
             probes: Probes::new(registry.try_clone()?),
             lines: Lines::new(registry.try_clone()?, fence.clone()),
             fence,
+            addresses,
             history,
             inbox,
             cells: BTreeMap::new(),
@@ -149,6 +156,11 @@ impl EventLoop {
         self.pace.handle_turn(clock::instant(), self.events.iter().filter(is_request).count());
         self.take_input()?;
         let now = clock::now();
+        self.addresses.report(&mut self.engine, now);
+        while let Some(StationChange { controller, station, is_open }) = self.stations.poll_change()
+        {
+            self.engine.handle_station(now, controller, station, is_open);
+        }
         self.engine.handle_time(now);
         self.lines.handle_time(now.instant);
         self.handle_events();
@@ -306,7 +318,10 @@ impl EventLoop {
                 Event::ProbePeer(peer) => {
                     self.peers.probe(&mut self.probes, clock::instant(), peer)
                 }
-                Event::Claim { .. } | Event::Serve { .. } => {}
+                Event::Claim { address, claim, stations } => {
+                    self.addresses.holder.claim(address, claim, stations);
+                }
+                Event::Serve { controller, epoch } => self.stations.serve(controller, epoch),
                 Event::Attend(controller) => self.lines.attend(controller),
                 Event::FetchHistory { cell, from } => {
                     self.history.fetch(cell, self.peers.name_of(from));

@@ -11,7 +11,7 @@ use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
 use qgate_config::Grant;
 
-use super::{Connection, Port, PortPlan, Readable, SLOT_BITS, Stations};
+use super::{Connection, Port, PortPlan, Readable, SLOT_BITS, Stations, floating};
 use crate::source::Source;
 use crate::{clock, crowd};
 
@@ -93,6 +93,10 @@ impl Stations {
         (socket, station): (std::net::TcpStream, SocketAddr),
         empty_at: Now,
     ) -> io::Result<()> {
+        if self.ports[port].plan.listener.is_floating && self.ports[port].epoch.is_none() {
+            floating::refuse(socket);
+            return Ok(());
+        }
         self.make_room(port, empty_at.instant);
         socket.set_nonblocking(true)?;
         let mut socket = TcpStream::from_std(socket);
@@ -108,6 +112,7 @@ impl Stations {
         }
         self.connections.insert(connection);
         self.ports[port].connections += 1;
+        self.note_change(port, station, true);
         self.schedule_read(slot);
         Ok(())
     }

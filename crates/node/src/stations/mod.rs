@@ -7,6 +7,7 @@ mod admission;
 mod arrival;
 mod backlogs;
 mod connection;
+mod floating;
 mod framing;
 mod port;
 
@@ -24,6 +25,7 @@ use slab::Slab;
 
 use self::arrival::Stamps;
 use self::connection::{Arrived, Connection, ReadError};
+pub(crate) use self::floating::StationChange;
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, RequestKind, listen};
 use crate::clock;
@@ -51,6 +53,7 @@ pub(crate) struct Stations {
     read_at: Instant,
     to_write: Vec<u64>,
     unsent_bytes: usize,
+    changes: VecDeque<StationChange>,
     reach: Reach,
     stamps: Stamps,
     scratch: Box<[u8; FRAME_LEN_MAX + READ_BYTES_MAX]>,
@@ -85,6 +88,7 @@ impl Stations {
             read_at: Instant::default(),
             to_write: Vec::new(),
             unsent_bytes: 0,
+            changes: VecDeque::new(),
             reach: Reach::new(clock::instant()),
             stamps: Stamps::default(),
             scratch: Box::new([0; _]),
@@ -229,7 +233,7 @@ impl Stations {
                 early_ms,
                 earlier,
                 first_transaction,
-                epoch: None,
+                epoch: port.epoch,
                 pdu,
             };
             match port.judge(now.instant, station, &grant, frame) {
@@ -281,6 +285,7 @@ impl Stations {
     fn close(&mut self, slot: usize) {
         let connection = self.connections.remove(slot);
         self.ports[connection.port].connections -= 1;
+        self.note_change(connection.port, connection.station, false);
         self.unsent_bytes -= connection.unsent_bytes();
     }
 

@@ -54,6 +54,7 @@ pub(crate) struct PortPlan {
 #[derive(Debug)]
 pub(crate) struct Listener {
     pub(crate) socket: TcpListener,
+    pub(crate) is_floating: bool,
     /// Nothing that it accepts can have arrived before this.
     pub(crate) opened_at: Now,
 }
@@ -71,6 +72,8 @@ pub(super) struct Port {
     pub(super) plan: PortPlan,
     /// Set while connections may be waiting, to a moment when none was.
     pub(super) waiting_since: Option<Now>,
+    /// On a floating address, the epoch that stations are served in, unless they are refused.
+    pub(super) epoch: Option<u64>,
     pub(super) connections: usize,
     pub(super) malformed: u64,
     malformed_log: Throttle,
@@ -85,6 +88,7 @@ impl Port {
         Self {
             plan,
             waiting_since,
+            epoch: None,
             connections: 0,
             malformed: 0,
             malformed_log,

@@ -1,0 +1,80 @@
+//! Passes an engine's claims to the node's addresses, and their standings back to the engine.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use qgate_address::{Addresses, Watch};
+use qgate_cell::{AddressConfig, AddressStatus, CellId, Claim, Now, Standing};
+use qgate_config::Cell;
+
+use crate::Engine;
+
+/// The addresses of one event loop's cells.
+pub(crate) struct CellAddresses {
+    pub(crate) holder: Addresses,
+    watch: Watch,
+    /// Each address's cell, and what that was last told.
+    told: BTreeMap<IpAddr, (CellId, Standing)>,
+}
+
+impl CellAddresses {
+    pub(crate) fn new(holder: Addresses, wake: impl Fn() + Send + 'static) -> Self {
+        Self { watch: holder.watch(wake), holder, told: BTreeMap::new() }
+    }
+
+    /// Gives the engine the addresses of exactly these cells, which it must have already.
+    pub(crate) fn set_cells<'a>(
+        &mut self,
+        engine: &mut Engine,
+        now: Now,
+        cells: impl Iterator<Item = &'a Cell>,
+    ) {
+        let former = std::mem::take(&mut self.told);
+        for cell in cells {
+            let (id, config) = (CellId::of(&cell.name), config_of(cell));
+            let floating = config.floating.iter().map(|(address, _)| *address);
+            let addresses = Vec::from_iter(floating.chain(config.source));
+            engine.set_addresses(now, id, config);
+            for address in addresses {
+                let standing = self.watch.state(address).standing;
+                engine.handle_standing(now, id, address, standing);
+                self.told.insert(address, (id, standing));
+            }
+        }
+        for (address, (cell, _)) in former {
+            if self.told.get(&address).is_none_or(|(new, _)| *new != cell) {
+                self.holder.claim(address, Claim::None, Vec::new());
+            }
+        }
+    }
+
+    /// Tells the engine of each standing that has changed.
+    pub(crate) fn report(&mut self, engine: &mut Engine, now: Now) {
+        if !self.watch.has_news() {
+            return;
+        }
+        for (&address, (cell, told)) in &mut self.told {
+            let standing = self.watch.state(address).standing;
+            if std::mem::replace(told, standing) != standing {
+                engine.handle_standing(now, *cell, address, standing);
+            }
+        }
+    }
+
+    /// What the engine and the machine know of a cell's addresses.
+    pub(crate) fn statuses(&self, engine: &Engine, cell: CellId) -> Vec<AddressStatus> {
+        let explain = |status: AddressStatus| {
+            let trouble = self.watch.state(status.address).trouble.map(|it| it.to_string());
+            AddressStatus { trouble: trouble.or(status.trouble), ..status }
+        };
+        engine.addresses(cell).into_iter().map(explain).collect()
+    }
+}
+
+fn config_of(cell: &Cell) -> AddressConfig {
+    let floating = cell.controllers.iter().filter_map(|controller| {
+        Some((controller.floating_address?.to_canonical(), controller.name.clone()))
+    });
+    let source = cell.source_address.map(|address| address.to_canonical());
+    AddressConfig { source, floating: floating.collect() }
+}
