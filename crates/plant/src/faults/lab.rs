@@ -77,8 +77,10 @@ impl Lab {
         clock::sleep(strike.duration)?;
         let until = to_seconds(now_ns());
         fault.disabled = strike.kind.disables().then_some([from, until]);
-        fault.lasted = Some([from, until]);
         self.mend(strike)?;
+        // New frames queue behind the held ones, so a stall lasts until those have all gone on.
+        let until = if strike.kind.stalls() { to_seconds(now_ns()) } else { until };
+        fault.lasted = Some([from, until]);
         if strike.kind.noticeable_cut().is_some() {
             // The stations' backlog comes when their TCP next tries, and belongs to this fault.
             clock::sleep(Duration::from_secs_f64(Kind::tcp_backoff(until - from)))?;
