@@ -126,6 +126,20 @@ groups:
           summary: "Some writes in {{ $labels.cell }} may or may not have arrived"
           action: Find them with qgate log --outcome in_doubt, and check those registers.
 
+      - alert: QgateWritesLate
+        expr: sum by (cell) (increase(qgate_writes_late_total[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Some writes in {{ $labels.cell }} were acknowledged after their deadline"
+          action: Look for a link that stalls on the way to the controllers.
+
+      - alert: QgateWritesOvertaken
+        expr: sum by (cell) (increase(qgate_writes_overtaken_total[1h])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A late write in {{ $labels.cell }} may have undone a newer one"
+          action: Find it with qgate log, and check those registers on the controller.
+
       - alert: QgateWritesDropped
         expr: >
           sum by (cell, reason) (rate(qgate_writes_dropped_total{reason!="denied"}[5m]))

@@ -73,6 +73,9 @@ fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
     m.counter("writes_total", "Writes from this node's stations.", counts.writes);
     m.counter("writes_forwarded_total", "Writes that reached a controller.", counts.forwarded);
     m.counter("writes_in_doubt_total", "Writes that may or may not have.", counts.in_doubt);
+    m.counter("writes_late_total", "Writes acknowledged after their deadline.", counts.late);
+    let help = "Late writes that a later write may have overtaken.";
+    m.counter("writes_overtaken_total", help, counts.overtaken);
     m.counter("resends_total", "Resent writes answered from the log.", counts.resends);
     let reasons = DropReason::ALL.map(DropReason::name).into_iter().zip(counts.dropped);
     for (reason, count) in reasons.chain([("refused", counts.refused)]) {

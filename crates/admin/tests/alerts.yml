@@ -25,6 +25,8 @@ tests:
       - { series: 'qgate_controller_path_open{node="a",cell="c",controller="oven"}', values: 0x70 }
       - { series: 'qgate_controller_path_open{node="b",cell="c",controller="oven"}', values: 1x70 }
       - { series: 'qgate_writes_dropped_total{node="a",cell="c",reason="denied"}', values: 0x66 1x3 }
+      - { series: 'qgate_writes_late_total{node="a",cell="c"}', values: 0x66 1x3 }
+      - { series: 'qgate_writes_overtaken_total{node="a",cell="c"}', values: 0x66 1x3 }
       - { series: 'qgate_cell_halted{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_damaged{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_recovering{node="a",cell="c"}', values: 1x70 }
@@ -45,7 +47,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{ labels: "{}", value: 20 }]
+        exp_samples: [{ labels: "{}", value: 22 }]
 
   - name: a dead cell stays silent for hours, and a removed one does not
     interval: 1m

@@ -3,54 +3,76 @@
 //! Many devices take one connection, and evict the old one for a new one. So while any node of a
 //! cell is running, its controllers are asked through that node, and never directly.
 
-use std::collections::HashSet;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use qgate_config::{Address, Cell, Controller, Node, Plant, Protocol};
+use qgate_config::{Cell, Controller, Grant, Node, Plant, Protocol};
 use qgate_modbus::{Exception, Frame, rtu};
 use rayon::prelude::*;
 
-use crate::{Finding, Verdict, connect, is_running};
+use crate::finding::{Finding, Verdict};
+use crate::network::{connect, is_running};
 
 const PROBES: u16 = 3;
 /// Most devices answer to unit 1, and a gateway usually has one.
 const UNIT_DEFAULT: u8 = 1;
 
+/// Reads the controllers of `node`.
 pub(crate) fn examine(plant: &Plant, node: &Node) -> Vec<Finding> {
     let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
-    let running: HashSet<_> = nodes.par_iter().filter(|n| is_running(n)).map(|n| &n.name).collect();
-    let examine_cell = |cell: &Cell| -> Vec<_> {
-        let guards =
-            |node: &&&Node| cell.nodes.contains(&node.name) && running.contains(&node.name);
-        let gate = nodes.iter().find(guards).copied();
-        let examine = |controller| examine_one(cell, controller, gate, plant.deadline);
-        cell.controllers.par_iter().map(examine).collect()
-    };
-    let cells: Vec<_> = plant.cells_of(&node.name).collect();
-    cells.into_par_iter().flat_map(examine_cell).collect()
+    let running: Vec<_> = nodes.into_par_iter().filter(|node| is_running(node)).collect();
+    examine_cells(plant, plant.cells_of(&node.name).collect(), &running)
 }
 
+/// Reads every controller that one of the `running` nodes guards.
+pub(crate) fn examine_through(plant: &Plant, running: &[&Node]) -> Vec<Finding> {
+    let cells = plant.cells.iter().filter(|cell| gate_of(cell, running).is_some());
+    examine_cells(plant, cells.collect(), running)
+}
+
+fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node]) -> Vec<Finding> {
+    let examine_cell = |cell: &Cell| -> Vec<_> {
+        let examine = |controller| examine_one(plant, cell, controller, gate_of(cell, running));
+        cell.controllers.par_iter().map(examine).collect()
+    };
+    let results: Vec<_> = cells.into_par_iter().flat_map(examine_cell).collect();
+    let skipped = results.iter().any(Option::is_none).then(|| {
+        let detail = "not read, as this machine belongs to no [[station]]; list it to time them";
+        Finding::new(Verdict::Warn, "controllers", detail)
+    });
+    results.into_iter().flatten().chain(skipped).collect()
+}
+
+fn gate_of<'a>(cell: &Cell, running: &[&'a Node]) -> Option<&'a Node> {
+    running.iter().find(|node| cell.nodes.contains(&node.name)).copied()
+}
+
+/// Gives `None` if the station rules don't let this machine read through `gate`.
 fn examine_one(
+    plant: &Plant,
     cell: &Cell,
     device: &Controller,
     gate: Option<&Node>,
-    deadline: Duration,
-) -> Finding {
+) -> Option<Finding> {
     let subject = format!("{}/{}", cell.name, device.name);
     let (address, way, protocol) = match gate {
         Some(node) => (node.address(device.port), format!(" through {}", node.name), Protocol::Tcp),
         None => (device.address.clone(), String::new(), device.protocol),
     };
-    match slowest_answer(&address, protocol, device) {
+    let stream = connect(&address);
+    let own = stream.iter().filter(|_| gate.is_some()).find_map(|it| it.local_addr().ok());
+    if own.is_some_and(|own| plant.grant(own.ip(), &cell.name, &device.name) == Grant::Nothing) {
+        return None;
+    }
+    Some(match stream.and_then(|stream| slowest_answer(stream, protocol, device)) {
         // A write can find the device busy with one other request, and must wait that out.
         Ok(time) => {
             let step = format!("a read{way} keeps it busy for");
             let cure = "writes that wait behind reads may be dropped, so poll it less, or raise \
-                        deadline_ms";
-            Finding::timed(&subject, &step, time + device.gap, deadline, cure)
+                        its deadline_ms";
+            Finding::timed(&subject, &step, time + device.gap, plant.deadline_of(device), cure)
         }
         Err(error) => {
             let cure = match error.kind() {
@@ -66,11 +88,14 @@ fn examine_one(
             let detail = format!("reading from {}{way}: {found}; {cure}", device.address);
             Finding::new(Verdict::Fail, &subject, detail)
         }
-    }
+    })
 }
 
-fn slowest_answer(at: &Address, protocol: Protocol, device: &Controller) -> io::Result<Duration> {
-    let mut stream = connect(at)?;
+fn slowest_answer(
+    mut stream: TcpStream,
+    protocol: Protocol,
+    device: &Controller,
+) -> io::Result<Duration> {
     stream.set_read_timeout(Some(device.timeout))?;
     thread::sleep(device.settle);
     let (unit, pdu) = (device.probe_unit.unwrap_or(UNIT_DEFAULT), &device.probe_pdu());

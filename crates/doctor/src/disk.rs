@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
-use crate::{Finding, Verdict};
+use crate::finding::{Finding, Verdict};
 
 const FLUSHES: usize = 200;
 const FLUSHING_TIME_MAX: Duration = Duration::from_secs(2);

@@ -9,7 +9,8 @@ use qgate_config::{Controller, Node, Plant};
 use qgate_fence::Mode;
 use rustix::process::{Resource, getrlimit};
 
-use crate::{Finding, Verdict, is_running};
+use crate::finding::{Finding, Verdict};
+use crate::network::is_running;
 
 /// A listener, the device's connection, and room for its stations.
 const FILES_PER_CONTROLLER: u64 = 16;

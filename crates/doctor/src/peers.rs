@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use qgate_config::{Node, Plant, Tls};
 use rayon::prelude::*;
 
-use crate::{Finding, Verdict, connect};
+use crate::finding::{Finding, Verdict};
+use crate::network::connect;
 
 const REFUSAL_WAIT: Duration = Duration::from_millis(500);
 

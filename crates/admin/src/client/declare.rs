@@ -1,4 +1,4 @@
-//! Declaring a node lost, which takes both of a cell's survivors.
+//! An operator's word that a node, or a part of a chain, is lost.
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -10,7 +10,7 @@ use crate::Declaration;
 /// Each takes a connection to both survivors.
 const CELLS_AT_ONCE: usize = 16;
 
-/// Why a node wasn't declared lost in a cell.
+/// Why a cell didn't take an operator's word.
 #[derive(Debug, thiserror::Error)]
 pub enum Objection {
     /// It answers on its admin port, even if its peers can't hear it.
@@ -46,6 +46,18 @@ impl Client {
         };
         let verdicts = stream::iter(cells).map(async |&cell| (cell, declare(cell).await));
         self.runtime.block_on(verdicts.buffered(CELLS_AT_ONCE).collect())
+    }
+
+    /// Tells the nodes of `cell` to go on without what its `incomplete` disks held. One of those
+    /// must hear it. The third is told so that the chain records the decision in any case.
+    pub fn accept_loss(&self, cell: &Cell, incomplete: &[String]) -> Result<(), Objection> {
+        let tell = async |node: &String| {
+            let answer = self.dialer.post::<()>(node, "/api/accept-loss", &cell.name).await;
+            answer.map_err(|error| Objection::Unfinished(node.clone(), error))
+        };
+        let answers = self.runtime.block_on(join_all(cell.nodes.iter().map(tell)));
+        let decisive = cell.nodes.iter().zip(answers).filter(|(node, _)| incomplete.contains(node));
+        decisive.map(|(_, answer)| answer).reduce(Result::or).unwrap_or(Ok(()))
     }
 
     async fn tell_survivors(

@@ -48,6 +48,8 @@ pub struct CellOverview {
     pub health: Health,
     /// The node that an operator declared lost.
     pub lost: Option<String>,
+    /// The nodes whose empty or damaged disks keep it waiting for an operator.
+    pub incomplete_disks: Vec<String>,
     /// Writes forwarded, over the last two seconds.
     pub writes_per_second: f64,
     /// Over the last two seconds.

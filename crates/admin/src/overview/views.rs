@@ -95,6 +95,13 @@ impl<'a> Views<'a> {
         Some((outage, view))
     }
 
+    /// The nodes whose empty or damaged disks keep the cell waiting for an operator.
+    pub(super) fn incomplete_disks(&self) -> &'a [String] {
+        let waiting = self.iter().filter(|_| !self.has_quorum());
+        let lists = waiting.map(|view| &*view.status.incomplete_disks);
+        lists.max_by_key(|nodes| nodes.len()).unwrap_or_default()
+    }
+
     fn leader(&self) -> Option<&'a str> {
         // A node that is cut off may have a higher term, or still name a deposed leader.
         let best = self.iter().map(|view| &view.status).max_by_key(|s| (s.writable, s.term));
@@ -122,6 +129,7 @@ impl<'a> Views<'a> {
             commit_index: committed.saturating_sub(1),
             hall: self.cell.hall.clone(),
             health,
+            incomplete_disks: self.incomplete_disks().to_vec(),
             lost: self.lost().map(str::to_owned),
             writes_per_second: self.latest.waits.count() as f64 / SAMPLE_SPAN.as_secs_f64(),
             polls_per_second: self.latest.polls as f64 / SAMPLE_SPAN.as_secs_f64(),

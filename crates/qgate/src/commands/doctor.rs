@@ -1,35 +1,45 @@
 //! `qgate doctor`
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use qgate_config::Plant;
 use qgate_doctor::Verdict;
 
-/// Check this machine's disk, fence, limits, peers and controllers against the deadline
+/// Check a running plant, or one node's machine, against the deadline
 ///
-/// Run it on the node's machine, with the node's privileges. It sends controllers only reads, and
-/// raises the fence, which then stays. It exits with 1 if a check fails.
+/// With --node, run it on that node's machine and with the node's privileges. It checks the disk,
+/// the limits, the peers and the controllers, and raises the fence, which then stays. Without, it
+/// checks the whole plant through its nodes, with read.token. It sends controllers only reads, and
+/// exits with 1 if a check fails.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file
     plant: PathBuf,
     /// The node that runs, or will run, on this machine
-    #[arg(long)]
-    node: String,
+    #[arg(long, requires = "data")]
+    node: Option<String>,
     /// The node's data folder, which need not exist yet
-    #[arg(long)]
-    data: PathBuf,
+    #[arg(long, requires = "node")]
+    data: Option<PathBuf>,
+    /// For a whole plant, also list the checks that passed
+    #[arg(long, conflicts_with = "node")]
+    all: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
-    let findings = qgate_doctor::examine(&plant, plant.named_node(&args.node)?, &args.data);
-    for finding in &findings {
-        println!("{finding}");
+    let findings = match args.node.as_ref().zip(args.data.as_ref()) {
+        Some((node, data)) => qgate_doctor::examine_node(&plant, plant.named_node(node)?, data),
+        None => qgate_doctor::examine_plant(&plant)?,
+    };
+    let (shows_all, mut out) = (args.all || args.node.is_some(), io::stdout().lock());
+    for finding in findings.iter().filter(|it| shows_all || it.verdict != Verdict::Pass) {
+        writeln!(out, "{finding}")?;
     }
     let count = |verdict| findings.iter().filter(|finding| finding.verdict == verdict).count();
     let (failed, warned) = (count(Verdict::Fail), count(Verdict::Warn));
-    println!("\nChecks: {}, failed: {failed}, warnings: {warned}.", findings.len());
+    writeln!(out, "\nChecks: {}, failed: {failed}, warnings: {warned}.", findings.len())?;
     Ok(ExitCode::from(u8::from(failed > 0)))
 }

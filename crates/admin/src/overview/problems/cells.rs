@@ -12,6 +12,14 @@ const LAG_RECORDS_MAX: u64 = 10_000;
 
 impl Found {
     pub(super) fn unwritable(&mut self, views: &Views<'_>, reports: &Reports) {
+        if let nodes @ [_, ..] = views.incomplete_disks() {
+            let title = "Writes are refused: two disks are empty or damaged";
+            let advice = "Records that only those two disks held would be lost. If either of the \
+                          old data folders exists, stop that node and start it on the old folder. \
+                          Only if both are destroyed, run `qgate accept-loss PLANT --cell NAME`.";
+            self.add(Critical, title, advice).cell(&views.cell.name).nodes.extend(nodes.to_vec());
+            return;
+        }
         let answering = |node: &&String| views.by_node.iter().any(|(name, _)| name == node);
         let recovering = views.iter().any(|view| view.status.phase == Phase::Recovering);
         let running = views.cell.nodes.iter().filter(|n| matches!(reports.get(*n), Some(Ok(_))));

@@ -1,0 +1,109 @@
+//! A running plant as a whole, from what its nodes report.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
+
+use qgate_admin::{Client, ClientError, Health, Overview, Problem, Report};
+use qgate_config::{Node, Plant};
+
+use crate::controllers;
+use crate::finding::{Finding, Verdict, abridged};
+use crate::network::is_running;
+
+/// Records of one cell carry three nodes' times, which should not mislead a reader by more.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
+
+pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
+    let (client, before) = (Client::new(plant)?, wall_clock());
+    let reports = client.reports();
+    let asked = before..wall_clock();
+
+    let mut findings = Vec::from_iter(weak_settings(plant));
+    findings.extend(Overview::new(plant, &reports).problems.iter().map(problem));
+    let mut versions = BTreeSet::new();
+    for (node, report) in &reports {
+        let Ok(report) = report else {
+            findings.push(Finding::new(Verdict::Fail, node, "it does not answer"));
+            continue;
+        };
+        versions.insert(&*report.snapshot.version);
+        findings.extend(clock(node, report, &asked));
+        findings.extend(report.recent_flushes.quantile_us(0.99).map(|slow| {
+            let (step, cure) = ("1 flush in 100 takes", "use an SSD that nothing else writes to");
+            Finding::timed(node, step, Duration::from_micros(slow), plant.deadline, cure)
+        }));
+    }
+    if versions.len() > 1 {
+        let detail = format!("the nodes run {versions:?}; finish the upgrade");
+        findings.push(Finding::new(Verdict::Warn, "versions", detail));
+    }
+    let is_up = |node: &&Node| reports.get(&node.name).is_some_and(Result::is_ok);
+    let running: Vec<_> = plant.nodes.iter().filter(is_up).collect();
+    findings.extend(controllers::examine_through(plant, &running));
+    Ok(findings)
+}
+
+/// What `status` holds against `node`, if its token is here and the node runs.
+pub(crate) fn problems_of(plant: &Plant, node: &Node) -> Vec<Finding> {
+    let Some(Ok(client)) = is_running(node).then(|| Client::new(plant)) else { return Vec::new() };
+    let problems = client.overview().problems.into_iter();
+    problems.filter(|it| it.nodes.contains(&node.name)).map(|it| problem(&it)).collect()
+}
+
+/// A node that can't reach a controller fails here, though `status` can still deliver without it.
+fn problem(problem: &Problem) -> Finding {
+    let is_cut_off = !problem.nodes.is_empty() && !problem.controllers.is_empty();
+    let is_failure = problem.severity == Health::Critical || is_cut_off;
+    let places = [&problem.nodes, &problem.controllers, &problem.cells];
+    let names = places.into_iter().find(|names| !names.is_empty()).into_iter().flatten();
+    let subject = abridged(&Vec::from_iter(names.map(String::as_str)));
+    let detail = format!("{}. {}", problem.title, problem.advice).replace(char::is_control, " ");
+    Finding::new(if is_failure { Verdict::Fail } else { Verdict::Warn }, &subject, detail)
+}
+
+/// What a pilot cell can do without, and a plant should not.
+fn weak_settings(plant: &Plant) -> impl Iterator<Item = Finding> {
+    let exposed = plant.cells.iter().filter(|cell| cell.source_address.is_none());
+    let exposed: Vec<_> = exposed.map(|cell| &*cell.name).collect();
+    let sources = (!exposed.is_empty()).then(|| {
+        let detail = "writes can stop for a second if the leader is unplugged; set source_address";
+        Finding::new(Verdict::Warn, &abridged(&exposed), detail)
+    });
+    let rules = plant.stations.is_empty().then(|| {
+        let detail = "any host may write; draft rules with `qgate draft-rules`, and add them";
+        Finding::new(Verdict::Warn, "stations", detail)
+    });
+    sources.into_iter().chain(rules)
+}
+
+/// The node read its clock at some moment while it was `asked`.
+fn clock(node: &str, report: &Report, asked: &Range<Duration>) -> Option<Finding> {
+    let time = Duration::from_millis(report.time_ms?);
+    let error = time.saturating_sub(asked.end).max(asked.start.saturating_sub(time));
+    if error <= CLOCK_ERROR_MAX {
+        return Some(Finding::new(Verdict::Pass, node, "its clock agrees with this machine's"));
+    }
+    let seconds = error.as_secs_f64();
+    let detail = format!("its clock is {seconds:.1} s from this machine's; set both by NTP");
+    Some(Finding::new(Verdict::Warn, node, detail))
+}
+
+fn wall_clock() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_is_blamed_only_for_what_the_delay_cannot_explain() {
+        let asked = Duration::from_secs(10)..Duration::from_secs(12);
+        let verdicts = [8_900, 9_100, 12_900, 13_100].map(|time_ms| {
+            let report = Report { time_ms: Some(time_ms), ..Report::default() };
+            clock("a", &report, &asked).unwrap().verdict
+        });
+        assert_eq!(verdicts, [Verdict::Warn, Verdict::Pass, Verdict::Pass, Verdict::Warn]);
+    }
+}
