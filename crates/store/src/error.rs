@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::format::{CheckpointError, LogDamage, Owner};
+use crate::format::{CheckpointError, Owner};
 
 /// Why a store can't open or can't go on. Each message names the cure.
 #[derive(Debug, thiserror::Error)]
@@ -21,8 +21,6 @@ pub enum Error {
     Format { dir: PathBuf, cause: CheckpointError },
     #[error("the boot memo {} is open to other users; remove it, or set {} to a private folder in memory", .0.display(), crate::MEMO_DIR_VARIABLE)]
     MemoExposed(PathBuf),
-    #[error("{}: {damage}; check the disk, then restart the node, which recovers from its peers", dir.display())]
-    Damaged { dir: PathBuf, damage: LogDamage },
     #[error(
         "record {index} of cell {cell} doesn't follow from the cell's history; restart the node, which recovers from its peers, and run `qgate verify`"
     )]

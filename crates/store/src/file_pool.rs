@@ -3,13 +3,13 @@
 //! A flush into blocks that a file already has needs no commit of the file system's own journal.
 //! So log files are filled with zeros ahead of time, and renamed for reuse in place of deletion.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use crate::error::{Context, Error};
 use crate::folder::{self, DataFolder};
+use crate::log_file::LogFile;
 
 /// The size of a log file. One grows past it only when no spare is ready.
 pub(crate) const FILE_BYTES: u64 = 4 << 20;
@@ -23,11 +23,11 @@ const FILL_BYTES: usize = 256 << 10;
 pub(crate) struct FilePool {
     folder: DataFolder,
     next: u64,
-    ready: Sender<File>,
+    ready: Sender<LogFile>,
 }
 
 impl FilePool {
-    pub(crate) fn new(folder: DataFolder, first: u64) -> (Self, Receiver<File>) {
+    pub(crate) fn new(folder: DataFolder, first: u64) -> (Self, Receiver<LogFile>) {
         let (ready, files) = channel();
         (Self { folder, next: first, ready }, files)
     }
@@ -42,7 +42,7 @@ impl FilePool {
             {
                 let path = self.folder.file(self.next);
                 folder::rename(&old, &path)?;
-                self.offer(File::options().write(true).open(&path).context("open", &path)?);
+                self.offer(LogFile::open(&path).context("open", &path)?);
             } else {
                 fs::remove_file(&old).context("remove", &old)?;
             }
@@ -54,13 +54,13 @@ impl FilePool {
     pub(crate) fn top_up(&mut self, current: u64) -> Result<(), Error> {
         while self.next <= current + SPARES_MIN {
             let path = self.folder.file(self.next);
-            let mut file = File::create(&path).context("create", &path)?;
-            let zeros = vec![0; FILL_BYTES];
+            let mut file = LogFile::open(&path).context("create", &path)?;
+            let (zeros, mut scratch) = (vec![0; FILL_BYTES], Vec::new());
             for _ in 0..FILE_BYTES / FILL_BYTES as u64 {
-                file.write_all(&zeros).and_then(|()| file.sync_data()).context("fill", &path)?;
+                file.append(&zeros, &mut scratch).context("fill", &path)?;
             }
             folder::sync_parent(&path)?;
-            self.offer(file);
+            self.offer(LogFile::open(&path).context("open", &path)?);
         }
         Ok(())
     }
@@ -72,7 +72,7 @@ impl FilePool {
         })
     }
 
-    fn offer(&mut self, file: File) {
+    fn offer(&mut self, file: LogFile) {
         self.next += 1;
         // With the flush thread gone, the file is just one that was never needed.
         let _ = self.ready.send(file);

@@ -1,7 +1,5 @@
 //! The thread that writes and flushes batches. It shares no lock with any other.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
@@ -10,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
+use crate::flushed_log::FlushedBatch;
 use crate::format::LogPosition;
+use crate::log_file::LogFile;
 use crate::memo::Memo;
 use crate::shared::Shared;
 use crate::writer::{Notice, NoticeSender};
@@ -34,18 +34,19 @@ pub(crate) struct Flusher {
     pub(crate) memo: Arc<Memo>,
     pub(crate) memo_checked_at: Instant,
     pub(crate) orders: Receiver<FlushRequest>,
-    pub(crate) file: File,
-    pub(crate) spares: Receiver<File>,
+    pub(crate) file: LogFile,
+    pub(crate) framed: Vec<u8>,
+    pub(crate) scratch: Vec<u8>,
+    pub(crate) spares: Receiver<LogFile>,
     pub(crate) position: LogPosition,
-    /// Tells those who read the log back how far they may.
-    pub(crate) flushed: Sender<LogPosition>,
+    pub(crate) flushed: Sender<FlushedBatch>,
     pub(crate) sealer: Thread,
 }
 
 impl Flusher {
     /// Batches clock themselves: each holds what all the loops ordered during the one before.
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        let (mut framed, mut waiting) = (Vec::new(), Vec::new());
+        let mut waiting = Vec::new();
         while let FlushRequest::Flush(mut payload, notifier) = self.next_request() {
             waiting.push(notifier);
             let mut stop = false;
@@ -61,7 +62,7 @@ impl Flusher {
             let mut took = Duration::ZERO;
             if !payload.is_empty() {
                 self.wait_for_sealer();
-                took = self.write(&payload, &mut framed)?;
+                took = self.write(payload)?;
             }
             if self.shared.failure().is_some() {
                 break;
@@ -98,8 +99,8 @@ impl Flusher {
     }
 
     /// Makes one batch durable, and says how long the disk took.
-    fn write(&mut self, payload: &[u8], framed: &mut Vec<u8>) -> Result<Duration, Error> {
-        let end = self.position.offset + LogPosition::framed_len(payload) as u64;
+    fn write(&mut self, payload: Vec<u8>) -> Result<Duration, Error> {
+        let end = self.position.offset + LogPosition::framed_len(&payload) as u64;
         // Without a spare the file grows, which is slower than overwriting but needs no waiting.
         if end > FILE_BYTES
             && self.position.offset > 0
@@ -108,21 +109,17 @@ impl Flusher {
             (self.file, self.position) = (spare, self.position.next_file());
             self.sealer.unpark();
         }
-        let LogPosition { file, offset, .. } = self.position;
-        framed.clear();
-        self.position.frame(payload, framed);
+        self.framed.clear();
+        self.position.frame(&payload, &mut self.framed);
         let began = Instant::now();
-        // The first error is final: the kernel may have dropped the pages, so a retry could lie.
-        if let Err(cause) =
-            self.file.write_all_at(framed, offset).and_then(|()| self.file.sync_data())
-        {
-            return Err(cause).context("flush", &self.shared.folder.file(file));
+        if let Err(cause) = self.file.append(&self.framed, &mut self.scratch) {
+            return Err(cause).context("flush", &self.shared.folder.file(self.position.file));
         }
         let took = began.elapsed();
         self.shared.last_flush_us.store(took.as_micros() as u64, Relaxed);
-        self.shared.backlog_bytes.fetch_add(framed.len() as u64, Relaxed);
+        self.shared.backlog_bytes.fetch_add(self.framed.len() as u64, Relaxed);
         self.memo.flushed(self.position);
-        let _ = self.flushed.send(self.position);
+        let _ = self.flushed.send((payload, self.position));
         Ok(took)
     }
 

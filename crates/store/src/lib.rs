@@ -14,10 +14,12 @@ pub mod format;
 
 mod error;
 mod file_pool;
+mod flushed_log;
 mod flusher;
 mod folder;
+mod log_file;
 mod memo;
-mod read_back;
+
 mod sealer;
 mod services;
 mod shared;

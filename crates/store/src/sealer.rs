@@ -73,7 +73,7 @@ impl Sealer {
                 _ => {}
             }
             DiskUsage::sample(&self.shared)?;
-            let (_, bytes) = self.look()?;
+            let (_, bytes) = self.look();
             if Instant::now() >= thorough_at {
                 thorough_at = Instant::now() + ROUND_INTERVAL;
                 self.round(0)?;
@@ -83,14 +83,14 @@ impl Sealer {
             {
                 self.round(CELL_BYTES_MIN)?;
             }
-            self.spares.top_up(self.look()?.0.file)?;
+            self.spares.top_up(self.look().0.file)?;
         }
     }
 
     /// Where the log ends, and how many bytes of records it holds.
-    fn look(&self) -> Result<(LogPosition, usize), Error> {
-        let state = &self.shared.flushed()?.state;
-        Ok((state.position, state.size()))
+    fn look(&self) -> (LogPosition, usize) {
+        let state = &self.shared.flushed().state;
+        (state.position, state.size())
     }
 
     fn round(&mut self, cell_bytes_min: usize) -> Result<(), Error> {
@@ -107,7 +107,7 @@ impl Sealer {
     fn save(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
         folder::replace(&self.shared.folder.checkpoint(), &checkpoint.encode())?;
         (self.checkpointed, self.bytes_left) = (checkpoint.position, checkpoint.size());
-        self.spares.recycle(self.checkpointed.file, self.look()?.0.file)
+        self.spares.recycle(self.checkpointed.file, self.look().0.file)
     }
 
     /// An idle node may keep one checkpoint for years, so it's read again from time to time.
@@ -131,7 +131,7 @@ impl Sealer {
     /// Works on a copy of the state, so that what arrives meanwhile doesn't swell the checkpoint.
     fn seal(&self, cell_bytes_min: usize) -> Result<Checkpoint, Error> {
         let cells = self.shared.cells.lock().clone();
-        let mut checkpoint = self.shared.flushed()?.state.clone();
+        let mut checkpoint = self.shared.flushed().state.clone();
         let helpers = (checkpoint.size() / THREAD_BYTES).clamp(1, THREADS_MAX) - 1;
         let due =
             checkpoint.cells.iter_mut().filter(|(_, log)| log.records.size() >= cell_bytes_min);

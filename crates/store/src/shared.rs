@@ -11,10 +11,10 @@ use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 
 use crate::error::Error;
+use crate::flushed_log::FlushedLog;
 use crate::flusher::FlushRequest;
 use crate::folder::DataFolder;
 use crate::memo::MemoPlace;
-use crate::read_back::ReadBack;
 use crate::stats::{DiskUsage, Scrubs};
 use crate::stored_cell::StoredCell;
 use crate::writer::{Notice, NoticeSender};
@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     pub(crate) scrubs: Mutex<Scrubs>,
     /// The cells that this process has opened.
     pub(crate) cells: Mutex<BTreeMap<CellId, Arc<StoredCell>>>,
-    read_back: Mutex<ReadBack>,
+    flushed: Mutex<FlushedLog>,
     orders: Sender<FlushRequest>,
     subscribers: Mutex<Vec<NoticeSender>>,
     failure: OnceLock<Arc<Error>>,
@@ -42,7 +42,7 @@ impl Shared {
         folder: DataFolder,
         lock: File,
         memo: MemoPlace,
-        log: ReadBack,
+        log: FlushedLog,
         orders: Sender<FlushRequest>,
     ) -> Self {
         Self {
@@ -53,7 +53,7 @@ impl Shared {
             usage: Mutex::default(),
             scrubs: Mutex::default(),
             cells: Mutex::default(),
-            read_back: Mutex::new(log),
+            flushed: Mutex::new(log),
             orders,
             subscribers: Mutex::default(),
             failure: OnceLock::new(),
@@ -62,10 +62,10 @@ impl Shared {
     }
 
     /// The log's state as of the last flush. Take a cell's history first, if both are needed.
-    pub(crate) fn flushed(&self) -> Result<MutexGuard<'_, ReadBack>, Error> {
-        let mut read_back = self.read_back.lock();
-        read_back.catch_up(&self.folder)?;
-        Ok(read_back)
+    pub(crate) fn flushed(&self) -> MutexGuard<'_, FlushedLog> {
+        let mut flushed = self.flushed.lock();
+        flushed.catch_up();
+        flushed
     }
 
     pub(crate) fn cells(&self) -> Vec<Arc<StoredCell>> {

@@ -12,11 +12,11 @@ use qgate_cell::{CellId, Restored};
 
 use crate::error::{Context, Error};
 use crate::file_pool::FilePool;
+use crate::flushed_log::FlushedLog;
 use crate::flusher::{FlushRequest, Flusher};
 use crate::folder::DataFolder;
 use crate::format::Owner;
 use crate::memo::MemoNotes;
-use crate::read_back::ReadBack;
 use crate::sealer::{self, Sealer};
 use crate::shared::Shared;
 use crate::startup::{self, Start};
@@ -81,8 +81,13 @@ impl Store {
         let notes = Mutex::new(memo.current().notes());
         let (order, orders) = channel();
         let (flushed, flushes) = channel();
-        let shared =
-            Arc::new(Shared::new(folder, lock, memo, ReadBack { state, flushed: flushes }, order));
+        let shared = Arc::new(Shared::new(
+            folder,
+            lock,
+            memo,
+            FlushedLog { state, batches: flushes },
+            order,
+        ));
         DiskUsage::sample(&shared)?;
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
         let sealer = Sealer::new(Arc::clone(&shared), spares, position, Arc::clone(&sealer_order));
@@ -93,6 +98,8 @@ impl Store {
             memo_checked_at: Instant::now(),
             orders,
             file,
+            framed: Vec::new(),
+            scratch: Vec::new(),
             spares: files,
             position,
             flushed,

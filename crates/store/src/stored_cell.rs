@@ -69,7 +69,7 @@ impl StoredCell {
         history.sync()?;
         *self.notifier.lock() = Some(notifier);
         let (committed, restored) = {
-            let mut flushed = shared.flushed()?;
+            let mut flushed = shared.flushed();
             let log = flushed.state.cells.entry(self.cell).or_default();
             (log.committed, log.restore(history.summary().clone()))
         };
@@ -108,7 +108,7 @@ impl StoredCell {
         history.sync()?;
         let len = history.summary().len();
         log.forget_sealed(len);
-        shared.flushed()?.state.cells.entry(self.cell).or_default().forget_sealed(len);
+        shared.flushed().state.cells.entry(self.cell).or_default().forget_sealed(len);
         if len > start {
             self.post(Notice::Sealed { cell: self.cell, len });
         }
@@ -116,25 +116,25 @@ impl StoredCell {
     }
 
     /// How many records this disk holds as committed.
-    pub(crate) fn committed(&self, shared: &Shared) -> Result<u64, Error> {
-        Ok(shared.flushed()?.state.cells.get(&self.cell).map_or(0, |log| log.committed))
+    pub(crate) fn committed(&self, shared: &Shared) -> u64 {
+        shared.flushed().state.cells.get(&self.cell).map_or(0, |log| log.committed)
     }
 
     /// The hash of the first `len` records, if this disk holds them as committed and can read it.
-    pub(crate) fn hash_at(&self, shared: &Shared, len: u64) -> Result<Option<Hash>, Error> {
-        match shared.flushed()?.state.cells.get(&self.cell) {
+    pub(crate) fn hash_at(&self, shared: &Shared, len: u64) -> Option<Hash> {
+        match shared.flushed().state.cells.get(&self.cell) {
             Some(log) if len <= log.committed && len <= log.records.first() => {}
             Some(log) if len <= log.committed => {
-                return Ok(log.records.get(len - 1).map(|last| last.0));
+                return log.records.get(len - 1).map(|last| last.0);
             }
-            _ => return Ok(None),
+            _ => return None,
         }
         if let history = self.history.lock()
             && history.summary().len() == len
         {
-            return Ok(Some(history.summary().head()));
+            return Some(history.summary().head());
         }
-        Ok(Snapshot::open(&self.path).and_then(|snapshot| snapshot.hash_at(len)).ok().flatten())
+        Snapshot::open(&self.path).and_then(|snapshot| snapshot.hash_at(len)).ok().flatten()
     }
 
     pub(crate) fn trouble(&self) -> Option<String> {

@@ -128,12 +128,18 @@ impl Checkpoint {
     /// Applies the whole batches at the front of `bytes`, which start at [`Self::position`].
     pub fn advance(&mut self, mut bytes: &[u8]) -> Result<(), LogDamage> {
         while let Some(payload) = self.position.unframe(bytes) {
-            for entry in LogEntries(payload) {
-                let (cell, entry) = entry.map_err(|_| self.damage())?;
-                self.cells.entry(cell).or_default().apply(entry);
-            }
+            self.apply(payload)?;
             self.position.pass(payload);
             bytes = bytes.get(LogPosition::framed_len(payload)..).unwrap_or_default();
+        }
+        Ok(())
+    }
+
+    /// Applies the entries of one batch, without moving the position.
+    pub fn apply(&mut self, payload: &[u8]) -> Result<(), LogDamage> {
+        for entry in LogEntries(payload) {
+            let (cell, entry) = entry.map_err(|_| self.damage())?;
+            self.cells.entry(cell).or_default().apply(entry);
         }
         Ok(())
     }

@@ -96,7 +96,7 @@ impl<'a> Fetcher<'a> {
         staging: &mut Staging,
     ) -> Result<(), PeerError> {
         let mut members = self.context.network.peers(&stored.name);
-        members.push(self.context.node()?);
+        members.push(self.context.node());
         heads.retain(|head| {
             let replaced_at = self.context.network.replaced_at(&stored.name, &head.node);
             members.contains(&head.node) || replaced_at.is_some_and(|index| head.len <= index)

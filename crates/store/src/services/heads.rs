@@ -19,15 +19,15 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
 pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
-    let node = context.node()?;
+    let node = context.node();
     // A thread for each peer, so that a silent one delays nobody else's signatures.
     let mut askers: HashMap<String, SyncSender<Vec<SignRequest>>> = HashMap::new();
     while context.rest(INTERVAL) {
         let mut requests: HashMap<String, Vec<SignRequest>> = HashMap::new();
         for stored in context.cells() {
-            let len = stored.committed(&context.shared)?;
+            let len = stored.committed(&context.shared);
             if signed_by(&stored, &node) < len
-                && let Some(hash) = stored.hash_at(&context.shared, len)?
+                && let Some(hash) = stored.hash_at(&context.shared, len)
             {
                 let head = context.network.sign(&stored.name, len, hash);
                 stored.history.lock().add_heads(&[head])?;
@@ -95,7 +95,7 @@ fn ask(
 ) -> Result<(), PeerError> {
     for (cell, head) in connection.sign(requests)? {
         let Some(stored) = context.cell_shared_with(peer, cell) else { continue };
-        let Some(ours) = stored.hash_at(&context.shared, head.len)? else { continue };
+        let Some(ours) = stored.hash_at(&context.shared, head.len) else { continue };
         if head.node != peer || !context.network.is_genuine(&stored.name, &head) {
             tracing::debug!(peer, "a head isn't signed with a key in this node's key folder");
             continue;

@@ -149,13 +149,13 @@ impl ServiceState {
     }
 
     /// This node's name.
-    fn node(&self) -> Result<String, crate::Error> {
-        Ok(self.shared.flushed()?.state.owner.node.clone())
+    fn node(&self) -> String {
+        self.shared.flushed().state.owner.node.clone()
     }
 
     /// Brings a cell's history up to all that this node knows to be committed.
     fn seal(&self, stored: &StoredCell) -> Result<(), crate::Error> {
-        let log = self.shared.flushed()?.state.cells.get(&stored.cell).cloned();
+        let log = self.shared.flushed().state.cells.get(&stored.cell).cloned();
         stored.seal(&self.shared, &mut log.unwrap_or_default())
     }
 

@@ -19,7 +19,7 @@ pub(super) fn serve(
 ) -> Result<Infallible, PeerError> {
     loop {
         match connection.receive()? {
-            HistoryRequest::Sign(requests) => connection.send(&sign(context, peer, &requests)?)?,
+            HistoryRequest::Sign(requests) => connection.send(&sign(context, peer, &requests))?,
             HistoryRequest::Segment { cell, from } => {
                 send_segment(context, peer, cell, from, &mut connection)?
             }
@@ -28,22 +28,18 @@ pub(super) fn serve(
 }
 
 /// Signs only what this node's own disk holds as committed. The asker names no hash.
-fn sign(
-    context: &ServiceState,
-    peer: &str,
-    requests: &[SignRequest],
-) -> Result<Vec<(CellId, SignedHead)>, PeerError> {
+fn sign(context: &ServiceState, peer: &str, requests: &[SignRequest]) -> Vec<(CellId, SignedHead)> {
     let mut heads = Vec::new();
     for request in requests {
         let Some(stored) = context.cell_shared_with(peer, request.cell) else { continue };
-        let len = stored.committed(&context.shared)?.min(request.len);
+        let len = stored.committed(&context.shared).min(request.len);
         if len > request.known
-            && let Some(hash) = stored.hash_at(&context.shared, len)?
+            && let Some(hash) = stored.hash_at(&context.shared, len)
         {
             heads.push((request.cell, context.network.sign(&stored.name, len, hash)));
         }
     }
-    Ok(heads)
+    heads
 }
 
 fn send_segment(
