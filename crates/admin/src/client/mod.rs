@@ -12,6 +12,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
+use qgate_config::keys::{MoveOrder, Placement};
 use qgate_config::{Plant, PublicKeys, Role};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
@@ -56,6 +57,11 @@ impl Client {
     /// Asks one node how it is.
     pub fn report(&self, node: &str) -> Result<Report, ClientError> {
         self.runtime.block_on(self.dialer.get(node, "/api/node"))
+    }
+
+    /// Gives one node an order of a move, and returns where that node knows the cell to be.
+    pub fn move_cell(&self, node: &str, order: &MoveOrder) -> Result<Placement, ClientError> {
+        self.runtime.block_on(self.dialer.post(node, "/api/move", order))
     }
 
     /// The certificate that browsers and Prometheus must trust for each node, as PEM.

@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use qgate_config::Role;
+use qgate_config::keys::{MoveOrder, Placement};
 use serde::Deserialize;
 
 use super::refusal::Refusal;
@@ -42,6 +43,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
     Router::new()
         .route("/health", get(health))
         .route("/ready", get(ready))
+        .route("/api/move", post(move_cell).layer(needs(Role::Admin)))
         .route("/api/declare-lost", post(declare_lost).layer(needs(Role::Admin)))
         .merge(console::assets())
         .merge(read)
@@ -128,6 +130,14 @@ async fn trend(State(shared): Node, Path(cell): Path<String>) -> Json<Vec<Activi
 
 async fn authority(State(shared): Node) -> Json<String> {
     Json(shared.identity().web_authority.clone())
+}
+
+async fn move_cell(
+    State(shared): Node,
+    Json(order): Json<MoveOrder>,
+) -> Result<Json<Placement>, Refusal> {
+    let obey = move |backend: &dyn crate::Backend| backend.move_cell(&order);
+    Ok(Json(monitor::call(&shared.backend, obey).await?))
 }
 
 async fn declare_lost(

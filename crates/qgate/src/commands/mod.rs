@@ -13,6 +13,7 @@ mod init;
 mod keepalived;
 mod key;
 mod log;
+mod move_cell;
 mod plant;
 mod run;
 mod status;
@@ -36,6 +37,7 @@ pub(crate) enum Command {
     Export(export::Args),
     Witness(witness::Args),
     Archive(archive::Args),
+    Move(move_cell::Args),
     DeclareLost(declare_lost::Args),
     Trust(trust::Args),
     Import(import::Args),
@@ -61,6 +63,7 @@ impl Command {
             Self::Export(args) => export::run(args),
             Self::Witness(args) => witness::run(args),
             Self::Archive(args) => archive::run(args),
+            Self::Move(args) => move_cell::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),
             Self::Trust(args) => trust::run(args),
             Self::Import(args) => import::run(args),

@@ -3,6 +3,7 @@
 mod audit;
 mod backlogs;
 mod lifecycle;
+mod moves;
 mod one_chain;
 mod peers;
 mod released;

@@ -1,0 +1,183 @@
+//! `qgate move`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use qgate_admin::{Client, ClientError};
+use qgate_cell::Phase;
+use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
+use qgate_config::{Cell, Plant};
+
+/// How long an obstacle may last before the command gives up. An election takes far less.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How long the cell may go without the old node before that takes its place again.
+const STEP_TIME_MAX: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+
+/// Move a running cell, with its chain, to the nodes that the plant file now names
+///
+/// The nodes are replaced one at a time, and the cell takes writes throughout. First run `qgate
+/// init`, give every node the new plant file and keys, reload the old nodes and start the new ones.
+/// If the command is interrupted, run it again.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The plant file
+    plant: PathBuf,
+    /// The cell to move
+    #[arg(long)]
+    cell: String,
+}
+
+/// A move under way. It keeps nothing that the nodes don't know too, so it can start anywhere.
+struct Move<'a> {
+    plant: &'a Plant,
+    cell: &'a Cell,
+    client: Client,
+    placement: Placement,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let plant = Plant::load(&args.plant)?;
+    let cell = plant.cell(&args.cell);
+    let cell = cell.with_context(|| format!("the plant has no cell named {:?}", args.cell))?;
+    let roster = Roster::load(&plant.keys)?.unwrap_or_default();
+    let placement = roster.placement(&cell.name).cloned();
+    let placement = placement.context("the roster doesn't have the cell; run `qgate init`")?;
+    let mut work = Move { plant: &plant, cell, client: Client::admin(&plant)?, placement };
+    if let Err(error) = work.finish() {
+        // A node that has left but hasn't been replaced takes its place again.
+        work.share_placement()?;
+        let (name, nodes) = (&cell.name, work.placement.nodes.join(", "));
+        eprintln!("{name} is on {nodes}, and its move isn't finished: {error:#}");
+        eprintln!("Put that right, and run the command again.");
+        return Ok(ExitCode::FAILURE);
+    }
+    println!("{} is on {}.", cell.name, work.placement.nodes.join(", "));
+    if work.placement.since > 0 {
+        println!("Give every node the roster in {}.", plant.keys.display());
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Move<'_> {
+    fn finish(&mut self) -> anyhow::Result<()> {
+        loop {
+            self.share_placement()?;
+            let new = self.cell.nodes.iter().find(|node| !self.placement.has(node));
+            let (Some(old), Some(new)) = (self.next_to_leave(), new) else {
+                return self.cell.nodes.iter().try_for_each(|node| self.await_member(node));
+            };
+            self.replace(&old, new)?;
+            let Placement { nodes, since, .. } = &self.placement;
+            println!("{}: record {since} names {}", self.cell.name, nodes.join(", "));
+        }
+    }
+
+    /// A node that is down goes first, since each step needs the other two. The leader goes last.
+    fn next_to_leave(&self) -> Option<String> {
+        let leaving = self.placement.nodes.iter().filter(|node| !self.cell.nodes.contains(node));
+        let usefulness = |node: &&String| {
+            let status = self.status(node).ok()?;
+            Some((status.phase == Phase::Active, status.leader.as_ref() == Some(*node)))
+        };
+        leaving.min_by_key(usefulness).cloned()
+    }
+
+    fn replace(&mut self, old: &str, new: &str) -> anyhow::Result<()> {
+        let stayers = self.placement.nodes.iter().filter(|node| *node != old);
+        let stayers: Vec<_> = stayers.cloned().collect();
+        stayers.iter().try_for_each(|node| self.await_member(node))?;
+        self.check_plant_file(new)?;
+        self.order(new, MoveStep::Prepare).with_context(|| format!("{new} can't take the cell"))?;
+
+        // If it doesn't answer, the leader checks that it's really gone.
+        self.order(old, MoveStep::Leave).ok();
+
+        let step = MoveStep::Replace { old: old.to_owned(), new: new.to_owned() };
+        let (started, since) = (Instant::now(), self.placement.since);
+        loop {
+            // Only the leader can do it, and either may be the leader by now.
+            let mut refusals = Vec::new();
+            for node in &stayers {
+                refusals
+                    .extend(self.order(node, step.clone()).err().map(|e| format!("{node}: {e}")));
+                self.learn_from(node);
+            }
+            // An interrupted run may have left another replacement under way, which needs `old`.
+            if self.placement.since > since {
+                return Ok(());
+            }
+            ensure!(
+                started.elapsed() < STEP_TIME_MAX,
+                "{old} couldn't be replaced by {new} ({})",
+                refusals.join("; ")
+            );
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    /// Tells each node where the cell is, until none knows better, and then the key folder.
+    fn share_placement(&mut self) -> anyhow::Result<()> {
+        loop {
+            let before = self.placement.clone();
+            let others = before.former.keys().chain(&self.cell.nodes).filter(|it| !before.has(it));
+            before.nodes.iter().chain(others).for_each(|node| self.learn_from(node));
+            if self.placement == before {
+                let mut roster = Roster::load(&self.plant.keys)?.unwrap_or_default();
+                roster.note_placement(&self.cell.name, before);
+                return Ok(roster.publish(self.plant).map(drop)?);
+            }
+        }
+    }
+
+    /// Whether a node that doesn't answer matters is for the next step to say.
+    fn learn_from(&mut self, node: &str) {
+        if let Ok(theirs) = self.order(node, MoveStep::Stay) {
+            self.placement.merge(theirs);
+        }
+    }
+
+    /// Waits until a node is a full member, however long it takes to copy the chain.
+    fn await_member(&self, node: &str) -> anyhow::Result<()> {
+        let mut hopeful_at = Instant::now();
+        loop {
+            let status = self.order(node, MoveStep::Stay).map_err(anyhow::Error::from);
+            let status = status.and_then(|_| self.check_plant_file(node));
+            let obstacle = match status.and_then(|()| self.status(node)) {
+                Ok(status) if status.phase == Phase::Active && status.writable => return Ok(()),
+                Ok(status) if status.phase == Phase::Recovering && status.silent.is_empty() => {
+                    hopeful_at = Instant::now();
+                    anyhow!("it is still copying the chain")
+                }
+                Ok(_) => anyhow!("it can't take writes; `qgate status` says why"),
+                Err(error) => error,
+            };
+            if hopeful_at.elapsed() > PATIENCE {
+                bail!("{node} is needed for the next step: {obstacle:#}");
+            }
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    fn check_plant_file(&self, node: &str) -> anyhow::Result<()> {
+        let report = self.client.report(node).with_context(|| format!("asking {node}"))?;
+        ensure!(
+            report.snapshot.plant_digest == self.plant.fingerprint().to_string(),
+            "{node} runs on another plant file; give it this one and reload it"
+        );
+        Ok(())
+    }
+
+    fn status(&self, node: &str) -> anyhow::Result<qgate_cell::CellStatus> {
+        let snapshot = self.client.report(node)?.snapshot;
+        Ok(snapshot.cell(&self.cell.name).context("it doesn't guard the cell")?.status.clone())
+    }
+
+    fn order(&self, node: &str, step: MoveStep) -> Result<Placement, ClientError> {
+        let (cell, placement) = (self.cell.name.clone(), self.placement.clone());
+        self.client.move_cell(node, &MoveOrder { cell, placement, step })
+    }
+}

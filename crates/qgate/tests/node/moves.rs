@@ -1,0 +1,199 @@
+//! `qgate move` takes a running cell and its one chain to other nodes.
+
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use qgate_admin::Client;
+use qgate_config::Node;
+use qgate_config::keys::{MoveOrder, MoveStep, Roster};
+
+use crate::rig::{QGATE, Rig, Running, eventually};
+
+/// A running cell whose plant file now names other nodes, which are running too.
+struct Site {
+    rig: Rig,
+    /// The nodes from number 3 on.
+    added: Vec<Option<Running>>,
+}
+
+impl Site {
+    /// The file replaces the cell's first `count` nodes.
+    fn start(count: usize) -> Self {
+        let mut rig = Rig::start();
+        rig.station(0, 0).set(1);
+        for place in 0..count {
+            // The new names sort before the old ones, so order of name isn't order of position.
+            let (name, old) = (format!("added{}", 9 - place), rig.plant.nodes[place].clone());
+            let (network, _) = old.host.rsplit_once('.').unwrap();
+            let host = format!("{network}.{}", 200 + place);
+            rig.plant.cells[0].nodes[place].clone_from(&name);
+            rig.plant.nodes.push(Node { name, bind: host.parse().unwrap(), host, ..old });
+        }
+        rig.save();
+        let mut site = Self { rig, added: Vec::new() };
+        assert_succeeds(site.qgate("init").output().unwrap());
+        site.rig.signal_reload();
+        site.added = (3..3 + count).map(|node| Some(site.run(node))).collect();
+        let digest = site.rig.plant.fingerprint().to_string();
+        (0..3 + count)
+            .for_each(|node| site.rig.await_snapshot(node, |it| it.plant_digest == digest));
+        site
+    }
+
+    fn qgate(&self, command: &str) -> Command {
+        let (mut qgate, file) = (Command::new(QGATE), self.rig.plant_file());
+        qgate.arg(command).arg(&file).env("QGATE_MEMO_DIR", file.with_file_name("memos"));
+        qgate
+    }
+
+    fn run(&self, node: usize) -> Running {
+        let mut run = self.qgate("run");
+        run.args(["--node", &self.rig.plant.nodes[node].name, "--data"]).arg(self.data(node));
+        Running(run.stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    fn data(&self, node: usize) -> PathBuf {
+        let added = || self.rig.plant_file().with_file_name(&self.rig.plant.nodes[node].name);
+        self.rig.cluster.nodes.get(node).map_or_else(added, |old| old.data.clone())
+    }
+
+    fn move_cell(&self) -> Output {
+        self.qgate("move").args(["--cell", &self.rig.plant.cells[0].name]).output().unwrap()
+    }
+
+    fn await_cells(&self, node: usize, count: usize) {
+        self.rig.await_snapshot(node, |it| {
+            it.cells.len() == count && it.cells.iter().all(|cell| cell.status.writable)
+        });
+    }
+
+    /// Waits until `verify` finds these nodes' copies intact and signed to their ends.
+    fn await_signed(&self, nodes: &[usize]) {
+        eventually(|| {
+            let folders = nodes.iter().map(|&node| self.data(node));
+            let output = self.qgate("verify").args(folders).output().unwrap();
+            let text = assert_succeeds(output);
+            let signed = text.matches("all signed by two nodes").count();
+            if signed == nodes.len() { Ok(()) } else { Err(text) }
+        });
+    }
+}
+
+#[track_caller]
+fn assert_succeeds(output: Output) -> String {
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn a_station_on_a_node_that_stays_loses_no_write() {
+    let site = Site::start(2);
+    let is_moved = AtomicBool::new(false);
+    let sent = thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut station = site.rig.station(2, 0);
+            let values = (2..).take_while(|_| !is_moved.load(Ordering::Relaxed));
+            values.inspect(|&value| station.set(value)).last().unwrap()
+        });
+        let output = site.move_cell();
+        is_moved.store(true, Ordering::Relaxed);
+        assert_succeeds(output);
+        writer.join().unwrap()
+    });
+    site.rig.station(3, 0).set(sent + 1);
+    assert_eq!(site.rig.devices[0].values(), Vec::from_iter(1..=sent + 1));
+    [0, 1].into_iter().for_each(|node| site.await_cells(node, 0));
+    site.await_signed(&[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn the_new_nodes_carry_the_chain_on_without_the_old() {
+    let mut site = Site::start(3);
+    site.await_signed(&[0, 1, 2]);
+    assert_succeeds(site.move_cell());
+
+    // A former node stays out, even on the plant file that gave it the cell.
+    let moved = site.rig.plant.clone();
+    site.rig.plant.cells[0].nodes = std::array::from_fn(|node| moved.nodes[node].name.clone());
+    site.rig.save();
+    site.rig.cluster.nodes[0].kill();
+    site.rig.cluster.nodes[0].start().unwrap();
+    site.rig.await_snapshot(0, |it| it.cells.is_empty() && !it.plant_digest.is_empty());
+
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    site.rig.plant = moved.clone();
+    site.rig.plant.nodes.drain(..3);
+    site.rig.save();
+    site.rig.plant = moved;
+    site.added.clear();
+    std::fs::remove_dir_all(site.data(5)).unwrap();
+    site.added = (3..6).map(|node| Some(site.run(node))).collect();
+    (3..6).for_each(|node| site.await_cells(node, 1));
+    site.rig.station(5, 0).set(2);
+    assert_eq!(site.rig.devices[0].values(), [1, 2]);
+    site.await_signed(&[0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_cell_moves_away_from_a_dead_node_and_back_to_it() {
+    let mut site = Site::start(1);
+    site.rig.cluster.nodes[0].kill();
+    assert_succeeds(site.move_cell());
+    site.rig.station(3, 0).set(2);
+
+    site.rig.plant.cells[0].nodes[0] = site.rig.plant.nodes[0].name.clone();
+    site.rig.save();
+    site.rig.signal_reload();
+    site.rig.cluster.nodes[0].start().unwrap();
+    site.added[0] = None;
+    let digest = site.rig.plant.fingerprint().to_string();
+    (0..3).for_each(|node| site.rig.await_snapshot(node, |it| it.plant_digest == digest));
+    assert_succeeds(site.move_cell());
+    site.rig.station(0, 0).set(3);
+    assert_eq!(site.rig.devices[0].values(), [1, 2, 3]);
+    site.await_signed(&[0, 1, 2]);
+}
+
+#[test]
+fn a_move_that_was_cut_short_goes_on() {
+    let mut site = Site::start(1);
+    let (plant, client) = (&site.rig.plant, Client::admin(&site.rig.plant).unwrap());
+    let (cell, name) = (&plant.cells[0].name, |node: usize| plant.nodes[node].name.clone());
+    let placement = Roster::load(&plant.keys).unwrap().unwrap().placement(cell).unwrap().clone();
+    let order = |node, step| {
+        let order = MoveOrder { cell: cell.clone(), placement: placement.clone(), step };
+        client.move_cell(&name(node), &order).map_err(|error| error.to_string())
+    };
+    let replace = |node| order(node, MoveStep::Replace { old: name(0), new: name(3) });
+    assert!(replace(1).is_err() && replace(2).is_err(), "the old node must leave first");
+    order(0, MoveStep::Leave).unwrap();
+    eventually(|| replace(1).or_else(|_| replace(2)).map(drop));
+    site.rig.station(1, 0).set(2);
+
+    // Neither the new node, the old one nor the key folder has heard of the record.
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    site.await_cells(1, 1);
+    site.rig.station(1, 0).set(3);
+    assert_succeeds(site.move_cell());
+    site.await_cells(0, 0);
+    site.rig.station(3, 0).set(4);
+    assert_eq!(site.rig.devices[0].values(), [1, 2, 3, 4]);
+    site.await_signed(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn nothing_moves_to_a_node_that_is_not_ready() {
+    let mut site = Site::start(1);
+    let port = site.rig.address(3, site.rig.plant.cells[0].controllers[0].port);
+    let _taken = std::net::TcpListener::bind(port).unwrap();
+    for cause in ["can't take the cell", "asking added9"] {
+        let output = site.move_cell();
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(cause), "{output:?}");
+        site.added[0] = None;
+    }
+    site.rig.station(0, 0).set(2);
+}
