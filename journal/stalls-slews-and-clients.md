@@ -70,6 +70,14 @@ Three cells, 500 writes a second, on a busy 32-core machine.
 The first run against the new resend rule found a race that the simulator had not: 1 of 17 resends was carried
 out again. The station saw its killed node's reset, and reached the leader before the leader saw its own.
 
+Stalls then found writes out of order on the new holds, twice in 120 faults, and only on an overloaded machine.
+A leader with a stalled path was silent for 20 ms, its kernel answered a probe, and its successor took that
+for a stopped process whose writes could no longer be on their way.
+
+The checker first demanded a late mark on every write that a stall made 20 ms late. That failed on 11 writes
+that had left just in time and were held for about 30 ms. No sender can tell that from a delayed
+acknowledgement, so the rule now counts 70 ms from when the write left.
+
 ## The black-box check
 
 `tools/blackbox` had grown to 2,300 lines, much of it about resend labels, `status`, witnesses and where the

@@ -6,9 +6,9 @@ use crate::kind::Kind;
 use crate::logs::Outcome;
 use crate::report::Fault;
 
-/// A write's node can date its arrival this much later than its station's send, and so can see a
-/// write as on time that the station's clock puts just past the deadline.
-const WAY_IN_US_MAX: u32 = 20_000;
+/// A sender can't tell a shorter stall from a controller that delays its acknowledgement, which
+/// takes 50 ms. The rest allows for the way to the node, and for the node's own timers.
+const NOTICEABLE_STALL_US: u32 = 70_000;
 
 impl Inquiry<'_> {
     /// Counts from the end of the `send`, the first moment at which the write had surely left.
@@ -34,9 +34,9 @@ impl Inquiry<'_> {
             self.report.counts.held_before_gate += 1;
         } else if self.checker.faults.iter().any(is_stalled) && !left_late {
             self.report.counts.held_after_gate += 1;
-            let looks_on_time = (trace.logged)
-                .is_some_and(|logged| logged.outcome == Outcome::Forwarded && !logged.is_late);
-            if looks_on_time && exceeds(sent_us.saturating_add(WAY_IN_US_MAX), arrived_us) {
+            let unmarked = trace.logged.filter(|l| l.outcome == Outcome::Forwarded && !l.is_late);
+            let left_us = unmarked.map(|l| sent_us.saturating_add(l.waited_us.unwrap_or(0)));
+            if left_us.is_some_and(|us| arrived_us.saturating_sub(us) > NOTICEABLE_STALL_US) {
                 self.blame(Rule::LateUnmarked, trace);
             }
         } else {
