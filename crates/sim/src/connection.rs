@@ -1,6 +1,7 @@
 //! The stations' TCP connections to the nodes, with the backlogs that a cut leaves in them.
 
 use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
@@ -8,7 +9,7 @@ use qgate_cell::Instant;
 
 use crate::NodeIndex;
 use crate::clock::{Time, between, ms};
-use crate::env::{Action, trace};
+use crate::env::{Action, Env, trace};
 use crate::process::Input;
 use crate::settings::NODE_NAMES;
 use crate::world::World;
@@ -22,6 +23,8 @@ const RETRANSMIT_AFTER_MAX: Duration = ms(3_200);
 pub(crate) struct Connection {
     pub(crate) station: usize,
     pub(crate) process: usize,
+    /// If it is to a floating address, the epoch in which it was accepted.
+    pub(crate) epoch: Option<u64>,
     /// When it was accepted, on the node's clock.
     pub(crate) opened_at: Instant,
     /// Every request that was sent on it.
@@ -34,25 +37,67 @@ pub(crate) struct Connection {
     backlog: VecDeque<usize>,
 }
 
+impl Env {
+    /// Where a connection comes from, as its node tells its peers.
+    pub(crate) fn address_of(&self, connection: usize) -> SocketAddr {
+        (Ipv4Addr::from_bits(connection as u32), 1).into()
+    }
+
+    /// The reverse. An address that a garbled packet gave may be that of no connection.
+    pub(crate) fn connection_from(&self, address: SocketAddr) -> Option<usize> {
+        let SocketAddr::V4(address) = address else { return None };
+        Some(address.ip().to_bits() as usize).filter(|&number| number < self.connections.len())
+    }
+
+    /// Has a process reset its connections to a controller's floating address.
+    pub(crate) fn reset_floating(&mut self, process: usize, controller: usize) {
+        let station = self.settings.floating_station(controller);
+        for open in &mut self.connections {
+            open.is_reset |= (open.process, open.station) == (process, station);
+        }
+    }
+}
+
 impl World {
-    /// Connects a station to `node`, or else to the next node that answers.
+    /// Connects a station to `node`, or else to the next node that answers. One that knows only a
+    /// floating address gets the node that it last heard claim that.
     pub(crate) fn connect(&mut self, station: usize, node: NodeIndex) -> Option<usize> {
         let now = self.env.now;
-        let nodes = (0..3).map(|step| (node + step) % 3);
+        let floating = self.env.stations[station].floating_address();
+        let nodes = match floating {
+            Some(controller) => vec![self.floating_holder(controller)?],
+            None => (0..3).map(|step| (node + step) % 3).collect(),
+        };
         let mut running = nodes
+            .into_iter()
             .filter(|&node| self.env.network.stations_reach(node, now))
             .filter_map(|node| self.machines[node].process.as_ref());
-        let caller = running.find(|process| !process.leaving)?.caller;
+        let process = running.find(|process| !process.leaving)?;
+        let (caller, connection) = (process.caller, self.env.connections.len());
+        let mut epoch = None;
+        if let Some(controller) = floating {
+            epoch = Some(process.epochs[controller]?);
+            self.give(caller.process, Input::Accepted { connection, controller });
+        }
         self.env.connections.push(Connection {
             station,
             process: caller.process,
+            epoch,
             opened_at: caller.clock.read(now).instant,
             requests: Vec::new(),
             is_read: true,
             is_reset: false,
             backlog: VecDeque::new(),
         });
-        Some(self.env.connections.len() - 1)
+        Some(connection)
+    }
+
+    /// Has a station's TCP get a reset that the node at the other end knows nothing of.
+    pub(crate) fn abandon(&mut self, connection: usize) {
+        let state = &mut self.env.connections[connection];
+        state.is_read = false;
+        let station = state.station;
+        self.env.stations[station].leave(connection);
     }
 
     /// Hands a request to the station's TCP.

@@ -63,9 +63,15 @@ impl World {
         while self.env.now < end && self.run_until(end - self.env.now, Self::is_writable) {
             let controllers = 0..self.env.settings.controllers();
             let places = controllers.flat_map(|plc| NODES.map(|node| (node, plc)));
-            let writes: Vec<_> = places.filter_map(|(node, plc)| self.write(node, plc)).collect();
+            let mut writes: Vec<_> = places.map(|(node, plc)| self.write(node, plc)).collect();
+            if self.env.settings.floating_addresses {
+                writes.extend(
+                    (0..self.env.settings.controllers()).map(|plc| self.write_floating(plc)),
+                );
+            }
             let answered = |world: &Self| {
-                writes.iter().all(|&write| world.history().requests[write].answer().is_some())
+                let is_answered = |write: usize| world.history().requests[write].answer().is_some();
+                writes.iter().all(|write| write.is_some_and(is_answered))
             };
             if self.run_until(ms(60), answered) {
                 return true;

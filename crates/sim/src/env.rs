@@ -9,6 +9,7 @@ use qgate_cell::CellId;
 use qgate_chain::WriteRef;
 
 use crate::NodeIndex;
+use crate::address::Addresses;
 use crate::clock::{Time, between};
 use crate::connection::Connection;
 use crate::field::{Caller, Field, FieldAction};
@@ -37,6 +38,7 @@ pub(crate) struct Env {
     pub(crate) cell_ids: Vec<CellId>,
     pub(crate) network: Network,
     pub(crate) field: Field,
+    pub(crate) addresses: Addresses,
     pub(crate) stations: Vec<Station>,
     pub(crate) connections: Vec<Connection>,
     pub(crate) history: History,
@@ -66,6 +68,8 @@ pub(crate) enum Action {
     Scrap { process: usize },
     /// An operator tells the other two that a node is lost, and keeps repeating it.
     Declare { lost: NodeIndex, during: Range<Time> },
+    /// A process speaks for the addresses that it claims, and maybe again later.
+    Speak { process: usize, repeats: bool },
     /// A station sends its next requests.
     Burst { station: usize },
     /// A station's TCP sends from its backlog, and would wait this long to try again.
@@ -89,12 +93,13 @@ impl Env {
             cell_ids: settings.cell_ids(),
             network: Network::default(),
             field: Field::new(settings.controllers()),
+            addresses: Addresses::default(),
             stations: Station::all(&settings, &mut rng),
             connections: Vec::new(),
             history: History {
                 transit_max: settings.transit_max,
                 controllers_per_cell: settings.controllers_per_cell,
-                deadline: settings.timing.deadline,
+                deadline: settings.controller_deadline.unwrap_or(settings.timing.deadline),
                 cells: vec![Cell::default(); settings.cells],
                 ..History::default()
             },

@@ -61,6 +61,8 @@ pub struct Request {
     pub earlier: u32,
     /// The transaction id of the first request on its connection.
     pub first_transaction: u16,
+    /// If it went to a floating address, the epoch in which its connection was accepted.
+    pub epoch: Option<u64>,
     /// The controller that it's for.
     pub controller: usize,
     /// Whether it must be logged.

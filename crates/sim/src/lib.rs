@@ -9,6 +9,7 @@
 
 #![forbid(unsafe_code)]
 
+mod address;
 pub mod check;
 pub mod history;
 pub mod model;

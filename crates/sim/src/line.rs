@@ -80,6 +80,7 @@ impl Line {
 
     /// Drives the line, and says whether it has left something in the outbox.
     pub(crate) fn drive(&mut self, Step { env, engine, caller, now }: Step<'_>) -> bool {
+        self.line.set_write_source(engine.write_source(self.id));
         self.line.drive(now, &mut ModelledSockets { env, caller, table: &mut self.table }, engine);
         self.writes.append(&mut engine.journal().sending);
         !self.table.outbox.is_empty()
@@ -133,10 +134,13 @@ impl Sockets for ModelledSockets<'_> {
     fn dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
         let port = dial.source.map(|source| source.port());
         let socket = self.env.connect(self.caller, self.table.controller, id, port, dial.is_ping);
+        self.env.field.sockets[socket].is_shared = dial.is_shared;
+        let own = Ipv4Addr::UNSPECIFIED.into();
+        let address = dial.source.filter(|_| dial.is_shared).map_or(own, |source| source.ip());
         assert_eq!(self.table.open[id.0].replace(socket), None, "the socket was open");
         let settings = &self.env.settings;
         Ok(Path {
-            source: SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), self.socket(id).port),
+            source: SocketAddr::new(address, self.socket(id).port),
             guard: if settings.fence { Guard::Fence } else { Guard::None },
             retransmit_after: settings.retransmit_after,
         })

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use qgate_backlog::Reach;
 use qgate_cell::{
-    CellId, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, Restored, Ticket,
+    CellId, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, Restored, Standing,
+    Tenure, Ticket,
 };
 use qgate_chain::{Summary, Topic, WriteRef};
 use qgate_device::SocketId;
 
+use crate::address::Shared;
 use crate::clock::{Time, ms, us};
 use crate::disk::Journal;
 use crate::env::{Action, Env, trace};
@@ -52,6 +54,8 @@ pub(crate) struct Process {
     peers: [(NodeIndex, PeerId); 2],
     reach: Reach,
     lines: Vec<Line>,
+    /// The epoch in which each controller's floating address is served.
+    pub(crate) epochs: Vec<Option<u64>>,
     to_attend: Vec<usize>,
     committed: Vec<u64>,
 }
@@ -59,18 +63,49 @@ pub(crate) struct Process {
 /// What a process can be woken by.
 #[derive(Debug)]
 pub(crate) enum Input {
-    Request { number: usize, arrival: Now },
-    Packet { from: NodeIndex, bytes: Vec<u8> },
+    Request {
+        number: usize,
+        arrival: Now,
+    },
+    Packet {
+        from: NodeIndex,
+        bytes: Vec<u8>,
+    },
     ProbeAnswered(Purpose),
-    LinkDown { peer: NodeIndex },
-    Line { controller: usize, socket: SocketId, is_ending: bool },
+    LinkDown {
+        peer: NodeIndex,
+    },
+    Line {
+        controller: usize,
+        socket: SocketId,
+        is_ending: bool,
+    },
+    Standing {
+        address: Shared,
+        standing: Standing,
+    },
+    /// A station has connected to a floating address.
+    Accepted {
+        connection: usize,
+        controller: usize,
+    },
     Flushed,
-    Sealed { cell: CellId, len: u64 },
-    Installed { cell: CellId, summary: Summary },
-    Declare { lost: NodeIndex },
+    Sealed {
+        cell: CellId,
+        len: u64,
+    },
+    Installed {
+        cell: CellId,
+        summary: Summary,
+    },
+    Declare {
+        lost: NodeIndex,
+    },
     AcceptLoss,
     Leave,
-    Reload { without: Option<usize> },
+    Reload {
+        without: Option<usize>,
+    },
 }
 
 /// The next step of a turn, in the order that the engine documents.
@@ -99,10 +134,23 @@ impl Process {
         let peers = others(caller.node).map(|node| (node, engine.add_peer(NODE_NAMES[node])));
         for (cell, restored) in restored.into_iter().enumerate() {
             let id = engine.add_cell(now, settings.cell_config(cell), restored);
+            engine.set_addresses(now, id, settings.address_config(cell));
             let text = format!("process {}", caller.process);
             engine.handle_note(now, id, Topic::Started, &text);
         }
         let (controllers, cells) = (0..settings.controllers(), settings.cells);
+        for address in settings.addresses() {
+            let standing = env.addresses.standing(caller.node, address, Tenure::None);
+            engine.handle_standing(
+                now,
+                env.cell_ids[address.cell(settings)],
+                address.ip(),
+                standing,
+            );
+        }
+        if settings.addresses().next().is_some() {
+            env.at(env.now, Action::Speak { process: caller.process, repeats: true });
+        }
         let line = |number| {
             let cell = env.cell_ids[env.settings.cell_of(number)];
             let id = engine.controller(cell, &controller_name(number)).expect("it was configured");
@@ -110,6 +158,7 @@ impl Process {
         };
         Self {
             lines: controllers.clone().map(line).collect(),
+            epochs: vec![None; controllers.len()],
             to_attend: controllers.collect(),
             committed: vec![0; cells],
             reach: Reach::new(now.instant),
@@ -255,6 +304,14 @@ impl Process {
                 self.lines[controller].handle_ready(socket, is_ending);
                 self.to_attend.push(controller);
             }
+            Input::Standing { address, standing } => {
+                let cell = env.cell_ids[address.cell(&env.settings)];
+                self.engine.handle_standing(now, cell, address.ip(), standing);
+            }
+            Input::Accepted { connection, controller } => {
+                let station = env.address_of(connection);
+                self.engine.handle_station(now, self.lines[controller].id, station, true);
+            }
             Input::Flushed => self.engine.handle_flushed(now),
             Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
             Input::Installed { cell, summary } => {
@@ -306,7 +363,7 @@ impl Process {
             early_ms: 0,
             earlier: sent.earlier,
             first_transaction: sent.first_transaction,
-            epoch: None,
+            epoch: sent.epoch,
             pdu: &sent.pdu,
         };
         if sent.is_write {
@@ -330,7 +387,15 @@ impl Process {
                 let sent_at = self.now.instant;
                 env.probe(self.caller, peer, Purpose::SilentPeer { peer, sent_at });
             }
-            Some(Event::Claim { .. } | Event::Serve { .. }) => {}
+            Some(Event::Claim { address, claim, stations }) => {
+                env.claim(self.caller.process, address, claim, stations);
+            }
+            Some(Event::Serve { controller, epoch }) => {
+                let controller = self.lines.iter().position(|line| line.id == controller);
+                let controller = controller.expect("it was configured");
+                self.epochs[controller] = epoch;
+                env.reset_floating(self.caller.process, controller);
+            }
             Some(Event::Attend(id)) => {
                 self.to_attend.extend(self.lines.iter().position(|line| line.id == id));
             }

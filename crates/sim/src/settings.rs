@@ -56,6 +56,12 @@ pub struct Settings {
     pub ack_delay: Duration,
     /// How soon a node's TCP repeats a request, if its kernel can be told to hurry.
     pub retransmit_after: Option<Duration>,
+    /// The controllers' deadline, if it isn't the plant's.
+    pub controller_deadline: Option<Duration>,
+    /// Whether each cell has a source address.
+    pub source_addresses: bool,
+    /// Whether each controller has a floating address, and a station that knows only that.
+    pub floating_addresses: bool,
     /// Whether the kernel drops a write's packets after its deadline.
     pub fence: bool,
     /// Whether deadlines are kept on a clock that nothing slews, as the node keeps them.
@@ -115,6 +121,9 @@ impl Default for Settings {
             further_connections: false,
             ack_delay: ms(40),
             retransmit_after: Some(ms(8)),
+            controller_deadline: None,
+            source_addresses: false,
+            floating_addresses: false,
             fence: true,
             raw_clock: true,
             trace: false,
@@ -160,6 +169,8 @@ impl Settings {
             further_connections: rng.bool(),
             ack_delay: pick(rng, &[ms(0), ms(40), ms(200)]),
             retransmit_after: pick(rng, &[Some(ms(8)), Some(ms(8)), None]),
+            source_addresses: rng.u8(..3) == 0,
+            floating_addresses: rng.u8(..3) == 0,
             ..Self::default()
         }
     }
@@ -171,6 +182,10 @@ impl Settings {
 
     pub(crate) fn cell_of(&self, controller: usize) -> usize {
         controller / self.controllers_per_cell
+    }
+
+    pub(crate) fn controllers_of(&self, cell: usize) -> std::ops::Range<usize> {
+        cell * self.controllers_per_cell..(cell + 1) * self.controllers_per_cell
     }
 
     pub(crate) fn cell_ids(&self) -> Vec<CellId> {
@@ -190,14 +205,14 @@ impl Settings {
     }
 
     pub(crate) fn cell_config(&self, cell: usize) -> CellConfig {
-        let controllers = (0..self.controllers()).filter(|&number| self.cell_of(number) == cell);
+        let controllers = self.controllers_of(cell);
         CellConfig {
             name: cell_name(cell),
             members: NODES.map(|rank| NODE_NAMES[(cell + rank) % 3].to_owned()),
             controllers: controllers
                 .map(|number| ControllerConfig {
                     name: controller_name(number),
-                    deadline: self.timing.deadline,
+                    deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
                     transit_max: self.transit_max,
                     timeout: self.controller_timeout,
                     polls_without_leader: !self.one_connection,

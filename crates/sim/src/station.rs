@@ -43,6 +43,8 @@ pub enum Parting {
 /// A client of one controller.
 pub(crate) struct Station {
     home: NodeIndex,
+    /// It knows only its controller's floating address.
+    is_floating: bool,
     controller: usize,
     ids: Ids,
     parting: Parting,
@@ -54,11 +56,16 @@ pub(crate) struct Station {
 
 impl Station {
     /// One for each controller on each node. Station `3 * controller + node` is at home on `node`.
+    /// Those of the floating addresses follow.
     pub(crate) fn all(settings: &Settings, rng: &mut Rng) -> Vec<Self> {
         let places = (0..settings.controllers()).flat_map(|plc| NODES.map(|node| (plc, node)));
+        let floating = (0..settings.controllers()).filter(|_| settings.floating_addresses);
+        let places = places.map(|(plc, node)| (plc, Some(node)));
         places
+            .chain(floating.map(|plc| (plc, None)))
             .map(|(controller, home)| Self {
-                home,
+                home: home.unwrap_or_default(),
+                is_floating: home.is_none(),
                 controller,
                 ids: pick(rng, settings.load.ids),
                 parting: pick(rng, settings.load.partings),
@@ -69,14 +76,38 @@ impl Station {
             })
             .collect()
     }
+
+    /// Its controller, if it knows only the floating address of that.
+    pub(crate) fn floating_address(&self) -> Option<usize> {
+        self.is_floating.then_some(self.controller)
+    }
+
+    pub(crate) fn leave(&mut self, connection: usize) {
+        self.connection.take_if(|current| *current == connection);
+    }
+}
+
+impl Settings {
+    pub(crate) fn floating_station(&self, controller: usize) -> usize {
+        3 * self.controllers() + controller
+    }
 }
 
 impl World {
     /// Sends one write to `controller` from its station on `node`, and returns the request's
     /// number, unless no node is running.
     pub fn write(&mut self, node: NodeIndex, controller: usize) -> Option<usize> {
-        let pdu = [&[WRITE_REGISTERS, 0, 0, 0, 2, 4], &self.serial()[..]].concat();
-        self.send_at_home(node, controller, pdu.into())
+        self.send_at_home(node, controller, self.write_pdu())
+    }
+
+    /// Like [`Self::write`], to the controller's floating address, unless that refuses the station.
+    pub fn write_floating(&mut self, controller: usize) -> Option<usize> {
+        self.send(self.env.settings.floating_station(controller), None, self.write_pdu())
+    }
+
+    /// The same, with a poll.
+    pub fn poll_floating(&mut self, controller: usize) -> Option<usize> {
+        self.send(self.env.settings.floating_station(controller), None, self.poll_pdu())
     }
 
     /// Like [`Self::write`], with a poll.
@@ -190,6 +221,10 @@ impl World {
         u32::try_from(self.env.history.requests.len()).expect("a bounded run").to_be_bytes()
     }
 
+    fn write_pdu(&self) -> Arc<[u8]> {
+        [&[WRITE_REGISTERS, 0, 0, 0, 2, 4], &self.serial()[..]].concat().into()
+    }
+
     fn poll_pdu(&self) -> Arc<[u8]> {
         // Few blocks, so that polls often have twins and often read what a write changes.
         let [.., low] = self.serial();
@@ -242,6 +277,7 @@ impl World {
             ticket,
             earlier: u32::try_from(open.requests.len()).expect("a bounded run"),
             first_transaction: first.transaction,
+            epoch: open.epoch,
             controller: state.controller,
             is_write: pdu[0] != READ_REGISTERS,
             pdu,

@@ -27,6 +27,8 @@ pub(crate) struct Socket {
     pub(crate) caller: Caller,
     pub(crate) controller: usize,
     pub(crate) port: u16,
+    /// Whether it comes from the cell's source address, and not from the node's own.
+    pub(crate) is_shared: bool,
     pub(crate) state: State,
     /// No payload leaves from this time on.
     pub(crate) fenced_from: Time,
@@ -78,6 +80,10 @@ pub(crate) enum Packet {
     Challenge {
         older: usize,
     },
+    /// The node's kernel resets the connection that challenged its SYN.
+    ResetOlder {
+        older: usize,
+    },
     /// Acknowledges so many requests, and may carry replies.
     Reply {
         acknowledged: usize,
@@ -124,6 +130,7 @@ impl Env {
             caller,
             controller,
             port: port.unwrap_or(socket as u16),
+            is_shared: false,
             state: State::Connecting,
             fenced_from: Time::MAX,
             sent_at: None,
@@ -196,6 +203,7 @@ impl Env {
             TcpEvent::Arrive(Packet::Syn) => self.handle_syn(socket),
             TcpEvent::Arrive(Packet::Request(segment)) => self.handle_request(socket, segment),
             TcpEvent::Arrive(Packet::Reset) => self.forget(socket),
+            TcpEvent::Arrive(Packet::ResetOlder { older }) => self.forget(older),
             TcpEvent::Arrive(packet) => self.handle_at_node(socket, packet),
             TcpEvent::Retransmit if state.retransmit_at == self.now => {
                 (state.retransmit_at, state.retransmits) = (Time::MAX, state.retransmits + 1);
@@ -262,7 +270,8 @@ impl Env {
         }
         let (sockets, new) = (&self.field.sockets, &self.field.sockets[socket]);
         let connections = &mut self.field.controllers[new.controller].connections;
-        let tuple = |socket: &Socket| (socket.caller.node, socket.port);
+        let tuple =
+            |socket: &Socket| ((!socket.is_shared).then_some(socket.caller.node), socket.port);
         let answer = match connections.iter().find(|&&it| tuple(&sockets[it]) == tuple(new)) {
             Some(&older) => Packet::Challenge { older },
             None if self.settings.one_connection && !connections.is_empty() => Packet::Refusal,
@@ -295,7 +304,7 @@ impl Env {
         match (state.state, packet) {
             (State::Connecting, Packet::SynAck) => state.state = State::Established,
             (State::Connecting, Packet::Challenge { older }) => {
-                self.cross_wire(older, Packet::Reset);
+                self.cross_wire(socket, Packet::ResetOlder { older });
                 return self.cross_wire(socket, Packet::Syn);
             }
             (State::Connecting, Packet::Refusal) => {
@@ -329,11 +338,21 @@ impl Env {
         if self.is_wire_cut(socket) {
             return;
         }
-        let is_outbound = matches!(packet, Packet::Syn | Packet::Request(_) | Packet::Reset);
+        let is_outbound = matches!(
+            packet,
+            Packet::Syn | Packet::Request(_) | Packet::Reset | Packet::ResetOlder { .. }
+        );
+        let Socket { caller, controller, is_shared, .. } = self.field.sockets[socket];
+        // The controller sends it to the node that it last heard claim the address.
+        if is_shared
+            && !is_outbound
+            && self.addresses.source_at.get(&controller) != Some(&caller.node)
+        {
+            return;
+        }
         let wire_time = self.settings.wire_time;
         let flight = if is_outbound { self.about(wire_time) } else { wire_time / 2 };
         let arrival = (self.now + flight).max(self.stall_end(socket));
-        let Socket { caller, controller, .. } = self.field.sockets[socket];
         let last_arrivals = &mut self.field.controllers[controller].last_arrival[caller.node];
         let last_arrival = &mut last_arrivals[usize::from(is_outbound)];
         *last_arrival = arrival.max(*last_arrival);

@@ -230,6 +230,7 @@ impl World {
             Action::Start(node) => self.start(node),
             Action::Scrap { process } => self.scrap(process),
             Action::Declare { lost, during } => self.declare(lost, during),
+            Action::Speak { process, repeats } => self.speak(process, repeats),
             Action::Burst { station } => self.burst(station),
             Action::Transmit { connection, timeout } => self.transmit(connection, timeout),
             Action::KeepaliveExpires(node) => self.expire_keepalive(node),

@@ -23,10 +23,7 @@ impl Stations {
         else {
             return;
         };
-        let former = std::mem::replace(&mut port.epoch, epoch);
-        if former == Some(0) && epoch.is_some() {
-            return;
-        }
+        port.epoch = epoch;
         // Connections that are waiting to be accepted were made in the former epoch too.
         while let Ok((socket, _)) = port.plan.listener.socket.accept() {
             refuse(socket);

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use qgate_chain::{Outcome, Record, Write, WriteRef};
 
 use crate::NodeIndex;
+use crate::address::Shared;
 use crate::fault::Fault;
 use crate::history::{Cell, Delivery, History, Request, Stop};
 use crate::settings::node_named;
@@ -33,6 +34,8 @@ pub(super) struct Logged<'a> {
     pub(super) settled_at: Option<u64>,
     /// The node that appended it.
     pub(super) appender: Option<NodeIndex>,
+    /// Whether the cell was using its source address, which takes away every excuse for disorder.
+    pub(super) is_from_source_address: bool,
 }
 
 impl<'a> Evidence<'a> {
@@ -94,6 +97,7 @@ impl<'a> Evidence<'a> {
         let is_too_long =
             got.arrived > transit_end - history.deadline / 5 - history.transit_max / 100;
         got.stalled
+            && !logged.is_from_source_address
             && (is_too_long
                 || history.faults_in(in_transit.clone()).any(is_on_path)
                     && (history.faults_in(in_transit.clone()).any(is_stopped)
@@ -117,7 +121,7 @@ impl<'a> Evidence<'a> {
 
     fn read_chain(&mut self, cell: usize, sources: &HashMap<SocketAddr, usize>) {
         let chain = self.history.cells[cell].chain();
-        let mut appender = None;
+        let (mut appender, mut is_from_source_address) = (None, false);
         for ((index, record), entry) in (0..).zip(&self.records[cell]).zip(chain) {
             let mut place = |station| {
                 let number = *sources.get(&station)?;
@@ -136,6 +140,7 @@ impl<'a> Evidence<'a> {
                         outcomes: Vec::new(),
                         settled_at: None,
                         appender,
+                        is_from_source_address,
                     };
                     self.writes.insert((cell, index), logged);
                 }
@@ -146,6 +151,11 @@ impl<'a> Evidence<'a> {
                         write.settled_at = Some(index);
                     });
                 }),
+                Record::Address { address, holder, .. }
+                    if address == (Shared::Source { cell }).ip() =>
+                {
+                    is_from_source_address = holder == "(leader)";
+                }
                 Record::Term { leader, .. } => appender = node_named(leader),
                 _ => {}
             }

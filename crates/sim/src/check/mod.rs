@@ -32,6 +32,8 @@ pub enum Promise {
     RightReplies,
     /// A connection's requests take effect in the order sent.
     ConnectionOrder,
+    /// No write through a floating address takes effect after one through its next holder.
+    OneHolder,
     /// No write runs that lay in a station's TCP through a long cut.
     NoStaleBacklog,
     /// A frame is a new command, unless it resends a write that a lost node had not reported.
@@ -78,7 +80,7 @@ type Finding = Result<(), String>;
 
 impl Promise {
     /// Every promise, with those whose breach would explain the others first.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::FlushedFirst,
         Self::OneChain,
         Self::NeverLate,
@@ -88,6 +90,7 @@ impl Promise {
         Self::TrueOutcomes,
         Self::RightReplies,
         Self::ConnectionOrder,
+        Self::OneHolder,
         Self::NoStaleBacklog,
         Self::OnlyResendsAbsorbed,
         Self::ResendsRunOnce,
@@ -121,6 +124,7 @@ impl Promise {
             Self::OneReply => stations::one_reply,
             Self::RightReplies => stations::right_replies,
             Self::ConnectionOrder => stations::connection_order,
+            Self::OneHolder => stations::one_holder,
             Self::OnlyResendsAbsorbed => resends::only_resends_absorbed,
             Self::ResendsRunOnce => resends::resends_run_once,
             Self::NoStaleBacklog => gate::no_stale_backlog,

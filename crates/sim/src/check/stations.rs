@@ -89,6 +89,16 @@ fn may_show(poll: &[u8], write: &[u8]) -> bool {
     }
 }
 
+pub(super) fn one_holder(evidence: &Evidence<'_>) -> Finding {
+    let mut newest = HashMap::new();
+    for (number, request, _) in evidence.forwarded() {
+        let Some(epoch) = request.epoch else { continue };
+        let before = newest.insert(request.controller, epoch);
+        ensure!(before <= Some(epoch), "request {number} of epoch {epoch} ran after {before:?}");
+    }
+    Ok(())
+}
+
 /// The delivery behind each answer to a poll. No two such answers are alike.
 fn answered_polls<'a>(evidence: &Evidence<'a>) -> HashMap<&'a [u8], (usize, &'a Delivery)> {
     let deliveries = evidence.history.deliveries.iter().enumerate();

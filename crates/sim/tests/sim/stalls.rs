@@ -5,7 +5,7 @@ use qgate_sim::{Fault, Moment, World, ms};
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, write};
 
 /// Has `A` send a write into a link that stalls at that very moment.
-fn write_into(world: &mut World, stall: Fault, span_ms: u64) -> usize {
+pub(crate) fn write_into(world: &mut World, stall: Fault, span_ms: u64) -> usize {
     assert!(forwards(world, A));
     world.inject(Fault::Pause(A, Moment::BeforeWrite), ms(1));
     let request = world.write(A, 0).unwrap();

@@ -82,7 +82,7 @@ impl Floating {
     /// Whether the address has left `node` since it accepted a connection in `epoch`.
     pub(super) fn has_moved(&self, tip: &Summary, node: &str, epoch: u64) -> bool {
         let holder = tip.holder(self.address);
-        holder.is_some_and(|it| it.node != node || ![it.since, UNASSIGNED].contains(&epoch))
+        holder.is_some_and(|it| it.node != node || it.since != epoch)
     }
 
     pub(in crate::gate) fn handle_candidacy(

@@ -1,0 +1,229 @@
+//! Addresses that move: who holds each, and which node each neighbour believes has it.
+//!
+//! This stands in for `qgate-address`. A process that is awake speaks for its claims, and a
+//! neighbour that it reaches believes it. Nothing speaks for a paused or dead process.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use qgate_cell::{AddressConfig, Claim, Readiness, Standing, Tenure};
+
+use crate::NodeIndex;
+use crate::clock::{Time, ms};
+use crate::env::{Action, Env, trace};
+use crate::process::Input;
+use crate::settings::{NODE_NAMES, Settings, controller_name};
+use crate::world::World;
+
+/// How often a process speaks for its claims.
+const SPEAK_GAP: Duration = ms(20);
+/// How long a stand-in listens before it speaks. The real one waits longer.
+const STAND_IN_WAIT: Duration = ms(250);
+
+/// What an address is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Shared {
+    Source { cell: usize },
+    Floating { controller: usize },
+}
+
+#[derive(Default)]
+pub(crate) struct Addresses {
+    /// By address and process.
+    claims: BTreeMap<(Shared, usize), Claimant>,
+    /// The nodes whose machines can't hold a source address.
+    unable: [bool; 3],
+    /// The node to which each controller sends what is for its cell's source address.
+    pub(crate) source_at: BTreeMap<usize, NodeIndex>,
+    /// The node at which the stations find each controller's floating address.
+    pub(crate) floating_at: BTreeMap<usize, NodeIndex>,
+}
+
+struct Claimant {
+    claim: Claim,
+    since: Time,
+    tenure: Tenure,
+    /// The connections that it resets once it holds the address.
+    stations: Vec<SocketAddr>,
+}
+
+impl Shared {
+    pub(crate) fn ip(self) -> IpAddr {
+        match self {
+            Self::Source { cell } => Ipv4Addr::new(192, 168, 0, cell as u8),
+            Self::Floating { controller } => Ipv4Addr::new(192, 168, 1, controller as u8),
+        }
+        .into()
+    }
+
+    pub(crate) fn cell(self, settings: &Settings) -> usize {
+        match self {
+            Self::Source { cell } => cell,
+            Self::Floating { controller } => settings.cell_of(controller),
+        }
+    }
+}
+
+impl Settings {
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = Shared> + use<> {
+        let sources = 0..if self.source_addresses { self.cells } else { 0 };
+        let floating = 0..if self.floating_addresses { self.controllers() } else { 0 };
+        let floating = floating.map(|controller| Shared::Floating { controller });
+        sources.map(|cell| Shared::Source { cell }).chain(floating)
+    }
+
+    pub(crate) fn address_config(&self, cell: usize) -> AddressConfig {
+        let mut config = AddressConfig::default();
+        for address in self.addresses().filter(|address| address.cell(self) == cell) {
+            match address {
+                Shared::Source { .. } => config.source = Some(address.ip()),
+                Shared::Floating { controller } => {
+                    config.floating.push((address.ip(), controller_name(controller)));
+                }
+            }
+        }
+        config
+    }
+}
+
+impl Addresses {
+    pub(crate) fn standing(&self, node: NodeIndex, address: Shared, tenure: Tenure) -> Standing {
+        let is_unable = self.unable[node] && matches!(address, Shared::Source { .. });
+        Standing { readiness: if is_unable { Readiness::Unable } else { Readiness::Ready }, tenure }
+    }
+}
+
+impl Claimant {
+    /// Of two claimants that hear each other, the lesser yields.
+    fn strength(&self) -> (bool, u64) {
+        match self.claim {
+            Claim::None => (false, 0),
+            Claim::StandIn { rank } => (false, 3 - u64::from(rank)),
+            Claim::Holder { epoch } => (true, epoch),
+        }
+    }
+}
+
+impl Env {
+    pub(crate) fn claim(
+        &mut self,
+        process: usize,
+        ip: IpAddr,
+        claim: Claim,
+        stations: Vec<SocketAddr>,
+    ) {
+        let address = self.settings.addresses().find(|it| it.ip() == ip).expect("it is configured");
+        let name = NODE_NAMES[self.history.processes[process].node];
+        trace!(self, "{name} claims {address:?}: {claim:?}");
+        let tenure =
+            self.addresses.claims.get(&(address, process)).map_or(Tenure::None, |it| it.tenure);
+        let claimant = Claimant { claim, since: self.now, tenure, stations };
+        self.addresses.claims.insert((address, process), claimant);
+        self.after(self.settings.wire_time, Action::Speak { process, repeats: false });
+    }
+}
+
+impl World {
+    /// The node at which the stations would now look for a controller's floating address.
+    pub fn floating_holder(&self, controller: usize) -> Option<NodeIndex> {
+        self.env.addresses.floating_at.get(&controller).copied()
+    }
+
+    /// Tells a node whether its machine can hold the cells' source addresses.
+    pub fn set_source_usable(&mut self, node: NodeIndex, is_usable: bool) {
+        self.env.addresses.unable[node] = !is_usable;
+        for address in (0..self.env.settings.cells).map(|cell| Shared::Source { cell }) {
+            let standing = self.env.addresses.standing(node, address, Tenure::None);
+            self.give_to_machine(node, Input::Standing { address, standing });
+        }
+    }
+
+    /// Has a process speak for its claims, unless it's paused.
+    pub(crate) fn speak(&mut self, process: usize, repeats: bool) {
+        if self.process(process).is_none() {
+            return self.env.addresses.claims.retain(|&(_, owner), _| owner != process);
+        }
+        if repeats {
+            self.env.after(SPEAK_GAP, Action::Speak { process, repeats });
+        }
+        if !self.is_speaking(process) {
+            return;
+        }
+        for address in self.env.settings.addresses() {
+            let Some(claimant) = self.env.addresses.claims.get(&(address, process)) else {
+                continue;
+            };
+            let is_outranked = self.env.addresses.claims.iter().any(|(&(other, rival), theirs)| {
+                other == address
+                    && theirs.strength() > claimant.strength()
+                    && [process, rival].into_iter().all(|it| self.is_heard(it, address))
+            });
+            let tenure = match claimant.claim {
+                Claim::None => Tenure::None,
+                Claim::StandIn { .. } if self.env.now < claimant.since + STAND_IN_WAIT => {
+                    Tenure::Outranked
+                }
+                _ if is_outranked => Tenure::Outranked,
+                _ => Tenure::Held,
+            };
+            if tenure != claimant.tenure {
+                let node = self.env.history.processes[process].node;
+                let standing = self.env.addresses.standing(node, address, tenure);
+                self.give(process, Input::Standing { address, standing });
+            }
+            self.env.addresses.claims.entry((address, process)).and_modify(|it| it.tenure = tenure);
+            if tenure == Tenure::Held {
+                self.announce(process, address);
+            }
+        }
+    }
+
+    fn announce(&mut self, process: usize, address: Shared) {
+        let node = self.env.history.processes[process].node;
+        match address {
+            Shared::Source { cell } => {
+                for controller in self.env.settings.controllers_of(cell) {
+                    if self.reaches_controller(node, controller) {
+                        self.env.addresses.source_at.insert(controller, node);
+                    }
+                }
+            }
+            Shared::Floating { controller } if self.is_heard(process, address) => {
+                self.env.addresses.floating_at.insert(controller, node);
+                let claimant = self.env.addresses.claims.get_mut(&(address, process));
+                for station in std::mem::take(&mut claimant.expect("it has a claim").stations) {
+                    if let Some(connection) = self.env.connection_from(station)
+                        && self.env.connections[connection].process != process
+                    {
+                        self.abandon(connection);
+                    }
+                }
+            }
+            Shared::Floating { .. } => {}
+        }
+    }
+
+    fn is_speaking(&self, process: usize) -> bool {
+        self.host_of(process).is_some_and(|host| self.machines[host].is_awake(self.env.now))
+    }
+
+    /// Whether a process is awake, and on the network where `address` belongs.
+    fn is_heard(&self, process: usize, address: Shared) -> bool {
+        let node = self.env.history.processes[process].node;
+        self.is_speaking(process)
+            && match address {
+                Shared::Source { cell } => self
+                    .env
+                    .settings
+                    .controllers_of(cell)
+                    .any(|it| self.reaches_controller(node, it)),
+                Shared::Floating { .. } => self.env.network.stations_reach(node, self.env.now),
+            }
+    }
+
+    fn reaches_controller(&self, node: NodeIndex, controller: usize) -> bool {
+        let device = &self.env.field.controllers[controller];
+        self.env.now >= device.cut_until[node].max(device.stalled_until[node])
+    }
+}

@@ -1,0 +1,135 @@
+//! The source address's takeover, and the move of a floating address.
+
+use qgate_chain::{DropReason, Outcome, Record};
+use qgate_sim::check::Promise;
+use qgate_sim::{Fault, History, Moment, Settings, World, ms};
+
+use crate::stalls::write_into;
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, logged, passes, plant, records, write};
+
+fn on_addressed_cell(settings: &Settings, script: impl Fn(World)) {
+    let settings =
+        Settings { source_addresses: true, floating_addresses: true, ..settings.clone() };
+    (0..8).for_each(|seed| script(plant(settings.clone(), seed)));
+}
+
+/// Whether a write to the floating address is answered now.
+fn is_served(world: &mut World) -> bool {
+    let request = world.write_floating(0);
+    world.run_for(ms(10));
+    request.is_some_and(|request| world.history().requests[request].heard)
+}
+
+fn moves(history: &History) -> usize {
+    let is_move = |record| matches!(record, Record::Address { address, .. } if address.to_string() == "192.168.1.0");
+    records(history).filter(|&(_, record)| is_move(record)).count() - 1
+}
+
+#[test]
+fn a_successor_ends_a_stalled_connection_and_waits_for_no_transit() {
+    for one_connection in [false, true] {
+        on_addressed_cell(&Settings { one_connection, ..Settings::default() }, |mut world| {
+            let stalled = write_into(&mut world, Fault::StallCable(A), 5_000);
+            world.run_for(ms(60));
+            assert!(forwards(&mut world, C));
+            world.run_for(ms(5_000));
+            assert_eq!(deliveries(&passes(world), stalled), 0);
+        });
+    }
+}
+
+#[test]
+fn order_holds_through_a_long_stall_of_the_path_while_the_leader_stops() {
+    for stop in [Fault::Pause(A, Moment::Now), Fault::Kill(A, Moment::Now)] {
+        on_addressed_cell(&Settings::default(), |mut world| {
+            let stalled = write_into(&mut world, Fault::StallPath(A), 3_000);
+            world.run_for(ms(2));
+            world.inject(stop, ms(300));
+            assert!((0..60).filter(|_| forwards(&mut world, C)).count() > 50);
+            assert_eq!(deliveries(&passes(world), stalled), 0);
+        });
+    }
+}
+
+#[test]
+fn a_handshake_proves_nothing_about_a_write_from_a_nodes_own_address() {
+    let settings = Settings { source_addresses: true, ..Settings::default() };
+    for seed in 0..8 {
+        let mut world = plant(settings.clone(), seed);
+        world.set_source_usable(A, false);
+        world.run_for(ms(20));
+        let stalled = write_into(&mut world, Fault::StallCable(A), 600);
+        (0..20).for_each(|_| _ = write(&mut world, C));
+        assert_eq!(deliveries(&passes(world), stalled), 1);
+    }
+}
+
+#[test]
+fn a_station_with_one_address_is_served_again_within_two_deadlines() {
+    let now = Moment::Now;
+    for fault in [Fault::Pause(A, now), Fault::Kill(A, now), Fault::Unplug(A), Fault::Shutdown(A)] {
+        on_addressed_cell(&Settings::default(), |mut world| {
+            assert!(is_served(&mut world));
+            world.inject(fault, ms(300));
+            world.run_for(ms(90));
+            assert!(is_served(&mut world), "{fault:?}");
+            world.run_for(ms(2_000));
+            assert_eq!(moves(&passes(world)), 1, "{fault:?}");
+        });
+    }
+}
+
+#[test]
+fn an_address_stays_through_a_short_stall_and_without_a_quorum() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        world.inject(Fault::Pause(A, Moment::Now), ms(48));
+        world.run_for(ms(500));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::Kill(node, Moment::Now), FOR_GOOD));
+        world.run_for(ms(1_000));
+        let poll = world.poll_floating(0).unwrap();
+        world.run_for(ms(20));
+        assert!(world.history().requests[poll].heard);
+        assert_eq!(moves(&passes(world)), 0);
+    });
+}
+
+#[test]
+fn the_last_node_stands_in_for_polls() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        assert!(is_served(&mut world));
+        [A, B]
+            .into_iter()
+            .for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), FOR_GOOD));
+        world.run_for(ms(500));
+        assert_eq!(world.floating_holder(0), Some(C));
+        let poll = world.poll_floating(0).unwrap();
+        world.run_for(ms(20));
+        assert!(world.history().requests[poll].heard);
+        passes(world);
+    });
+}
+
+/// With a long deadline, a write that lay in the paused holder is still in time when that wakes.
+#[test]
+fn a_write_through_the_former_holder_is_dropped() {
+    let settings = Settings { controller_deadline: Some(ms(500)), ..Settings::default() };
+    on_addressed_cell(&settings, |mut world| {
+        assert!(is_served(&mut world));
+        world.inject(Fault::Pause(A, Moment::Now), ms(150));
+        world.run_for(ms(6));
+        let old = world.write_floating(0).unwrap();
+        world.run_for(ms(90));
+        assert!(is_served(&mut world));
+        world.run_for(ms(200));
+        let mut history = passes(world);
+        let (index, _) = logged(&history, old).expect("the former holder read it");
+        let dropped = (index, Outcome::Dropped(DropReason::AddressMoved));
+        let has_it =
+            |record| matches!(record, Record::Outcomes(list) if { list }.any(|it| it == dropped));
+        assert!(records(&history).any(|(_, record)| has_it(record)));
+
+        // The checker objects to a write of a later epoch before one of an earlier.
+        history.requests[0].epoch = Some(u64::MAX);
+        assert!(Promise::OneHolder.check(&history).is_err());
+    });
+}
