@@ -196,7 +196,9 @@ class Columns:
 
 
 def utc(micros: int) -> str:
-    return f"{datetime.fromtimestamp(0, UTC) + timedelta(microseconds=micros):%Y-%m-%dT%H:%M:%S.%fZ}"
+    return (
+        f"{datetime.fromtimestamp(0, UTC) + timedelta(microseconds=micros):%Y-%m-%dT%H:%M:%S.%fZ}"
+    )
 
 
 def link(prev: bytes, body: bytes) -> bytes:

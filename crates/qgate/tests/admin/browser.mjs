@@ -1,145 +1,209 @@
-// Uses the console as an engineer would. main.rs starts the plant, and says where it is.
+// Uses the console as an engineer would.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { connect } from "node:net";
-import { chromium } from "playwright-core";
+import { browse, setting, signIn } from "./session.mjs";
 
-/**
- * @type {{ url: string, key: string, home: string, cell: string, gateHost: string,
- *   gatePort: number, servingPid: number, farPid: number }}
- */
-const { url, key, home, cell, gateHost, gatePort, servingPid, farPid } = JSON.parse(
-  process.argv[2],
-);
+/** @import { Page } from "playwright-core" */
+
+const { url, key, cell, controller, gateHost, gatePort, servingPid, otherPids } = setting;
 const MARKUP = "<img src=x onerror=alert(1)>";
 
-const browser = await launchTrusting(`${home}/authority.pem`);
-const page = await browser.newPage();
-/** @type {string[]} */
-const surprises = [];
-page.on("pageerror", (error) => surprises.push(error.message));
-page.on("request", (request) => request.url().startsWith(url) || surprises.push(request.url()));
-page.on("console", (line) => /Security Policy/.test(line.text()) && surprises.push(line.text()));
-try {
-  await signIn();
-  await openCell();
-  await findAWrite();
-  await gapsInProofShow();
-  await markupStaysText();
-  await troubleShows();
-  assert.deepEqual(surprises, []);
-} finally {
-  await browser.close();
-}
+await browse(async (page) => {
+  await onlyTheKeyGetsIn(page);
+  await openCell(page);
+  await findWrites(page);
+  await pageAndDownload(page);
+  await mistakesAreNamed(page);
+  await onlyAConfirmedWriteIsGreen(page);
+  await everyPageFits(page);
+  await troubleShows(page);
+});
 
-/** @param {string} authority */
-function launchTrusting(authority) {
-  const store = `${home}/.pki/nssdb`;
-  mkdirSync(store, { recursive: true });
-  execFileSync("certutil", ["-d", `sql:${store}`, "-N", "--empty-password"]);
-  execFileSync("certutil", [
-    "-d",
-    `sql:${store}`,
-    "-A",
-    "-t",
-    "C,,",
-    "-n",
-    "gate",
-    "-i",
-    authority,
-  ]);
-  return chromium.launch({
-    executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    env: { HOME: home },
-    args: ["--no-proxy-server"],
-  });
-}
-
-async function signIn() {
+/** @param {Page} page */
+async function onlyTheKeyGetsIn(page) {
   await page.goto(url);
-  await page.getByLabel("Read-only key").fill("a guess");
-  await page.keyboard.press("Enter");
+  await signIn(page, "a guess");
   await page.getByText("Refused:").waitFor();
   assert.equal(await page.locator("a.tile").count(), 0);
 
-  await page.getByLabel("Read-only key").fill(` ${key} `);
-  await page.keyboard.press("Enter");
+  await signIn(page, ` ${key} `);
   await page.locator(".figure", { hasText: /Nodes up6of 6/ }).waitFor();
   assert.equal(await page.locator(".hall").count(), 2);
   assert.equal(await page.locator("a.tile").count(), 4);
 }
 
-async function openCell() {
+/** @param {Page} page */
+async function openCell(page) {
   await page.locator(`a.tile[href$="${cell}"]`).click();
-  await page.locator(".seat .badge", { hasText: "leader" }).waitFor();
-  assert.equal(await page.locator(".seat").count(), 3);
-  await page.locator(".seat", { hasText: /Signed by two nodes[1-9]/ }).first().waitFor();
+  await page.locator(".replica .badge", { hasText: "leader" }).waitFor();
+  assert.equal(await page.locator(".replica").count(), 3);
+  await page.locator(".replica", { hasText: /Signed by two nodes[1-9]/ }).first().waitFor();
   // A line needs two samples of real waits.
   await page.locator('.plot path.blue[d*="L"]').waitFor({ state: "attached" });
 }
 
-async function findAWrite() {
-  // Sets holding register 60000, which the load never touches, to 4321.
-  const station = connect(gatePort, gateHost);
-  const send = () => station.write(Buffer.from("0007000000060106ea6010e1", "hex"));
-  // Like any station, it tries again if a write times out.
-  const retries = setInterval(send, 500);
-  await once(station, "data");
-  clearInterval(retries);
-  station.destroy();
+/** @param {Page} page */
+async function findWrites(page) {
+  // The load never touches these: registers 59999 and 60000 twice, a mask, a coil and function 65.
+  const block = "10ea5f0002040007";
+  await send([`${block}10e0`, `${block}10e1`, "16ea6100ff0100", "05ea60ff00", "41beef"]);
 
   await page.getByText("Search its audit log").click();
   await page.locator("tbody tr").first().waitFor();
   await page.getByLabel("Register").fill("60000");
   await page.getByLabel("From (UTC)").fill("2020-01-01T00:00");
-  const found = page.locator("tbody tr", { hasText: /holding 60000\s*4321\s*forwarded/ });
+  const found = page.locator("tbody tr", { has: page.locator("mark", { hasText: /^holding 60000 = 4321$/ }) });
   const signed = found.getByText("signed", { exact: true }).first();
   // Nodes sign about once a second.
   let tries = 0;
   do {
-    assert.ok(tries++ < 40, await page.locator("main").innerText());
+    assert.ok(tries++ < 40);
     await page.getByRole("button", { name: "Search" }).click();
     await page.waitForURL(/register=60000/);
     await page.waitForTimeout(500);
   } while (!(await signed.isVisible()));
   assert.equal(await page.locator("tbody tr", { hasNotText: "holding 60000" }).count(), 0);
+
+  /** @type {[Record<string, string>, string][]} */
+  const searches = [
+    [{ register: "59999-60001", from: "2020-01-01T01:00:00+01:00" }, "masked with AND 0x00ff, OR 0x0100"],
+    [{ coil: "60000", controller: controller.toUpperCase(), station: "127.0.0.0/8" }, "coil 60000 = 1"],
+    [{ unit: "9", from: "2020-01-01T00:00:00Z" }, "function 65, PDU 41beef"],
+    [{ register: "60000" }, "function that doesn't say which addresses"],
+    [{ show: "events" }, "leads in term"],
+  ];
+  for (const [fields, text] of searches) {
+    await search(page, fields);
+    await page.getByText(text).first().waitFor();
+  }
 }
 
-/** A young plant has archived nothing and signs within a second, so a real answer is edited. */
-async function gapsInProofShow() {
-  const search = /\/log\?.*partial=true/;
-  const real = await page.evaluate(
-    async ([path, key]) =>
-      (await fetch(path, { headers: { authorization: `Bearer ${key}` } })).text(),
-    [`/api/cell/${cell}/log?last=1`, key],
-  );
-  const unsigned = JSON.stringify({ ...JSON.parse(real), signed: false });
-  const body = `{"archived_before":1048576}\n${unsigned}\n`;
-  await page.route(search, (route) => route.fulfill({ body }), { times: 1 });
-  await page.getByRole("button", { name: "Search" }).click();
-  await page.getByText(/Records before 1.048.576 are archived/).waitFor();
-  await page.locator("tbody tr", { hasText: "not signed yet" }).waitFor();
-  assert.equal(await page.locator("tbody tr").count(), 1);
+/** @param {Page} page */
+async function pageAndDownload(page) {
+  const newest = () => page.getByText(/^record /).first().innerText();
+  await search(page, { cell });
+  await page.getByRole("link", { name: "Older" }).click();
+  await page.getByRole("link", { name: "Newer" }).waitFor();
+  const second = await newest();
+  await page.getByRole("link", { name: "Older" }).click();
+  await page.getByText(second).waitFor({ state: "detached" });
+  await page.getByRole("link", { name: "Newer" }).click();
+  await page.getByText(second).waitFor();
+
+  await search(page, {});
+  await page.getByRole("link", { name: "Show more" }).click();
+  await page.getByText("200 found").waitFor();
+  const download = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download" }).click();
+  const rows = readFileSync(await (await download).path(), "utf8").trim().split("\n");
+  assert.ok(rows.length > 200);
+  assert.equal(new Set(rows.slice(1).map((row) => row.split(",")[0])).size, 4);
 }
 
-async function markupStaysText() {
-  // The node's refusal quotes the unknown field of a link that someone has sent.
-  await page.goto(
-    `${url}#/audit?${new URLSearchParams({ cell, controller: MARKUP, [MARKUP]: "1" })}`,
-  );
-  await page.getByRole("alert").getByText(MARKUP).waitFor();
+/** @param {Page} page */
+async function mistakesAreNamed(page) {
+  /** @type {[Record<string, string>, string][]} */
+  const mistakes = [
+    [{ controller: "Ovn" }, 'no controller named "Ovn"'],
+    [{ cell: "nowhere" }, 'no cell named "nowhere"'],
+    [{ from: "2020-01-02", to: "2020-01-01" }, "the time range ends before it starts"],
+    [{ from: "noon" }, '"noon" is not a time'],
+    [{ cell, controller: MARKUP, [MARKUP]: "1" }, MARKUP],
+  ];
+  for (const [fields, text] of mistakes) {
+    await search(page, fields);
+    await page.getByRole("alert").getByText(text).waitFor();
+  }
   assert.equal(await page.getByLabel("Controller").inputValue(), MARKUP);
   assert.equal(await page.locator("main img").count(), 0);
 }
 
-async function troubleShows() {
+/**
+ * A young, healthy plant has no such lines, so a real one is edited.
+ * @param {Page} page
+ */
+async function onlyAConfirmedWriteIsGreen(page) {
+  const text = await page.evaluate(
+    async ([path, key]) => (await fetch(path, { headers: { authorization: `Bearer ${key}` } })).text(),
+    [`/api/log?cell=${cell}&unit=9&last=1`, key],
+  );
+  const real = { ...JSON.parse(text), outcome: "forwarded", answer: "06", exception: undefined };
+  const edits = [
+    { late_us: 1200 },
+    { exception: 2 },
+    { answer: undefined, signed: false },
+    { table: "holding", address: 4, values: [1, 2], old_values: [1, 7] },
+  ];
+  const lines = [{ note: "Some are archived" }, ...edits.map((edit) => ({ ...real, ...edit }))];
+  const body = lines.map((line) => JSON.stringify(line)).join("\n");
+  await page.route(/\/log\?.*partial=true/, (route) => route.fulfill({ body }), { times: 1 });
+  await search(page, { cell, show: "changes" });
+  await page.getByText("Some are archived.").waitFor();
+  await page.locator("mark", { hasText: /^holding 5 = 7 → 2$/ }).waitFor();
+  await page.getByText("not signed yet").waitFor();
+  const outcomes = page.locator("td:nth-child(6) .badge");
+  assert.deepEqual(await outcomes.allInnerTexts(), ["forwarded", "no answer", "rejected", "forwarded late"]);
+  assert.equal(await outcomes.and(page.locator(".ok")).count(), 1);
+}
+
+/** @param {Page} page */
+async function everyPageFits(page) {
+  for (const width of [360, 1280]) {
+    await page.setViewportSize({ width, height: 800 });
+    for (const path of ["", `cell/${cell}`, "audit"]) {
+      await page.goto(`${url}#/${path}`);
+      await page.locator("tbody tr").first().waitFor();
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, path);
+    }
+    const hidden = (/** @type {Element} */ list) => list.scrollWidth - list.clientWidth;
+    assert.equal(await page.locator(".writes").evaluate(hidden), 0);
+  }
+}
+
+/** @param {Page} page */
+async function troubleShows(page) {
+  await page.goto(`${url}#/cell/${cell}`);
+  const link = page.getByRole("link", { name: controller, exact: true });
+  await link.focus();
+  process.kill(otherPids[2], "SIGSTOP");
+  await page.locator(".problem", { hasText: "Node unreachable" }).waitFor();
+  assert.ok(await link.evaluate((element) => element === document.activeElement));
+
   await page.getByRole("link", { name: "Plant" }).click();
-  process.kill(farPid, "SIGSTOP");
   await page.locator(".problem", { hasText: "Node unreachable" }).getByText(cell).waitFor();
   await page.locator(`a.tile:not(.ok)[href$="${cell}"]`).waitFor();
-  process.kill(servingPid, "SIGKILL");
+  process.kill(servingPid, "SIGSTOP");
+  await page.getByText("this node isn't answering").waitFor();
+  assert.equal(await page.locator("#stale a[href^=https]").count(), 3);
+  await page.getByRole("link", { name: "Audit" }).click();
+  await page.getByLabel("Register").waitFor();
   await page.getByText("Not live").waitFor();
+}
+
+/**
+ * @param {Page} page
+ * @param {Record<string, string>} fields
+ */
+function search(page, fields) {
+  return page.goto(`${url}#/audit?${new URLSearchParams(fields)}`);
+}
+
+/**
+ * Sends each PDU to unit 9. Like any station, it tries again if one times out.
+ * @param {string[]} pdus
+ */
+async function send(pdus) {
+  const station = connect(gatePort, gateHost);
+  for (const pdu of pdus) {
+    const length = (1 + pdu.length / 2).toString(16).padStart(4, "0");
+    const write = () => station.write(Buffer.from(`00070000${length}09${pdu}`, "hex"));
+    const retries = setInterval(write, 500);
+    write();
+    await once(station, "data");
+    clearInterval(retries);
+  }
+  station.destroy();
 }

@@ -1,6 +1,7 @@
 //! The admin commands and the console, against real nodes.
 
-use std::fs;
+mod console;
+
 use std::process::{Command, Output};
 
 use qgate_plant::Cluster;
@@ -44,30 +45,4 @@ fn declaring_a_dead_node_lost_lets_a_rebooted_one_recover() {
     assert!(declared.status.success(), "{declared:?}");
     cluster.wait_until_ready().unwrap();
     assert_eq!(status_says(&cluster, "Node declared lost"), Some(0));
-}
-
-#[test]
-#[ignore = "needs Chromium, certutil and `npm ci`"]
-fn the_console_works_in_a_browser() {
-    let mut cluster = Cluster::launch(QGATE, "--cells 4 --halls 2 --seconds 120").unwrap();
-    let _load = cluster.start_load().unwrap();
-    let (layout, home) = (&cluster.scenario.layout, &cluster.scenario.dir);
-    let authority = qgate(&cluster, "trust", &["--node", &cluster.nodes[0].name]).stdout;
-    fs::write(home.join("authority.pem"), authority).unwrap();
-
-    // The console of the first hall's first node looks at a cell of the second hall.
-    let (plant, cell) =
-        (qgate_config::Plant::load(cluster.scenario.plant_file()).unwrap(), &layout.cells[3]);
-    let setting = serde_json::json!({
-        "url": format!("https://{}/", plant.nodes[0].address(plant.nodes[0].admin_port)),
-        "key": qgate_config::Role::Read.load_token(&plant).unwrap(),
-        "home": home,
-        "cell": cell.name,
-        "gateHost": layout.nodes[cell.nodes[0]].host,
-        "gatePort": cell.controllers[0].gate_port,
-        "servingPid": cluster.nodes[0].id(),
-        "farPid": cluster.nodes[cell.nodes[2]].id(),
-    });
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/admin/browser.mjs");
-    assert!(Command::new("node").arg(script).arg(setting.to_string()).status().unwrap().success());
 }

@@ -1,0 +1,62 @@
+//! The console, in a real browser.
+
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
+
+use qgate_config::{Plant, Role};
+use qgate_plant::Cluster;
+
+use crate::{QGATE, qgate};
+
+#[test]
+#[ignore = "needs Chromium, certutil and `npm ci`"]
+fn the_console_works_in_a_browser() {
+    let mut cluster = Cluster::launch(QGATE, "--cells 4 --halls 2 --seconds 180").unwrap();
+    let _load = cluster.start_load().unwrap();
+    // The console of the first hall's first node looks at a cell of the second hall.
+    run_script(&cluster, "browser.mjs", 3);
+}
+
+#[test]
+#[ignore = "needs Chromium, certutil and `npm ci`"]
+fn totals_and_plots_agree_with_the_log_after_a_pause_a_restart_and_a_lost_quorum() {
+    const PHASE: Duration = Duration::from_secs(4);
+    let mut cluster = Cluster::launch(QGATE, "--cells 2 --seconds 180").unwrap();
+    let _load = cluster.start_load().unwrap();
+    thread::sleep(PHASE);
+    let paused = cluster.leader(0).unwrap();
+    cluster.nodes[paused].pause();
+    thread::sleep(PHASE);
+    cluster.nodes[paused].resume();
+    thread::sleep(PHASE);
+    let restarted = cluster.leader(0).unwrap();
+    cluster.nodes[restarted].kill();
+    cluster.nodes[restarted].start().unwrap();
+    cluster.wait_until_ready().unwrap();
+    run_script(&cluster, "totals.mjs", 0);
+}
+
+/// Points a script at the first node's console, and at one cell.
+fn run_script(cluster: &Cluster, script: &str, cell: usize) {
+    let (layout, home) = (&cluster.scenario.layout, &cluster.scenario.dir);
+    let authority = qgate(cluster, "trust", &["--node", &cluster.nodes[0].name]).stdout;
+    fs::write(home.join("authority.pem"), authority).unwrap();
+    let (plant, cell) = (Plant::load(cluster.scenario.plant_file()).unwrap(), &layout.cells[cell]);
+    let others = cell.nodes.iter().filter(|&&node| node != 0);
+    let setting = serde_json::json!({
+        "url": format!("https://{}/", plant.nodes[0].address(plant.nodes[0].admin_port)),
+        "key": Role::Read.load_token(&plant).unwrap(),
+        "home": home,
+        "qgate": QGATE,
+        "plant": cluster.scenario.plant_file(),
+        "cell": cell.name,
+        "controller": cell.controllers[0].name,
+        "gateHost": layout.nodes[cell.nodes[0]].host,
+        "gatePort": cell.controllers[0].gate_port,
+        "servingPid": cluster.nodes[0].id(),
+        "otherPids": Vec::from_iter(others.map(|&node| cluster.nodes[node].id())),
+    });
+    let script = format!("{}/tests/admin/{script}", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("node").arg(script).arg(setting.to_string()).status().unwrap().success());
+}

@@ -1,0 +1,121 @@
+// Takes the quorum from a cell whose leaders were paused and restarted, and then holds the console's
+// totals and plots against `qgate log`.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { browse, setting, signIn } from "./session.mjs";
+
+/** @import { Page } from "playwright-core" */
+
+const { url, key, qgate, plant, cell, otherPids } = setting;
+const SAMPLE_MS = 2000;
+
+await browse(async (page) => {
+  await page.goto(`${url}#/cell/${cell}`);
+  await signIn(page, key);
+  otherPids.forEach((pid) => process.kill(pid, "SIGSTOP"));
+  await page.locator(".figure", { hasText: /Writes refused[1-9]/ }).waitFor();
+  await page.locator(".figure", { hasText: /Writes forwarded0/ }).waitFor();
+  otherPids.forEach((pid) => process.kill(pid, "SIGCONT"));
+  await page.locator(".figure", { hasText: /Writes forwarded[1-9]/ }).waitFor();
+  await page.getByText("left out").waitFor({ state: "detached" });
+  // The writes that waited in the paused nodes are logged by now.
+  await page.waitForTimeout(2 * SAMPLE_MS);
+
+  const { until, plots } = await checkTotals(page, ["--cell", cell]);
+  const writes = logged(["--cell", cell], until - 600_000, until);
+  checkPlot(plots[1], "teal", samples(writes, "forwarded", until), SAMPLE_MS / 1000);
+  checkPlot(plots[2], "warning", samples(writes, "dropped", until), 1);
+  checkPlot(plots[2], "critical", samples(writes, "in_doubt", until), 1);
+  await page.getByRole("link", { name: "Plant" }).click();
+  await page.locator("a.tile").first().waitFor();
+  await checkTotals(page, []);
+});
+
+/**
+ * @param {Page} page
+ * @param {string[]} scope
+ */
+async function checkTotals(page, scope) {
+  await page.locator("[data-until]").waitFor();
+  const shown = await page.evaluate(snapshot);
+  const minute = logged(scope, shown.until - 60_000, shown.until);
+  const count = (/** @type {string} */ outcome) => minute.filter((w) => w.outcome === outcome).length;
+  const rate = Math.round((1000 * samples(minute, "forwarded", shown.until)[0]) / SAMPLE_MS);
+  const { Dropped, "In doubt": inDoubt, "Writes forwarded": forwarded } = shown.figures;
+  assert.deepEqual([Dropped, inDoubt, forwarded], [count("dropped"), count("in_doubt"), rate]);
+  assert.ok(Dropped > 0);
+  console.log(`${scope[1] ?? "the plant"}: ${Dropped} dropped of ${minute.length}, as logged`);
+  return shown;
+}
+
+/** Runs in the page, between two of its refreshes. */
+function snapshot() {
+  const all = (/** @type {ParentNode} */ parent, /** @type {string} */ selector) => [
+    ...parent.querySelectorAll(selector),
+  ];
+  const number = (/** @type {?Node | undefined} */ node) =>
+    Number(node?.textContent?.replace(/[^\d.]/g, ""));
+  return {
+    until: Number(document.querySelector("[data-until]")?.getAttribute("data-until")),
+    figures: Object.fromEntries(
+      all(document, ".figure").map((f) => [f.firstChild?.textContent, number(f.lastChild?.firstChild)]),
+    ),
+    plots: all(document, ".plot svg").map((plot) => {
+      const [lines, values] = [all(plot, "line"), all(plot, "[text-anchor=end]")];
+      const [left, right, bottom] = ["x1", "x2", "y1"].map((at) => Number(lines[0].getAttribute(at)));
+      const paths = all(plot, "path").map((path) => [path.getAttribute("class"), path.getAttribute("d")]);
+      return {
+        right,
+        bottom,
+        msPerPixel: (60_000 * number(plot.querySelector("[text-anchor=middle]"))) / (right - left),
+        perPixel: number(values.at(-1)) / (bottom - Number(lines.at(-1)?.getAttribute("y1"))),
+        paths: /** @type {Record<string, string>} */ (Object.fromEntries(paths)),
+      };
+    }),
+  };
+}
+
+/**
+ * Reads a line's points off the plot's own axes.
+ * @param {ReturnType<typeof snapshot>["plots"][0]} plot
+ * @param {string} tone
+ * @param {number[]} counts Newest first.
+ * @param {number} per
+ */
+function checkPlot({ right, bottom, msPerPixel, perPixel, paths }, tone, counts, per) {
+  const points = [...paths[tone].matchAll(/[ML]([\d.]+) ([\d.]+)/g)];
+  assert.ok(points.length > counts.findLastIndex((count) => count > 0));
+  for (const [, x, y] of points) {
+    const age = Math.round(((right - Number(x)) * msPerPixel) / SAMPLE_MS);
+    const error = Math.abs(bottom - Number(y) - counts[age] / per / perPixel);
+    assert.ok(error <= 0.1, `the ${tone} line is ${error} pixels off at sample ${age}`);
+  }
+}
+
+/**
+ * @param {string[]} scope
+ * @param {number} from
+ * @param {number} to
+ * @returns {{ time: string, outcome: string }[]}
+ */
+function logged(scope, from, to) {
+  const window = ["--from", new Date(from).toJSON(), "--to", new Date(to).toJSON()];
+  const words = ["log", "--plant", plant, "--format", "jsonl", ...scope, ...window];
+  const text = execFileSync(qgate, words, { encoding: "utf8", maxBuffer: 1 << 28 });
+  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}
+
+/**
+ * How many writes of each sample ended this way, newest first.
+ * @param {{ time: string, outcome: string }[]} writes
+ * @param {string} outcome
+ * @param {number} until
+ */
+function samples(writes, outcome, until) {
+  const counts = Array(300).fill(0);
+  for (const write of writes.filter((write) => write.outcome === outcome)) {
+    counts[Math.floor((until - 1 - Date.parse(write.time)) / SAMPLE_MS)] += 1;
+  }
+  return counts;
+}
