@@ -36,7 +36,9 @@ A cut costs less than a power cut because the leader comes back and says what be
 - **A restarted appender needs no probe.** We looked for a way to tell that a live peer was a new process, and every one compared times. The new process knows by itself: its boot memo
   shows the write as being sent, so it calls it in doubt once it has expired, and that message travels behind the write.
 - **A stall of the controllers' path alone.** The appender knows, since its write went unacknowledged. It tells its peers so, and then the probe doesn't count for that write.
-  Only a stall that begins just as the process stops escapes this.
+  Only a stall that begins just as the process stops escapes this. At first it told them when it reset the connection. Then the line learned to keep a fenced connection open, to find
+  out whether a write came late, and that moved the word from 45 ms to a second. On a machine with a load of 74, a leader whose path had stalled was silent for a moment 300 ms later, and
+  four writes were overtaken. It now tells them at the write's deadline.
 - **Who appended a record** isn't in memory after a restart, since the term's first record is sealed. A node remembers instead which peer it saw lead each of the last eight terms.
 - **A record stays in memory until it has an outcome.** Otherwise a write that a device sat on for a second was sealed and freed, and the successor didn't know which controller to hold.
 - **Polls go on.** They wait only until the write has expired, as before. So a poll can pass its own connection's write that lies in a stall (2 of 2,000 seeds). Making it wait

@@ -41,6 +41,9 @@ the register would end with the older value. So only frames that were answered f
 before that busy node had seen its peer's socket close. So a connection's first frame that repeats a write beyond a *live* node's mark waits, until the mark
 passes that write or the node is lost. That is the same rule, asked a moment earlier.
 
+**False alarms fill the list.** We had assumed a handful of unreported writes, and kept them in a list that each outcome searched. On an overloaded machine a peer that is only
+slow counts as lost, with 1,024 writes in flight, and that search took 40% of the CPU. The list is now a map by index.
+
 ## What it can't know
 If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
 on disk would cost a flush for each batch of replies, so the manual states it as an assumption.

@@ -30,6 +30,7 @@ pub trait Queue {
     ) -> Option<Dispatch<Self::Permit, Self::Poll>>;
     fn handle_write_result(&mut self, now: Now, permit: Self::Permit, result: WriteResult<'_>);
     fn handle_poll_result(&mut self, now: Now, poll: Self::Poll, answer: Option<&[u8]>);
+    fn handle_unacknowledged(&mut self, now: Now, permit: &Self::Permit);
     fn handle_late(&mut self, now: Now, key: Self::Key, permit: &Self::Permit, late_by: Duration);
     fn handle_handshake(&mut self, now: Now, key: Self::Key, began_at: Instant, what: Supersedes);
     fn handle_reach(&mut self, now: Now, key: Self::Key, reached: bool);
@@ -72,6 +73,10 @@ impl<J: Journal> Queue for Engine<J> {
 
     fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
         self.handle_poll_result(now, poll, answer);
+    }
+
+    fn handle_unacknowledged(&mut self, now: Now, permit: &Permit) {
+        self.handle_unacknowledged(now, permit);
     }
 
     fn handle_late(&mut self, now: Now, key: ControllerId, permit: &Permit, late_by: Duration) {

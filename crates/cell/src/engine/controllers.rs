@@ -63,6 +63,14 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Reports that a write which was sent is still unacknowledged at its deadline. The peers are
+    /// told at once, so that they keep its controller held even if this process stops.
+    pub fn handle_unacknowledged(&mut self, now: Now, permit: &Permit) {
+        self.traffic(now, permit.controller.cell, |Replica { consensus, gate, .. }, host| {
+            gate.handle_unacknowledged(host, consensus, permit);
+        });
+    }
+
     /// Takes back a poll, with the answer's PDU if one came.
     pub fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
         self.traffic(now, poll.controller.cell, |replica, host| {

@@ -29,6 +29,9 @@ const PENDING_MAX: usize = 1 << 14;
 /// Expired writes of one cell that a node keeps for a quorum to return. It only counts the rest.
 const EXPIRED_MAX: usize = 1024;
 
+/// A long backlog is swept less often, so that sweeping never takes more than a few percent of a core.
+const SWEEP_GAP_PER_REQUEST: Duration = Duration::from_micros(10);
+
 /// Where requests go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -53,6 +56,7 @@ pub(super) struct Relay {
     committed: VecDeque<(u64, u64)>,
     /// How many pending writes were past their deadline and uncommitted at the last sweep.
     expired: usize,
+    sweep_at: Instant,
     /// By controller slot.
     shedders: Vec<LoadShedder>,
     forbidden: ForbiddenQuota,
@@ -169,6 +173,7 @@ impl Relay {
             last_writes: BTreeMap::new(),
             committed: VecDeque::new(),
             expired: 0,
+            sweep_at: now,
             shedders: Vec::new(),
             forbidden: ForbiddenQuota::default(),
             refusals: None,
@@ -432,6 +437,10 @@ impl Relay {
     /// Gives up on overdue requests, and forgets finished ones.
     pub(super) fn sweep(&mut self, host: &mut Host, chain: &Summary) {
         let now = host.instant();
+        if now < self.sweep_at {
+            return;
+        }
+        self.sweep_at = now + SWEEP_GAP_PER_REQUEST * self.pending.len() as u32;
         let (counters, mut replies) = (&mut self.counters, Vec::new());
         self.expired = 0;
         self.pending.retain(|&sequence, pending| {

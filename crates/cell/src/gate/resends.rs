@@ -4,7 +4,7 @@
 //! how far it has handed replies to its stations. When it's lost, its writes beyond that mark are
 //! *unreported*, and only these can be resent.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
@@ -31,7 +31,9 @@ pub(super) struct Resends {
     marks: [Option<Origin>; 2],
     /// The marks of the lost nodes, each with when its writes can no longer be resent.
     losses: Vec<(Origin, Instant)>,
-    unreported: VecDeque<Unreported>,
+    unreported: BTreeMap<WriteRef, Unreported>,
+    /// How many resends each of this node's connections has carried, while there are unreported writes.
+    resent_on: BTreeMap<u64, u32>,
     /// How much of the log has been searched for unreported writes and their outcomes.
     searched: u64,
     /// Frames that may be resends, and the requests behind them on their connections.
@@ -39,7 +41,6 @@ pub(super) struct Resends {
 }
 
 struct Unreported {
-    write: WriteRef,
     body: Box<[u8]>,
     state: State,
     until: Instant,
@@ -49,9 +50,7 @@ struct Unreported {
 enum State {
     Open,
     Answered(Box<[u8]>),
-    /// Its answer went to a resend on this connection of this node.
-    ResentOn(u64),
-    /// There is no answer to give.
+    /// There is no answer to give, or a resend has had it.
     Closed,
 }
 
@@ -103,11 +102,11 @@ impl Resends {
 
     /// The writes that may yet be resent, for a peer.
     pub(super) fn unreported(&self, now: Instant) -> impl Iterator<Item = UnreportedWrite<'_>> {
-        self.unreported.iter().filter_map(move |Unreported { write, body, state, until }| {
+        self.unreported.iter().filter_map(move |(write, Unreported { body, state, until })| {
             let answer = match state {
                 State::Open => None,
                 State::Answered(answer) => Some(&**answer),
-                State::ResentOn(_) | State::Closed => return None,
+                State::Closed => return None,
             };
             let remaining_us = micros(until.since(now));
             Some(UnreportedWrite { write: *write, body, answer, remaining_us })
@@ -136,14 +135,20 @@ impl Resends {
 
     pub(super) fn handle_truncated(&mut self, len: u64) {
         self.searched = self.searched.min(len);
-        self.unreported.retain(|it| it.write.index < len || it.state != State::Open);
+        self.unreported.retain(|write, it| write.index < len || it.state != State::Open);
     }
 
     /// Forgets what can no longer be resent. A lost process that `is_running` again replies to
     /// its later writes itself.
     pub(super) fn sweep(&mut self, now: Instant, is_running: impl Fn(u64) -> bool) {
         self.losses.retain(|&(mark, until)| now < until && !is_running(mark.incarnation));
-        self.unreported.retain(|write| now < write.until);
+        // Those further on in the log were mostly found later.
+        while let Some(first) = self.unreported.first_entry().filter(|it| it.get().until <= now) {
+            first.remove();
+        }
+        if self.unreported.is_empty() {
+            self.resent_on.clear();
+        }
     }
 
     /// Whether a request must [`wait`](Self::wait) to be screened.
@@ -185,11 +190,12 @@ impl Resends {
         }
         let wait_until =
             |time| if host.instant() < time { Screening::Wait } else { Screening::New };
-        let is_original = |it: &&mut Unreported| {
-            matches!(it.state, State::Open | State::Answered(_))
+        let is_original = |(_, it): &(_, &mut Unreported)| {
+            it.state != State::Closed
+                && host.instant() < it.until
                 && repeats(request, &controller.name, &it.record())
         };
-        let Some(original) = self.unreported.iter_mut().find(is_original) else {
+        let Some((write, original)) = self.unreported.iter_mut().find(is_original) else {
             let arrival = request.arrival.instant;
             return if !route.has_leader() {
                 // This node may not have heard of the original yet.
@@ -205,16 +211,17 @@ impl Resends {
             return wait_until(request.reply_by(controller));
         };
         let answer = std::mem::take(answer);
-        original.state = State::ResentOn(request.ticket.connection);
-        Screening::Resend { of: original.write.index, answer }
+        original.state = State::Closed;
+        *self.resent_on.entry(request.ticket.connection).or_default() += 1;
+        Screening::Resend { of: write.index, answer }
     }
 
     /// Whether it's a write on a connection that has carried nothing but resends.
     fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
-        let is_here = |it: &&Unreported| it.state == State::ResentOn(request.ticket.connection);
         access == Access::Write
             && is_idempotent(request.pdu)
-            && self.unreported.iter().filter(is_here).count() == request.earlier as usize
+            && (request.earlier == 0
+                || self.resent_on.get(&request.ticket.connection) == Some(&request.earlier))
     }
 
     /// Whether it would be a resend, if a peer that seems well had in fact been lost.
@@ -233,27 +240,21 @@ impl Resends {
     }
 
     fn remember(&mut self, write: WriteRef, body: &[u8], until: Instant) -> &mut Unreported {
-        if let Some(place) = self.unreported.iter().position(|known| known.write == write) {
-            return &mut self.unreported[place];
+        if self.unreported.len() == UNREPORTED_MAX && !self.unreported.contains_key(&write) {
+            self.unreported.pop_first();
         }
-        if self.unreported.len() == UNREPORTED_MAX {
-            self.unreported.pop_front();
-        }
-        self.unreported.push_back_mut(Unreported {
-            write,
-            body: body.into(),
-            state: State::Open,
-            until,
-        })
+        let anew = || Unreported { body: body.into(), state: State::Open, until };
+        self.unreported.entry(write).or_insert_with(anew)
     }
 
     /// Takes the outcome of the log's write at `index`, or none if it has been resent.
     fn settle(&mut self, log: &Log, index: u64, outcome: Option<Outcome<&[u8]>>) {
-        for known in self.unreported.iter_mut().filter(|known| known.write.index == index) {
+        let at_index = WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX };
+        for (&write, known) in self.unreported.range_mut(at_index) {
             let answer = match outcome {
-                _ if matches!(known.state, State::ResentOn(_)) => continue,
+                _ if known.state == State::Closed => continue,
                 // A peer's word can be about a record that another has since replaced.
-                _ if !log.contains(known.write) && index >= log.base() => None,
+                _ if !log.contains(write) && index >= log.base() => None,
                 Some(Outcome::Forwarded { answer, .. }) => answer.pdu(known.record().pdu),
                 _ => None,
             };

@@ -103,13 +103,27 @@ impl Gate {
             }
             // It's called in doubt only when its hold ends, since that outcome ends others' holds.
             WriteResult::Unknown => {
-                holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
-                host.advance_at(host.instant());
-                PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+                self.handle_unacknowledged(host, consensus, &permit);
                 return self.reply_to_write(host, requester, None, Outcome::InDoubt);
             }
         };
         self.settle(host, consensus.log(), write, requester, outcome);
+    }
+
+    /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
+    pub(crate) fn handle_unacknowledged(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        permit: &Permit,
+    ) {
+        let Permit { controller, write, deadline, unit, .. } = *permit;
+        if self.controllers.slots().contains(&controller.slot) {
+            let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
+            holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
+            host.advance_at(host.instant());
+            PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+        }
     }
 
     pub(crate) fn handle_handshake(

@@ -241,6 +241,8 @@ impl Queue for Script {
         Some(dispatch)
     }
 
+    fn handle_unacknowledged(&mut self, _: Now, _: &Permit) {}
+
     fn handle_late(&mut self, _: Now, (): (), Permit(order, _): &Permit, late_by: Duration) {
         self.late.insert(order.clone(), late_by);
     }

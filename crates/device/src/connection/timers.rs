@@ -12,7 +12,7 @@ use qgate_cell::Instant;
 use super::Connection;
 use crate::codec::Codec;
 use crate::device::Device;
-use crate::flight::Flight;
+use crate::flight::{Flight, Job};
 use crate::health::Trouble;
 use crate::queue::Queue;
 use crate::sockets::Guard;
@@ -128,6 +128,15 @@ impl<Q: Queue> Connection<Q> {
         if self.is_stalled() {
             let missing = self.flights.iter_mut().filter(|flight| flight.bytes.end > acknowledged);
             missing.for_each(|flight| flight.stalled_at = Some(now));
+        }
+
+        for flight in self.unacknowledged() {
+            if let Job::Write(permit, send_by) = &flight.job
+                && checked_before < *send_by
+                && *send_by <= now
+            {
+                step.queue.handle_unacknowledged(step.now, permit);
+            }
         }
 
         // An acknowledgement is all that a broadcast will get.
