@@ -184,6 +184,9 @@ impl Layout {
                 if let Some(limit) = spec.devices.max_connections {
                     writeln!(text, "max_connections = {limit}")?;
                 }
+                if let Some(deadline_ms) = spec.shape.controller_deadline_ms {
+                    writeln!(text, "deadline_ms = {deadline_ms}")?;
+                }
                 for line in &spec.shape.controller_settings {
                     writeln!(text, "{line}")?;
                 }

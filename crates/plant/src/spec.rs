@@ -74,6 +74,10 @@ pub struct Shape {
     /// The gate's deadline
     #[arg(long, default_value_t = 50)]
     pub deadline_ms: u32,
+    /// The deadline of each controller's writes, while the plant keeps its own
+    #[arg(long)]
+    #[serde(default)]
+    pub controller_deadline_ms: Option<u32>,
     /// A line for the top of the plant file, such as 'fence = "off"'
     #[arg(long = "setting", value_name = "TOML")]
     pub settings: Vec<String>,
@@ -279,6 +283,13 @@ impl Spec {
             Some((_, message)) => Err(Error::Invalid((*message).to_owned())),
             None => Ok(()),
         }
+    }
+}
+
+impl Shape {
+    /// The deadline that writes are held to.
+    pub(crate) fn write_deadline_ms(&self) -> u32 {
+        self.controller_deadline_ms.unwrap_or(self.deadline_ms)
     }
 }
 

@@ -14,7 +14,7 @@ impl Inquiry<'_> {
     /// Counts from the end of the `send`, the first moment at which the write had surely left.
     pub(super) fn check_deadline(&mut self, trace: &Trace) {
         let Some(arrived_us) = trace.arrived_us() else { return };
-        let deadline_us = self.checker.scenario.spec.shape.deadline_ms.saturating_mul(1000);
+        let deadline_us = self.checker.scenario.spec.shape.write_deadline_ms().saturating_mul(1000);
         let exceeds = |from_us: u32, to_us: u32| to_us.saturating_sub(from_us) > deadline_us;
         let (sent_us, unacknowledged_us) = (trace.sent.sent_us, trace.sent.unacknowledged_us);
         if !exceeds(sent_us, arrived_us) {

@@ -9,7 +9,8 @@ use crate::report::{Fault, FaultScore, Harm, Loss};
 
 impl Inquiry<'_> {
     pub(super) fn score_faults(&mut self) {
-        let deadline_ns = u64::from(self.checker.scenario.spec.shape.deadline_ms) * MILLISECOND;
+        let deadline_ns =
+            u64::from(self.checker.scenario.spec.shape.write_deadline_ms()) * MILLISECOND;
         let mut explained = vec![false; self.traces.len()];
         for fault in self.checker.faults {
             let hit = self.nodes_hit_by(fault);

@@ -206,7 +206,7 @@ impl Campaign {
         fault.end = to_seconds(now_ns());
         // Each write counts against one fault. Those still under way count against the new one.
         if let Some(previous) = load.faults.last_mut() {
-            let deadline = f64::from(lab.cluster.scenario.spec.shape.deadline_ms) / 1000.0;
+            let deadline = f64::from(lab.cluster.scenario.spec.shape.write_deadline_ms()) / 1000.0;
             previous.end = (fault.start - deadline).max(previous.start);
         }
         load.faults.push(fault);

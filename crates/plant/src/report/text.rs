@@ -28,7 +28,10 @@ impl Report {
         writeln!(
             f,
             "Plant        {} cells of {} controllers and {} stations; deadline {} ms",
-            shape.cells, shape.controllers, shape.stations, shape.deadline_ms
+            shape.cells,
+            shape.controllers,
+            shape.stations,
+            shape.write_deadline_ms()
         )?;
         writeln!(
             f,
