@@ -47,13 +47,17 @@ pub struct Activity {
     pub writes: u64,
     /// Polls from stations.
     pub polls: u64,
-    /// Writes that no leader was offered.
+    /// Writes that there was no room to log, so that the chain only counts them.
     pub refused: u64,
     /// Writes that were logged and dropped, in the order of [`DropReason::ALL`].
     #[serde(serialize_with = "as_list", deserialize_with = "qgate_cell::drop_counts")]
     pub dropped: [u64; DropReason::ALL.len()],
     /// Writes that were marked as in doubt.
     pub in_doubt: u64,
+    /// Writes that their controllers acknowledged after the deadline.
+    pub late: u64,
+    /// Late writes that a later write may have overtaken.
+    pub overtaken: u64,
     /// New leaders.
     pub elections: u64,
     /// Malformed frames from stations.
@@ -83,6 +87,8 @@ impl Activity {
             refused: counters.refused,
             dropped: counters.dropped,
             in_doubt: counters.in_doubt,
+            late: counters.late,
+            overtaken: counters.overtaken,
             elections: counters.terms_led,
             malformed: cell.controllers.iter().map(|controller| controller.malformed).sum(),
             polls_denied: cell.controllers.iter().map(|it| it.polls_denied).sum(),
@@ -97,6 +103,8 @@ impl Activity {
             refused: op(self.refused, other.refused),
             dropped: std::array::from_fn(|i| op(self.dropped[i], other.dropped[i])),
             in_doubt: op(self.in_doubt, other.in_doubt),
+            late: op(self.late, other.late),
+            overtaken: op(self.overtaken, other.overtaken),
             elections: op(self.elections, other.elections),
             malformed: op(self.malformed, other.malformed),
             polls_denied: op(self.polls_denied, other.polls_denied),

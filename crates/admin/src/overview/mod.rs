@@ -27,6 +27,8 @@ pub struct Overview {
     pub nodes: Vec<NodeOverview>,
     /// Worst first.
     pub problems: Vec<Problem>,
+    /// That of the plant file which the nodes' own were compared with.
+    pub fingerprint: String,
 }
 
 /// One cell, as its three nodes see it together.
@@ -112,8 +114,13 @@ pub enum Health {
 impl Overview {
     /// Pieces together the nodes' reports. A node without one counts as unreachable.
     pub fn new(plant: &Plant, reports: &Reports) -> Self {
+        Self::with_fingerprint(plant, plant.fingerprint().to_string(), reports)
+    }
+
+    /// For a large plant, taking its fingerprint costs more than all the rest.
+    pub(crate) fn with_fingerprint(plant: &Plant, fingerprint: String, reports: &Reports) -> Self {
         let views: Vec<_> = plant.cells.iter().map(|cell| Views::of(cell, reports)).collect();
-        let problems = problems::find(plant, reports, &views);
+        let problems = problems::find(plant, &fingerprint, reports, &views);
         let mut health = HashMap::new();
         for problem in &problems {
             for cell in &problem.cells {
@@ -124,7 +131,7 @@ impl Overview {
         let cells: Vec<_> = views.iter().map(|v| v.overview(plant, health_of(v.cell))).collect();
         let nodes =
             plant.nodes.iter().map(|node| node_overview(plant, &node.name, reports, &cells));
-        Self { nodes: nodes.collect(), cells, problems }
+        Self { nodes: nodes.collect(), cells, problems, fingerprint }
     }
 
     /// Whether every cell takes writes.
@@ -136,16 +143,22 @@ impl Overview {
     pub fn delivers_all(&self) -> bool {
         self.is_writable() && self.cells.iter().all(|cell| cell.controllers_down.is_empty())
     }
-}
 
-/// The problems of one cell and its nodes, with counts for that cell alone.
-pub(crate) fn problems_of(plant: &Plant, cell: &Cell, reports: &Reports) -> Vec<Problem> {
-    let mut problems = problems::find(plant, reports, &[Views::of(cell, reports)]);
-    problems.retain_mut(|problem| {
-        problem.nodes.retain(|node| cell.nodes.contains(node));
-        std::mem::take(&mut problem.cells).contains(&cell.name) || !problem.nodes.is_empty()
-    });
-    problems
+    /// The problems of one cell and its nodes, with counts for that cell alone.
+    pub(crate) fn problems_of(
+        &self,
+        plant: &Plant,
+        cell: &Cell,
+        reports: &Reports,
+    ) -> Vec<Problem> {
+        let views = [Views::of(cell, reports)];
+        let mut problems = problems::find(plant, &self.fingerprint, reports, &views);
+        problems.retain_mut(|problem| {
+            problem.nodes.retain(|node| cell.nodes.contains(node));
+            std::mem::take(&mut problem.cells).contains(&cell.name) || !problem.nodes.is_empty()
+        });
+        problems
+    }
 }
 
 fn node_overview(

@@ -20,7 +20,6 @@ use super::refusal::Refusal;
 use super::search;
 use super::shared::{Channel, Node, Shared};
 use super::survey::Surveyed;
-use crate::overview::problems_of;
 use crate::report::{SAMPLE_SPAN, SAMPLES_KEPT};
 use crate::{Activity, Overview};
 
@@ -122,7 +121,7 @@ pub(super) async fn cell(
         "cell": cells.iter().find(|overview| overview.name == name),
         "replicas": replicas,
         "controllers": controllers.collect::<Value>(),
-        "problems": problems_of(&identity.plant, cell, &survey.reports),
+        "problems": survey.overview.problems_of(&identity.plant, cell, &survey.reports),
         "deadline_ms": identity.plant.deadline.as_millis(),
         "sample_seconds": SAMPLE_SPAN.as_secs(),
         "logged": counts.as_deref().map(Logged::of),

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use qgate_config::{AccessKeys, KeyError, Node, NodeSecret, Plant, Tls};
+use qgate_config::{AccessKeys, Fingerprint, KeyError, Node, NodeSecret, Plant, Tls};
 use rustls::ServerConfig;
 
 use crate::client::{Credential, Dialer};
@@ -12,6 +12,7 @@ use crate::tls::{alpn, web_server};
 
 pub(super) struct Identity {
     pub(super) plant: Arc<Plant>,
+    pub(super) fingerprint: Fingerprint,
     pub(super) node: Node,
     pub(super) access: AccessKeys,
     pub(super) for_commands: Arc<ServerConfig>,
@@ -40,6 +41,7 @@ impl Identity {
             for_web: speaking(web, alpn::WEB),
             web_authority,
             dialer: Dialer::new(plant.clone(), Credential::Node(tls)),
+            fingerprint: plant.fingerprint(),
             node,
             plant,
         })

@@ -44,6 +44,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/api/move", post(move_cell).layer(needs(Role::Admin)))
+        .route("/api/accept-loss", post(accept_loss).layer(needs(Role::Admin)))
         .route("/api/declare-lost", post(declare_lost).layer(needs(Role::Admin)))
         .merge(console::assets())
         .merge(read)
@@ -146,4 +147,9 @@ async fn declare_lost(
 ) -> Result<Json<()>, Refusal> {
     let declare = move |backend: &dyn crate::Backend| backend.declare_lost(&declaration);
     Ok(Json(monitor::call(&shared.backend, declare).await?))
+}
+
+async fn accept_loss(State(shared): Node, Json(cell): Json<String>) -> Result<Json<()>, Refusal> {
+    let accept = move |backend: &dyn crate::Backend| backend.accept_loss(&cell);
+    Ok(Json(monitor::call(&shared.backend, accept).await?))
 }

@@ -37,7 +37,9 @@ impl Survey {
             tokio::join!(identity.dialer.get_all(others, "/api/node"), monitor.report());
         reports.insert(me.clone(), mine.map_err(|error| ClientError::Failed(error.to_string())));
         let gap = SURVEY_GAP_MIN.max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32);
-        let (stale_at, overview) = (Instant::now() + gap, Overview::new(plant, &reports));
+        let overview =
+            Overview::with_fingerprint(plant, identity.fingerprint.to_string(), &reports);
+        let stale_at = Instant::now() + gap;
         newest.insert(Arc::new(Surveyed { stale_at, reports, overview })).clone()
     }
 }

@@ -1,10 +1,13 @@
 //! One module per command. Each has an `Args`, whose doc comment is its help, and a `run`.
 
+mod accept_loss;
 mod archive;
+mod bundle;
 mod completions;
 mod declare_lost;
 mod demo;
 mod doctor;
+mod draft_rules;
 mod export;
 mod feed;
 mod fence;
@@ -28,6 +31,7 @@ use std::process::ExitCode;
 pub(crate) enum Command {
     Demo(demo::Args),
     Init(init::Args),
+    Bundle(bundle::Args),
     Run(run::Args),
     Status(status::Args),
     Log(log::Args),
@@ -39,8 +43,10 @@ pub(crate) enum Command {
     Archive(archive::Args),
     Move(move_cell::Args),
     DeclareLost(declare_lost::Args),
+    AcceptLoss(accept_loss::Args),
     Trust(trust::Args),
     Import(import::Args),
+    DraftRules(draft_rules::Args),
     Key(key::Args),
     Fence(fence::Args),
     Keepalived(keepalived::Args),
@@ -54,6 +60,7 @@ impl Command {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Init(args) => init::run(args),
+            Self::Bundle(args) => bundle::run(args),
             Self::Run(args) => run::run(args),
             Self::Status(args) => status::run(args),
             Self::Log(args) => log::run(args),
@@ -65,8 +72,10 @@ impl Command {
             Self::Archive(args) => archive::run(args),
             Self::Move(args) => move_cell::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),
+            Self::AcceptLoss(args) => accept_loss::run(args),
             Self::Trust(args) => trust::run(args),
             Self::Import(args) => import::run(args),
+            Self::DraftRules(args) => draft_rules::run(args),
             Self::Key(args) => key::run(args),
             Self::Fence(args) => fence::run(args),
             Self::Keepalived(args) => keepalived::run(args),

@@ -67,3 +67,24 @@ fn doctor(rig: &Rig, data: &str) -> (Option<i32>, String) {
     let output = rig.qgate(&["doctor", PLANT_FILE, "--node", "a", "--data", data]);
     (output.status.code(), String::from_utf8(output.stdout).unwrap())
 }
+
+#[test]
+fn doctor_checks_a_whole_plant_from_a_bundle_and_fails_for_a_dead_node() {
+    let device = Recorder::new();
+    let mut rig = Rig::on_loopback(device.address);
+    rig.start_all();
+    rig.succeed(&["bundle", PLANT_FILE, "--to", "bundles"]);
+    let doctor = |rig: &Rig| {
+        let output = rig.qgate(&["doctor", "bundles/b/plant.toml", "--all"]);
+        (output.status.code(), String::from_utf8(output.stdout).unwrap())
+    };
+    let (_, report) = doctor(&rig);
+    for expected in ["a read through a keeps it busy", "its clock agrees", "any host may write"] {
+        assert!(report.contains(expected), "{report}");
+    }
+
+    rig.kill(0);
+    let (code, report) = doctor(&rig);
+    assert_eq!(code, Some(1));
+    assert!(report.lines().any(|line| line.starts_with("FAIL  a ")), "{report}");
+}

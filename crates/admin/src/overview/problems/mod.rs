@@ -35,15 +35,19 @@ pub struct Problem {
 }
 
 /// The plant's problems, worst first.
-pub(super) fn find(plant: &Plant, reports: &Reports, cells: &[Views<'_>]) -> Vec<Problem> {
+pub(super) fn find(
+    plant: &Plant,
+    fingerprint: &str,
+    reports: &Reports,
+    cells: &[Views<'_>],
+) -> Vec<Problem> {
     let mut found = Found::default();
     for views in cells.iter().filter(|views| !views.has_quorum()) {
         found.unwritable(views, reports);
     }
-    let fingerprint = plant.fingerprint().to_string();
     for node in plant.nodes.iter().map(|node| &*node.name) {
         match reports.get(node) {
-            Some(Ok(report)) => found.node(plant, &fingerprint, node, report),
+            Some(Ok(report)) => found.node(plant, fingerprint, node, report),
             Some(Err(error)) => found.unreachable(plant, node, error),
             None => found.unreachable(plant, node, &ClientError::Silent),
         }

@@ -4,7 +4,7 @@ use qgate_chain::DropReason;
 
 use super::Found;
 use crate::Activity;
-use crate::overview::Health::Warning;
+use crate::overview::Health::{Critical, Warning};
 use crate::overview::Views;
 use crate::overview::text::counted;
 
@@ -22,17 +22,35 @@ impl Found {
         let advice = "Find them with `qgate log --outcome in_doubt`, and check those registers on \
                       the controller. They are never sent again.";
         tally("write", "in doubt in the last minute", advice, &|minute| minute.in_doubt);
+        let advice = "They left in time and lay in the network, or only the acknowledgement did. \
+                      `qgate log` marks them. Look for a link that stalls.";
+        tally("write", "acknowledged late in the last minute", advice, &|minute| minute.late);
         for reason in DropReason::ALL {
             let (cause, advice) = explain(reason);
             let what = format!("dropped in the last minute: {cause}");
             tally("write", &what, advice, &|minute| minute.dropped[reason as usize]);
         }
-        let advice = "The cell had no quorum, or its node was overloaded. Stations saw timeouts.";
+        let advice = "There was no room to log them: the cell had no quorum, or its node was \
+                      overloaded. Stations saw timeouts.";
         tally("write", "refused in the last minute", advice, &|minute| minute.refused);
         let advice = "None was forwarded. The nodes' logs name the stations that sent them.";
         tally("malformed frame", "in the last minute", advice, &|minute| minute.malformed);
         let advice = "Their hosts belong to no [[station]]. The nodes' logs name them.";
         tally("poll", "denied in the last minute", advice, &|minute| minute.polls_denied);
+
+        // A register may stay stale for good, so this outlasts the minute.
+        for views in cells {
+            if views.iter().any(|view| view.status.counters.overtaken > 0) {
+                let (severity, when) = match views.minute.overtaken {
+                    0 => (Warning, "since its nodes started"),
+                    _ => (Critical, "in the last minute"),
+                };
+                let title = format!("A late write may have been overtaken {when}");
+                let advice = "It may have undone a newer write. `qgate log` marks it. Check those \
+                              registers on the controller, and give the cell a source_address.";
+                self.add(severity, &title, advice).cell(&views.cell.name);
+            }
+        }
 
         for views in cells.iter().filter(|v| v.minute.elections > ELECTIONS_PER_MINUTE_MAX) {
             let title = format!("Over {ELECTIONS_PER_MINUTE_MAX} leaders in a minute");
@@ -54,7 +72,8 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::Held => ("held for an earlier leader", failover),
         DropReason::ControllerBusy => (
             "the controller was busy",
-            "Raise its `max_connections` if it takes more, or its own `deadline_ms`, or poll it less.",
+            "Raise its `max_connections` if it takes more, or its own `deadline_ms`, or poll it \
+             less.",
         ),
         DropReason::ControllerDown => {
             ("the controller was unreachable", "Check the device and its network.")
