@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use qgate_chain::{Hash, Record, WallTime};
+use qgate_chain::{FORMAT_VERSION, Hash, Record, WallTime};
 
+use crate::columns::Packer;
 use crate::error::{Damage, Flaw};
 use crate::frame::{self, Fields, Kind, PREFIX_BYTES};
 use crate::records::Records;
@@ -25,6 +26,14 @@ pub struct Checked {
     records: Records,
 }
 
+/// Makes a [`Block`] in one pass over its records.
+pub(crate) struct BlockBuilder<'a> {
+    header: Header,
+    version: u16,
+    checks: Vec<u8>,
+    packer: Packer<'a>,
+}
+
 /// What a search must know to pass over some records unread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scope {
@@ -39,20 +48,9 @@ pub struct Scope {
 impl Block {
     /// Compresses 1 to [`BLOCK_RECORDS`] records.
     pub fn encode(records: &Records) -> Self {
-        let range = records.range();
-        let count = range.end - range.start;
-        assert!((1..=BLOCK_RECORDS).contains(&count));
-        let mut bytes = Vec::new();
-        frame::put(&mut bytes, kind_of(records), |out| {
-            out.extend(range.start.to_be_bytes());
-            out.extend((count as u32).to_be_bytes());
-            Scope::of(records).put(out);
-            out.extend(records.prev().0);
-            out.extend(records.head().0);
-            out.extend(records.iter().map(|linked| linked.hash.0[0]));
-            columns::pack(records, out);
-        });
-        Self::from_bytes(bytes).expect("the header was just written")
+        let mut builder = BlockBuilder::new(records.range().start, records.prev());
+        records.iter().for_each(|linked| builder.push(linked.record(), linked.body, linked.hash));
+        builder.finish()
     }
 
     /// Takes what [`as_bytes`](Self::as_bytes) gave, or returns `None` if it has no header.
@@ -93,24 +91,61 @@ impl Block {
             return Err(Flaw::Changed.at(linked.index));
         }
         let mut frames = Fields(&self.bytes);
-        let flaw =
-            if frames.frame(kind_of(&records)).is_none() || !frames.0.is_empty() || scope.is_none()
-            {
-                Flaw::Corrupt("block")
-            } else if records.head() != header.head {
-                Flaw::Changed
-            } else if scope != Some(header.scope) {
-                Flaw::Misindexed
-            } else {
-                return Ok(records);
-            };
+        let flaw = if frames.frame(kind_of(records.version())).is_none()
+            || !frames.0.is_empty()
+            || scope.is_none()
+        {
+            Flaw::Corrupt("block")
+        } else if records.head() != header.head {
+            Flaw::Changed
+        } else if scope != Some(header.scope) {
+            Flaw::Misindexed
+        } else {
+            return Ok(records);
+        };
         Err(flaw.within(header.records))
     }
 }
 
 /// A block of format 1 records keeps the bytes that every release reads.
-fn kind_of(records: &Records) -> Kind {
-    if records.version() == 1 { Kind::Block } else { Kind::Block2 }
+fn kind_of(version: u16) -> Kind {
+    if version == 1 { Kind::Block } else { Kind::Block2 }
+}
+
+impl<'a> BlockBuilder<'a> {
+    /// The first record will have the index `first`, and link to `prev`.
+    pub(crate) fn new(first: u64, prev: Hash) -> Self {
+        let header = Header { records: first..first, scope: Scope::default(), prev, head: prev };
+        Self { header, version: 1, checks: Vec::new(), packer: Packer::default() }
+    }
+
+    /// Takes the next record, whose link is `hash`.
+    pub(crate) fn push(&mut self, record: Record<'a>, body: &[u8], hash: Hash) {
+        self.header.records.end += 1;
+        self.header.scope.include(&record);
+        self.header.head = hash;
+        if self.version < FORMAT_VERSION {
+            self.version = self.version.max(record.version());
+        }
+        self.checks.push(hash.0[0]);
+        self.packer.record(record, body);
+    }
+
+    pub(crate) fn finish(self) -> Block {
+        let (header, count) = (self.header, self.checks.len());
+        assert!((1..=BLOCK_RECORDS).contains(&(count as u64)));
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, kind_of(self.version), |out| {
+            out.extend(header.records.start.to_be_bytes());
+            out.extend((count as u32).to_be_bytes());
+            header.scope.put(out);
+            out.extend(header.prev.0);
+            out.extend(header.head.0);
+            out.extend(self.checks);
+            columns::compress(&self.packer, out);
+        });
+        Block { bytes, header }
+    }
 }
 
 impl Checked {

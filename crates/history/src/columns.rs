@@ -17,10 +17,8 @@ use crate::block::Scope;
 use crate::frame::{FRAME_BYTES_MAX, Fields};
 use crate::records::Records;
 
-/// Packs and compresses `records`.
-pub(crate) fn pack(records: &Records, out: &mut Vec<u8>) {
-    let mut packer = Packer::default();
-    records.iter().for_each(|linked| packer.record(linked.record(), linked.body));
+/// Compresses what `packer` has taken.
+pub(crate) fn compress(packer: &Packer<'_>, out: &mut Vec<u8>) {
     let lengths = packer.columns.iter().flat_map(|column| (column.len() as u32).to_be_bytes());
     let lengths: Vec<u8> = lengths.collect();
     let len = lengths.len() + packer.columns.iter().map(Vec::len).sum::<usize>();
@@ -129,7 +127,7 @@ impl<'a> Context<'a> {
 }
 
 #[derive(Default)]
-struct Packer<'a> {
+pub(crate) struct Packer<'a> {
     columns: [Vec<u8>; COLUMNS],
     context: Context<'a>,
     flow_numbers: HashMap<FlowKey<'a>, usize>,
@@ -139,7 +137,7 @@ struct Packer<'a> {
 type FlowKey<'a> = (u64, WriteVersion, std::net::SocketAddr, &'a str, u8);
 
 impl<'a> Packer<'a> {
-    fn record(&mut self, record: Record<'a>, body: &[u8]) {
+    pub(crate) fn record(&mut self, record: Record<'a>, body: &[u8]) {
         match record {
             Record::Outcomes(outcomes) => return self.outcomes(outcomes),
             Record::Write(write) => {

@@ -3,12 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use qgate_chain::Summary;
+use qgate_chain::{Hash, Record, Summary};
 
-use crate::block::{Block, Checked};
+use crate::block::{Block, BlockBuilder, Checked};
 use crate::error::{Damage, Error, Flaw, at};
 use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
@@ -31,6 +32,7 @@ pub struct History {
     pub(crate) tail_bytes: Option<u64>,
     unsynced: BTreeMap<FileName, File>,
     folder_unsynced: bool,
+    has_failed: bool,
 }
 
 impl History {
@@ -77,11 +79,27 @@ impl History {
         let mut bodies = bodies.into_iter().peekable();
         while bodies.peek().is_some() {
             let mut run = Records::new(self.summary.len(), self.summary.head());
-            let room = BLOCK_RECORDS - self.summary.len() % BLOCK_RECORDS;
-            bodies.by_ref().take(room as usize).try_for_each(|body| run.push(body.as_ref()))?;
-            self.add_run(&run)?;
+            bodies.by_ref().take(self.room()).try_for_each(|body| run.push(body.as_ref()))?;
+            self.append_linked(run.iter().map(|linked| (linked.hash, linked.body)))?;
         }
         Ok(())
+    }
+
+    /// The same, for records whose hashes this process has already computed.
+    pub fn append_linked<'a>(
+        &mut self,
+        records: impl IntoIterator<Item = (Hash, &'a [u8])>,
+    ) -> Result<(), Error> {
+        self.change(|history| {
+            let mut records = records.into_iter();
+            loop {
+                let run: Vec<_> = records.by_ref().take(history.room()).collect();
+                if run.is_empty() {
+                    return Ok(());
+                }
+                history.add_run(&run)?;
+            }
+        })
     }
 
     /// Checks a peer's block and adds those of its records that are new. It may overlap the end of
@@ -102,10 +120,10 @@ impl History {
         }
         if len == block_of(len) && block.range() == (len..len + BLOCK_RECORDS) {
             self.fold(records);
-            self.add_whole(block)?;
+            self.change(|history| history.add_whole(block))?;
         } else {
             let new = records.iter().filter(|linked| linked.index >= len);
-            self.append(new.map(|linked| linked.body))?;
+            self.append_linked(new.map(|linked| (linked.hash, linked.body)))?;
         }
         Ok(true)
     }
@@ -145,6 +163,21 @@ impl History {
 
     /// Makes all that was added durable. Free if nothing was.
     pub fn sync(&mut self) -> Result<(), Error> {
+        self.change(Self::flush)
+    }
+
+    /// Fails if a change has failed partway. The summary may then be ahead of the disk for good.
+    pub fn check_intact(&self) -> Result<(), Error> {
+        let error = || at(&self.folder)(io::Error::other("an earlier write failed"));
+        if self.has_failed { Err(error()) } else { Ok(()) }
+    }
+
+    fn change(&mut self, work: impl FnOnce(&mut Self) -> Result<(), Error>) -> Result<(), Error> {
+        self.check_intact()?;
+        work(self).inspect_err(|_| self.has_failed = true)
+    }
+
+    fn flush(&mut self) -> Result<(), Error> {
         let appended = self.unsynced.contains_key(&FileName::Tail);
         for (name, file) in std::mem::take(&mut self.unsynced) {
             file.sync_data().map_err(at(self.folder.path(name).display()))?;
@@ -170,24 +203,45 @@ impl History {
 
     pub(crate) fn new(folder: Folder, tail: Tail) -> Self {
         let (summary, unsynced) = (tail.start.clone(), BTreeMap::new());
-        Self { folder, tail, summary, tail_bytes: None, unsynced, folder_unsynced: false }
+        Self {
+            folder,
+            tail,
+            summary,
+            tail_bytes: None,
+            unsynced,
+            folder_unsynced: false,
+            has_failed: false,
+        }
+    }
+
+    /// How many more records the current block takes.
+    fn room(&self) -> usize {
+        (BLOCK_RECORDS - self.summary.len() % BLOCK_RECORDS) as usize
     }
 
     /// Adds the next records, which don't cross the end of a block.
-    fn add_run(&mut self, run: &Records) -> Result<(), Error> {
-        self.fold(run);
-        if self.summary.len() != block_of(self.summary.len()) {
-            let piece = Block::encode(run);
-            self.append_to_tail(piece.as_bytes())?;
-            self.tail.pieces.push(piece);
-            return Ok(());
+    fn add_run(&mut self, run: &[(Hash, &[u8])]) -> Result<(), Error> {
+        let ends_block = run.len() == self.room();
+        let pieces = self.tail.pieces.iter().filter(|_| ends_block);
+        let earlier: Vec<Records> = pieces.map(Block::decode).collect::<Result<_, _>>()?;
+        let start = if ends_block { &self.tail.start } else { &self.summary };
+        let mut builder = BlockBuilder::new(start.len(), start.head());
+        for linked in earlier.iter().flat_map(Records::iter) {
+            builder.push(linked.record(), linked.body, linked.hash);
         }
-        let mut whole = Records::new(self.tail.start.len(), self.tail.start.head());
-        for piece in &self.tail.pieces {
-            whole.extend(&piece.decode()?)?;
+        for &(hash, body) in run {
+            let flaw = |error| Flaw::Body(error).at(self.summary.len());
+            let record = Record::decode(body).map_err(flaw)?;
+            self.summary.apply(&record, hash);
+            builder.push(record, body, hash);
         }
-        whole.extend(run)?;
-        self.add_whole(&Block::encode(&whole))
+        let block = builder.finish();
+        if ends_block {
+            return self.add_whole(&block);
+        }
+        self.append_to_tail(block.as_bytes())?;
+        self.tail.pieces.push(block);
+        Ok(())
     }
 
     fn fold(&mut self, records: &Records) {

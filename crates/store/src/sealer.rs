@@ -10,12 +10,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use qgate_cell::CellId;
 use qgate_history::UNSIGNED_SECONDS_MAX;
 
 use crate::error::Error;
 use crate::file_pool::FilePool;
 use crate::folder;
-use crate::format::{Checkpoint, LogDamage, LogPosition};
+use crate::format::{CellLog, Checkpoint, LogDamage, LogPosition};
 use crate::shared::Shared;
 use crate::stats::DiskUsage;
 
@@ -25,18 +26,23 @@ pub(crate) const ABANDON: u8 = 2;
 
 /// A round begins once this much log follows the checkpoint, which bounds the work of a restart,
 const ROUND_LOG_BYTES: u64 = 16 << 20;
-/// or once this many bytes of records are unsealed, which bounds the node's memory,
-const ROUND_BYTES: usize = 2 << 20;
+/// or once the cells have about a block of records each, but at least this many bytes in all,
+const ROUND_BYTES_MIN: usize = 2 << 20;
 /// or after this long. Such a round leaves no committed record behind, and no signature unflushed.
 const ROUND_INTERVAL: Duration = Duration::from_secs(20);
 // A power cut takes the signatures since the last round, but not their records. Those must still
 // pass as not signed yet, even if signatures were lagging and the round was slow.
 const _: () = assert!(ROUND_INTERVAL.as_secs() + 10 <= UNSIGNED_SECONDS_MAX as u64);
+/// About what a whole block's records take. A shorter piece is packed again when its block fills.
+const BLOCK_BYTES: usize = 384 << 10;
+/// The engine may free its copy of the committed records each time that this many bytes have come.
+/// What it keeps spares a peer that lags a little from fetching history.
+const ENGINE_BYTES: usize = 2 << 20;
 /// In the other rounds, fewer bytes than this are cheaper to copy than to give a flush.
 const CELL_BYTES_MIN: usize = 4 << 10;
 /// One thread disturbs the log's flushes least, so another joins only for each this many bytes
 /// that are waiting.
-const THREAD_BYTES: usize = 4 << 20;
+const THREAD_BYTES: usize = 12 << 20;
 const THREADS_MAX: usize = 8;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// Behind the event loops, but with enough of a busy core to keep up with them.
@@ -49,6 +55,8 @@ pub(crate) struct Sealer {
     checkpointed: LogPosition,
     /// What the last round could not seal. It doesn't count towards the next.
     bytes_left: usize,
+    /// How many bytes of records there were when the engine was last told to free its own.
+    bytes_announced: usize,
 }
 
 impl Sealer {
@@ -58,7 +66,7 @@ impl Sealer {
         start: LogPosition,
         order: Arc<AtomicU8>,
     ) -> Self {
-        Self { shared, spares, order, checkpointed: start, bytes_left: 0 }
+        Self { shared, spares, order, checkpointed: start, bytes_left: 0, bytes_announced: 0 }
     }
 
     pub(crate) fn run(mut self) -> Result<(), Error> {
@@ -79,9 +87,15 @@ impl Sealer {
                 self.round(0)?;
                 self.check_checkpoint()?;
             } else if self.shared.backlog_bytes.load(Ordering::Relaxed) >= ROUND_LOG_BYTES
-                || bytes >= self.bytes_left + ROUND_BYTES
+                || bytes >= self.bytes_left + self.round_bytes()
             {
                 self.round(CELL_BYTES_MIN)?;
+            } else if bytes >= self.bytes_announced + ENGINE_BYTES {
+                self.bytes_announced = bytes;
+                self.shared
+                    .cells()
+                    .iter()
+                    .for_each(|cell| cell.announce(cell.committed(&self.shared)));
             }
             self.spares.top_up(self.look().0.file)?;
         }
@@ -93,6 +107,10 @@ impl Sealer {
         (state.position, state.size())
     }
 
+    fn round_bytes(&self) -> usize {
+        (self.shared.cells.lock().len() * BLOCK_BYTES).max(ROUND_BYTES_MIN)
+    }
+
     fn round(&mut self, cell_bytes_min: usize) -> Result<(), Error> {
         let covered = self.shared.backlog_bytes.load(Ordering::Relaxed);
         let checkpoint = self.seal(cell_bytes_min)?;
@@ -100,6 +118,7 @@ impl Sealer {
         if reached != (self.checkpointed, self.bytes_left) {
             self.save(&checkpoint)?;
         }
+        self.bytes_announced = self.bytes_left;
         self.shared.backlog_bytes.fetch_sub(covered, Ordering::Relaxed);
         Ok(())
     }
@@ -128,18 +147,28 @@ impl Sealer {
         self.spares.remove_all()
     }
 
-    /// Works on a copy of the state, so that what arrives meanwhile doesn't swell the checkpoint.
+    /// Seals the cells that have at least `cell_bytes_min`, and returns what the log must keep.
+    ///
+    /// The checkpoint is taken first, so that what arrives meanwhile doesn't swell it.
     fn seal(&self, cell_bytes_min: usize) -> Result<Checkpoint, Error> {
-        let cells = self.shared.cells.lock().clone();
-        let mut checkpoint = self.shared.flushed().state.clone();
-        let helpers = (checkpoint.size() / THREAD_BYTES).clamp(1, THREADS_MAX) - 1;
-        let due =
-            checkpoint.cells.iter_mut().filter(|(_, log)| log.records.size() >= cell_bytes_min);
-        let due = Mutex::new(due.filter_map(|(cell, log)| Some((cells.get(cell)?, log))));
-        let work = || {
-            std::iter::from_fn(|| due.lock().next())
-                .try_for_each(|(stored, log)| stored.seal(&self.shared, log))
+        let flushed = self.shared.flushed();
+        let (mut others, mut due) = (self.shared.cells.lock().clone(), Vec::new());
+        let Checkpoint { owner, position, cells } = &flushed.state;
+        let keep = |(&cell, log): (&CellId, &CellLog)| {
+            let is_due = log.records.size() >= cell_bytes_min && others.contains_key(&cell);
+            due.extend(is_due.then(|| others.remove(&cell)).flatten());
+            (cell, if is_due { log.without_committed() } else { log.clone() })
         };
+        let cells = cells.iter().map(keep).collect();
+        let checkpoint = Checkpoint { owner: owner.clone(), position: *position, cells };
+        let helpers = (flushed.state.size() / THREAD_BYTES).clamp(1, THREADS_MAX) - 1;
+        drop(flushed);
+
+        // A service may have taken one of these cells' records, and be sealing them still.
+        others.values().try_for_each(|cell| cell.history.lock().check_intact())?;
+        let due = Mutex::new(due.into_iter());
+        let work =
+            || std::iter::from_fn(|| due.lock().next()).try_for_each(|it| it.seal(&self.shared));
         thread::scope(|scope| {
             let helpers: Vec<_> = (0..helpers).map(|_| scope.spawn(work)).collect();
             let results =

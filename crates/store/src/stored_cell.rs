@@ -11,7 +11,6 @@ use qgate_history::{Folder, History, Snapshot};
 
 use crate::error::Error;
 use crate::folder;
-use crate::format::CellLog;
 use crate::shared::Shared;
 use crate::writer::{Notice, NoticeSender};
 
@@ -24,6 +23,8 @@ pub(crate) struct StoredCell {
     pub(crate) signed: AtomicU64,
     /// Where the history starts, as far as the chain has been told.
     first: AtomicU64,
+    /// The length in the newest [`Notice::Sealed`].
+    announced: AtomicU64,
     /// Set while an engine guards the cell.
     notifier: Mutex<Option<NoticeSender>>,
     /// Damage that has been found and not yet put right.
@@ -54,6 +55,7 @@ impl StoredCell {
             history: Mutex::new(history),
             notifier: Mutex::default(),
             signed: AtomicU64::default(),
+            announced: AtomicU64::default(),
             findings: Mutex::default(),
         };
         Ok((stored, damage.map(|damage| format!("history is damaged at {damage}"))))
@@ -73,6 +75,7 @@ impl StoredCell {
             let log = flushed.state.cells.entry(self.cell).or_default();
             (log.committed, log.restore(history.summary().clone()))
         };
+        self.announced.store(restored.base.len(), Ordering::Relaxed);
         if restored.committed < committed {
             // The checkpoint has the records that no longer join on, and is about to lose them.
             let evidence = shared.folder.evidence(&self.name)?;
@@ -93,26 +96,32 @@ impl StoredCell {
         self.notifier.lock().is_some()
     }
 
-    /// Makes the committed records of `log` durable in the history, and lets go of them there and
-    /// in the live state, of which `log` is an earlier copy.
-    pub(crate) fn seal(&self, shared: &Shared, log: &mut CellLog) -> Result<(), Error> {
+    /// Moves all the committed records from the log's state into the history, durably.
+    pub(crate) fn seal(&self, shared: &Shared) -> Result<(), Error> {
         let mut history = self.history.lock();
+        let (committed, records) = {
+            let mut flushed = shared.flushed();
+            let log = flushed.state.cells.entry(self.cell).or_default();
+            (log.committed, log.take_committed())
+        };
         let (start, head) = (history.summary().len(), history.summary().head());
-        if start < log.committed {
-            if log.records.get(start).is_none_or(|(hash, body)| head.link(body) != hash) {
+        if start < committed {
+            if records.get(start).is_none_or(|(hash, body)| head.link(body) != hash) {
                 // The log could only grow. A restart keeps the evidence, and recovers the cell.
                 return Err(Error::Unsealable { cell: self.name.clone(), index: start });
             }
-            history.append(log.committed_from(start).map(|(_, body)| body))?;
+            history.append_linked((start..committed).map_while(|index| records.get(index)))?;
         }
         history.sync()?;
-        let len = history.summary().len();
-        log.forget_sealed(len);
-        shared.flushed().state.cells.entry(self.cell).or_default().forget_sealed(len);
-        if len > start {
+        self.announce(committed);
+        Ok(())
+    }
+
+    /// Lets the engine free the first `len` records, which peers can now fetch from the store.
+    pub(crate) fn announce(&self, len: u64) {
+        if self.announced.fetch_max(len, Ordering::Relaxed) < len {
             self.post(Notice::Sealed { cell: self.cell, len });
         }
-        Ok(())
     }
 
     /// How many records this disk holds as committed.

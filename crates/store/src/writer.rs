@@ -34,11 +34,11 @@ pub struct NoticeSender {
 pub enum Notice {
     /// What [`LogWriter::flush`] was given is on disk, and the boot memo says so.
     Flushed,
-    /// The start of a cell's chain is durable in its history.
+    /// Peers can fetch the start of a cell's chain from the store, so the engine may free it.
     Sealed {
         /// The cell.
         cell: CellId,
-        /// How many records the history holds.
+        /// How many records.
         len: u64,
     },
     /// History fetched from a peer is durable.

@@ -96,14 +96,28 @@ impl CellLog {
         self.records.forget_before(len.min(self.committed));
     }
 
+    /// Takes the committed records out, to be sealed.
+    pub fn take_committed(&mut self) -> RecordBuffer {
+        let rest = self.records.copy_from(self.committed);
+        let mut taken = std::mem::replace(&mut self.records, rest);
+        taken.truncate(taken.count_before(self.committed));
+        // The next round is likely to be as large as this one, and a quiet cell keeps nothing.
+        self.records.bytes.reserve(taken.bytes.len());
+        self.records.ends.reserve(taken.ends.len());
+        taken
+    }
+
+    /// A copy that lacks the committed records.
+    #[must_use]
+    pub fn without_committed(&self) -> Self {
+        Self { records: self.records.copy_from(self.committed), ..*self }
+    }
+
     /// Makes `len` the index of the next record.
     fn cut(&mut self, len: u64) {
         self.committed = self.committed.min(len);
         match self.records.slot(len).filter(|&slot| slot <= self.records.ends.len()) {
-            Some(kept) => {
-                self.records.bytes.truncate(self.records.start(kept));
-                self.records.ends.truncate(kept);
-            }
+            Some(kept) => self.records.truncate(kept),
             None => self.records = RecordBuffer::starting_at(len),
         }
     }
@@ -143,12 +157,24 @@ impl RecordBuffer {
     }
 
     fn forget_before(&mut self, index: u64) {
-        let gone = self.slot(index).unwrap_or(0).min(self.ends.len());
-        let start = self.start(gone);
-        // Fresh vectors, so that a cell doesn't keep the memory of its busiest moment.
-        self.bytes = self.bytes[start..].to_vec();
-        self.ends = self.ends[gone..].iter().map(|end| end - start).collect();
-        self.first += gone as u64;
+        *self = self.copy_from(index);
+    }
+
+    fn copy_from(&self, index: u64) -> Self {
+        let skipped = self.count_before(index);
+        let start = self.start(skipped);
+        let ends = self.ends[skipped..].iter().map(|end| end - start).collect();
+        Self { first: self.first + skipped as u64, bytes: self.bytes[start..].to_vec(), ends }
+    }
+
+    /// How many of the records come before `index`.
+    fn count_before(&self, index: u64) -> usize {
+        self.slot(index).unwrap_or(0).min(self.ends.len())
+    }
+
+    fn truncate(&mut self, count: usize) {
+        self.bytes.truncate(self.start(count));
+        self.ends.truncate(count);
     }
 
     fn starting_at(first: u64) -> Self {

@@ -39,7 +39,7 @@ impl<'a> Fetcher<'a> {
     /// Fetches up to one segment, and sums up the history if that was the peer's last.
     pub(super) fn fetch(&mut self, stored: &StoredCell) -> Result<Option<Summary>, PeerError> {
         // The peer's records must follow from all that this node knows to be committed.
-        self.context.seal(stored)?;
+        stored.seal(&self.context.shared)?;
         let fresh = || Staging::new(self.peer, stored.history.lock().summary());
         let mut staging = self.staged.remove(&stored.cell).unwrap_or_else(fresh);
         let fetched = self.fetch_segment(stored, &mut staging);

@@ -153,12 +153,6 @@ impl ServiceState {
         self.shared.flushed().state.owner.node.clone()
     }
 
-    /// Brings a cell's history up to all that this node knows to be committed.
-    fn seal(&self, stored: &StoredCell) -> Result<(), crate::Error> {
-        let log = self.shared.flushed().state.cells.get(&stored.cell).cloned();
-        stored.seal(&self.shared, &mut log.unwrap_or_default())
-    }
-
     fn connect(&self, peer: &str) -> io::Result<wire::HistoryConnection<Box<dyn Stream>>> {
         self.network.connect(peer).map(wire::HistoryConnection)
     }

@@ -78,7 +78,7 @@ fn seal_last_segment(context: &Arc<ServiceState>, stored: &Arc<StoredCell>, from
     if segment_of(len) <= segment_of(from) && context.rest(Duration::ZERO) {
         let stored = Arc::clone(stored);
         // A failure here must stop the node, and not just this connection.
-        let sealing = context.spawn("seal", move |context| context.seal(&stored));
+        let sealing = context.spawn("seal", move |context| stored.seal(&context.shared));
         sealing.join().expect("sealing doesn't panic");
     }
 }
