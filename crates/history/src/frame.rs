@@ -13,7 +13,9 @@ pub(crate) enum Kind {
     Block = b'B',
     /// A block with a record of format 2.
     Block2 = b'D',
-    Checkpoint = b'C',
+    /// The summary in a tail of version 1.
+    OldCheckpoint = b'C',
+    Checkpoint = b'K',
     Head = b'H',
     Index = b'I',
     Released = b'R',

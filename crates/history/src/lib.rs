@@ -2,8 +2,8 @@
 //!
 //! A chain is cut by index alone, so every node cuts it at the same places: a [`Block`] holds
 //! [`BLOCK_RECORDS`] records and a [`Segment`] file [`SEGMENT_RECORDS`]. The records after the last
-//! whole block wait in the `tail` file, which also says how far the segments reach. Replacing the
-//! tail is the one step that makes new blocks count, so a crash anywhere leaves a valid history.
+//! whole block wait in the `tail` file, which also says how far the segments reach. A checkpoint
+//! in the tail is the one step that makes new blocks count, so a crash anywhere leaves a valid history.
 //!
 //! | to | use |
 //! | --- | --- |

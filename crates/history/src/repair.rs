@@ -52,7 +52,9 @@ impl History {
 
     /// Compares the tail file with what is in memory, and rewrites it if they differ.
     pub fn mend_tail(&mut self) -> Result<Option<Damage>, Error> {
-        self.sync()?;
+        if self.needs_checkpoint {
+            self.sync()?;
+        }
         let file = self.folder.read(FileName::Tail)?.unwrap_or_default();
         let damage = match Tail::parse(&file) {
             Some(parsed) if parsed.damage.is_some() => parsed.damage,

@@ -22,7 +22,7 @@ impl Segment {
     /// Reads the index of a sealed segment that starts at `first`.
     pub fn sealed(first: u64, blob: Box<dyn Blob>) -> Result<Self, Error> {
         let footer = blob.read(blob.size().saturating_sub(FOOTER_BYTES as u64), FOOTER_BYTES)?;
-        let index = Index::take(&mut Fields(&footer)).filter(Index::is_full);
+        let index = Fields(&footer).frame(Kind::Index).and_then(Index::take).filter(Index::is_full);
         let records = first..first.saturating_add(SEGMENT_RECORDS);
         let index = index.ok_or(Flaw::Corrupt("segment's index").within(records))?;
         Ok(Self { first, blob, index })
@@ -73,7 +73,8 @@ impl Segment {
     }
 }
 
-const MAGIC: Magic = *b"qgateSG";
+/// One digit follows: the record format of the summary in the start frame.
+const MAGIC: &[u8] = b"qgateSG";
 const SEGMENT_BLOCKS: usize = (SEGMENT_RECORDS / BLOCK_RECORDS) as usize;
 const FOOTER_BYTES: usize = PREFIX_BYTES + 1 + SEGMENT_BLOCKS * (12 + Scope::BYTES);
 
@@ -100,13 +101,15 @@ impl Index {
     pub(crate) fn add(&mut self, start: &Summary, block: &Block, out: &mut Vec<u8>) {
         let before = out.len();
         if self.0.is_empty() {
-            put_header(out, MAGIC, Kind::Start, start);
+            out.extend(MAGIC);
+            out.push(b'0' + start.version() as u8);
+            frame::put(out, Kind::Start, |out| start.encode(out));
         }
         let offset = self.end() + (out.len() - before) as u64;
         self.0.push(Entry { offset, len: block.as_bytes().len() as u32, scope: block.scope() });
         out.extend(block.as_bytes());
         if self.is_full() {
-            self.put(out);
+            frame::put(out, Kind::Index, |out| self.put(out));
         }
     }
 
@@ -124,17 +127,14 @@ impl Index {
     }
 
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
-        frame::put(out, Kind::Index, |out| {
-            for entry in &self.0 {
-                out.extend(entry.offset.to_be_bytes());
-                out.extend(entry.len.to_be_bytes());
-                entry.scope.put(out);
-            }
-        });
+        for entry in &self.0 {
+            out.extend(entry.offset.to_be_bytes());
+            out.extend(entry.len.to_be_bytes());
+            entry.scope.put(out);
+        }
     }
 
-    pub(crate) fn take(frames: &mut Fields<'_>) -> Option<Self> {
-        let mut fields = frames.frame(Kind::Index)?;
+    pub(crate) fn take(mut fields: Fields<'_>) -> Option<Self> {
         let mut entries = Vec::with_capacity(SEGMENT_BLOCKS);
         while !fields.0.is_empty() {
             let offset = fields.u64()?;
@@ -145,19 +145,10 @@ impl Index {
     }
 }
 
-/// What a file starts with. One digit follows: the record format of the summary behind it.
-pub(crate) type Magic = [u8; 7];
-
-pub(crate) fn put_header(out: &mut Vec<u8>, magic: Magic, kind: Kind, summary: &Summary) {
-    out.extend(magic);
-    out.push(b'0' + summary.version() as u8);
-    frame::put(out, kind, |out| summary.encode(out));
-}
-
-pub(crate) fn take_header(file: &mut Fields<'_>, magic: Magic, kind: Kind) -> Option<Summary> {
-    file.array().filter(|found| *found == magic)?;
-    let version = file.u8()?.checked_sub(b'0')?;
-    let mut fields = file.frame(kind)?.0;
+fn take_start(header: &[u8]) -> Option<Summary> {
+    let mut header = Fields(header.strip_prefix(MAGIC)?);
+    let version = header.u8()?.checked_sub(b'0')?;
+    let mut fields = header.frame(Kind::Start)?.0;
     Summary::decode(version.into(), &mut fields).filter(|_| fields.is_empty())
 }
 
@@ -165,7 +156,7 @@ pub(crate) fn take_header(file: &mut Fields<'_>, magic: Magic, kind: Kind) -> Op
 pub(crate) fn read_start(first: u64, blob: &dyn Blob) -> Result<(Summary, u64), Error> {
     let mut header = blob.read(0, MAGIC.len() + 1)?;
     header.extend(read_frame(blob, header.len() as u64)?);
-    match take_header(&mut Fields(&header), MAGIC, Kind::Start) {
+    match take_start(&header) {
         Some(start) if start.len() == first => Ok((start, header.len() as u64)),
         Some(_) => Err(Flaw::Misplaced.at(first).into()),
         None => Err(Flaw::Corrupt("segment's header").at(first).into()),

@@ -127,10 +127,11 @@ impl Folder {
         let path = self.path(name);
         let write = || {
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-            if file.metadata()?.len() > offset {
-                file.set_len(offset)?;
-            }
             file.write_all_at(bytes, offset)?;
+            let end = offset + bytes.len() as u64;
+            if file.metadata()?.len() > end {
+                file.set_len(end)?;
+            }
             Ok(file)
         };
         write().map_err(at(path.display()))

@@ -1,4 +1,7 @@
 //! The `tail` file: how far the segments reach, then the newer records and heads as they came.
+//!
+//! Each checkpoint frame supersedes the blocks before it. So the file is nearly always appended to,
+//! which takes one flush, where replacing it takes two and frees space on the disk.
 
 use qgate_chain::Summary;
 
@@ -7,10 +10,14 @@ use crate::error::{Damage, Flaw};
 use crate::frame::{self, Fields, Kind};
 use crate::head::SignedHead;
 use crate::records::Records;
-use crate::segment::{Index, Magic, put_header, take_header};
+use crate::segment::Index;
 use crate::{BLOCK_RECORDS, SEGMENT_RECORDS};
 
-const MAGIC: Magic = *b"qgateTL";
+const MAGIC: &[u8] = b"qgateTL2";
+/// Version 1 has one checkpoint, in two frames.
+const OLD_MAGIC: &[u8] = b"qgateTL1";
+
+const SKIPPED: [Kind; 3] = [Kind::Synced, Kind::Block, Kind::Block2];
 
 /// The contents of a tail file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,6 +38,8 @@ pub(crate) struct Parsed {
     pub(crate) records: Records,
     /// How many bytes of the file are sound.
     pub(crate) sound: usize,
+    /// How many of those are known to have reached the disk.
+    pub(crate) synced: usize,
     /// What is wrong with the rest, unless it's only a write that was cut short.
     pub(crate) damage: Option<Damage>,
 }
@@ -38,20 +47,16 @@ pub(crate) struct Parsed {
 impl Tail {
     /// Reads a file, or returns `None` if not even its header is sound.
     pub(crate) fn parse(file: &[u8]) -> Option<Parsed> {
-        let mut frames = Fields(file);
-        let start = take_header(&mut frames, MAGIC, Kind::Checkpoint)?;
-        let index = Index::take(&mut frames)?;
-        if index.records() != start.len() % SEGMENT_RECORDS {
-            return None;
-        }
-        let records = Records::new(start.len(), start.head());
-        let tail = Self { start, index, ..Self::default() };
-        let mut parsed = Parsed { tail, records, sound: 0, damage: None };
+        let (tail, mut frames) = Self::take_checkpoint(file)?;
+        let records = Records::new(tail.start.len(), tail.start.head());
+        let mut parsed = Parsed { tail, records, sound: 0, synced: 0, damage: None };
         loop {
             parsed.sound = file.len() - frames.0.len();
             if let Some(head) = SignedHead::take(&mut frames) {
                 parsed.tail.note_head(&head);
-            } else if frames.frame(Kind::Synced).is_none() {
+            } else if frames.frame(Kind::Synced).is_some() {
+                parsed.synced = file.len() - frames.0.len();
+            } else {
                 let len = frame::claimed_len(frames.0).unwrap_or(0);
                 if let Err(damage) = parsed.add_piece(frames.bytes(len).unwrap_or_default()) {
                     parsed.damage = was_synced(file, parsed.sound).then_some(damage);
@@ -61,15 +66,52 @@ impl Tail {
         }
     }
 
+    /// Whether checkpoints may be appended to `file`.
+    pub(crate) fn is_current_version(file: &[u8]) -> bool {
+        file.starts_with(MAGIC)
+    }
+
     /// A whole file, to be synced before anyone can read it.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        let mut file = Vec::new();
-        put_header(&mut file, MAGIC, Kind::Checkpoint, &self.start);
-        self.index.put(&mut file);
-        self.pieces.iter().for_each(|piece| file.extend(piece.as_bytes()));
-        self.heads.iter().for_each(|head| head.put(&mut file));
+        let mut file = MAGIC.to_vec();
+        self.put(&mut file);
         file.extend(synced_mark(file.len() as u64));
         file
+    }
+
+    /// Appends a checkpoint, and all that follows it.
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        frame::put(out, Kind::Checkpoint, |out| {
+            out.push(self.start.version() as u8);
+            self.start.encode(out);
+            self.index.put(out);
+        });
+        self.pieces.iter().for_each(|piece| out.extend(piece.as_bytes()));
+        self.heads.iter().for_each(|head| head.put(out));
+    }
+
+    /// The state at the last checkpoint that only sound frames precede, and the frames after it.
+    fn take_checkpoint(file: &[u8]) -> Option<(Self, Fields<'_>)> {
+        let mut tail = Self::default();
+        let (version, mut summary, index, rest) = if let Some(old) = file.strip_prefix(OLD_MAGIC) {
+            let mut frames = Fields(old);
+            (1, frames.frame(Kind::OldCheckpoint)?.0, Some(frames.frame(Kind::Index)?), frames)
+        } else {
+            let mut frames = Fields(file.strip_prefix(MAGIC)?);
+            let (mut last, mut rest) = (frames.frame(Kind::Checkpoint)?, frames);
+            loop {
+                if let Some(head) = SignedHead::take(&mut frames) {
+                    tail.note_head(&head);
+                } else if let Some(checkpoint) = frames.frame(Kind::Checkpoint) {
+                    (last, rest) = (checkpoint, frames);
+                } else if SKIPPED.iter().all(|&kind| frames.frame(kind).is_none()) {
+                    break (last.u8()?, last.0, None, rest);
+                }
+            }
+        };
+        tail.start = Summary::decode(version.into(), &mut summary)?;
+        tail.index = Index::take(index.unwrap_or(Fields(summary)))?;
+        (tail.index.records() == tail.start.len() % SEGMENT_RECORDS).then_some((tail, rest))
     }
 
     /// Keeps `head` if it's the newest of its node.

@@ -18,11 +18,13 @@ use crate::shelf::{FileName, Folder, Shelf};
 use crate::tail::{Tail, synced_mark};
 use crate::{BLOCK_RECORDS, block_of, segment_of};
 
+/// The tail file is replaced once this much of it is superseded, since every reader reads it whole.
+const SUPERSEDED_BYTES_MAX: u64 = 512 << 10;
+
 /// A cell's history, open for adding to. The caller sees to it that a folder has only one.
 ///
 /// Nothing is durable, or sure to be seen by a [`Snapshot`](crate::Snapshot), before
-/// [`sync`](Self::sync). Add to all cells first and then sync each, so that they share the file
-/// system's commits. After an [`Error::Io`], drop it and open the folder again.
+/// [`sync`](Self::sync). After an [`Error::Io`], drop it and open the folder again.
 #[derive(Debug)]
 pub struct History {
     pub(crate) folder: Folder,
@@ -30,6 +32,8 @@ pub struct History {
     summary: Summary,
     /// The length of the tail file, or `None` if the next sync must replace it.
     pub(crate) tail_bytes: Option<u64>,
+    /// The next sync must add a checkpoint, once the blocks that it names are durable.
+    pub(crate) needs_checkpoint: bool,
     unsynced: BTreeMap<FileName, File>,
     folder_unsynced: bool,
     has_failed: bool,
@@ -50,11 +54,14 @@ impl History {
         if parsed.damage.is_some() {
             history.folder.keep_as_evidence(FileName::Tail)?;
         }
-        // What follows the last mark may be in the page cache alone. Flushing it is not enough:
-        // if a flush has failed, Linux takes those pages for clean. So the file is written afresh.
-        let last_mark = synced_mark(file.len().saturating_sub(synced_mark(0).len()) as u64);
-        if parsed.sound == file.len() && file.ends_with(&last_mark) {
+        if parsed.sound == file.len() && Tail::is_current_version(&file) {
             history.tail_bytes = Some(file.len() as u64);
+            // What follows the last mark may be in the page cache alone. Flushing it is not enough:
+            // if a flush has failed, Linux takes those pages for clean. So it's written again.
+            if parsed.synced < file.len() {
+                let (offset, rest) = (parsed.synced as u64, &file[parsed.synced..]);
+                history.write(FileName::Tail, offset, rest)?;
+            }
         }
         history.folder_unsynced = true;
         history.sync()?;
@@ -178,25 +185,34 @@ impl History {
     }
 
     fn flush(&mut self) -> Result<(), Error> {
-        let appended = self.unsynced.contains_key(&FileName::Tail);
+        let live: usize = self.tail.pieces.iter().map(|piece| piece.as_bytes().len()).sum();
+        self.tail_bytes.take_if(|len| *len > live as u64 + SUPERSEDED_BYTES_MAX);
+        let mut appended = self.unsynced.remove(&FileName::Tail);
         for (name, file) in std::mem::take(&mut self.unsynced) {
             file.sync_data().map_err(at(self.folder.path(name).display()))?;
         }
         if std::mem::take(&mut self.folder_unsynced) {
             self.folder.sync()?;
         }
-        match self.tail_bytes {
-            None => {
+        if std::mem::take(&mut self.needs_checkpoint) {
+            let mut frames = Vec::new();
+            self.tail.put(&mut frames);
+            self.append_to_tail(&frames)?;
+            appended = self.unsynced.remove(&FileName::Tail);
+        }
+        match (self.tail_bytes, appended) {
+            (None, _) => {
                 let file = self.tail.to_bytes();
                 self.folder.put(FileName::Tail, &file)?;
                 self.tail_bytes = Some(file.len() as u64);
             }
-            // The mark tells damage from a torn write. It needn't be durable itself.
-            Some(len) if appended => {
+            (Some(len), Some(file)) => {
+                file.sync_data().map_err(at(self.folder.path(FileName::Tail).display()))?;
+                // The mark tells damage from a torn write. It needn't be durable itself.
                 self.append_to_tail(&synced_mark(len))?;
                 self.unsynced.clear();
             }
-            Some(_) => {}
+            (Some(_), None) => {}
         }
         Ok(())
     }
@@ -208,6 +224,7 @@ impl History {
             tail,
             summary,
             tail_bytes: None,
+            needs_checkpoint: false,
             unsynced,
             folder_unsynced: false,
             has_failed: false,
@@ -255,7 +272,7 @@ impl History {
         self.write(FileName::Segment(segment_of(block.range().start)), offset, &bytes)?;
         self.tail.start.clone_from(&self.summary);
         self.tail.pieces = Vec::new();
-        self.tail_bytes = None;
+        self.needs_checkpoint = true;
         if self.tail.index.is_full() {
             self.tail.index = Default::default();
             // Bounds the open files and the dirty pages of a long catch-up.
@@ -278,7 +295,7 @@ impl History {
     }
 
     fn append_to_tail(&mut self, frames: &[u8]) -> Result<(), Error> {
-        let Some(len) = self.tail_bytes else { return Ok(()) };
+        let Some(len) = self.tail_bytes.filter(|_| !self.needs_checkpoint) else { return Ok(()) };
         self.tail_bytes = Some(len + frames.len() as u64);
         self.write(FileName::Tail, len, frames)
     }

@@ -1,7 +1,6 @@
 //! A history through its public interface: writing, crashing, catching up and repairing.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use ed25519_dalek::SigningKey;
@@ -35,20 +34,17 @@ fn reads_back_what_was_appended_however_it_was_cut() {
 }
 
 #[test]
-fn files_change_version_at_the_first_record_of_format_2_and_keep_the_assignments() {
+fn blocks_change_version_at_the_first_record_of_format_2_and_keep_the_assignments() {
     let mut bodies = bodies(6_000, 1);
     let (origin, time) = (Origin { incarnation: 1, sequence: 1 }, WallTime(1));
     let address = [10, 0, 0, 1].into();
     let (folder, mut history) = filled(&bodies[..5_000]);
-    let tail = || fs::read(path(&folder, FileName::Tail)).unwrap();
-    assert!(tail().starts_with(b"qgateTL1"));
 
     bodies[5_000] = Record::Members { origin, time, nodes: ["a", "b", "d"] }.to_body();
     bodies[5_001] = Record::Address { origin, time, address, holder: "a" }.to_body();
     bodies[5_002] = Record::Address { origin, time, address, holder: "b" }.to_body();
     history.append(&bodies[5_000..]).unwrap();
     history.sync().unwrap();
-    assert!(tail().starts_with(b"qgateTL2"));
     let snapshot = Snapshot::open(folder.path()).unwrap();
     let kinds = snapshot.blocks(0).take(2).map(|block| block.unwrap().as_bytes()[8]);
     assert_eq!(kinds.collect::<Vec<_>>(), b"BD");
@@ -94,16 +90,18 @@ fn a_crash_before_the_sync_keeps_what_was_synced() {
 fn records_whose_flush_may_have_failed_are_written_again() {
     let bodies = bodies(8, 3);
     let (folder, history) = filled(&bodies[..10]);
-    let inode = || fs::metadata(path(&folder, FileName::Tail)).unwrap().ino();
-    let synced = inode();
+    let tail = fs::File::open(path(&folder, FileName::Tail)).unwrap();
+    let is_rewritten_by = |reopen: &dyn Fn()| {
+        // The mark that follows a flush is left out, so that only a rewrite counts.
+        let (before, len) = (bytes_written(), tail.metadata().unwrap().len());
+        reopen();
+        bytes_written() - before > tail.metadata().unwrap().len() - len
+    };
     drop(history);
-    let mut history = reopen(folder.path());
-    assert_eq!(inode(), synced);
+    assert!(!is_rewritten_by(&|| drop(reopen(folder.path()))));
 
-    history.append(&bodies[10..]).unwrap();
-    drop(history);
-    assert_eq!(*reopen(folder.path()).summary(), fold(&bodies));
-    assert_ne!(inode(), synced);
+    reopen(folder.path()).append(&bodies[10..]).unwrap();
+    assert!(is_rewritten_by(&|| assert_eq!(*reopen(folder.path()).summary(), fold(&bodies))));
 }
 
 #[test]
@@ -129,6 +127,37 @@ fn a_torn_tail_is_no_damage_but_any_flip_in_synced_records_is() {
         fs::write(&tail, flipped).unwrap();
         assert!(Snapshot::open(folder.path()).unwrap().damage().is_some(), "byte {at}");
     }
+}
+
+#[test]
+fn a_checkpoint_that_is_torn_anywhere_keeps_the_synced_records_and_heads() {
+    let bodies = bodies(2_200, 3);
+    let head = SignedHead::sign(&SigningKey::from_bytes(&[7; 32]), b"p", "c", "a", 9, Hash::ZERO);
+    let (folder, mut history) = filled(&bodies[..10]);
+    history.add_heads(std::slice::from_ref(&head)).unwrap();
+    let tail = path(&folder, FileName::Tail);
+    let before = fs::read(&tail).unwrap();
+    history.append(&bodies[10..4_100]).unwrap();
+    history.sync().unwrap();
+    let after = fs::read(&tail).unwrap();
+    assert!(after.starts_with(&before), "the tail is appended to");
+    for len in before.len()..=after.len() {
+        fs::write(&tail, &after[..len]).unwrap();
+        let snapshot = Snapshot::open(folder.path()).unwrap();
+        assert_eq!((snapshot.damage(), snapshot.newest_heads()), (None, &[head.clone()][..]));
+        assert!([10, 4_096, 4_100].contains(&snapshot.range().end));
+    }
+}
+
+#[test]
+fn the_tail_stays_small_however_long_the_history_grows() {
+    let (bodies, (folder, mut history)) = (bodies(100_000, 3), empty());
+    for run in bodies.chunks(3_000) {
+        history.append(run).unwrap();
+        history.sync().unwrap();
+        assert!(fs::metadata(path(&folder, FileName::Tail)).unwrap().len() < 700 << 10);
+    }
+    assert_eq!(*reopen(folder.path()).summary(), fold(&bodies));
 }
 
 #[test]
@@ -221,6 +250,12 @@ fn keeps_the_last_head_of_each_node_in_each_block() {
     assert!(kept[0].is_signed_by(&public, b"plant", "cell"));
     assert!(!kept[0].is_signed_by(&public, b"plantc", "ell"));
     assert!(!SignedHead { len: 8, ..kept[0].clone() }.is_signed_by(&public, b"plant", "cell"));
+}
+
+/// What this thread has passed to `write` and its kin.
+fn bytes_written() -> u64 {
+    let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
 }
 
 fn bodies(writes: u64, seed: u64) -> Vec<Vec<u8>> {

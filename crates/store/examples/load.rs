@@ -100,7 +100,9 @@ fn store_cpu_seconds() -> f64 {
 fn open(options: &Options, count: usize) -> Result<(Store, LogWriter), Box<dyn Error>> {
     let (store, this) = (Store::open(options.clone())?, thread::current());
     let log = store.log(move || this.unpark());
-    (0..count).try_for_each(|cell| store.restore(&format!("c{cell}"), log.notifier()).map(drop))?;
+    let names: Vec<_> = (0..count).map(|cell| format!("c{cell}")).collect();
+    store.prepare(names.iter().map(String::as_str))?;
+    names.iter().try_for_each(|name| store.restore(name, log.notifier()).map(drop))?;
     Ok((store, log))
 }
 

@@ -52,7 +52,12 @@ impl FilePool {
 
     /// Makes new files until enough follow `current`.
     pub(crate) fn top_up(&mut self, current: u64) -> Result<(), Error> {
-        while self.next <= current + SPARES_MIN {
+        self.fill_up_to(current + SPARES_MIN)
+    }
+
+    /// Makes new files until the one numbered `last` exists.
+    pub(crate) fn fill_up_to(&mut self, last: u64) -> Result<(), Error> {
+        while self.next <= last {
             let path = self.folder.file(self.next);
             let mut file = LogFile::open(&path).context("create", &path)?;
             let (zeros, mut scratch) = (vec![0; FILL_BYTES], Vec::new());

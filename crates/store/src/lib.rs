@@ -20,6 +20,7 @@ mod folder;
 mod log_file;
 mod memo;
 
+mod parallel;
 mod sealer;
 mod services;
 mod shared;

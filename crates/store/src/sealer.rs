@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_history::UNSIGNED_SECONDS_MAX;
 
@@ -17,6 +16,7 @@ use crate::error::Error;
 use crate::file_pool::FilePool;
 use crate::folder;
 use crate::format::{CellLog, Checkpoint, LogDamage, LogPosition};
+use crate::parallel::{self, THREADS_MAX};
 use crate::shared::Shared;
 use crate::stats::DiskUsage;
 
@@ -43,7 +43,6 @@ const CELL_BYTES_MIN: usize = 4 << 10;
 /// One thread disturbs the log's flushes least, so another joins only for each this many bytes
 /// that are waiting.
 const THREAD_BYTES: usize = 12 << 20;
-const THREADS_MAX: usize = 8;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// Behind the event loops, but with enough of a busy core to keep up with them.
 const NICENESS: i32 = 5;
@@ -113,7 +112,7 @@ impl Sealer {
 
     fn round(&mut self, cell_bytes_min: usize) -> Result<(), Error> {
         let covered = self.shared.backlog_bytes.load(Ordering::Relaxed);
-        let checkpoint = self.seal(cell_bytes_min)?;
+        let checkpoint = self.seal(cell_bytes_min, 1)?;
         let reached = (checkpoint.position, checkpoint.size());
         if reached != (self.checkpointed, self.bytes_left) {
             self.save(&checkpoint)?;
@@ -136,12 +135,12 @@ impl Sealer {
         }
         let report = self.shared.folder.keep_log(LogDamage::Checkpoint)?;
         self.shared.cells().iter().for_each(|stored| stored.note(report.clone()));
-        self.save(&self.seal(0)?)
+        self.save(&self.seal(0, 1)?)
     }
 
     /// Leaves a folder that holds each record once, and no batch that could pass for a torn one.
     fn finish(self) -> Result<(), Error> {
-        let mut checkpoint = self.seal(0)?;
+        let mut checkpoint = self.seal(0, THREADS_MAX)?;
         checkpoint.position = checkpoint.position.next_file();
         folder::replace(&self.shared.folder.checkpoint(), &checkpoint.encode())?;
         self.spares.remove_all()
@@ -150,7 +149,7 @@ impl Sealer {
     /// Seals the cells that have at least `cell_bytes_min`, and returns what the log must keep.
     ///
     /// The checkpoint is taken first, so that what arrives meanwhile doesn't swell it.
-    fn seal(&self, cell_bytes_min: usize) -> Result<Checkpoint, Error> {
+    fn seal(&self, cell_bytes_min: usize, threads_min: usize) -> Result<Checkpoint, Error> {
         let flushed = self.shared.flushed();
         let (mut others, mut due) = (self.shared.cells.lock().clone(), Vec::new());
         let Checkpoint { owner, position, cells } = &flushed.state;
@@ -161,20 +160,12 @@ impl Sealer {
         };
         let cells = cells.iter().map(keep).collect();
         let checkpoint = Checkpoint { owner: owner.clone(), position: *position, cells };
-        let helpers = (flushed.state.size() / THREAD_BYTES).clamp(1, THREADS_MAX) - 1;
+        let threads = (flushed.state.size() / THREAD_BYTES).clamp(threads_min, THREADS_MAX);
         drop(flushed);
 
         // A service may have taken one of these cells' records, and be sealing them still.
         others.values().try_for_each(|cell| cell.history.lock().check_intact())?;
-        let due = Mutex::new(due.into_iter());
-        let work =
-            || std::iter::from_fn(|| due.lock().next()).try_for_each(|it| it.seal(&self.shared));
-        thread::scope(|scope| {
-            let helpers: Vec<_> = (0..helpers).map(|_| scope.spawn(work)).collect();
-            let results =
-                helpers.into_iter().map(|helper| helper.join().expect("sealing doesn't panic"));
-            results.fold(work(), Result::and)
-        })?;
+        parallel::try_for_each(due, threads, |cell| cell.seal(&self.shared))?;
         Ok(checkpoint)
     }
 }

@@ -1,5 +1,6 @@
 //! Opens a data folder, and owns the threads that work on it.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -17,6 +18,7 @@ use crate::flusher::{FlushRequest, Flusher};
 use crate::folder::DataFolder;
 use crate::format::Owner;
 use crate::memo::MemoNotes;
+use crate::parallel;
 use crate::sealer::{self, Sealer};
 use crate::shared::Shared;
 use crate::startup::{self, Start};
@@ -53,6 +55,8 @@ struct Inner {
     /// What start-up found wrong with the log.
     report: Option<String>,
     notes: Mutex<MemoNotes>,
+    /// Histories that are open but not restored yet, each with what was wrong with it.
+    prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
     threads: Mutex<Option<[JoinHandle<()>; 2]>>,
     sealer_order: Arc<AtomicU8>,
 }
@@ -75,7 +79,8 @@ impl Store {
         let position = state.position;
         let (mut spares, files) = FilePool::new(folder.clone(), position.file);
         spares.recycle(position.file, position.file)?;
-        spares.top_up(position.file)?;
+        // The sealer makes the spare files.
+        spares.fill_up_to(position.file)?;
         let file = files.recv().expect("the first file is ready");
 
         let notes = Mutex::new(memo.current().notes());
@@ -106,7 +111,15 @@ impl Store {
             sealer: sealer.thread().clone(),
         };
         let threads = Mutex::new(Some([shared.spawn("flush", move || flusher.run()), sealer]));
-        Ok(Self(Arc::new(Inner { shared, boot, report, notes, threads, sealer_order })))
+        Ok(Self(Arc::new(Inner {
+            shared,
+            boot,
+            report,
+            notes,
+            prepared: Mutex::default(),
+            threads,
+            sealer_order,
+        })))
     }
 
     /// For [`Identity::boot`](qgate_cell::Identity::boot): the last process's number if the boot
@@ -118,6 +131,19 @@ impl Store {
     /// A journal for one event loop. Other threads call `wake` when it has a notice.
     pub fn log(&self, wake: impl Fn() + Send + Sync + 'static) -> LogWriter {
         LogWriter::new(Arc::clone(&self.0.shared), Arc::new(wake))
+    }
+
+    /// Opens the histories of many cells at once, so that [`Self::restore`] finds them ready.
+    pub fn prepare<'a>(&self, names: impl IntoIterator<Item = &'a str>) -> Result<(), Error> {
+        let Inner { shared, prepared, .. } = &*self.0;
+        let is_open =
+            |cell| shared.cells.lock().contains_key(&cell) || prepared.lock().contains_key(&cell);
+        let names = names.into_iter().filter(|name| !is_open(CellId::of(name))).collect();
+        parallel::try_for_each(names, parallel::THREADS_MAX, |name| {
+            let opened = StoredCell::open(shared, name)?;
+            prepared.lock().insert(CellId::of(name), opened);
+            Ok(())
+        })
     }
 
     /// Opens a cell, whose notices go to `notifier` from now on. This waits for the disk.
@@ -135,7 +161,10 @@ impl Store {
         let (stored, damage) = match known {
             Some(stored) => (stored, None),
             None => {
-                StoredCell::open(shared, name).map(|(stored, damage)| (Arc::new(stored), damage))?
+                let prepared = self.0.prepared.lock().remove(&cell);
+                let (stored, damage) =
+                    prepared.map_or_else(|| StoredCell::open(shared, name), Ok)?;
+                (Arc::new(stored), damage)
             }
         };
         let mut restored = stored.restore(shared, notifier)?;
