@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::{Inquiry, Trace};
 use crate::clock::{MILLISECOND, from_seconds};
 use crate::logs::Outcome;
+use crate::records::Sent;
 use crate::report::{Fault, FaultScore, Harm, Loss};
 
 impl Inquiry<'_> {
@@ -76,12 +77,21 @@ impl Inquiry<'_> {
                 harm.longest_gap_ms = harm.longest_gap_ms.max(gap_ns as f64 / MILLISECOND as f64);
             }
         }
-        let mut lost = traces.iter().filter(|trace| trace.arrived_ns.is_none());
-        if let (Some(first), Some(last)) = (lost.next(), lost.next_back()) {
-            let outage_ns = last.sent.scheduled_ns - first.sent.scheduled_ns;
-            harm.outage_ms = outage_ns as f64 / MILLISECOND as f64;
-        }
+        harm.outage_ms = self.longest_outage_ns(traces, hit) as f64 / MILLISECOND as f64;
         harm
+    }
+
+    /// The longest run of lost writes to one controller, from the fault's nodes or from the others.
+    fn longest_outage_ns(&self, traces: &[Trace], hit: &[usize]) -> u64 {
+        let mut began_ns = vec![[None; 2]; self.cell.controllers.len()];
+        let outages = traces.iter().map(|trace| {
+            let Sent { controller, scheduled_ns, .. } = trace.sent;
+            let began_ns =
+                &mut began_ns[usize::from(controller)][usize::from(self.is_on(trace, hit))];
+            *began_ns = began_ns.or(Some(scheduled_ns)).filter(|_| trace.arrived_ns.is_none());
+            began_ns.map_or(0, |began_ns| scheduled_ns - began_ns)
+        });
+        outages.max().unwrap_or(0)
     }
 
     fn is_on(&self, trace: &Trace, nodes: &[usize]) -> bool {

@@ -54,7 +54,8 @@ pub struct Harm {
     /// The longest that a controller went without a write, from the time that a station on
     /// another node had one for it.
     pub longest_gap_ms: f64,
-    /// The longest time from a cell's first lost write to its last, over all its stations.
+    /// The longest unbroken run of lost writes to one controller, from the stations on the
+    /// fault's nodes or from the others.
     pub outage_ms: f64,
 }
 

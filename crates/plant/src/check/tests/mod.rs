@@ -210,7 +210,7 @@ fn a_fault_is_scored_by_role_and_by_the_stations_node() {
     assert_eq!((on_follower.led.cells, on_follower.followed.cells), (0, 1));
     let harm = on_leader.led;
     assert_eq!((harm.own.lost, harm.survivors.lost, harm.survivors.in_doubt), (1, 2, 1));
-    assert_eq!((harm.longest_gap_ms, harm.all().lost, harm.outage_ms), (202.0, 3, 200.0));
+    assert_eq!((harm.longest_gap_ms, harm.all().lost, harm.outage_ms), (202.0, 3, 100.0));
     assert_eq!((harm.own.polls_lost, harm.survivors.polls_lost), (1, 2));
     assert_eq!(report.counts.lost_outside_faults, 1);
 }
