@@ -11,7 +11,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use qgate_chain::{Hash, WallTime};
 use qgate_config::{Plant, PublicKeys};
-use qgate_history::{FileName, Flaw, Folder, SEGMENT_RECORDS, Shelf, Snapshot, segment_of};
+use qgate_history::{FileName, Flaw, Folder, SEGMENT_RECORDS, Snapshot, Storage, segment_of};
 
 use crate::chain::Chain;
 use crate::error::{Error, at};
@@ -88,14 +88,14 @@ impl<'a> Archiver<'a> {
         cell: &str,
         release_before: Option<Timestamp>,
     ) -> Result<Archived, Error> {
-        let (chain, shelf) = (self.source.chain(cell)?, self.archive.shelf(cell));
+        let (chain, storage) = (self.source.chain(cell)?, self.archive.storage(cell));
         let folder = Folder(source::histories(self.data).join(cell));
         let signers = Signers::of(self.plant, &self.keys, cell);
-        shelf.remove_drafts(DRAFT_AGE_MAX)?;
-        let present: BTreeSet<FileName> = shelf.list()?.into_iter().collect();
+        storage.remove_drafts(DRAFT_AGE_MAX)?;
+        let present: BTreeSet<FileName> = storage.list()?.into_iter().collect();
         let (mut copied, mut released) = (0, 0);
         if release_before.is_some() {
-            released = release_leftovers(&chain, &folder, &shelf, &present)?;
+            released = release_leftovers(&chain, &folder, &storage, &present)?;
         }
         let (mut kept, mut archived_len) = (None, chain.range().start);
         for first in chain.segments(0..archivable_len(&chain)?) {
@@ -113,13 +113,13 @@ impl<'a> Archiver<'a> {
                 break;
             }
             if absent || !present.contains(&FileName::Heads(first)) {
-                copy_heads(&chain, &*shelf, first)?;
+                copy_heads(&chain, &*storage, first)?;
             }
             if absent {
-                copy_segment(&chain, &folder, &*shelf, first)?;
+                copy_segment(&chain, &folder, &*storage, first)?;
                 copied += 1;
             }
-            let copy = checked_copy(cell, &shelf, first, chain.hash_at(end)?)?;
+            let copy = checked_copy(cell, &storage, first, chain.hash_at(end)?)?;
             if copy.heads(first)?.is_empty() && !chain.heads(first)?.is_empty() {
                 return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)));
             }
@@ -151,22 +151,22 @@ fn archivable_len(chain: &Chain) -> Result<u64, Error> {
     Ok(0)
 }
 
-fn copy_heads(chain: &Chain, shelf: &dyn Shelf, first: u64) -> Result<(), Error> {
+fn copy_heads(chain: &Chain, storage: &dyn Storage, first: u64) -> Result<(), Error> {
     let mut file = Vec::new();
     chain.heads(first)?.iter().for_each(|head| head.put(&mut file));
-    Ok(shelf.put(FileName::Heads(first), &file)?)
+    Ok(storage.put(FileName::Heads(first), &file)?)
 }
 
 fn copy_segment(
     chain: &Chain,
     folder: &Folder,
-    shelf: &dyn Shelf,
+    storage: &dyn Storage,
     first: u64,
 ) -> Result<(), Error> {
     chain.snapshot().check(first, || ()).map_err(|error| chain.locate(error))?;
     let name = FileName::Segment(first);
     let file = folder.read(name)?.ok_or_else(|| chain.damaged(Flaw::Missing.at(first)))?;
-    Ok(shelf.put(name, &file)?)
+    Ok(storage.put(name, &file)?)
 }
 
 /// Deletes the segments that lie before the start of the history, and counts them. A crash leaves
@@ -175,7 +175,7 @@ fn copy_segment(
 fn release_leftovers(
     chain: &Chain,
     folder: &Folder,
-    shelf: &Arc<dyn Shelf>,
+    storage: &Arc<dyn Storage>,
     archived: &BTreeSet<FileName>,
 ) -> Result<u64, Error> {
     let mut end = chain.range().start;
@@ -187,7 +187,7 @@ fn release_leftovers(
     let (mut head, mut released) = (Some(chain.run(end)?.prev()), 0);
     while !leftovers.is_empty() && archived.contains(&FileName::Segment(end - SEGMENT_RECORDS)) {
         let first = end - SEGMENT_RECORDS;
-        head = Some(checked_copy(chain.cell(), shelf, first, head)?.run(first)?.prev());
+        head = Some(checked_copy(chain.cell(), storage, first, head)?.run(first)?.prev());
         if leftovers.remove(&FileName::Segment(first)) {
             folder.release(end)?;
             released += 1;
@@ -200,12 +200,13 @@ fn release_leftovers(
 /// Reads the archive's segment back, and recomputes every link up to the `head` that it must end in.
 fn checked_copy(
     cell: &str,
-    shelf: &Arc<dyn Shelf>,
+    storage: &Arc<dyn Storage>,
     first: u64,
     head: Option<Hash>,
 ) -> Result<Chain, Error> {
     let end = first + SEGMENT_RECORDS;
-    let copy = Chain::new(cell, shelf.to_string(), Snapshot::of_shelf(shelf.clone(), first..end));
+    let copy =
+        Chain::new(cell, storage.to_string(), Snapshot::of_storage(storage.clone(), first..end));
     copy.snapshot().check(first, || ()).map_err(|error| copy.locate(error))?;
     if copy.hash_at(end)? != head {
         return Err(copy.damaged(Flaw::Changed.within(first..end)));

@@ -13,7 +13,7 @@ pub enum Error {
     )]
     Damaged { cell: String, place: String, damage: Damage },
     #[error("{place} is not intact: {damage}; read another node's copy")]
-    DamagedLog { place: String, damage: qgate_store::Damage },
+    DamagedLog { place: String, damage: qgate_store::LogDamage },
     #[error(
         "the records of {cell} before {first} have left {place}; add --archive with their place"
     )]

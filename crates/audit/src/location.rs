@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::{fmt, fs};
 
-use qgate_history::{Folder, Shelf};
+use qgate_history::{Folder, Storage};
 
 use crate::error::{Error, at};
 use crate::s3::Prefix;
@@ -30,7 +30,7 @@ impl Location {
     }
 
     /// The subfolder that holds a cell's files.
-    pub(crate) fn shelf(&self, cell: &str) -> Arc<dyn Shelf> {
+    pub(crate) fn storage(&self, cell: &str) -> Arc<dyn Storage> {
         match &self.0 {
             Kind::Path(path) => Arc::new(Folder(path.join(cell))),
             Kind::S3(prefix) => Arc::new(prefix.join(cell)),

@@ -6,7 +6,7 @@ use std::{env, fmt, io, thread};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use instant_xml::FromXml;
 use md5::{Digest, Md5};
-use qgate_history::{Blob, FileName, Shelf};
+use qgate_history::{Blob, FileName, Storage};
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use ureq::http::{Response, StatusCode};
@@ -143,7 +143,7 @@ impl fmt::Display for Prefix {
     }
 }
 
-impl Shelf for Prefix {
+impl Storage for Prefix {
     fn list(&self) -> Result<Vec<FileName>> {
         Ok(self.names()?.iter().filter_map(|name| FileName::parse(name)).collect())
     }

@@ -92,12 +92,12 @@ impl Source {
     pub(crate) fn chain_or_empty(&self, cell: &str) -> Result<Chain, Error> {
         let chain = |snapshot| Chain::new(cell, self.to_string(), snapshot);
         Ok(match &self.contents {
-            Contents::Archive => chain(Snapshot::of_archive(self.location.shelf(cell))?),
+            Contents::Archive => chain(Snapshot::of_archive(self.location.storage(cell))?),
             Contents::Export(export) => export.chain.clone(),
             Contents::Node { histories, log } => {
                 let mut snapshot = Snapshot::open(&histories.join(cell))?;
                 if let Some(archive) = &self.archive {
-                    snapshot = snapshot.with_archive(archive.shelf(cell));
+                    snapshot = snapshot.with_archive(archive.storage(cell));
                 }
                 let mut chain = chain(snapshot);
                 log.cells.get(&CellId::of(cell)).into_iter().for_each(|tail| chain.extend(tail));
@@ -126,7 +126,7 @@ impl Source {
     }
 
     /// What is wrong with a node's write-ahead log.
-    pub(crate) fn log_damage(&self) -> Option<qgate_store::Damage> {
+    pub(crate) fn log_damage(&self) -> Option<qgate_store::LogDamage> {
         self.log()?.damage
     }
 
@@ -187,7 +187,7 @@ fn cells_in(node_folder: &Path) -> Result<Vec<String>, Error> {
 fn archived_cells(archive: &Location) -> Result<Vec<String>, Error> {
     let mut cells = Vec::new();
     for cell in archive.folders()? {
-        if archive.shelf(&cell).list()?.iter().any(|name| matches!(name, FileName::Segment(_))) {
+        if archive.storage(&cell).list()?.iter().any(|name| matches!(name, FileName::Segment(_))) {
             cells.push(cell);
         }
     }

@@ -24,8 +24,8 @@ mod heads_file;
 mod records;
 mod repair;
 mod segment;
-mod shelf;
 mod snapshot;
+mod storage;
 pub mod synthetic;
 mod tail;
 mod writer;
@@ -37,8 +37,8 @@ pub use frame::FRAME_BYTES_MAX;
 pub use head::SignedHead;
 pub use records::{Linked, Records};
 pub use segment::Segment;
-pub use shelf::{Blob, FileName, Folder, Shelf};
 pub use snapshot::Snapshot;
+pub use storage::{Blob, FileName, Folder, Storage};
 pub use writer::History;
 
 /// The records in each block of a segment.

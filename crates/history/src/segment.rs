@@ -8,7 +8,7 @@ use crate::block::{Block, Scope};
 use crate::error::{Error, Flaw};
 use crate::frame::{self, FRAME_BYTES_MAX, Fields, Kind, PREFIX_BYTES};
 use crate::records::Records;
-use crate::shelf::Blob;
+use crate::storage::Blob;
 use crate::{BLOCK_RECORDS, SEGMENT_RECORDS, block_of};
 
 /// An open segment file. It stays readable if the file is repaired or released meanwhile.

@@ -14,7 +14,7 @@ use crate::heads_file::HeadsFile;
 use crate::records::Records;
 use crate::repair::follows;
 use crate::segment::{Segment, read_start};
-use crate::shelf::{Blob, FileName, Folder, Shelf};
+use crate::storage::{Blob, FileName, Folder, Storage};
 use crate::tail::Tail;
 use crate::{SEGMENT_RECORDS, segment_of};
 
@@ -24,7 +24,7 @@ pub struct Snapshot {
     /// The node's own folder, which may release segments at any time.
     folder: Option<Folder>,
     /// Where to look for a file, in order.
-    shelves: Vec<Arc<dyn Shelf>>,
+    storages: Vec<Arc<dyn Storage>>,
     first: u64,
     /// Where the whole blocks end.
     blocks_end: u64,
@@ -40,7 +40,7 @@ impl Snapshot {
         let folder = Folder(path.to_owned());
         let mut snapshot = Self {
             first: folder.released()?,
-            shelves: vec![Arc::new(folder.clone())],
+            storages: vec![Arc::new(folder.clone())],
             folder: Some(folder.clone()),
             ..Self::default()
         };
@@ -63,21 +63,21 @@ impl Snapshot {
     }
 
     /// Opens the sealed segments in an archive.
-    pub fn of_archive(archive: Arc<dyn Shelf>) -> Result<Self, Error> {
+    pub fn of_archive(archive: Arc<dyn Storage>) -> Result<Self, Error> {
         let segments = segments_on(&*archive)?;
         let blocks_end = segments.last().map_or(0, |last| last.saturating_add(SEGMENT_RECORDS));
-        Ok(Self::of_shelf(archive, 0..blocks_end))
+        Ok(Self::of_storage(archive, 0..blocks_end))
     }
 
     /// Opens the sealed segments in an archive that should hold exactly `records`.
-    pub fn of_shelf(archive: Arc<dyn Shelf>, records: Range<u64>) -> Self {
+    pub fn of_storage(archive: Arc<dyn Storage>, records: Range<u64>) -> Self {
         let Range { start: first, end: blocks_end } = records;
-        Self { shelves: vec![archive], first, blocks_end, ..Self::default() }
+        Self { storages: vec![archive], first, blocks_end, ..Self::default() }
     }
 
     /// Reads released segments from `archive`, so that the history starts at record 0 again.
-    pub fn with_archive(mut self, archive: Arc<dyn Shelf>) -> Self {
-        self.shelves.push(archive);
+    pub fn with_archive(mut self, archive: Arc<dyn Storage>) -> Self {
+        self.storages.push(archive);
         self.first = 0;
         self
     }
@@ -194,18 +194,18 @@ impl Snapshot {
     }
 
     fn heads_file(&self, first: u64) -> Result<HeadsFile, Error> {
-        let mut files = self.shelves.iter().map(|shelf| shelf.read(FileName::Heads(first)));
+        let mut files = self.storages.iter().map(|storage| storage.read(FileName::Heads(first)));
         let file = files.find_map(Result::transpose).transpose()?;
         Ok(HeadsFile::parse(&file.unwrap_or_default()))
     }
 
     fn blob(&self, first: u64) -> Result<Box<dyn Blob>, Error> {
-        for shelf in &self.shelves {
-            if let Some(blob) = shelf.open(FileName::Segment(first))? {
+        for storage in &self.storages {
+            if let Some(blob) = storage.open(FileName::Segment(first))? {
                 return Ok(blob);
             }
         }
-        if let (Some(folder), 1) = (&self.folder, self.shelves.len()) {
+        if let (Some(folder), 1) = (&self.folder, self.storages.len()) {
             let released = folder.released()?;
             if first < released {
                 return Err(Error::Archived(released));
@@ -215,8 +215,8 @@ impl Snapshot {
     }
 }
 
-fn segments_on(shelf: &dyn Shelf) -> Result<BTreeSet<u64>, Error> {
-    let firsts = shelf.list()?.into_iter().filter_map(|name| match name {
+fn segments_on(storage: &dyn Storage) -> Result<BTreeSet<u64>, Error> {
+    let firsts = storage.list()?.into_iter().filter_map(|name| match name {
         FileName::Segment(first) if first < 1 << 62 => Some(first),
         _ => None,
     });

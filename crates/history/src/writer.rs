@@ -14,7 +14,7 @@ use crate::error::{Damage, Error, Flaw, at};
 use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
 use crate::records::Records;
-use crate::shelf::{FileName, Folder, Shelf};
+use crate::storage::{FileName, Folder, Storage};
 use crate::tail::{Tail, synced_mark};
 use crate::{BLOCK_RECORDS, block_of, segment_of};
 

@@ -33,7 +33,6 @@ mod writer;
 
 pub use error::Error;
 pub use folder::history_of;
-pub use format::LogDamage as Damage;
 pub use format::{LogDamage, Owner};
 pub use services::{Network, Services, Stream};
 pub use stats::{CellStats, Scrubs, Stats};

@@ -16,7 +16,7 @@ pub struct Report {
     /// By cell, and then in the order in which the places were given.
     pub copies: Vec<Verdict>,
     /// Write-ahead logs that are damaged, with their folder.
-    pub damaged_logs: Vec<(String, qgate_store::Damage)>,
+    pub damaged_logs: Vec<(String, qgate_store::LogDamage)>,
 }
 
 /// The verdict on one copy of one chain.

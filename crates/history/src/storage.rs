@@ -14,7 +14,7 @@ use crate::frame::{self, Fields, Kind};
 use crate::{SEGMENT_RECORDS, segment_of};
 
 /// A place that holds one cell's files. It displays as its path or URL.
-pub trait Shelf: fmt::Display + Send + Sync {
+pub trait Storage: fmt::Display + Send + Sync {
     /// The files that it holds, in any order.
     fn list(&self) -> Result<Vec<FileName>, Error>;
 
@@ -35,7 +35,7 @@ pub trait Shelf: fmt::Display + Send + Sync {
     }
 }
 
-/// An open file on a [`Shelf`].
+/// An open file on a [`Storage`].
 pub trait Blob: Send + Sync {
     /// Its length when it was opened.
     fn size(&self) -> u64;
@@ -163,7 +163,7 @@ impl fmt::Display for Folder {
     }
 }
 
-impl Shelf for Folder {
+impl Storage for Folder {
     fn list(&self) -> Result<Vec<FileName>, Error> {
         let mut names = Vec::new();
         for entry in if_present(fs::read_dir(&self.0)).map_err(at(self))?.into_iter().flatten() {
