@@ -41,7 +41,7 @@ pub(crate) enum Duty {
 enum Ending {
     /// It is no longer needed, or must make way for another.
     Retired,
-    /// It has had the one request that it's good for.
+    /// The device is done with it: it has had its one request, or has been evicted.
     Spent,
     Failed(Trouble),
 }
@@ -65,6 +65,10 @@ impl<Q: Queue> Channel<Q> {
             self.dial(step, duty);
             self.serve(step, duty);
         }
+        let (socket, is_busy) =
+            (self.dialer.socket.0, self.connection.iter().any(|it| !it.is_idle()));
+        step.device.busy_sockets =
+            step.device.busy_sockets & !(1 << socket) | u64::from(is_busy) << socket;
     }
 
     /// Resets the connection at once, and gives back every request in flight.
@@ -140,6 +144,7 @@ impl<Q: Queue> Channel<Q> {
             self.connection = Some(Connection::new(socket, path, step.instant(), step.device));
             self.shared_source = is_shared.then_some(path.source);
             step.device.health.connects += 1;
+            step.device.connected_at = step.instant();
         }
         let superseded = match end {
             End::Refused => None,
@@ -386,12 +391,22 @@ fn spent_at<Q: Queue>(connection: &Connection<Q>, device: &Device) -> Instant {
 }
 
 /// Why the device has ended a connection.
-fn explain_close<Q: Queue>(step: &Step<'_, Q>, connection: &Connection<Q>, how: Trouble) -> Ending {
+fn explain_close<Q: Queue>(
+    step: &mut Step<'_, Q>,
+    connection: &Connection<Q>,
+    how: Trouble,
+) -> Ending {
     let now = step.instant();
     let idle = now.since(connection.active_at);
+    let newest_at = step.device.connected_at;
+    let makes_room = connection.opened_at < newest_at && now < newest_at + ACK_DELAY_USUAL;
     Ending::Failed(match connection.first_answer_at {
         None if !has_worked(connection, now) => Trouble::TurnedAway,
         Some(_) if step.device.is_single_use() && connection.is_idle() => return Ending::Spent,
+        _ if makes_room && !step.device.is_single_use() => {
+            step.device.has_evicted = true;
+            return Ending::Spent;
+        }
         Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
         _ if connection.is_idle() && idle >= REACTION_MAX => Trouble::ClosedIdle { idle },
         _ => how,

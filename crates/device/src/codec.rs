@@ -3,8 +3,8 @@
 use qgate_config::{Controller, MatchReplies, Protocol};
 use qgate_modbus::function::*;
 use qgate_modbus::{
-    Frame, FramingError, HEADER_LEN, Length, PDU_LEN_MAX, may_confirm_itself, reply_length_fits,
-    rtu,
+    Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, Length, PDU_LEN_MAX, may_confirm_itself,
+    reply_length_fits, rtu,
 };
 
 /// How requests and replies look on one connection.
@@ -88,7 +88,7 @@ pub(crate) fn parse_tcp<'a>(
     input: &'a [u8],
     request: Option<&[u8]>,
 ) -> Result<Parsed<'a>, Garbled> {
-    let by_header = Frame::parse(input);
+    let by_header = if request.is_some() { Frame::parse_long(input) } else { Frame::parse(input) };
     let whole = |frame: Frame<'a>| Parsed::Reply { frame, length: frame.wire_len(), padding: 0 };
     let as_stated = || Ok(by_header?.map_or(Parsed::Incomplete, whole));
     let (Some(request), false) = (request, matches!(by_header, Err(FramingError::Protocol(_))))
@@ -105,7 +105,7 @@ pub(crate) fn parse_tcp<'a>(
     let laid_out = match Length::of_reply(pdu) {
         _ if function != request[0] && !is_exception => return as_stated(),
         _ if pdu.get(..stated) == Some(request) => return as_stated(),
-        Length::Known(length) if length != stated && length <= PDU_LEN_MAX => length,
+        Length::Known(length) if length != stated && length <= LONG_PDU_LEN_MAX => length,
         Length::Incomplete => pdu.len() + 1,
         Length::Known(_) | Length::Open => return as_stated(),
     };

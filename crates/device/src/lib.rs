@@ -35,5 +35,6 @@ mod timing;
 
 pub use health::{LineState, Report};
 pub use line::Line;
+pub use pollers::allows_further_connections;
 pub use queue::{Queue, Request};
 pub use sockets::{Dial, DialError, Guard, Path, SocketId, Sockets};

@@ -9,7 +9,7 @@ use crate::connection::Connection;
 use crate::device::{Device, Units};
 use crate::dialer::{Dialer, Goal};
 use crate::health::{LineState, Report, TooSlow, Trouble};
-use crate::pollers::Pollers;
+use crate::pollers::{Pollers, allows_further_connections};
 use crate::queue::Queue;
 use crate::sockets::{SocketId, Sockets};
 use crate::step::Step;
@@ -247,9 +247,8 @@ impl<Q: Queue> Connections<Q> {
         let each = step.device.speed.answer_time() + settings.gap;
         let timing = step.queue.timing_of(step.key);
         if each.saturating_mul(turns) > timing.cutoff() - timing.wire_margin() {
-            let may_connect = settings.max_connections.is_none()
-                && step.device.codec() == Codec::Ids
-                && settings.gap.is_zero();
+            let may_connect =
+                settings.max_connections.is_none() && allows_further_connections(settings);
             let too_slow = TooSlow { each, turns, may_connect };
             step.device.health.note_too_slow(step.now.instant, too_slow);
         }

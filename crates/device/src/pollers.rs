@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use qgate_cell::{Accepts, Instant};
+use qgate_config::Controller;
 
 use crate::channel::{Channel, Duty};
 use crate::codec::Codec;
@@ -26,7 +27,8 @@ pub(crate) struct Pollers<Q: Queue> {
     pub(crate) pollers: Vec<Poller<Q>>,
     /// No connection is added before this, because the last one failed.
     grow_at: Instant,
-    /// Connections in a row that failed without having served a poll.
+    /// How many connections the line had left after that, and how often that has happened since.
+    served_at_failure: usize,
     failures: u32,
 }
 
@@ -37,7 +39,7 @@ pub(crate) struct Poller<Q: Queue> {
 
 impl<Q: Queue> Pollers<Q> {
     pub(crate) fn new() -> Self {
-        Self { pollers: Vec::new(), grow_at: Instant::default(), failures: 0 }
+        Self { pollers: Vec::new(), grow_at: Instant::default(), served_at_failure: 0, failures: 0 }
     }
 
     /// Whether polls have, or are about to get, connections of their own.
@@ -50,6 +52,11 @@ impl<Q: Queue> Pollers<Q> {
         let limit = if is_wanted { limit(step) } else { 0 };
         for place in 0..self.pollers.len() {
             self.drive_one(step, place, place < limit);
+        }
+        if std::mem::take(&mut step.device.has_evicted)
+            && let Some(newest) = self.pollers.iter().rposition(|it| it.duty != Duty::Rest)
+        {
+            self.give_up(step, newest);
         }
         let is_waiting = |it: &Poller<Q>| {
             it.duty != Duty::Rest
@@ -92,31 +99,32 @@ impl<Q: Queue> Pollers<Q> {
         if !is_allowed || now >= poller.idle_at(step.device) {
             poller.duty = Duty::Rest;
         }
-        let had_answered = poller.has_answered();
         poller.channel.drive(step, poller.duty);
-        if poller.has_answered() && !had_answered {
-            self.failures = 0;
-        }
         let is_unserved = poller.channel.connection.as_ref().is_some_and(|it| it.is_unserved());
         let failing_for = poller.channel.dialer.failing_since.map(|since| now.since(since));
         let has_failed = poller.channel.was_turned_away() || failing_for > Some(DIAL_TIME_MAX);
         if poller.duty != Duty::Rest && (is_unserved || has_failed) {
-            poller.duty = Duty::Rest;
-            poller.channel.close(step);
-            self.grow_at = now + RETEST_AFTER * (1 << self.failures.min(6));
-            self.failures += 1;
-            if self.failures > 1 {
-                step.note(Trouble::TooFewConnections { served: self.serving() + 1 });
-            }
+            self.give_up(step, place);
+        }
+    }
+
+    /// Drops a connection that is more than the device takes.
+    fn give_up(&mut self, step: &mut Step<'_, Q>, place: usize) {
+        self.pollers[place].duty = Duty::Rest;
+        self.pollers[place].channel.close(step);
+        let (now, served) = (step.instant(), self.serving() + 1);
+        // A former leader may hold some for a while, so only a limit that stays is reported.
+        let is_repeat = served == self.served_at_failure && now < self.grow_at + IDLE_MAX;
+        self.failures = if is_repeat { self.failures + 1 } else { 0 };
+        self.served_at_failure = served;
+        self.grow_at = now + RETEST_AFTER * (1 << self.failures.min(6));
+        if is_repeat {
+            step.note(Trouble::TooFewConnections { served });
         }
     }
 }
 
 impl<Q: Queue> Poller<Q> {
-    fn has_answered(&self) -> bool {
-        self.channel.connection.as_ref().is_some_and(|connection| connection.answers > 0)
-    }
-
     fn idle_at(&self, device: &Device) -> Instant {
         let idle_close = Some(device.settings.idle_close).filter(|span| !span.is_zero());
         self.channel.idle_since() + idle_close.unwrap_or(IDLE_MAX)
@@ -126,12 +134,18 @@ impl<Q: Queue> Poller<Q> {
 /// How many connections polls may have to themselves.
 fn limit<Q: Queue>(step: &Step<'_, Q>) -> usize {
     let further = step.settings().max_connections.unwrap_or(1) - 1;
-    // On a serial line, or with a pause between requests, more would only queue ahead of a write.
-    // Without ids, a late reply might come on any of them.
     let could_help = further > 0
         && step.device.speed.is_slow()
-        && step.device.codec() == Codec::Ids
-        && step.settings().gap.is_zero()
+        && allows_further_connections(step.settings())
+        && !step.device.speed.serves_in_turn(step.instant())
         && step.backlog().leads;
     if could_help { further.min(SocketId::COUNT_MAX - SocketId::POLLS.0) } else { 0 }
+}
+
+/// Whether a controller's settings leave room for further connections.
+///
+/// On a serial line, or with a pause between requests, more would only queue ahead of a write.
+/// Without ids, a late reply might come on any of them.
+pub fn allows_further_connections(settings: &Controller) -> bool {
+    Codec::of(settings) == Codec::Ids && settings.gap.is_zero()
 }

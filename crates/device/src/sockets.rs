@@ -117,6 +117,8 @@ pub enum DialError {
     FenceDown(String),
     #[error("this node can't connect to it from {0}: {1}")]
     SourceUnavailable(SocketAddr, io::Error),
-    #[error("connecting fails: {0}; check address, and that the device has a connection free")]
+    #[error(
+        "connecting fails: {0}; check its address, its cable, and that it has a connection free"
+    )]
     Failed(#[from] io::Error),
 }

@@ -27,6 +27,11 @@ pub const DEVICE_IDENTIFICATION: u8 = 14;
 /// Set in a reply's function code if the reply is an exception.
 pub const EXCEPTION_BIT: u8 = 0x80;
 
+/// Whether the specification leaves the function's meaning to vendors.
+pub fn is_vendor(function: u8) -> bool {
+    (1..EXCEPTION_BIT).contains(&function) && name(function).is_none()
+}
+
 /// A short name for people, or `None` for a reserved or vendor code.
 pub fn name(function: u8) -> Option<&'static str> {
     Some(match function {

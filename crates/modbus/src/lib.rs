@@ -26,7 +26,7 @@ pub mod rtu;
 pub use effect::{Span, Table, Write, may_change};
 pub use exception::Exception;
 pub use layout::{Length, may_confirm_itself, reply_length_fits};
-pub use mbap::{FRAME_LEN_MAX, Frame, FramingError, HEADER_LEN, PDU_LEN_MAX};
+pub use mbap::{FRAME_LEN_MAX, Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, PDU_LEN_MAX};
 pub use request::{Access, Dialect, Malformed, classify};
 
 /// The big-endian word at `offset`, which the caller has checked to lie inside `bytes`.

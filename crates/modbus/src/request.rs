@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use crate::function::*;
-use crate::{PDU_LEN_MAX, word};
+use crate::{LONG_PDU_LEN_MAX, PDU_LEN_MAX, word};
 
 /// What a well-formed request may do to a controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +82,7 @@ impl Malformed {
 pub fn classify(pdu: &[u8]) -> Result<Access, Malformed> {
     let &function = pdu.first().ok_or(Malformed::Empty)?;
     let request = Request { function, pdu };
-    request.length(1..=PDU_LEN_MAX)?;
+    request.length(1..=if is_vendor(function) { LONG_PDU_LEN_MAX } else { PDU_LEN_MAX })?;
     let write = |()| Access::Write;
     let read = |()| Access::Read;
     match function {

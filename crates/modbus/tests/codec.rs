@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use qgate_modbus::{
     Access, Dialect, Exception, Frame, FramingError, Malformed, Span, Table, Write, classify,
-    may_confirm_itself, rtu,
+    may_change, may_confirm_itself, rtu,
 };
 
 /// Short PDUs with small bytes are far more often well-formed than uniform ones.
@@ -123,7 +123,8 @@ fn requests_that_fool_real_servers_are_refused() {
     assert_eq!(classify(&[0x83, 2]), Err(Malformed::NotARequest(0x83)));
     assert_eq!(Frame::parse(&[0, 1, 0, 1]), Err(FramingError::Protocol(1)));
     assert_eq!(Frame::parse(&[0, 1, 0, 0, 0, 0]), Err(FramingError::Length(0)));
-    assert_eq!(Frame::parse(&[0, 1, 0, 0, 0, 255]), Err(FramingError::Length(255)));
+    assert_eq!(Frame::parse(&[0, 1, 0, 0, 0, 255, 1, 3]), Err(FramingError::Length(255)));
+    assert_eq!(Frame::parse(&[0, 1, 0, 0, 0x07, 0xd2]), Err(FramingError::Length(2002)));
 }
 
 #[test]
@@ -204,4 +205,23 @@ fn an_echo_is_mistakable_only_where_the_reply_can_repeat_the_request() {
         [&[3, 3, 0, 0, 1], &[1, 0, 0, 0, 24], &[16, 0, 0, 0, 1, 2, 0, 0], &[17], &[43, 14, 1, 0]];
     assert!(mistakable.into_iter().all(may_confirm_itself));
     assert!(!plain.into_iter().any(may_confirm_itself));
+}
+
+#[test]
+fn only_a_vendor_s_frame_may_be_long_and_it_is_a_write() {
+    for function in 0..=255 {
+        let (pdu, mut wire) = ([vec![function], vec![0; 999]].concat(), Vec::new());
+        let frame = Frame { transaction: 1, unit: 1, pdu: &pdu };
+        frame.encode(&mut wire);
+        let is_vendor = qgate_modbus::function::is_vendor(function);
+        assert_eq!(Frame::parse(&wire).ok(), is_vendor.then_some(Some(frame)));
+        assert_eq!(classify(&pdu).ok(), is_vendor.then_some(Access::Write));
+    }
+}
+
+#[test]
+fn a_write_changes_only_what_it_overlaps_unless_its_effect_is_unknown() {
+    let read = [3, 0, 10, 0, 5];
+    assert!(may_change(&[6, 0, 14, 0, 1], &read) && may_change(&[90, 0], &read));
+    assert!(!may_change(&[6, 0, 15, 0, 1], &read) && !may_change(&[5, 0, 14, 255, 0], &read));
 }

@@ -87,3 +87,16 @@ fn part_of_the_data_that_was_asked_for_is_no_answer() {
     let poll = rig.queue_poll(1, 2);
     assert_eq!(rig.fate(&poll), Fate::Silence);
 }
+
+#[test]
+fn long_frames_pass_in_both_directions() {
+    let device = Device::on_request(|peer, request| match request.pdu[0] {
+        90 => peer.answer_with(&request, &[&request.pdu[..], &[7; 500]].concat()),
+        _ => peer.answer(&request),
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    let request = vec![90; 1000];
+    assert_eq!(rig.write_pdu(&request), Fate::AnsweredWith([request, vec![7; 500]].concat()));
+    let too_many = rig.queue_poll(1, 127);
+    assert_eq!(rig.fate(&too_many), Fate::Answered);
+}

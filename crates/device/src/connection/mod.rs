@@ -241,6 +241,7 @@ impl<Q: Queue> Connection<Q> {
             timeout_at: sent_at + patience.min(device.settings.timeout),
             demand: device.probe.latest_demand(),
             stalled_at: None,
+            is_crowded: device.is_crowded(self.stream.socket),
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
             circumstance,

@@ -202,6 +202,11 @@ impl<Q: Queue> Connection<Q> {
         }
         device.units.note_answer(job.unit());
         if flight.stalled_at.is_none() {
+            device.speed.note_company(
+                now,
+                took,
+                flight.is_crowded || device.is_crowded(self.stream.socket),
+            );
             device.speed.note_answer(
                 took,
                 (job.pdu().len() + pdu.len() + 6) as u32,

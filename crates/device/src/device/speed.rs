@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use qgate_cell::Instant;
 use qgate_config::Controller;
 
-use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL};
+use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, RETEST_AFTER};
 
 /// A device that takes less is served as well by one connection as by several.
 const SLOW_ANSWER: Duration = ACK_POLL;
@@ -26,6 +27,11 @@ pub(crate) struct Speed {
     answers: u64,
     slowness: u32,
     is_slow: bool,
+    /// The slowest recent answer while no other connection was busy.
+    slowest_alone: Duration,
+    /// The last answers' times while others were, and when the latest came.
+    crowded: [Duration; 8],
+    crowded_at: Instant,
     /// No byte takes longer on the serial line, or some exchange could not have been so quick.
     byte_time_max: Option<Duration>,
 }
@@ -34,7 +40,7 @@ impl Speed {
     /// Notes an exchange of `bytes` in both directions together.
     pub(crate) fn note_answer(&mut self, took: Duration, bytes: u32, was_write: bool) {
         let slowest = self.slowest[usize::from(was_write)].get_or_insert(took);
-        *slowest = took.max(*slowest - *slowest / 16);
+        *slowest = took.max(fade(*slowest));
         self.answers += 1;
         self.latest = [took, self.latest[0]];
         self.byte_time_max = Some(self.byte_time_max.unwrap_or(took).min(took / bytes));
@@ -45,6 +51,23 @@ impl Speed {
             None => self.slowness.saturating_sub(1),
         };
         self.is_slow = self.slowness > if self.is_slow { 0 } else { SLOWNESS_STEP_MAX };
+    }
+
+    /// Notes whether other connections were busy beside a request that `took` this long.
+    pub(crate) fn note_company(&mut self, now: Instant, took: Duration, was_crowded: bool) {
+        if was_crowded {
+            self.crowded.rotate_right(1);
+            (self.crowded[0], self.crowded_at) = (took, now);
+        } else {
+            self.slowest_alone = took.max(fade(self.slowest_alone));
+        }
+    }
+
+    /// Whether its connections take turns, as those of a gateway to one serial line do. A request
+    /// then takes about twice as long when another is under way.
+    pub(crate) fn serves_in_turn(&self, now: Instant) -> bool {
+        now < self.crowded_at + 60 * RETEST_AFTER
+            && self.crowded.iter().all(|&took| took > self.slowest_alone * 8 / 5)
     }
 
     pub(crate) fn answers(&self) -> u64 {
@@ -73,4 +96,9 @@ impl Speed {
         let inferred = self.byte_time_max.unwrap_or_default().clamp(at(BAUD_USUAL), at(BAUD_MIN));
         settings.baud.map_or(inferred, at) * bytes
     }
+}
+
+/// What is left of a record time after one more answer.
+fn fade(slowest: Duration) -> Duration {
+    slowest - slowest / 16
 }

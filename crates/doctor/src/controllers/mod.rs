@@ -1,0 +1,162 @@
+//! The controllers: whether each answers its probe, and which settings its speed calls for.
+//!
+//! Many devices take one connection, and evict the old one for a new one. So while any node of a
+//! cell is running, its controllers are asked through that node, and never directly.
+
+mod clients;
+mod survey;
+
+use std::time::Duration;
+
+use qgate_config::{Cell, Controller, Grant, Node, Plant};
+use qgate_device::allows_further_connections;
+use rayon::prelude::*;
+
+use self::survey::{Connections, Survey, survey};
+use crate::finding::{Finding, Verdict};
+use crate::network::{connect, is_running};
+
+/// Reads the controllers of `node`.
+pub(crate) fn examine(plant: &Plant, node: &Node) -> Vec<Finding> {
+    let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
+    let running: Vec<_> = nodes.into_par_iter().filter(|node| is_running(node)).collect();
+    examine_cells(plant, plant.cells_of(&node.name).collect(), &running)
+}
+
+/// Reads every controller that one of the `running` nodes guards.
+pub(crate) fn examine_through(plant: &Plant, running: &[&Node]) -> Vec<Finding> {
+    let cells = plant.cells.iter().filter(|cell| gate_of(cell, running).is_some());
+    examine_cells(plant, cells.collect(), running)
+}
+
+fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node]) -> Vec<Finding> {
+    let examine_cell = |cell: &Cell| -> Vec<_> {
+        let examine = |controller| examine_one(plant, cell, controller, gate_of(cell, running));
+        cell.controllers.par_iter().map(examine).collect()
+    };
+    let results: Vec<_> = cells.into_par_iter().flat_map(examine_cell).collect();
+    let skipped = results.iter().any(Option::is_none).then(|| {
+        let detail = "not read, as this machine belongs to no [[station]]; list it to time them";
+        Finding::new(Verdict::Warn, "controllers", detail)
+    });
+    results.into_iter().flatten().chain(skipped).collect()
+}
+
+fn gate_of<'a>(cell: &Cell, running: &[&'a Node]) -> Option<&'a Node> {
+    running.iter().find(|node| cell.nodes.contains(&node.name)).copied()
+}
+
+/// Gives `None` if the station rules don't let this machine read through `gate`.
+fn examine_one(
+    plant: &Plant,
+    cell: &Cell,
+    device: &Controller,
+    gate: Option<&Node>,
+) -> Option<Finding> {
+    let subject = format!("{}/{}", cell.name, device.name);
+    let (way, settings) = match gate {
+        None => (String::new(), device.clone()),
+        Some(node) => {
+            let address = node.address(device.port);
+            let own = connect(&address).and_then(|stream| stream.local_addr());
+            if own
+                .is_ok_and(|own| plant.grant(own.ip(), &cell.name, &device.name) == Grant::Nothing)
+            {
+                return None;
+            }
+            let Controller { timeout, probe, probe_unit, gap, .. } = *device;
+            let settings =
+                Controller { address, timeout, probe, probe_unit, gap, ..Controller::default() };
+            (format!(" through {}", node.name), settings)
+        }
+    };
+    Some(match survey(&settings, gate.is_none()) {
+        Ok(survey) => judge(&subject, &way, survey, device, plant.deadline_of(device)),
+        Err(_) if gate.is_some() => {
+            let detail = format!("a read{way} got no answer; `qgate status` gives the cause");
+            Finding::new(Verdict::Fail, &subject, detail)
+        }
+        Err(why) => {
+            Finding::new(Verdict::Fail, &subject, format!("reading from {}: {why}", device.address))
+        }
+    })
+}
+
+/// Says whether writes can meet the deadline, and names the settings that would let them.
+fn judge(
+    subject: &str,
+    way: &str,
+    survey: Survey,
+    device: &Controller,
+    deadline: Duration,
+) -> Finding {
+    let Survey { busy, connections } = survey;
+    let set = device.max_connections;
+    let cure = match connections {
+        Some(Connections::Exactly(count @ 2..) | Connections::AtLeast(count)) => {
+            format!("set max_connections = {count}")
+        }
+        // Stations may read more at once than the probe does.
+        _ => format!("set deadline_ms = {}", Controller::deadline_for(2 * busy).as_millis()),
+    };
+    // On a shared connection, a write can find the device busy with a read and must wait that out.
+    let step = format!("a read{way} keeps it busy for");
+    let cure = format!("writes that wait behind reads may be dropped, so {cure}");
+    let mut finding = Finding::timed(subject, &step, busy, deadline, &cure);
+    let has_own_connection = set > Some(1)
+        && allows_further_connections(device)
+        && !matches!(connections, Some(Connections::Exactly(1) | Connections::InTurn));
+    if has_own_connection {
+        let detail =
+            format!("{step} {:.2} ms, and writes don't wait for reads", busy.as_secs_f64() * 1e3);
+        finding = Finding::new(Verdict::Pass, subject, detail);
+    }
+    let (is_amiss, remark) = match connections {
+        None => return finding,
+        Some(Connections::InTurn) => (false, "its connections take turns".to_owned()),
+        Some(Connections::AtLeast(count)) => {
+            (false, format!("it takes {count} connections or more"))
+        }
+        Some(Connections::Exactly(count)) => {
+            // A node takes extra care with a device that it knows to be short of connections.
+            let is_amiss = set.map_or(count < 3, |set| set > count);
+            (is_amiss, format!("its limit is max_connections = {count}"))
+        }
+    };
+    finding.detail = format!("{}; {remark}", finding.detail);
+    if is_amiss && finding.verdict == Verdict::Pass {
+        finding = Finding::new(Verdict::Warn, subject, format!("{}, so set that", finding.detail));
+    }
+    finding
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_millis(50);
+
+    #[test]
+    fn a_slow_controller_passes_once_the_advice_is_followed() {
+        for (connections, advice, max_connections, deadline) in [
+            (Connections::Exactly(4), "set max_connections = 4", Some(4), DEADLINE),
+            (Connections::AtLeast(12), "set max_connections = 12", Some(12), DEADLINE),
+            (Connections::InTurn, "set deadline_ms = 400", None, 8 * DEADLINE),
+            (Connections::Exactly(1), "set deadline_ms = 400", Some(1), 8 * DEADLINE),
+        ] {
+            let survey = Survey { busy: Duration::from_millis(80), connections: Some(connections) };
+            let before = judge("oven", "", survey, &Controller::default(), DEADLINE);
+            assert!(before.verdict == Verdict::Fail && before.detail.contains(advice), "{before}");
+            let device = Controller { max_connections, ..Controller::default() };
+            assert_eq!(judge("oven", "", survey, &device, deadline).verdict, Verdict::Pass);
+        }
+    }
+
+    #[test]
+    fn more_connections_than_the_device_takes_are_warned_of() {
+        let survey = Survey { busy: Duration::ZERO, connections: Some(Connections::Exactly(3)) };
+        let device = Controller { max_connections: Some(8), ..Controller::default() };
+        let finding = judge("oven", "", survey, &device, DEADLINE);
+        assert!(finding.verdict == Verdict::Warn && finding.detail.contains("max_connections = 3"));
+    }
+}
