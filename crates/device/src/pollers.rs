@@ -11,6 +11,7 @@ use qgate_config::Controller;
 
 use crate::channel::{Channel, Duty};
 use crate::codec::Codec;
+use crate::connection::Connection;
 use crate::device::Device;
 use crate::health::Trouble;
 use crate::queue::Queue;
@@ -22,6 +23,9 @@ use crate::timing::{HANDSHAKE_WAIT, RETEST_AFTER};
 const IDLE_MAX: Duration = RETEST_AFTER.saturating_mul(30);
 /// A connection that can't be had for this long is given up. It's soon, because polls wait for it.
 const DIAL_TIME_MAX: Duration = HANDSHAKE_WAIT;
+
+/// Where writes keep overlapping polls, no request is ever alone.
+const BASELINE_TRIES: u64 = 8;
 
 pub(crate) struct Pollers<Q: Queue> {
     pub(crate) pollers: Vec<Poller<Q>>,
@@ -58,19 +62,7 @@ impl<Q: Queue> Pollers<Q> {
         {
             self.give_up(step, newest);
         }
-        let is_waiting = |it: &Poller<Q>| {
-            it.duty != Duty::Rest
-                && it
-                    .channel
-                    .connection
-                    .as_ref()
-                    .is_none_or(|it| it.is_idle() || it.flights().all(|it| it.job.is_probe()))
-        };
-        if self.serving() < limit
-            && step.instant() >= self.grow_at
-            && !self.pollers.iter().any(is_waiting)
-            && step.backlog().polls > 0
-        {
+        if self.serving() < limit && self.would_use_another(step) {
             let place = self.pollers.iter().position(|it| it.duty == Duty::Rest);
             let place = place.unwrap_or_else(|| {
                 let channel = Channel::new(SocketId(SocketId::POLLS.0 + self.pollers.len()));
@@ -92,6 +84,16 @@ impl<Q: Queue> Pollers<Q> {
 
     fn serving(&self) -> usize {
         self.pollers.iter().filter(|poller| poller.duty != Duty::Rest).count()
+    }
+
+    fn would_use_another(&self, step: &Step<'_, Q>) -> bool {
+        // A second is added once there is something to compare it with, if there ever will be.
+        let speed = &step.device.speed;
+        let is_comparable = speed.has_baseline() || speed.answers() > BASELINE_TRIES;
+        let mut serving = self.pollers.iter().filter(|poller| poller.duty != Duty::Rest);
+        step.instant() >= self.grow_at
+            && serving.all(|poller| is_comparable && poller.has_poll())
+            && step.backlog().polls > 0
     }
 
     fn drive_one(&mut self, step: &mut Step<'_, Q>, place: usize, is_allowed: bool) {
@@ -125,6 +127,10 @@ impl<Q: Queue> Pollers<Q> {
 }
 
 impl<Q: Queue> Poller<Q> {
+    fn has_poll(&self) -> bool {
+        self.channel.connection.iter().flat_map(Connection::flights).any(|it| !it.job.is_probe())
+    }
+
     fn idle_at(&self, device: &Device) -> Instant {
         let idle_close = Some(device.settings.idle_close).filter(|span| !span.is_zero());
         self.channel.idle_since() + idle_close.unwrap_or(IDLE_MAX)

@@ -25,15 +25,28 @@ pub(crate) struct Speed {
     /// The last two answers' times.
     latest: [Duration; 2],
     answers: u64,
-    slowness: u32,
-    is_slow: bool,
+    slowness: Slowness,
     /// The slowest recent answer while no other connection was busy.
     slowest_alone: Duration,
+    answers_alone: u64,
     /// The last answers' times while others were, and when the latest came.
     crowded: [Duration; 8],
     crowded_at: Instant,
     /// No byte takes longer on the serial line, or some exchange could not have been so quick.
     byte_time_max: Option<Duration>,
+}
+
+struct Slowness {
+    sum: u32,
+    is_slow: bool,
+}
+
+/// Until two quick answers show otherwise, a device is taken for slow. The opposite mistake would
+/// cost writes.
+impl Default for Slowness {
+    fn default() -> Self {
+        Self { sum: 2, is_slow: true }
+    }
 }
 
 impl Speed {
@@ -46,11 +59,12 @@ impl Speed {
         self.byte_time_max = Some(self.byte_time_max.unwrap_or(took).min(took / bytes));
 
         let steps = (1..=SLOWNESS_STEP_MAX).take_while(|&steps| took >= SLOW_ANSWER * steps).last();
-        self.slowness = match steps {
-            Some(steps) => (self.slowness + steps).min(4 * SLOWNESS_STEP_MAX),
-            None => self.slowness.saturating_sub(1),
+        let Slowness { sum, is_slow } = &mut self.slowness;
+        *sum = match steps {
+            Some(steps) => (*sum + steps).min(4 * SLOWNESS_STEP_MAX),
+            None => sum.saturating_sub(1),
         };
-        self.is_slow = self.slowness > if self.is_slow { 0 } else { SLOWNESS_STEP_MAX };
+        *is_slow = *sum > if *is_slow { 0 } else { SLOWNESS_STEP_MAX };
     }
 
     /// Notes whether other connections were busy beside a request that `took` this long.
@@ -60,13 +74,20 @@ impl Speed {
             (self.crowded[0], self.crowded_at) = (took, now);
         } else {
             self.slowest_alone = took.max(fade(self.slowest_alone));
+            self.answers_alone += 1;
         }
+    }
+
+    /// Whether it's known how long a lone request takes. The first may have come just before a scan.
+    pub(crate) fn has_baseline(&self) -> bool {
+        self.answers_alone >= 2
     }
 
     /// Whether its connections take turns, as those of a gateway to one serial line do. A request
     /// then takes about twice as long when another is under way.
     pub(crate) fn serves_in_turn(&self, now: Instant) -> bool {
-        now < self.crowded_at + 60 * RETEST_AFTER
+        self.has_baseline()
+            && now < self.crowded_at + 60 * RETEST_AFTER
             && self.crowded.iter().all(|&took| took > self.slowest_alone * 8 / 5)
     }
 
@@ -75,7 +96,7 @@ impl Speed {
     }
 
     pub(crate) fn is_slow(&self) -> bool {
-        self.is_slow
+        self.slowness.is_slow
     }
 
     /// What an answer takes at present, leaving out a single hiccup.

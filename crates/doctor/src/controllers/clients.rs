@@ -153,6 +153,7 @@ impl Queue for Reader {
     }
 
     fn handle_write_result(&mut self, _: Now, _: Read, _: WriteResult<'_>) {}
+    fn handle_unacknowledged(&mut self, _: Now, _: &Read) {}
     fn handle_late(&mut self, _: Now, (): (), _: &Read, _: Duration) {}
     fn handle_handshake(&mut self, _: Now, (): (), _: Instant, _: Supersedes) {}
 }
