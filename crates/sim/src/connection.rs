@@ -11,7 +11,6 @@ use crate::NodeIndex;
 use crate::clock::{Time, between, ms};
 use crate::env::{Action, Env, trace};
 use crate::process::Input;
-use crate::settings::NODE_NAMES;
 use crate::world::World;
 
 /// Linux's least retransmission timeout. It doubles with each try.
@@ -131,7 +130,7 @@ impl World {
         }
         let request = &mut self.env.history.requests[number];
         request.arrived = now;
-        let (name, source, pdu) = (NODE_NAMES[node], request.source, &request.pdu);
+        let (name, source, pdu) = (self.machines[node].name, request.source, &request.pdu);
         trace!(self.env, "request {number} from {source} reaches {name}: {pdu:02x?}");
         self.give(process, Input::Request { number, arrival: clock.read(now) });
     }
@@ -148,7 +147,10 @@ impl World {
     /// Resets the connections of a node whose stations are still out of reach.
     pub(crate) fn expire_keepalive(&mut self, node: NodeIndex) {
         if !self.env.network.stations_reach(node, self.env.now) {
-            trace!(self.env, "{} resets its silent stations' connections", NODE_NAMES[node]);
+            trace!(
+                self.env,
+                "{} resets its silent stations' connections", self.machines[node].name
+            );
             for connection in &mut self.env.connections {
                 connection.is_reset |= self.env.history.processes[connection.process].node == node;
             }

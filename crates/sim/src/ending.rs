@@ -11,7 +11,6 @@ use crate::disk::Journal;
 use crate::env::trace;
 use crate::history::{History, Request};
 use crate::process::Process;
-use crate::settings::NODE_NAMES;
 use crate::world::World;
 
 /// How long each stage of coming back may take before the run is given up.
@@ -24,14 +23,17 @@ impl World {
     pub fn finish(mut self) -> History {
         self.loaded = false;
         self.heal();
-        if self.accepts_loss && !self.run_until(ms(400), Self::is_writable) {
-            self.accept_loss();
-        }
+        self.await_operator();
         self.env.history.served_at = self.serve().then_some(self.env.now);
         self.env.history.agreed_at = self.run_until(PATIENCE, Self::agrees).then_some(self.env.now);
         for node in NODES {
             for cell in 0..self.env.settings.cells {
-                trace!(self.env, "{} ends with {:?}", NODE_NAMES[node], self.status(node, cell));
+                trace!(
+                    self.env,
+                    "{} ends with {:?}",
+                    self.machines[node].name,
+                    self.status(node, cell)
+                );
             }
         }
         self.gather();
@@ -55,6 +57,21 @@ impl World {
     pub fn verdict(self) -> Result<History, Violation> {
         let history = self.finish();
         check::all(&history).map(|()| history)
+    }
+
+    /// The time that a cell waits for its operator doesn't count against it.
+    fn await_operator(&mut self) {
+        let end = self.env.now + 2 * PATIENCE;
+        let is_done = |world: &Self| world.has_moved() && world.is_writable();
+        while (self.accepts_loss || self.operator.is_some()) && self.env.now < end {
+            if self.run_until(ms(400), is_done) {
+                self.scrap_replaced();
+                return self.env.history.healed_at = self.env.now;
+            }
+            if self.accepts_loss {
+                self.accept_loss();
+            }
+        }
     }
 
     /// Waits until one write through each node to each controller is answered.

@@ -14,6 +14,7 @@ use crate::clock::{Time, between};
 use crate::connection::Connection;
 use crate::field::{Caller, Field, FieldAction};
 use crate::history::{Cell, History};
+use crate::name::Name;
 use crate::network::Network;
 use crate::probe::Probe;
 use crate::process::Input;
@@ -55,13 +56,13 @@ pub(crate) enum Action {
     /// Something becomes readable for a process, if it still runs.
     Input { process: usize, input: Input },
     /// A packet reaches the far end of its link.
-    Packet { from: Caller, to: NodeIndex, bytes: Vec<u8> },
+    Packet { from: Caller, to: Name, bytes: Vec<u8> },
     /// A process's flush is done, unless the disk is stalled.
     Flushed { process: usize },
     /// A process's sealer runs.
     Seal { process: usize },
     /// A process has copied a peer's history.
-    Fetched { process: usize, cell: usize, from: NodeIndex },
+    Fetched { process: usize, cell: usize, from: Name },
     /// A node's program starts, unless it runs already or is still meant to be down.
     Start(NodeIndex),
     /// A replaced machine is switched off for good.
@@ -70,6 +71,8 @@ pub(crate) enum Action {
     Declare { lost: NodeIndex, during: Range<Time> },
     /// A process speaks for the addresses that it claims, and maybe again later.
     Speak { process: usize, repeats: bool },
+    /// The operator of a move gives the next orders.
+    Operate,
     /// A station sends its next requests.
     Burst { station: usize },
     /// A station's TCP sends from its backlog, and would wait this long to try again.

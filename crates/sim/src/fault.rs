@@ -9,6 +9,7 @@ use crate::env::{Action, trace};
 use crate::field::Controller;
 use crate::history::Stop;
 use crate::machine::Machine;
+use crate::moves::first_members;
 use crate::network::{Link, LinkQuality, Network, REORDERED_BY_MAX};
 use crate::process::Input;
 use crate::world::World;
@@ -195,8 +196,8 @@ impl World {
             Fault::HoldLink(from, to) => self.env.network.link(from, to).held_until = until,
             Fault::ResetLink(a, b) => {
                 self.both_ways(a, b, |link| link.full_until = until);
-                self.give_to_machine(a, Input::LinkDown { peer: b });
-                self.give_to_machine(b, Input::LinkDown { peer: a });
+                self.give_to_machine(a, Input::LinkDown { peer: self.machines[b].name });
+                self.give_to_machine(b, Input::LinkDown { peer: self.machines[a].name });
             }
             Fault::Degrade(links) => self.env.network.degraded = Some((links, until)),
             Fault::StallController(plc) => self.env.field.controllers[plc].stall(until),
@@ -234,10 +235,7 @@ impl World {
         }
         trace!(self.env, "ALL FAULTS END");
         self.env.history.healed_at = self.env.now;
-        while self.machines.len() > 3 {
-            self.stop(self.machines.len() - 1, Stop::PowerCut, Duration::ZERO);
-            self.machines.pop();
-        }
+        self.scrap_replaced();
         self.env.network = Network::default();
         self.env.field.controllers.iter_mut().for_each(Controller::heal);
         for node in NODES {
@@ -251,6 +249,13 @@ impl World {
         }
     }
 
+    pub(crate) fn scrap_replaced(&mut self) {
+        while self.machines.len() > 3 {
+            self.stop(self.machines.len() - 1, Stop::PowerCut, Duration::ZERO);
+            self.machines.pop();
+        }
+    }
+
     pub(crate) fn scrap(&mut self, process: usize) {
         if let Some(replaced) = self.host_of(process) {
             self.stop(replaced, Stop::PowerCut, Duration::ZERO);
@@ -259,9 +264,10 @@ impl World {
 
     pub(crate) fn declare(&mut self, lost: NodeIndex, during: Range<Time>) {
         if self.env.now < during.end && self.env.history.healed_at < during.start {
+            let name = self.machines[lost].name;
             others(lost)
                 .into_iter()
-                .for_each(|node| self.give_to_machine(node, Input::Declare { lost }));
+                .for_each(|node| self.give_to_machine(node, Input::Declare { lost: name }));
             self.env.after(ms(15), Action::Declare { lost, during });
         }
     }
@@ -298,13 +304,15 @@ impl World {
         let how = if self.env.rng.bool() { Stop::Killed } else { Stop::PowerCut };
         self.stop(node, how, span);
         self.machines[node].boot = self.env.rng.u64(..);
+        // The roster is on that disk, and the key folder's may be as old as the plant.
+        self.machines[node].roster = first_members();
         &mut self.machines[node]
     }
 
     fn replace(&mut self, node: NodeIndex, peer: Option<NodeIndex>, span: Duration) {
         self.replaced_peer = peer;
         self.interrupt(node, Interruption::Pause(span));
-        let new = Machine::new(node, &mut self.env);
+        let new = Machine::new(self.machines[node].name, &mut self.env);
         let mut replaced = std::mem::replace(&mut self.machines[node], new);
         if let Some(process) = &mut replaced.process {
             process.trap = None;

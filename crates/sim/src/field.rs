@@ -8,6 +8,7 @@ use crate::NodeIndex;
 use crate::clock::{Clock, Time};
 use crate::env::{Action, Env, trace};
 use crate::history::Delivery;
+use crate::name::Name;
 use crate::tcp::{Segment, Socket, TcpEvent};
 
 /// All controllers, and every connection that was ever opened to one.
@@ -37,6 +38,7 @@ pub(crate) struct Controller {
 pub(crate) struct Caller {
     pub(crate) process: usize,
     pub(crate) node: NodeIndex,
+    pub(crate) name: Name,
     pub(crate) clock: Clock,
 }
 

@@ -23,8 +23,11 @@ mod fault;
 mod field;
 mod line;
 mod machine;
+mod moves;
+mod name;
 mod nemesis;
 mod network;
+mod peers;
 mod probe;
 mod process;
 mod settings;
@@ -41,7 +44,8 @@ pub use settings::{Load, Settings};
 pub use station::{Ids, Parting};
 pub use world::World;
 
-/// One of the three nodes, from 0 to 2. A node outlives its processes, and even its machine.
+/// One of the three nodes, from 0 to 2. It stands for a position in the cells, which
+/// outlives the processes, machines and names that hold it.
 pub type NodeIndex = usize;
 
 /// Every node.

@@ -19,7 +19,6 @@ use crate::clock::{Clock, Time};
 use crate::env::{Env, trace};
 use crate::field::Caller;
 use crate::process::Engine;
-use crate::settings::NODE_NAMES;
 use crate::tcp::{Socket, State};
 
 pub(crate) struct Line {
@@ -93,10 +92,7 @@ impl Line {
             let pdu = Frame::parse(&frame).ok().flatten().expect("the line sends whole frames").pdu;
             let write = (classify(pdu) != Ok(Access::Read)).then(|| writes.next()).flatten();
             if let Some(write) = write {
-                trace!(
-                    env,
-                    "{} sends {write:?}", NODE_NAMES[env.field.sockets[socket].caller.node]
-                );
+                trace!(env, "{} sends {write:?}", env.field.sockets[socket].caller.name);
             }
             env.field.sockets[socket].sent_at = Some(clock.read(env.now).instant);
             env.send_request(socket, write, &frame);

@@ -1,22 +1,26 @@
 //! A node's machine: what outlives its process.
 
 use qgate_cell::Identity;
-use qgate_chain::{Record, WriteRef};
+use qgate_chain::{Members, Record, WriteRef};
 
-use crate::NodeIndex;
 use crate::clock::{Clock, Time, ms};
 use crate::disk::{Disk, Journal, Notes, appended};
 use crate::env::{Action, Env, trace};
 use crate::field::Caller;
 use crate::history::{self, Stop};
+use crate::moves::first_members;
+use crate::name::Name;
 use crate::process::{Input, Process};
-use crate::settings::NODE_NAMES;
 
 /// How long a controller keeps a connection whose other end lost power.
 const KEEPALIVE: Time = ms(150);
 
 pub(crate) struct Machine {
-    pub(crate) node: NodeIndex,
+    pub(crate) name: Name,
+    /// Where the node believes that the cells are.
+    pub(crate) roster: Members,
+    /// Whether it has been told to leave its cell, which a crash makes it forget.
+    pub(crate) has_left: bool,
     pub(crate) clock: Clock,
     pub(crate) disk: Disk,
     /// Copies of the disk at earlier times.
@@ -35,9 +39,11 @@ pub(crate) struct Machine {
 
 impl Machine {
     /// A new machine with an empty disk.
-    pub(crate) fn new(node: NodeIndex, env: &mut Env) -> Self {
+    pub(crate) fn new(name: Name, env: &mut Env) -> Self {
         Self {
-            node,
+            name,
+            roster: first_members(),
+            has_left: false,
             clock: Clock::boot(env.now, env.settings.wall_error, &mut env.rng),
             disk: Disk::default(),
             backups: Vec::new(),
@@ -50,6 +56,10 @@ impl Machine {
         }
     }
 
+    pub(crate) fn is_member(&self) -> bool {
+        self.roster.nodes[self.name.node] == self.name.as_str()
+    }
+
     pub(crate) fn is_awake(&self, now: Time) -> bool {
         self.process.as_ref().is_some_and(|process| process.paused_until <= now)
     }
@@ -60,7 +70,7 @@ impl Machine {
     }
 
     pub(crate) fn start(&mut self, env: &mut Env) {
-        let (node, number) = (self.node, env.history.processes.len());
+        let (node, number) = (self.name.node, env.history.processes.len());
         env.history.processes.push(history::Process {
             node,
             started_at: env.now,
@@ -73,10 +83,7 @@ impl Machine {
         for (cell, found) in restored.iter().enumerate() {
             let (sealed, logged) = (found.base.len(), found.records.len());
             let damage = if found.damaged { ", damaged" } else { "" };
-            trace!(
-                env,
-                "{} starts: cell{cell} has {sealed}+{logged} records{damage}", NODE_NAMES[node]
-            );
+            trace!(env, "{} starts: cell{cell} has {sealed}+{logged} records{damage}", self.name);
             // Start-up flushes whatever it finds.
             let mut head = found.base.head();
             for (index, body) in (sealed..).zip(&found.records) {
@@ -84,19 +91,20 @@ impl Machine {
                 env.note_flushed(node, cell, WriteRef { index, tag: head.tag() });
             }
         }
-        let name = NODE_NAMES[node].to_owned();
+        let name = self.name.to_string();
         let identity = Identity { name, incarnation: env.rng.u64(..), boot: self.boot };
         let journal = Journal { notes: std::mem::take(&mut self.notes), ..Journal::default() };
-        let caller = Caller { process: number, node, clock: self.clock };
-        self.process = Some(Process::new(env, caller, identity, journal, restored));
+        let caller = Caller { process: number, node, name: self.name, clock: self.clock };
+        self.process = Some(Process::new(env, caller, identity, journal, restored, &self.roster));
         let first_seal = env.about(env.settings.seal_every);
         env.after(first_seal, Action::Seal { process: number });
     }
 
     /// Ends the process, if there is one, and for a power cut the boot too.
     pub(crate) fn stop(&mut self, env: &mut Env, how: Stop) {
+        self.has_left &= how == Stop::Drained;
         if let Some(mut process) = self.process.take() {
-            trace!(env, "{} stops: {how:?}", NODE_NAMES[self.node]);
+            trace!(env, "{} stops: {how:?}", self.name);
             let record = &mut env.history.processes[process.caller.process];
             (record.stop, record.stopped_at) = (Some(how), Some(env.now));
             process.record_counters(env);
@@ -121,8 +129,8 @@ impl Machine {
         let batch = process.flushing.take().expect("a flush was started");
         self.disk.flush(&batch);
         for (cell, record, body) in appended(&batch) {
-            trace!(env, "{} flushed {}: {}", NODE_NAMES[self.node], record.index, describe(body));
-            env.note_flushed(self.node, env.cell_number(cell), record);
+            trace!(env, "{} flushed {}: {}", self.name, record.index, describe(body));
+            env.note_flushed(self.name.node, env.cell_number(cell), record);
         }
         process.give(env, Input::Flushed);
     }

@@ -72,7 +72,7 @@ const SLEW_PPM_MAX: i64 = 83_333;
 /// A family of faults. Each run draws from only a few, which reaches deeper than an even mix.
 type Family = fn(&mut Nemesis, NodeIndex, Duration);
 
-const FAMILIES: [Family; 14] = [
+const FAMILIES: [Family; 16] = [
     Nemesis::pause,
     Nemesis::crash,
     Nemesis::blackout,
@@ -87,6 +87,8 @@ const FAMILIES: [Family; 14] = [
     Nemesis::adjust_clock,
     Nemesis::stall_link,
     Nemesis::cut_stations,
+    Nemesis::move_cell,
+    Nemesis::move_cell,
 ];
 
 impl Nemesis {
@@ -111,7 +113,8 @@ impl Nemesis {
             let span = pick(&mut nemesis.rng, &[ms(10), ms(60), pace * 2]);
             let span = between(&mut nemesis.rng, us(500), span);
             pick(&mut nemesis.rng, &families)(&mut nemesis, node, span);
-            nemesis.world.accepts_loss |= nemesis.lost.is_some() && !nemesis.has_formed;
+            nemesis.world.accepts_loss |=
+                nemesis.lost.is_some() && (!nemesis.has_formed || !nemesis.world.has_moved());
         }
         nemesis.world.run_for(between(&mut nemesis.rng, us(1), ms(100)));
         nemesis.world
@@ -193,7 +196,7 @@ impl Nemesis {
         if !self.may_lose(node) {
             return;
         }
-        if self.rng.u8(..3) == 0 {
+        if self.rng.u8(..3) == 0 && self.world.operator.is_none() {
             self.lost = Some(Loss::Replaced);
             let peer = self.rng.bool().then(|| pick(&mut self.rng, &others(node)));
             return self.world.inject(Fault::Replace(node, peer), span);
@@ -211,6 +214,12 @@ impl Nemesis {
         self.world.inject(Fault::PowerCut(rebooted, now), span / 8);
         self.world.inject(Fault::DeclareLost(node), span);
         self.lost = Some(Loss::Declared { until: self.world.now() + span });
+    }
+
+    fn move_cell(&mut self, node: NodeIndex, _: Duration) {
+        if self.world.env.settings.cells == 1 && !matches!(self.lost, Some(Loss::Replaced)) {
+            self.world.begin_move(node);
+        }
     }
 
     fn cut(&mut self, node: NodeIndex, span: Duration) {

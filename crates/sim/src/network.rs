@@ -8,6 +8,7 @@ use crate::NodeIndex;
 use crate::clock::{Time, between, ms};
 use crate::env::{Action, Env};
 use crate::field::Caller;
+use crate::name::Name;
 
 /// How late a packet can be that arrives out of order.
 pub(crate) const REORDERED_BY_MAX: Duration = ms(300);
@@ -90,18 +91,18 @@ impl Network {
 
 impl Env {
     /// Puts a packet on a link, whose quality decides its fate.
-    pub(crate) fn send_packet(&mut self, from: Caller, to: NodeIndex, mut bytes: Vec<u8>) {
+    pub(crate) fn send_packet(&mut self, from: Caller, to: Name, mut bytes: Vec<u8>) {
         let links = match self.network.degraded {
             Some((degraded, until)) if self.now < until => degraded,
             _ => self.settings.links,
         };
-        if self.network.is_cut(from.node, to, self.now) || self.chance(links.loss) {
+        if self.network.is_cut(from.node, to.node, self.now) || self.chance(links.loss) {
             return;
         }
         if self.chance(links.garbled) {
             garble(&mut bytes, &mut self.rng);
         }
-        let held_until = self.network.held_until(from.node, to);
+        let held_until = self.network.held_until(from.node, to.node);
         let late_at =
             held_until.max(self.now + between(&mut self.rng, links.latency, REORDERED_BY_MAX));
         if self.chance(links.reordered) {
@@ -111,7 +112,7 @@ impl Env {
             self.at(late_at, Action::Packet { from, to, bytes: bytes.clone() });
         }
         let arrival = self.now + self.about(links.latency);
-        let link = self.network.link(from.node, to);
+        let link = self.network.link(from.node, to.node);
         link.last_arrival = arrival.max(link.last_arrival).max(held_until);
         let in_order = link.last_arrival;
         self.at(in_order, Action::Packet { from, to, bytes });

@@ -4,6 +4,7 @@ use qgate_cell::Instant;
 
 use crate::env::{Action, Env};
 use crate::field::Caller;
+use crate::name::Name;
 use crate::process::Input;
 use crate::world::World;
 use crate::{NodeIndex, others};
@@ -23,7 +24,7 @@ pub(crate) enum Purpose {
     /// Whether it can reach anything at all.
     OwnCable,
     /// Whether a silent peer's process has stopped, rather than its machine or cable.
-    SilentPeer { peer: NodeIndex, sent_at: Instant },
+    SilentPeer { peer: Name, sent_at: Instant },
 }
 
 impl Probe {
@@ -62,6 +63,10 @@ impl World {
         let (from, to) = probe.ends();
         let (now, stall_end) = (self.env.now, self.env.network.cable_stalled_until[to]);
         if self.env.network.is_cut(from, to, now) || now < self.machines[to].off_until {
+            return;
+        }
+        if matches!(probe.purpose, Purpose::SilentPeer { peer, .. } if peer != self.machines[probe.to].name)
+        {
             return;
         }
         if now < stall_end {

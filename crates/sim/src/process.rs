@@ -5,11 +5,8 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use qgate_backlog::Reach;
-use qgate_cell::{
-    CellId, Event, Identity, Now, PACKET_BYTES_MAX, PeerId, Reply, Request, Restored, Standing,
-    Tenure, Ticket,
-};
-use qgate_chain::{Summary, Topic, WriteRef};
+use qgate_cell::{CellId, Event, Identity, Now, Reply, Request, Restored, Standing, Tenure, Ticket};
+use qgate_chain::{Members, Summary, Topic, WriteRef};
 use qgate_device::SocketId;
 
 use crate::address::Shared;
@@ -20,9 +17,10 @@ use crate::fault::{Interruption, Moment, Trap};
 use crate::field::Caller;
 use crate::history::{Commit, History};
 use crate::line::{Line, Step};
+use crate::name::Name;
+use crate::peers::Peers;
 use crate::probe::Purpose;
-use crate::settings::{NODE_NAMES, controller_name};
-use crate::{NodeIndex, others};
+use crate::settings::controller_name;
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
 
@@ -51,7 +49,9 @@ pub(crate) struct Process {
     unread: VecDeque<Input>,
     /// Read, but not yet handed to the engine.
     read: VecDeque<Input>,
-    peers: [(NodeIndex, PeerId); 2],
+    peers: Peers,
+    /// Whether it's leaving one cell, rather than shutting down.
+    is_leaving_cell: bool,
     reach: Reach,
     lines: Vec<Line>,
     /// The epoch in which each controller's floating address is served.
@@ -63,49 +63,23 @@ pub(crate) struct Process {
 /// What a process can be woken by.
 #[derive(Debug)]
 pub(crate) enum Input {
-    Request {
-        number: usize,
-        arrival: Now,
-    },
-    Packet {
-        from: NodeIndex,
-        bytes: Vec<u8>,
-    },
+    Request { number: usize, arrival: Now },
+    Packet { from: Name, bytes: Vec<u8> },
     ProbeAnswered(Purpose),
-    LinkDown {
-        peer: NodeIndex,
-    },
-    Line {
-        controller: usize,
-        socket: SocketId,
-        is_ending: bool,
-    },
-    Standing {
-        address: Shared,
-        standing: Standing,
-    },
-    /// A station has connected to a floating address.
-    Accepted {
-        connection: usize,
-        controller: usize,
-    },
+    LinkDown { peer: Name },
+    Line { controller: usize, socket: SocketId, is_ending: bool },
+    Standing { address: Shared, standing: Standing },
+    Accepted { connection: usize, controller: usize },
     Flushed,
-    Sealed {
-        cell: CellId,
-        len: u64,
-    },
-    Installed {
-        cell: CellId,
-        summary: Summary,
-    },
-    Declare {
-        lost: NodeIndex,
-    },
+    Sealed { cell: CellId, len: u64 },
+    Installed { cell: CellId, summary: Summary },
+    Declare { lost: Name },
     AcceptLoss,
     Leave,
-    Reload {
-        without: Option<usize>,
-    },
+    LeaveCell,
+    Replace { old: Name, new: Name },
+    Members(Members),
+    Reload { without: Option<usize> },
 }
 
 /// The next step of a turn, in the order that the engine documents.
@@ -128,12 +102,15 @@ impl Process {
         identity: Identity,
         journal: Journal,
         restored: Vec<Restored>,
+        roster: &Members,
     ) -> Self {
         let (settings, now) = (&env.settings, caller.clock.read(env.now));
         let mut engine = Engine::new(now, identity, settings.timing, journal);
-        let peers = others(caller.node).map(|node| (node, engine.add_peer(NODE_NAMES[node])));
+        let mut peers = Peers::default();
         for (cell, restored) in restored.into_iter().enumerate() {
-            let id = engine.add_cell(now, settings.cell_config(cell), restored);
+            let id = engine.add_cell(now, settings.cell_config(cell, &roster.nodes), restored);
+            engine.set_members(now, id, roster.clone(), rank(caller, cell));
+            peers.follow(&mut engine, id, caller.name);
             engine.set_addresses(now, id, settings.address_config(cell));
             let text = format!("process {}", caller.process);
             engine.handle_note(now, id, Topic::Started, &text);
@@ -165,6 +142,7 @@ impl Process {
             tickets: HashMap::new(),
             flushing: None,
             leaving: false,
+            is_leaving_cell: false,
             trap: None,
             paused_until: Time::ZERO,
             wake_at: env.now,
@@ -191,6 +169,13 @@ impl Process {
     /// Whether a request under this ticket still waits for its reply.
     pub(crate) fn owes(&self, ticket: Ticket, history: &History) -> bool {
         self.tickets.get(&ticket).is_some_and(|&number| history.requests[number].replies.is_empty())
+    }
+
+    /// Whether it's leaving, and has nothing left in hand.
+    pub(crate) fn is_drained(&mut self, env: &Env) -> bool {
+        self.leaving
+            && (!self.is_leaving_cell || self.engine.leave_cell(self.now, env.cell_ids[0]))
+            && self.engine.is_drained()
     }
 
     pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
@@ -268,11 +253,11 @@ impl Process {
                 }
                 Stage::Packets { peer: 0 }
             }
-            Stage::Packets { peer } => match (self.send_packet(env, peer), peer) {
-                (true, _) => Stage::Packets { peer },
-                (false, 0) => Stage::Packets { peer: 1 },
-                (false, _) => Stage::Sleep,
-            },
+            Stage::Packets { peer } if peer == self.peers.len() => Stage::Sleep,
+            Stage::Packets { peer } => {
+                let has_sent = self.peers.send(peer, env, &mut self.engine, self.caller, self.now);
+                Stage::Packets { peer: peer + usize::from(!has_sent) }
+            }
             Stage::Sleep => {
                 self.sleep(env);
                 Stage::Read
@@ -282,24 +267,31 @@ impl Process {
 
     fn handle(&mut self, env: &mut Env, input: Input) {
         self.idle_turns = 0;
-        let (now, name) = (self.now, self.name());
+        let (now, name) = (self.now, self.caller.name);
         match input {
             Input::Request { number, arrival } => self.take_request(env, number, arrival),
             Input::ProbeAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
             Input::ProbeAnswered(Purpose::SilentPeer { peer, sent_at }) => {
-                env.history.probes.push((peer, env.now));
+                env.history.probes.push((peer.node, env.now));
                 self.reach.handle_heard(now.instant);
-                self.engine.handle_peer_probed(now, self.peer(peer), sent_at);
+                let id = self.peers.id_of(peer).expect("the engine asked for the probe");
+                self.engine.handle_peer_probed(now, id, sent_at);
             }
             Input::Packet { from, bytes } => {
+                let Some(peer) = self.peers.id_of(from) else { return };
                 if self.reach.handle_peer_heard(now.instant) {
                     (0..env.connections.len()).for_each(|open| self.reset_if_suspect(env, open));
                 }
-                let result = self.engine.handle_packet(now, self.peer(from), &bytes);
+                let result = self.engine.handle_packet(now, peer, &bytes);
                 let garbled = env.settings.links.garbled > 0.0;
                 assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
             }
-            Input::LinkDown { peer } => self.engine.handle_link_down(now, self.peer(peer)),
+            Input::LinkDown { peer } => {
+                self.peers
+                    .id_of(peer)
+                    .into_iter()
+                    .for_each(|id| self.engine.handle_link_down(now, id));
+            }
             Input::Line { controller, socket, is_ending } => {
                 self.lines[controller].handle_ready(socket, is_ending);
                 self.to_attend.push(controller);
@@ -320,8 +312,8 @@ impl Process {
             }
             Input::Declare { lost } => {
                 for &cell in &env.cell_ids {
-                    let result = self.engine.declare_lost(now, cell, NODE_NAMES[lost], false);
-                    trace!(env, "{name} is told that {} is lost: {result:?}", NODE_NAMES[lost]);
+                    let result = self.engine.declare_lost(now, cell, lost.as_str(), false);
+                    trace!(env, "{name} is told that {lost} is lost: {result:?}");
                 }
             }
             Input::AcceptLoss => {
@@ -334,9 +326,21 @@ impl Process {
                 self.leaving = true;
                 self.engine.begin_leaving(now);
             }
+            Input::LeaveCell => {
+                (self.leaving, self.is_leaving_cell) = (true, true);
+                self.engine.leave_cell(now, env.cell_ids[0]);
+            }
+            Input::Replace { old, new } => {
+                let result =
+                    self.engine.replace_member(now, env.cell_ids[0], old.as_str(), new.as_str());
+                trace!(env, "{name} is told to replace {old} by {new}: {result:?}");
+            }
+            Input::Members(members) => {
+                self.engine.set_members(now, env.cell_ids[0], members, rank(self.caller, 0));
+            }
             Input::Reload { without } => {
                 for (number, &cell) in env.cell_ids.iter().enumerate() {
-                    let mut listed = env.settings.cell_config(number).controllers;
+                    let mut listed = env.settings.controller_configs(number);
                     listed.retain(|plc| without.map(controller_name).as_ref() != Some(&plc.name));
                     self.engine.set_controllers(cell, listed);
                 }
@@ -350,6 +354,8 @@ impl Process {
         if env.history.requests[number].is_write {
             self.reset_if_suspect(env, connection);
         }
+        // The engine ignores them, and the node will close their connections.
+        env.connections[connection].is_reset |= self.is_leaving_cell;
         if env.connections[connection].is_reset {
             return;
         }
@@ -383,9 +389,10 @@ impl Process {
         match self.engine.poll_event() {
             Some(Event::Reply { ticket, reply }) => self.reply(env, ticket, reply),
             Some(Event::ProbePeer(id)) => {
-                let (peer, _) = self.peers[usize::from(self.peers[1].1 == id)];
-                let sent_at = self.now.instant;
-                env.probe(self.caller, peer, Purpose::SilentPeer { peer, sent_at });
+                if let Some(peer) = self.peers.name_of(id) {
+                    let purpose = Purpose::SilentPeer { peer, sent_at: self.now.instant };
+                    env.probe(self.caller, peer.node, purpose);
+                }
             }
             Some(Event::Claim { address, claim, stations }) => {
                 env.claim(self.caller.process, address, claim, stations);
@@ -400,13 +407,15 @@ impl Process {
                 self.to_attend.extend(self.lines.iter().position(|line| line.id == id));
             }
             Some(Event::FetchHistory { cell, from }) => {
-                let (from, _) = self.peers[usize::from(self.peers[1].1 == from)];
-                let (process, cell) = (self.caller.process, env.cell_number(cell));
-                let copy_time = env.about(ms(20));
-                env.after(copy_time, Action::Fetched { process, cell, from });
+                if let Some(from) = self.peers.name_of(from) {
+                    let (process, cell) = (self.caller.process, env.cell_number(cell));
+                    let copy_time = env.about(ms(20));
+                    env.after(copy_time, Action::Fetched { process, cell, from });
+                }
             }
             Some(Event::Changed(cell)) => {
                 trace!(env, "{}", self.describe(env, cell));
+                self.peers.follow(&mut self.engine, cell, self.caller.name);
                 env.changed = Some(self.caller.node);
             }
             Some(Event::Halted { cell, .. }) => {
@@ -427,7 +436,7 @@ impl Process {
 
     fn reply(&mut self, env: &mut Env, ticket: Ticket, reply: Reply) {
         let number = *self.tickets.get(&ticket).expect("a reply bears some request's ticket");
-        trace!(env, "{} replies to request {number}: {reply:02x?}", self.name());
+        trace!(env, "{} replies to request {number}: {reply:02x?}", self.caller.name);
         let request = &mut env.history.requests[number];
         if matches!(reply, Reply::Answer(_)) {
             let open = &env.connections[request.connection()];
@@ -437,28 +446,14 @@ impl Process {
         request.replies.push((env.now, reply));
     }
 
-    fn send_packet(&mut self, env: &mut Env, peer: usize) -> bool {
-        let ((to, id), from, mut packet) = (self.peers[peer], self.caller.node, Vec::new());
-        let has_room = env.network.link(from, to).full_until <= env.now;
-        let due = has_room && self.engine.poll_packet(self.now, id, &mut packet);
-        if due {
-            assert!(packet.len() <= PACKET_BYTES_MAX, "a packet has {} bytes", packet.len());
-            env.send_packet(self.caller, to, packet);
-        }
-        due
-    }
-
     fn sleep(&mut self, env: &mut Env) {
         let clock = self.caller.clock;
-        let packets = self.peers.map(|(to, id)| {
-            let room_at = env.network.link(self.caller.node, to).full_until;
-            clock.when(self.engine.packet_due_at(id)).max(room_at)
-        });
+        let packets = [self.peers.due(env, &self.engine, self.caller)];
         let timers = self.lines.iter().map(|line| line.due(&clock)).chain(packets);
         let due =
             timers.fold(clock.when(self.engine.wake_at().min(self.reach.wake_at())), Time::min);
         self.idle_turns = if due <= env.now { self.idle_turns + 1 } else { 0 };
-        assert!(self.idle_turns < IDLE_TURNS_MAX, "{} spins without sleeping", self.name());
+        assert!(self.idle_turns < IDLE_TURNS_MAX, "{} spins without sleeping", self.caller.name);
         let due = if self.unread.is_empty() { due.max(env.now) } else { env.now };
         self.wake_at = due.saturating_add(env.about(WAKE_LATENCY));
     }
@@ -477,17 +472,14 @@ impl Process {
 
     fn describe(&self, env: &Env, cell: CellId) -> String {
         let status = self.engine.cell_status(cell).expect("it guards the cell");
-        let (name, cell, leader) = (self.name(), env.cell_number(cell), status.leader);
+        let (name, cell, leader) = (self.caller.name, env.cell_number(cell), status.leader);
         let (phase, term, leader) =
             (status.phase, status.term, leader.as_deref().unwrap_or("none"));
         format!("{name} sees cell{cell}: {phase:?}, term {term}, leader {leader}")
     }
+}
 
-    fn peer(&self, node: NodeIndex) -> PeerId {
-        self.peers[usize::from(self.peers[1].0 == node)].1
-    }
-
-    fn name(&self) -> &'static str {
-        NODE_NAMES[self.caller.node]
-    }
+/// Cell `n` prefers node `n % 3`, and then the next ones.
+fn rank(caller: Caller, cell: usize) -> u8 {
+    ((caller.node + 3 - cell % 3) % 3) as u8
 }

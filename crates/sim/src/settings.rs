@@ -7,13 +7,10 @@ use qgate_cell::{CellConfig, CellId, ControllerConfig, Timing};
 use qgate_config::Controller;
 use qgate_modbus::{Span, Table};
 
+use crate::NODES;
 use crate::clock::{between, ms, us};
 use crate::network::LinkQuality;
 use crate::station::{Ids, Parting};
-use crate::{NODES, NodeIndex};
-
-/// The nodes' names, by node.
-pub(crate) const NODE_NAMES: [&str; 3] = ["a", "b", "c"];
 
 const ALL_IDS: [Ids; 3] = [Ids::Continuing, Ids::Afresh, Ids::Constant];
 const ALL_PARTINGS: [Parting; 4] =
@@ -204,26 +201,25 @@ impl Settings {
         }
     }
 
-    pub(crate) fn cell_config(&self, cell: usize) -> CellConfig {
-        let controllers = self.controllers_of(cell);
+    pub(crate) fn cell_config(&self, cell: usize, nodes: &[String; 3]) -> CellConfig {
         CellConfig {
             name: cell_name(cell),
-            members: NODES.map(|rank| NODE_NAMES[(cell + rank) % 3].to_owned()),
-            controllers: controllers
-                .map(|number| ControllerConfig {
-                    name: controller_name(number),
-                    deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
-                    transit_max: self.transit_max,
-                    timeout: self.controller_timeout,
-                    polls_without_leader: !self.one_connection,
-                })
-                .collect(),
+            members: NODES.map(|rank| nodes[(cell + rank) % 3].clone()),
+            controllers: self.controller_configs(cell),
         }
     }
-}
 
-pub(crate) fn node_named(name: &str) -> Option<NodeIndex> {
-    NODE_NAMES.iter().position(|&node| node == name)
+    pub(crate) fn controller_configs(&self, cell: usize) -> Vec<ControllerConfig> {
+self.controllers_of(cell)
+            .map(|number| ControllerConfig {
+                name: controller_name(number),
+                deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
+                transit_max: self.transit_max,
+                timeout: self.controller_timeout,
+                polls_without_leader: !self.one_connection,
+            })
+            .collect()
+    }
 }
 
 pub(crate) fn controller_name(number: usize) -> String {

@@ -11,8 +11,10 @@ use crate::fault::{Fault, Interruption, Moment};
 use crate::field::Caller;
 use crate::history::{History, Stop};
 use crate::machine::Machine;
+use crate::moves::Operator;
+use crate::name::Name;
 use crate::process::{Input, Process};
-use crate::settings::{Settings, node_named};
+use crate::settings::Settings;
 use crate::{NODES, NodeIndex, others};
 
 /// Three nodes, with their stations and controllers.
@@ -26,6 +28,7 @@ pub struct World {
     pub(crate) replaced_peer: Option<NodeIndex>,
     /// Whether an operator will accept a loss of records, should a cell ask for that at the end.
     pub(crate) accepts_loss: bool,
+    pub(crate) operator: Option<Operator>,
     outage_since: Option<Time>,
 }
 
@@ -33,13 +36,14 @@ impl World {
     /// A new plant on empty disks, with its stations silent.
     pub fn new(settings: Settings, seed: u64) -> Self {
         let mut env = Env::new(settings, Rng::with_seed(seed));
-        let machines = NODES.map(|node| Machine::new(node, &mut env)).into();
+        let machines = NODES.map(|node| Machine::new(Name::first(node), &mut env)).into();
         let mut world = Self {
             env,
             machines,
             loaded: false,
             replaced_peer: None,
             accepts_loss: false,
+            operator: None,
             outage_since: None,
         };
         NODES.into_iter().for_each(|node| world.start(node));
@@ -111,7 +115,8 @@ impl World {
     /// The leader that a cell has in the highest term known to any node.
     pub fn leader(&self, cell: usize) -> Option<NodeIndex> {
         let views = NODES.into_iter().filter_map(|node| self.status(node, cell));
-        node_named(&views.max_by_key(|view| (view.term, view.leader.is_some()))?.leader?)
+        let leader = views.max_by_key(|view| (view.term, view.leader.is_some()))?.leader?;
+        Name::parse(&leader).map(|name| name.node)
     }
 
     /// Whether a node is running, and a full member of every cell with no peer declared lost.
@@ -145,7 +150,8 @@ impl World {
 
     pub(crate) fn start(&mut self, node: NodeIndex) {
         let machine = &mut self.machines[node];
-        if machine.process.is_none() && machine.down_until <= self.env.now {
+        let has_cells = machine.is_member() && !machine.has_left;
+        if has_cells && machine.process.is_none() && machine.down_until <= self.env.now {
             self.track_outage();
             self.machines[node].start(&mut self.env);
         }
@@ -155,7 +161,7 @@ impl World {
     /// power failed or the link is cut.
     pub(crate) fn stop(&mut self, machine: usize, how: Stop, span: Duration) {
         let host = &mut self.machines[machine];
-        let (node, stopped) = (host.node, host.process.as_ref().map(|running| running.caller));
+        let (node, stopped) = (host.name.node, host.process.as_ref().map(|running| running.caller));
         host.stop(&mut self.env, how);
         host.down_until = host.down_until.max(self.env.now + span);
         self.env.at(host.down_until, Action::Start(node));
@@ -170,7 +176,8 @@ impl World {
             if let Some(process) = &self.machines[peer].process
                 && !self.env.network.is_cut(node, peer, self.env.now)
             {
-                let (process, input) = (process.caller.process, Input::LinkDown { peer: node });
+                let (process, input) =
+                    (process.caller.process, Input::LinkDown { peer: stopped.name });
                 let arrival = self.env.now + self.env.settings.links.latency;
                 let arrival = arrival.max(self.env.network.held_until(node, peer));
                 self.env.at(arrival, Action::Input { process, input });
@@ -198,7 +205,7 @@ impl World {
         // A paused node counts, since two can take turns through their sockets' buffers.
         let mut running = [false; 3];
         for machine in &self.machines {
-            running[machine.node] |= machine.process.is_some();
+            running[machine.name.node] |= machine.process.is_some();
         }
         let cut = |from, to| self.env.network.is_cut(from, to, now);
         let linked = |[a, b]: [NodeIndex; 2]| running[a] && running[b] && !(cut(a, b) && cut(b, a));
@@ -215,7 +222,7 @@ impl World {
         let process = self.machines[machine].process.as_mut().expect("only a process has turns");
         if let Some(interruption) = process.run(&mut self.env) {
             self.interrupt(machine, interruption);
-        } else if process.leaving && process.engine.is_drained() {
+        } else if process.is_drained(&self.env) {
             self.stop(machine, Stop::Drained, ms(5));
         }
     }
@@ -225,7 +232,11 @@ impl World {
             Action::Input { process, input } => self.give(process, input),
             Action::Packet { from, to, bytes } => self.deliver(from, to, bytes),
             Action::Flushed { process } => self.on_host(process, Machine::finish_flush),
-            Action::Seal { process } => self.on_host(process, Machine::seal),
+            Action::Seal { process } => {
+                self.on_host(process, Machine::seal);
+                self.host_of(process).into_iter().for_each(|machine| self.follow_engine(machine));
+            }
+            Action::Operate => self.operate(),
             Action::Fetched { process, cell, from } => self.install(process, cell, from),
             Action::Start(node) => self.start(node),
             Action::Scrap { process } => self.scrap(process),
@@ -241,34 +252,49 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, sender: Caller, to: NodeIndex, bytes: Vec<u8>) {
-        let (from, now) = (sender.node, self.env.now);
-        let stall_end = self.env.network.cable_stalled_until[to];
-        if now < stall_end {
+    fn deliver(&mut self, sender: Caller, to: Name, bytes: Vec<u8>) {
+        let stall_end = self.env.network.cable_stalled_until[to.node];
+        if self.env.now < stall_end {
             return self.env.at(stall_end, Action::Packet { from: sender, to, bytes });
         }
-        let replaced = (3..self.machines.len()).find(|&at| self.machines[at].is_awake(now));
-        let mut machine = to;
-        if let Some(replaced) = replaced {
-            let (node, peer) = (self.machines[replaced].node, self.replaced_peer);
-            let is_from_replaced = self.host_of(sender.process) == Some(replaced);
-            if from == node && peer.is_some_and(|peer| (peer == to) != is_from_replaced) {
-                return;
-            }
-            if to == node && peer.map_or_else(|| self.env.rng.bool(), |only| only == from) {
-                machine = replaced;
-            }
-        }
-        if !self.env.network.is_cut(from, to, now) {
-            self.give_to_machine(machine, Input::Packet { from, bytes });
+        if let Some(machine) = self.receiver(sender, to)
+            && !self.env.network.is_cut(sender.node, to.node, self.env.now)
+        {
+            self.give_to_machine(machine, Input::Packet { from: sender.name, bytes });
         }
     }
 
-    fn install(&mut self, process: usize, cell: usize, from: NodeIndex) {
-        let Some(host) = self.host_of(process) else { return };
-        let (node, cell) = (self.machines[host].node, self.env.cell_ids[cell]);
+    /// The machine that gets a packet. While two have one name, each peer may hear only one.
+    fn receiver(&mut self, sender: Caller, to: Name) -> Option<usize> {
+        let has_twin = |&at: &usize| {
+            let machine = &self.machines[at];
+            machine.is_awake(self.env.now) && self.machines[machine.name.node].name == machine.name
+        };
+        if let Some(replaced) = (3..self.machines.len()).find(has_twin) {
+            let (name, peer) = (self.machines[replaced].name, self.replaced_peer);
+            let is_from_replaced = self.host_of(sender.process) == Some(replaced);
+            if sender.name == name && peer.is_some_and(|it| (it == to.node) != is_from_replaced) {
+                return None;
+            }
+            if to == name && peer.map_or_else(|| self.env.rng.bool(), |only| only == sender.node) {
+                return Some(replaced);
+            }
+        }
+        self.machine_named(to)
+    }
+
+    fn machine_named(&self, name: Name) -> Option<usize> {
+        self.machines.iter().position(|machine| machine.name == name)
+    }
+
+    fn install(&mut self, process: usize, cell: usize, source: Name) {
+        let (Some(host), Some(from)) = (self.host_of(process), self.machine_named(source)) else {
+            return;
+        };
+        let (node, cell) = (self.machines[host].name.node, self.env.cell_ids[cell]);
         let cut = |from, to| self.env.network.is_cut(from, to, self.env.now);
-        if self.machines[from].process.is_none() || cut(node, from) || cut(from, node) {
+        if self.machines[from].process.is_none() || cut(node, source.node) || cut(source.node, node)
+        {
             return;
         }
         let theirs = self.machines[from].disk.history(cell).to_vec();

@@ -9,7 +9,7 @@ use crate::NodeIndex;
 use crate::address::Shared;
 use crate::fault::Fault;
 use crate::history::{Cell, Delivery, History, Request, Stop};
-use crate::settings::node_named;
+use crate::name::Name;
 
 pub(super) struct Evidence<'a> {
     pub(super) history: &'a History,
@@ -156,7 +156,7 @@ impl<'a> Evidence<'a> {
                 {
                     is_from_source_address = holder == "(leader)";
                 }
-                Record::Term { leader, .. } => appender = node_named(leader),
+                Record::Term { leader, .. } => appender = Name::parse(leader).map(|name| name.node),
                 _ => {}
             }
         }

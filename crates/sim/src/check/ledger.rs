@@ -138,12 +138,18 @@ pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
             && matches!(write.replies[..], [(_, Reply::Silence)])
     };
     let skipped = history.requests.iter().filter(is_skipped).count() as u64;
+    let has_installed = history.processes.iter().any(|process| process.has_installed);
     let is_exact = history.processes.iter().all(|process| process.stop.is_none());
     for (name, counted, truth, unsure) in [
         ("forwarded writes", counters().map(|it| it.forwarded).sum(), forwarded, doubts),
         ("resends", counters().map(|it| it.resends).sum(), resends, skipped),
         ("drops", drops, dropped, doubts + skipped),
-        ("doubts", counters().map(|it| it.in_doubt).sum(), doubts, 0),
+        (
+            "doubts",
+            counters().map(|it| it.in_doubt).sum(),
+            doubts,
+            if has_installed { doubts } else { 0 },
+        ),
     ] {
         let least = if is_exact { truth.saturating_sub(unsure) } else { 0 };
         ensure!((least..=truth).contains(&counted), "{counted} {name} are counted, of {truth}");

@@ -7,6 +7,7 @@ mod clocks;
 mod failover;
 mod health;
 mod model;
+mod moves;
 mod outcomes;
 mod recovery;
 mod resends;

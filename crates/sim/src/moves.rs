@@ -1,0 +1,159 @@
+//! An operator who moves the plant's one cell to other nodes, with the steps of `qgate move`.
+//!
+//! Any order may be lost, which stands for a command that is interrupted and run again.
+
+use std::time::Duration;
+
+use qgate_cell::Phase;
+use qgate_chain::Members;
+
+use crate::clock::{Time, ms};
+use crate::env::{Action, trace};
+use crate::history::Stop;
+use crate::machine::Machine;
+use crate::name::Name;
+use crate::process::Input;
+use crate::world::World;
+use crate::{NODES, NodeIndex, others};
+
+const ORDER_GAP: Duration = ms(8);
+/// After this long, a node that has left is told to take its place again.
+const STEP_TIME_MAX: Duration = ms(250);
+/// The share of orders that are lost.
+const INTERRUPTIONS: f64 = 0.3;
+
+pub(crate) struct Operator {
+    /// The nodes that the plant file names.
+    wanted: [Name; 3],
+    /// The newest members that any node has told of.
+    known: Members,
+    /// The node that is being replaced, and when that is given up.
+    step: Option<(NodeIndex, Time)>,
+}
+
+/// The members of a cell that has never moved.
+pub(crate) fn first_members() -> Members {
+    Members { nodes: NODES.map(|node| Name::first(node).to_string()), since: 0 }
+}
+
+impl World {
+    /// Has an operator replace `node` by a new one, after any others that wait for that.
+    pub fn begin_move(&mut self, node: NodeIndex) {
+        assert_eq!(self.env.settings.cells, 1, "a process guards all the cells or none");
+        trace!(self.env, "MOVE {}", self.machines[node].name);
+        if self.operator.is_none() {
+            self.env.after(Duration::ZERO, Action::Operate);
+        }
+        let new =
+            || Operator { wanted: NODES.map(Name::first), known: first_members(), step: None };
+        let name = self.machines[node].name;
+        self.operator.get_or_insert_with(new).wanted[node] = name.successor().unwrap_or(name);
+    }
+
+    /// Whether the cell is on the nodes that the operator wants, and each is a full member.
+    pub fn has_moved(&self) -> bool {
+        self.operator.as_ref().is_none_or(|operator| {
+            let is_done = |name: &Name| self.machines[name.node].name == *name;
+            operator.wanted.iter().all(is_done) && self.is_writable()
+        })
+    }
+
+    pub(crate) fn operate(&mut self) {
+        let is_done = self.has_moved();
+        let mut operator = self.operator.take().expect("only a move schedules this");
+        let gap = self.env.about(if is_done { STEP_TIME_MAX } else { ORDER_GAP });
+        self.env.after(gap, Action::Operate);
+        self.share_members(&mut operator.known);
+        for (node, name) in operator.known.nodes.iter().enumerate() {
+            let name = Name::parse(name).expect("the operator chose the name");
+            if self.machines[node].name != name {
+                self.bring_in(name);
+                operator.step = None;
+            }
+        }
+        self.take_step(&mut operator);
+        self.operator = Some(operator);
+    }
+
+    fn share_members(&mut self, known: &mut Members) {
+        for node in NODES {
+            let machine = &self.machines[node];
+            let is_up = machine.down_until <= self.env.now
+                && (machine.process.is_none() || machine.is_awake(self.env.now));
+            if !is_up || self.env.chance(INTERRUPTIONS) {
+                continue;
+            }
+            self.follow_engine(node);
+            let roster = &mut self.machines[node].roster;
+            if roster.since > known.since {
+                known.clone_from(roster);
+            } else if roster.since < known.since {
+                roster.clone_from(known);
+                self.give_to_machine(node, Input::Members(known.clone()));
+                self.follow_engine(node);
+                self.start(node);
+            }
+        }
+    }
+
+    fn take_step(&mut self, operator: &mut Operator) {
+        let now = self.env.now;
+        let has_given_up = operator.step.take_if(|(_, until)| *until <= now).is_some();
+        for node in NODES.into_iter().filter(|&node| operator.step.is_none_or(|it| it.0 != node)) {
+            self.machines[node].has_left = false;
+            self.start(node);
+        }
+        if has_given_up {
+            return;
+        }
+        let is_ready = |node| {
+            self.status(node, 0).is_some_and(|view| view.phase == Phase::Active && view.writable)
+        };
+        let is_next = |&node: &NodeIndex| {
+            self.machines[node].name != operator.wanted[node]
+                && others(node).map(is_ready) == [true; 2]
+        };
+        let next = || NODES.into_iter().find(is_next).map(|node| (node, now + STEP_TIME_MAX));
+        operator.step = operator.step.or_else(next);
+        let Some((node, _)) = operator.step else { return };
+        if self.machines[node].is_awake(now) && !self.env.chance(INTERRUPTIONS) {
+            self.machines[node].has_left = true;
+            self.give_to_machine(node, Input::LeaveCell);
+        }
+        let (old, new) = (self.machines[node].name, operator.wanted[node]);
+        for stayer in others(node) {
+            self.give_to_machine(stayer, Input::Replace { old, new });
+        }
+    }
+
+    /// The old machine may never hear that it was replaced, and start again as if it weren't.
+    fn bring_in(&mut self, name: Name) {
+        let new = Machine::new(name, &mut self.env);
+        let mut old = std::mem::replace(&mut self.machines[name.node], new);
+        if old.process.is_none() && old.is_member() && self.env.rng.bool() {
+            old.start(&mut self.env);
+        }
+        self.machines.extend(old.process.is_some().then_some(old));
+    }
+
+    /// Notes in a machine's roster what its engine knows, and stops a node that was replaced.
+    pub(crate) fn follow_engine(&mut self, machine: usize) {
+        let host = &mut self.machines[machine];
+        let Some(process) = host.process.as_ref().filter(|_| self.env.settings.cells == 1) else {
+            return;
+        };
+        let members = process.engine.members(self.env.cell_ids[0]).expect("it guards the cell");
+        // With altered packets, an engine can be told any names.
+        let is_sound = members
+            .nodes
+            .iter()
+            .enumerate()
+            .all(|(node, name)| Name::parse(name).is_some_and(|name| name.node == node));
+        if is_sound && members.since > host.roster.since {
+            host.roster.clone_from(members);
+        }
+        if !host.is_member() {
+            self.stop(machine, Stop::Killed, Duration::ZERO);
+        }
+    }
+}

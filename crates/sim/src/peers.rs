@@ -1,0 +1,65 @@
+//! A process's links to the other nodes.
+
+use qgate_cell::{CellId, Now, PACKET_BYTES_MAX, PeerId};
+
+use crate::clock::Time;
+use crate::env::Env;
+use crate::field::Caller;
+use crate::name::Name;
+use crate::process::Engine;
+
+/// A link to a former member stays up, as it does between nodes that share another cell.
+#[derive(Default)]
+pub(crate) struct Peers(Vec<(Name, PeerId)>);
+
+impl Peers {
+    /// Connects to those of a cell's members that it has no link to.
+    pub(crate) fn follow(&mut self, engine: &mut Engine, cell: CellId, own: Name) {
+        let members = engine.members(cell).expect("it guards the cell");
+        for name in members.nodes.each_ref().map(|name| Name::parse(name)).into_iter().flatten() {
+            if name != own && self.id_of(name).is_none() {
+                self.0.push((name, engine.add_peer(name.as_str())));
+            }
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn id_of(&self, name: Name) -> Option<PeerId> {
+        self.0.iter().find(|link| link.0 == name).map(|link| link.1)
+    }
+
+    pub(crate) fn name_of(&self, id: PeerId) -> Option<Name> {
+        self.0.iter().find(|link| link.1 == id).map(|link| link.0)
+    }
+
+    /// Sends a packet on one link if one is due and there is room, and says whether it did.
+    pub(crate) fn send(
+        &self,
+        link: usize,
+        env: &mut Env,
+        engine: &mut Engine,
+        from: Caller,
+        now: Now,
+    ) -> bool {
+        let ((to, id), mut packet) = (self.0[link], Vec::new());
+        let has_room = env.network.link(from.node, to.node).full_until <= env.now;
+        let is_due = has_room && engine.poll_packet(now, id, &mut packet);
+        if is_due {
+            assert!(packet.len() <= PACKET_BYTES_MAX, "a packet has {} bytes", packet.len());
+            env.send_packet(from, to, packet);
+        }
+        is_due
+    }
+
+    /// When the next packet can be sent.
+    pub(crate) fn due(&self, env: &mut Env, engine: &Engine, from: Caller) -> Time {
+        let due = |&(to, id): &(Name, PeerId)| {
+            let room_at = env.network.link(from.node, to.node).full_until;
+            from.clock.when(engine.packet_due_at(id)).max(room_at)
+        };
+        self.0.iter().map(due).min().unwrap_or(Time::MAX)
+    }
+}

@@ -1,0 +1,86 @@
+//! A cell that moves to other nodes.
+
+use qgate_cell::Phase;
+use qgate_chain::Record;
+use qgate_sim::{Fault, History, Moment, NODES, Settings, World, ms, us};
+
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, plant, records};
+
+fn moves(history: &History) -> usize {
+    records(history).filter(|(_, record)| matches!(record, Record::Members { .. })).count()
+}
+
+fn move_away_from(world: &mut World, node: usize) {
+    world.begin_move(node);
+    assert!(world.run_until(ms(3_000), World::has_moved));
+}
+
+#[test]
+fn cell_moves_to_three_new_nodes_and_loses_no_write_that_a_node_took() {
+    on_one_cell(|mut world| {
+        world.set_loaded(true);
+        world.run_for(ms(1_000));
+        NODES.into_iter().for_each(|node| move_away_from(&mut world, node));
+        let history = passes(world);
+        assert_eq!(moves(&history), 3);
+        let mut taken = history.requests.iter().filter(|request| request.is_write && request.taken);
+        assert!(taken.all(|write| write.answer().is_some()));
+    });
+}
+
+#[test]
+fn cell_moves_away_from_a_dead_node() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::PowerCut(A, Moment::Now), FOR_GOOD);
+        move_away_from(&mut world, A);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(100));
+        assert!(forwards(&mut world, A));
+        passes(world);
+    });
+}
+
+#[test]
+fn crash_of_any_nodes_at_any_step_leaves_one_chain() {
+    for (seed, delay_us) in (0..).zip((0..40_000).step_by(500)) {
+        for victims in [&[A][..], &[B], &[C], &[B, C], &NODES] {
+            let mut world = plant(Settings::default(), seed);
+            world.set_loaded(true);
+            world.begin_move(A);
+            world.run_for(us(delay_us));
+            let crash = if seed % 2 == 0 { Fault::Kill } else { Fault::PowerCut };
+            victims.iter().for_each(|&node| world.inject(crash(node, Moment::Now), ms(20)));
+            world.run_for(ms(60));
+            assert_eq!(moves(&passes(world)), 1);
+        }
+    }
+}
+
+#[test]
+fn old_nodes_copy_does_not_count_once_it_is_being_replaced() {
+    on_one_cell(|mut world| {
+        // B can't flush the record, so the move is given up and C takes its place again.
+        world.inject(Fault::StallDisk(B), FOR_GOOD);
+        world.begin_move(C);
+        world.run_for(ms(400));
+        assert_eq!(world.status(C, 0).unwrap().phase, Phase::Active);
+        let write = world.write(A, 0).unwrap();
+        world.run_for(ms(60));
+        assert_eq!(deliveries(world.history(), write), 0);
+        assert_eq!(moves(&passes(world)), 1);
+    });
+}
+
+#[test]
+fn node_with_an_old_roster_learns_of_the_move_from_its_peer() {
+    on_one_cell(|mut world| {
+        move_away_from(&mut world, C);
+        // Only A and the new node hold this write, and the old node may still be running.
+        world.inject(Fault::CutLink(A, B), ms(70));
+        world.inject(Fault::CutLink(C, B), ms(70));
+        assert!(forwards(&mut world, A));
+        world.inject(Fault::Wipe(A), ms(5));
+        assert!(world.run_until(ms(100), World::is_writable));
+        passes(world);
+    });
+}
