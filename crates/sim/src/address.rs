@@ -13,7 +13,7 @@ use crate::NodeIndex;
 use crate::clock::{Time, ms};
 use crate::env::{Action, Env, trace};
 use crate::process::Input;
-use crate::settings::{NODE_NAMES, Settings, controller_name};
+use crate::settings::{Settings, controller_name};
 use crate::world::World;
 
 /// How often a process speaks for its claims.
@@ -114,7 +114,7 @@ impl Env {
         stations: Vec<SocketAddr>,
     ) {
         let address = self.settings.addresses().find(|it| it.ip() == ip).expect("it is configured");
-        let name = NODE_NAMES[self.history.processes[process].node];
+        let name = self.history.processes[process].name;
         trace!(self, "{name} claims {address:?}: {claim:?}");
         let tenure =
             self.addresses.claims.get(&(address, process)).map_or(Tenure::None, |it| it.tenure);

@@ -112,6 +112,11 @@ impl Fault {
         }
     }
 
+    /// The node whose process it ends without warning, if any.
+    pub(crate) fn stops(self) -> Option<NodeIndex> {
+        if let Self::Kill(node, _) | Self::PowerCut(node, _) = self { Some(node) } else { None }
+    }
+
     /// Whether it can make one node fall silent to another.
     pub(crate) fn can_silence_a_node(self) -> bool {
         !matches!(

@@ -140,6 +140,8 @@ pub struct Entry {
 pub struct Process {
     /// The node.
     pub node: NodeIndex,
+    /// The node's name.
+    pub name: &'static str,
     /// When it started.
     pub started_at: Time,
     /// How it stopped, if it did.
@@ -174,7 +176,10 @@ impl History {
     }
 
     /// The faults that were in force at some time in a span.
-    pub fn faults_in(&self, span: Range<Time>) -> impl Iterator<Item = (Fault, &Range<Time>)> {
+    pub fn faults_in(
+        &self,
+        span: Range<Time>,
+    ) -> impl Iterator<Item = (Fault, &Range<Time>)> + Clone {
         let faults = self.faults.iter().map(|(fault, during)| (*fault, during));
         faults.filter(move |(_, during)| during.start <= span.end && span.start <= during.end)
     }

@@ -73,6 +73,7 @@ impl Machine {
         let (node, number) = (self.name.node, env.history.processes.len());
         env.history.processes.push(history::Process {
             node,
+            name: self.name.as_str(),
             started_at: env.now,
             ..Default::default()
         });

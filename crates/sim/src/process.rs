@@ -5,7 +5,9 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use qgate_backlog::Reach;
-use qgate_cell::{CellId, Event, Identity, Now, Reply, Request, Restored, Standing, Tenure, Ticket};
+use qgate_cell::{
+    CellId, Event, Identity, Now, Reply, Request, Restored, Standing, Tenure, Ticket,
+};
 use qgate_chain::{Members, Summary, Topic, WriteRef};
 use qgate_device::SocketId;
 

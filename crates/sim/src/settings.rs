@@ -159,7 +159,7 @@ impl Settings {
             seal_every: pick(rng, &[ms(20), ms(100), ms(1000)]),
             wire_time: pick(rng, &[us(100), ms(1), ms(4)]),
             service_time: pick(rng, &[us(200), ms(2)]),
-            controller_timeout: pick(rng, &[ms(60), ms(250)]),
+            controller_timeout: pick(rng, &[ms(60), ms(250), ms(1_000)]),
             transit_max: pick(rng, &[ms(100), ms(300), ms(1_000)]),
             window: pick(rng, &[1, 1, 4]),
             one_connection: rng.u8(..6) == 0,
@@ -210,7 +210,7 @@ impl Settings {
     }
 
     pub(crate) fn controller_configs(&self, cell: usize) -> Vec<ControllerConfig> {
-self.controllers_of(cell)
+        self.controllers_of(cell)
             .map(|number| ControllerConfig {
                 name: controller_name(number),
                 deadline: self.controller_deadline.unwrap_or(self.timing.deadline),

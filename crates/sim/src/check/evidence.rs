@@ -83,26 +83,28 @@ impl<'a> Evidence<'a> {
     }
 
     /// Whether a write met a stall that the promise of order assumes away. That is one beyond
-    /// `transit_max`, or one of the controllers' path alone while the appender falls silent.
+    /// `transit_max`, or one of the controllers' path alone just as the appender falls silent.
     pub(super) fn defeats_order(&self, logged: &Logged<'_>) -> bool {
         let (Some((_, request)), Some((_, got))) = (logged.request, logged.delivery) else {
             return false;
         };
-        let (history, in_transit) = (self.history, got.sent..got.arrived);
-        let is_on_path = |(fault, _)| matches!(fault, Fault::StallPath(_));
-        let is_probed = |&(node, at): &_| Some(node) == logged.appender && in_transit.contains(&at);
-        let is_stopped = |(fault, _)| matches!(fault, Fault::Kill(node, _) | Fault::PowerCut(node, _) if Some(node) == logged.appender);
-        let transit_end = request.arrived + history.deadline + history.transit_max;
-        // The engine counts from the last moment at which the write could leave.
-        let is_too_long =
-            got.arrived > transit_end - history.deadline / 5 - history.transit_max / 100;
-        got.stalled
-            && !logged.is_from_source_address
-            && (is_too_long
-                || history.faults_in(in_transit.clone()).any(is_on_path)
-                    && (history.faults_in(in_transit.clone()).any(is_stopped)
-                        || history.may_have_silence(in_transit.clone())
-                            && history.probes.iter().any(is_probed)))
+        if !got.stalled || logged.is_from_source_address {
+            return false;
+        }
+        let (history, expired) = (self.history, request.arrived + self.history.deadline);
+        // The engine counts from the last moment at which the write could leave, on its own clock.
+        if got.arrived + history.deadline / 5 > expired + history.transit_max.mul_f64(0.99) {
+            return true;
+        }
+        let mut faults = history.faults_in(got.sent..got.arrived).map(|(fault, _)| fault);
+        let is_appender = |node| Some(node) == logged.appender;
+        let was_stopped = faults.clone().any(|fault| fault.stops().is_some_and(is_appender));
+        let is_probed =
+            |&(node, at): &_| is_appender(node) && (got.sent..got.arrived).contains(&at);
+        // An appender that is heard after the write's deadline tells its peers of the stall.
+        let seemed_stopped = history.may_have_silence(got.sent..expired + history.deadline / 5)
+            && history.probes.iter().any(is_probed);
+        faults.any(|fault| matches!(fault, Fault::StallPath(_))) && (was_stopped || seemed_stopped)
     }
 
     /// Each logged write that reached a controller, with its request.

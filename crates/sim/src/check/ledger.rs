@@ -1,15 +1,20 @@
 //! Whether the chain is whole, and tells the truth.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use qgate_cell::Reply;
 use qgate_chain::{Hash, Outcome, Record, WriteRef};
 
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
-use crate::clock::us;
-use crate::history::{Cell, Request};
+use crate::clock::{ms, us};
+use crate::fault::Fault;
+use crate::history::{Cell, Process, Request, Stop};
 use crate::settings::controller_name;
+
+/// A device may delay its acknowledgement for nearly this long, so a shorter stall proves nothing.
+const ACKNOWLEDGED_WITHIN: Duration = ms(520);
 
 pub(super) fn one_chain(evidence: &Evidence<'_>) -> Finding {
     for (cell, records) in evidence.history.cells.iter().zip(&evidence.records) {
@@ -75,6 +80,33 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
             }
             _ => {}
         }
+    }
+    Ok(())
+}
+
+/// A write that the log calls forwarded, though it came out of a stall late, is marked as late.
+pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
+    let history = evidence.history;
+    for (&(cell, index), logged) in &evidence.writes {
+        let (Some((_, request)), Some((_, got))) = (logged.request, logged.delivery) else {
+            continue;
+        };
+        // The mark waits in its sender's memory until it's committed.
+        let is_sender =
+            |it: &&Process| Some(it.node) == logged.appender && it.started_at < got.sent;
+        let sender = history.processes.iter().rfind(is_sender);
+        let is_paused =
+            |(fault, _)| matches!(fault, Fault::Pause(node, _) if Some(node) == logged.appender);
+        let needs_mark = got.arrived > got.sent + ACKNOWLEDGED_WITHIN
+            && !history.faults_in(got.sent..got.arrived).any(is_paused)
+            && matches!(logged.outcomes.last(), Some(Outcome::Forwarded { .. }))
+            && sender.is_some_and(|it| matches!(it.stop, None | Some(Stop::Drained)));
+        let is_its_mark = |it: &Record<'_>| matches!(*it, Record::Late { of, .. } if of == index);
+        ensure!(
+            !needs_mark || evidence.records[cell].iter().any(is_its_mark),
+            "record {index} arrived after {:?}, and is logged as on time",
+            got.arrived - request.arrived
+        );
     }
     Ok(())
 }

@@ -46,6 +46,8 @@ pub enum Promise {
     OneReply,
     /// Each logged write gets an outcome, and stays in doubt only if nobody knows better.
     KnownOutcomes,
+    /// A forwarded write that arrived late is marked so.
+    LateWritesMarked,
     /// Each write that a node took is logged or counted, unless the node crashes.
     Accounted,
     /// The nodes' counters count each write once.
@@ -80,7 +82,7 @@ type Finding = Result<(), String>;
 
 impl Promise {
     /// Every promise, with those whose breach would explain the others first.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::FlushedFirst,
         Self::OneChain,
         Self::NeverLate,
@@ -97,6 +99,7 @@ impl Promise {
         Self::Progress,
         Self::OneReply,
         Self::KnownOutcomes,
+        Self::LateWritesMarked,
         Self::Accounted,
         Self::CountedOnce,
         Self::BoundedLog,
@@ -120,6 +123,7 @@ impl Promise {
             Self::LoggedOnce => ledger::logged_once,
             Self::TrueOutcomes => ledger::true_outcomes,
             Self::KnownOutcomes => ledger::known_outcomes,
+            Self::LateWritesMarked => ledger::late_writes_marked,
             Self::Accounted => ledger::accounted,
             Self::OneReply => stations::one_reply,
             Self::RightReplies => stations::right_replies,

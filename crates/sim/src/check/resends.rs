@@ -9,7 +9,6 @@ use qgate_chain::{Answer, Outcome};
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
-use crate::fault::Fault;
 use crate::history::{History, Request};
 use crate::{NodeIndex, others};
 
@@ -79,11 +78,10 @@ pub(super) fn resends_run_once(evidence: &Evidence<'_>) -> Finding {
 /// first and to tell of it. Only the peers' memory holds how far a lost node had got.
 fn is_loss_known(history: &History, first: &Request, again: &Request) -> bool {
     let span = first.arrived.saturating_sub(NOTICE)..again.arrived + history.deadline;
-    let is_stop_of = |fault, which: Option<NodeIndex>| matches!(fault, Fault::Kill(node, _) | Fault::PowerCut(node, _) if which.is_none_or(|it| it == node));
     let faults = || history.faults_in(span.clone()).map(|(fault, _)| fault);
-    let has_links = faults().all(|fault| is_stop_of(fault, None) || !fault.can_silence_a_node());
+    let has_links = faults().all(|fault| fault.stops().is_some() || !fault.can_silence_a_node());
     let had_started = history.processes[first.process].started_at <= span.start;
-    let ran_on = |&peer: &NodeIndex| !faults().any(|fault| is_stop_of(fault, Some(peer)));
+    let ran_on = |&peer: &NodeIndex| !faults().any(|fault| fault.stops() == Some(peer));
     has_links && had_started && others(history.processes[first.process].node).iter().any(ran_on)
 }
 

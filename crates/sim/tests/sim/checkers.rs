@@ -62,6 +62,9 @@ fn late_write() {
     breaks(Promise::NeverLate, |history| {
         history.deliveries[0].arrived = history.requests[0].arrived + ms(51);
     });
+    breaks(Promise::LateWritesMarked, |history| {
+        history.deliveries[0].arrived = history.requests[0].arrived + ms(600);
+    });
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Writes that left in time, and then lay in a link or a device.
 
+use qgate_chain::Record;
 use qgate_sim::{Fault, Moment, World, ms};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, write};
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, records, write};
 
 /// Has `A` send a write into a link that stalls at that very moment.
 pub(crate) fn write_into(world: &mut World, stall: Fault, span_ms: u64) -> usize {
@@ -27,6 +28,17 @@ fn no_write_overtakes_one_in_a_stalled_link() {
                 assert!(deliveries(&passes(world), stalled) <= 1);
             });
         }
+    }
+}
+
+#[test]
+fn write_that_comes_out_of_a_stall_late_is_marked() {
+    for span_ms in [80, 300] {
+        on_one_cell(|mut world| {
+            write_into(&mut world, Fault::StallSide(0), span_ms);
+            let is_mark = |(_, record): &_| matches!(record, Record::Late { .. });
+            assert_eq!(records(&passes(world)).filter(is_mark).count(), 1);
+        });
     }
 }
 
