@@ -1,57 +1,80 @@
-//! Fills a node's data folder with a long, signed, synthetic chain, for benchmarks.
+//! Fills a plant's data folders with signed, synthetic chains, for benchmarks.
 //!
 //! ```text
-//! cargo run --release --example synthesize -- PLANT --node NAME --data DIR --writes 100000000
+//! cargo run --release -p qgate-audit --example synthesize -- PLANT DIR --writes 39500 --seconds 600
 //! ```
 //!
-//! The key folder must hold the secret keys of all the cell's nodes. The same options give the same
-//! chain, so the folders of one cell agree.
+//! Each node's folder is `DIR/NODE`, and the nodes can be started on them. The key folder must hold
+//! every node's secret key. One write in 200 comes from the batch server 10.0.0.7.
 
 use std::error::Error;
 use std::path::PathBuf;
 
 use clap::Parser;
-use qgate_config::{NodeSecret, Plant, PlantId};
-use qgate_history::synthetic::Traffic;
+use qgate_chain::{Record, WallTime, Write, WriteVersion};
+use qgate_config::{Cell, NodeSecret, Plant, PlantId};
+use qgate_history::synthetic::{START, Traffic};
 use qgate_history::{BLOCK_RECORDS, History, SignedHead};
 use qgate_store::{Options, Store};
+use rayon::prelude::*;
+
+type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 #[derive(Parser)]
 struct Args {
     plant: PathBuf,
-    /// The node whose first cell is filled
-    #[arg(long)]
-    node: String,
-    #[arg(long)]
-    data: PathBuf,
+    dir: PathBuf,
+    /// The writes in each cell
     #[arg(long)]
     writes: u64,
+    /// The time over which they are spread, from 2027-01-01T00:00:00Z on
+    #[arg(long)]
+    seconds: u32,
 }
 
-fn main() -> Result<(), Box<dyn Error>> {
-    let Args { plant, node, data, writes } = Args::parse();
-    let plant = Plant::load(&plant)?;
-    let (id, cell) = (PlantId::load(&plant)?, plant.cells_of(&node).next().ok_or("no such node")?);
-    let secrets = cell.nodes.iter().map(|node| NodeSecret::load(&plant, node));
-    let secrets = secrets.collect::<Result<Vec<_>, _>>()?;
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let plant = Plant::load(&args.plant)?;
+    let (id, memo) = (PlantId::load(&plant)?, tempfile::tempdir()?);
+    for node in plant.nodes.iter().map(|node| node.name.clone()) {
+        let (dir, memo_dir) = (args.dir.join(&node), Some(memo.path().to_owned()));
+        Store::open(Options { dir, plant: id.to_string(), node, memo_dir })?.close()?;
+    }
+    let copies =
+        plant.cells.iter().flat_map(|cell| cell.nodes.iter().map(move |node| (cell, node)));
+    Vec::from_iter(copies)
+        .into_par_iter()
+        .try_for_each(|(cell, node)| fill(&args, &plant, id, cell, node))
+}
 
-    let memo = tempfile::tempdir()?;
-    let (dir, memo_dir) = (data.clone(), Some(memo.path().to_owned()));
-    Store::open(Options { dir, plant: id.to_string(), node: node.clone(), memo_dir })?.close()?;
-    let (mut history, _) = History::open(&data.join("history").join(&cell.name))?;
+fn fill(args: &Args, plant: &Plant, id: PlantId, cell: &Cell, node: &str) -> Result<()> {
+    let secrets = cell.nodes.iter().map(|node| Ok((node, NodeSecret::load(plant, node)?)));
+    let secrets = secrets.collect::<Result<Vec<_>>>()?;
+    let (mut history, _) = History::open(&args.dir.join(node).join("history").join(&cell.name))?;
     if !history.summary().is_empty() {
         return Err("the folder already has a chain".into());
     }
-    let mut traffic = Traffic::new(&cell.name, writes, 1).peekable();
-    while traffic.peek().is_some() {
-        history.append(traffic.by_ref().take(BLOCK_RECORDS as usize))?;
+    let mut bodies = bodies(args, &cell.name).peekable();
+    while bodies.peek().is_some() {
+        history.append(bodies.by_ref().take(BLOCK_RECORDS as usize))?;
         let (len, hash) = (history.summary().len(), history.summary().head());
-        let heads = cell.nodes.iter().zip(&secrets).map(|(node, secret)| {
+        let heads = secrets.iter().map(|(node, secret)| {
             SignedHead::sign(secret.signing_key(), &id.0, &cell.name, node, len, hash)
         });
-        history.add_heads(&heads.collect::<Vec<_>>())?;
+        history.add_heads(&Vec::from_iter(heads))?;
     }
-    history.sync()?;
-    println!("{}: {} records", cell.name, history.summary().len());
-    Ok(())
+    Ok(history.sync()?)
+}
+
+fn bodies(args: &Args, cell: &str) -> impl Iterator<Item = Vec<u8>> {
+    let (gap_us, mut writes) = (1e6 * f64::from(args.seconds) / args.writes as f64, 0);
+    Traffic::new(cell, args.writes, 1).map(move |body| {
+        let Ok(Record::Write(write)) = Record::decode(&body) else { return body };
+        let time = WallTime(START.0 + (f64::from(writes) * gap_us) as i64);
+        let station =
+            if writes % 200 == 0 { ([10, 0, 0, 7], 50_122).into() } else { write.station };
+        writes += 1;
+        let version = WriteVersion::V2 { resendable: true, early_ms: 0 };
+        Record::Write(Write { time, station, version, ..write }).to_body()
+    })
 }
