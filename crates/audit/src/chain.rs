@@ -1,6 +1,6 @@
 //! One copy of one cell's chain, wherever its parts are stored.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -11,6 +11,7 @@ use qgate_history::{
 };
 use qgate_store::CellTail;
 
+use crate::cache::RunCache;
 use crate::error::Error;
 
 /// One copy of a chain. It's read in *runs*, which are cut where whole blocks are.
@@ -26,18 +27,8 @@ pub struct Chain {
     /// Why the chain ends where it does, if not because there is no more.
     damage: Option<Damage>,
     open_segments: Arc<Mutex<VecDeque<Arc<Segment>>>>,
-    decoded: Arc<Decoded>,
+    decoded: Arc<RunCache<Records>>,
 }
-
-/// The last few runs that were decoded. A reader goes forwards, so the lowest is the first to go.
-#[derive(Default)]
-struct Decoded {
-    /// A slot is locked while its run is decoded, so that no other thread does the same.
-    runs: Mutex<BTreeMap<u64, Arc<Slot>>>,
-    capacity: usize,
-}
-
-type Slot = Mutex<Option<Arc<Records>>>;
 
 const OPEN_SEGMENTS_MAX: usize = 4;
 
@@ -63,7 +54,7 @@ impl Chain {
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),
             open_segments: Arc::default(),
-            decoded: Arc::default(),
+            decoded: Arc::new(RunCache::new(0)),
         }
     }
 
@@ -75,12 +66,12 @@ impl Chain {
 
     /// Keeps up to `capacity` runs once they are decoded, for a reader that looks at each again.
     pub(crate) fn keeping_runs(self, capacity: usize) -> Self {
-        Self { decoded: Arc::new(Decoded { runs: Mutex::default(), capacity }), ..self }
+        Self { decoded: Arc::new(RunCache::new(capacity)), ..self }
     }
 
     /// Makes room for a reader that has gone back to earlier runs.
     pub(crate) fn forget_runs(&self) {
-        self.decoded.runs.lock().expect("no holder panics").clear();
+        self.decoded.clear();
     }
 
     /// Adds the records of the write-ahead log that the history doesn't hold yet.
@@ -163,13 +154,9 @@ impl Chain {
     /// The checked run that holds record `index`.
     pub(crate) fn run(&self, index: u64) -> Result<Arc<Records>, Error> {
         if index < self.snapshot.blocks_end() {
-            let slot = self.decoded.slot(block_of(index));
-            let mut slot = slot.lock().expect("no holder panics");
-            if let Some(run) = &*slot {
-                return Ok(Arc::clone(run));
-            }
-            let run = self.segment(segment_of(index))?.records(index);
-            return Ok(slot.insert(Arc::new(run.map_err(|error| self.locate(error))?)).clone());
+            return self.decoded.get(block_of(index), || {
+                self.segment(segment_of(index))?.records(index).map_err(|error| self.locate(error))
+            });
         }
         let run = self.recent.get(self.recent.partition_point(|run| run.range().end <= index));
         run.cloned().ok_or_else(|| self.damaged(Flaw::Missing.at(index)))
@@ -282,16 +269,5 @@ impl Chain {
         open.truncate(OPEN_SEGMENTS_MAX - 1);
         open.push_front(Arc::clone(&segment));
         Ok(segment)
-    }
-}
-
-impl Decoded {
-    fn slot(&self, run: u64) -> Arc<Slot> {
-        let mut runs = self.runs.lock().expect("no holder panics");
-        let slot = Arc::clone(runs.entry(run).or_default());
-        if runs.len() > self.capacity {
-            runs.pop_first();
-        }
-        slot
     }
 }

@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 pub mod archive;
+mod cache;
 mod chain;
 mod error;
 pub mod export;

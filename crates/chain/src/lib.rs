@@ -21,8 +21,8 @@ pub use bytes::DecodeError;
 pub use link::{Hash, WriteRef};
 pub use outcome::{Answer, DropReason, Outcome, Outcomes};
 pub use record::{
-    BODY_BYTES_MAX, FORMAT_VERSION, LONG_PDU_BYTES_MAX, NAME_BYTES_MAX, Origin, PDU_BYTES_MAX,
-    Record, WallTime,
+    BODY_BYTES_MAX, Category, FORMAT_VERSION, LONG_PDU_BYTES_MAX, NAME_BYTES_MAX, Origin,
+    PDU_BYTES_MAX, Record, WallTime,
 };
 pub use summary::Summary;
 pub use topic::Topic;

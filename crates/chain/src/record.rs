@@ -130,6 +130,17 @@ pub enum Record<'a> {
     },
 }
 
+/// What a reader can tell from a body's first byte, and so pass over a record without decoding it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Category {
+    /// A [`Record::Write`].
+    Write,
+    /// A [`Record::Outcomes`].
+    Outcomes,
+    /// One of the rare kinds.
+    Event,
+}
+
 const GENESIS: u8 = 0;
 const TERM: u8 = 1;
 pub(crate) const WRITE_V1: u8 = 2;
@@ -141,6 +152,18 @@ pub(crate) const WRITE_V2: u8 = 7;
 const LATE: u8 = 8;
 const ADDRESS: u8 = 9;
 const MEMBERS: u8 = 10;
+
+impl Category {
+    /// The category of a valid body.
+    #[inline]
+    pub fn of(body: &[u8]) -> Self {
+        match body[0] {
+            WRITE_V1 | WRITE_V2 => Self::Write,
+            OUTCOMES => Self::Outcomes,
+            _ => Self::Event,
+        }
+    }
+}
 
 impl WallTime {
     /// The time since `earlier`, or zero if that is later.

@@ -18,7 +18,7 @@ pub(super) struct State {
     path: PathBuf,
     contents: Contents,
     /// Locked against a second feed. The state file itself is replaced at each change.
-    _lock: File,
+    lock: File,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,7 +54,7 @@ impl State {
                 contents.filter(|contents| contents.format == FORMAT).ok_or_else(problem)?
             }
         };
-        Ok(Self { path, contents, _lock: lock })
+        Ok(Self { path, contents, lock })
     }
 
     pub(super) fn is_new(&self) -> bool {
@@ -82,5 +82,12 @@ impl State {
             self.contents = contents;
         }
         Ok(())
+    }
+}
+
+impl Drop for State {
+    /// Closing alone wouldn't do while a child process that is just starting shares the file.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }

@@ -43,9 +43,9 @@ impl Note {
         true
     }
 
-    /// Whether it holds a count, which is complete only once the search is.
-    pub(super) fn is_count(&self) -> bool {
-        matches!(self.gap, Gap::Counted { .. } | Gap::UnknownEffect { .. })
+    /// Whether it is due before the first line. The others are complete only once the search is.
+    pub(super) fn comes_first(&self) -> bool {
+        matches!(self.gap, Gap::Archived { .. } | Gap::Excerpt { .. })
     }
 }
 

@@ -136,7 +136,7 @@ impl<'a, 'b> Printer<'a, 'b> {
     /// Prints the lines that are certain by now.
     pub(super) fn flush(&mut self) -> Result<(), Error> {
         if self.newest.is_none() && !self.waiting.is_empty() {
-            self.print_notes(|note| !note.is_count())?;
+            self.print_notes(Note::comes_first)?;
             self.print_heading()?;
             let (style, entries) = (self.style, Vec::from(std::mem::take(&mut self.waiting)));
             self.lines += entries.len() as u64;

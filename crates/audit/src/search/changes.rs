@@ -6,9 +6,8 @@ use qgate_history::SEGMENT_RECORDS;
 use qgate_modbus::{Span, Table};
 
 use super::item::{Entry, Resolution};
-use super::outcomes::{Amendments, Resolved};
+use super::outcomes::{Resolved, Resolver};
 use super::request::Filter;
-use crate::chain::Chain;
 
 /// How far before a search's first record it looks for old values.
 pub(super) const LOOKBACK_RECORDS: u64 = SEGMENT_RECORDS;
@@ -29,8 +28,7 @@ pub(super) struct Values {
 /// What [`Values`] reads its past from.
 #[derive(Clone, Copy)]
 pub(super) struct Past<'a> {
-    pub(super) chain: &'a Chain,
-    pub(super) amendments: &'a Amendments,
+    pub(super) resolver: &'a Resolver,
     pub(super) filter: &'a Filter,
 }
 
@@ -40,7 +38,8 @@ impl Values {
         let records = resolved.run.range();
         if self.len != Some(records.start) {
             *self = Self::default();
-            self.unread.extend(past.chain.runs_before(records.start, LOOKBACK_RECORDS).rev());
+            self.unread
+                .extend(past.resolver.chain.runs_before(records.start, LOOKBACK_RECORDS).rev());
         }
         self.len = Some(records.end);
         let mut waiting = std::mem::take(entries).into_iter().peekable();
@@ -77,9 +76,9 @@ impl Values {
     }
 
     /// Reads one more of the earlier runs. Values that lie behind damage stay unknown.
-    fn look_back(&mut self, Past { chain, amendments, filter }: Past<'_>) {
-        let run = self.unread.pop().and_then(|index| chain.run(index).ok());
-        let Some(resolved) = run.and_then(|run| amendments.resolve(chain, run).ok()) else {
+    fn look_back(&mut self, Past { resolver, filter }: Past<'_>) {
+        let run = self.unread.pop().and_then(|index| resolver.chain.run(index).ok());
+        let Some(resolved) = run.and_then(|run| resolver.resolve(run).ok()) else {
             return self.unread.clear();
         };
         for linked in resolved.run.range().rev().filter_map(|index| resolved.run.get(index)) {

@@ -55,7 +55,8 @@ impl<'a> Local<'a> {
         let damage = (len < wanted.end).then(|| self.damage(&chain)).flatten();
         let (mut archived, mut excerpt) = (None, None);
         if !self.source.is_node_folder() {
-            let period = chain.period(chain.range())?;
+            // Damage at either end is an error only for a search that reads it.
+            let period = chain.period(chain.range()).unwrap_or(None);
             excerpt = period.map(|(from, until)| Ok(Item::Gap(name, Gap::Excerpt { from, until })));
         } else if reaches_archive(&chain, wanted.start, request.times.as_ref())? {
             archived = Some(Gap::Archived { archived_before: chain.range().start });

@@ -3,16 +3,31 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use qgate_chain::{Outcome, Record};
-use qgate_history::{BLOCK_RECORDS, Linked, Records, Scope, block_of};
+use qgate_chain::{Answer, Category, Outcome, Record};
+use qgate_history::{BLOCK_RECORDS, Records, Scope, block_of};
 
 use super::item::{Entry, Late, Resolution};
+use crate::cache::RunCache;
 use crate::chain::Chain;
 use crate::error::Error;
 
-/// The few runs that speak of writes further back than the run before, and how far back.
+/// Reads a chain, and what its records say about earlier writes.
+pub(super) struct Resolver {
+    pub(super) chain: Chain,
+    statements: RunCache<Statements>,
+    /// The few runs that speak of writes further back than the run before, and how far back.
+    amending: Vec<(u64, u64)>,
+}
+
+/// What the records of one run say about earlier writes, in their order.
 #[derive(Default)]
-pub(super) struct Amendments(Vec<(u64, u64)>);
+pub(super) struct Statements {
+    /// Each with the index of the record that holds it, and that of its write.
+    outcomes: Vec<(u64, u64, Outcome)>,
+    late: Vec<(u64, Late)>,
+    /// The writes that were dropped, put in doubt, or forwarded without an answer.
+    pub(super) unanswered: Vec<u64>,
+}
 
 /// A run, and the [`Resolution`] of each of its records.
 pub(super) struct Resolved {
@@ -20,26 +35,91 @@ pub(super) struct Resolved {
     resolutions: Vec<Resolution>,
 }
 
-impl Amendments {
-    /// Takes in the scope of the next run.
-    pub(super) fn note(&mut self, run: u64, scope: &Scope) {
-        if scope.settles_from < run.saturating_sub(BLOCK_RECORDS) {
-            self.0.push((run, scope.settles_from));
+impl Resolver {
+    /// Keeps what it has read of the last `runs` runs.
+    pub(super) fn new(chain: Chain, runs: usize) -> Self {
+        Self {
+            chain: chain.keeping_runs(runs),
+            statements: RunCache::new(runs),
+            amending: Vec::new(),
         }
     }
 
-    /// Reads every run of `chain` that may speak of the writes in `run`.
-    pub(super) fn resolve(&self, chain: &Chain, run: Arc<Records>) -> Result<Resolved, Error> {
-        let next = block_of(run.range().start) + BLOCK_RECORDS;
-        let later = &self.0[self.0.partition_point(|&(run, _)| run <= next)..];
+    /// Takes in the scope of the next run.
+    pub(super) fn note(&mut self, run: u64, scope: &Scope) {
+        if scope.settles_from < run.saturating_sub(BLOCK_RECORDS) {
+            self.amending.push((run, scope.settles_from));
+        }
+    }
+
+    /// Makes room for a reader that has gone back to earlier runs.
+    pub(super) fn forget_runs(&self) {
+        self.chain.forget_runs();
+        self.statements.clear();
+    }
+
+    /// The statements of the run that holds record `index`.
+    pub(super) fn statements(&self, index: u64) -> Result<Arc<Statements>, Error> {
+        self.statements.get(block_of(index), || Ok(Statements::of(&*self.chain.run(index)?)))
+    }
+
+    /// Reads every run that may speak of the writes in `run`.
+    pub(super) fn resolve(&self, run: Arc<Records>) -> Result<Resolved, Error> {
+        let (first, next) = (run.range().start, block_of(run.range().start) + BLOCK_RECORDS);
+        let later = &self.amending[self.amending.partition_point(|&(run, _)| run <= next)..];
         let later = later.iter().filter(|&&(_, from)| from < next).map(|&(run, _)| run);
         let resolutions = run.range().map(|_| Resolution::default()).collect();
-        let mut resolved = Resolved { run: Arc::clone(&run), resolutions };
-        resolved.apply(&run);
-        for index in chain.runs(next..next + 1).chain(later) {
-            resolved.apply(&*chain.run(index)?);
+        let mut resolved = Resolved { run, resolutions };
+        for index in self.chain.runs(first..next + 1).chain(later) {
+            resolved.apply(&*self.statements(index)?);
         }
         Ok(resolved)
+    }
+
+    /// An entry for each record in `run` that settles a write which had been in doubt. A write from
+    /// before the previous run is taken to have been.
+    pub(super) fn amendments(&self, cell: &Arc<str>, run: &Records) -> Result<Vec<Entry>, Error> {
+        let first = run.range().start;
+        let previous = self.chain.runs_before(first, BLOCK_RECORDS).next();
+        let seen_from = previous.unwrap_or(first);
+        let previous = previous.and_then(|index| self.statements(index).ok()).unwrap_or_default();
+        let (mut doubted, mut entries) = (BTreeSet::new(), Vec::<Entry>::new());
+        for (at, write, outcome) in
+            previous.outcomes.iter().chain(&self.statements(first)?.outcomes)
+        {
+            if !outcome.is_final() {
+                doubted.insert(*write);
+            } else if (doubted.remove(write) || *write < seen_from)
+                && let Some(linked) = run.get(*at)
+            {
+                if entries.last().is_none_or(|entry| entry.index != *at) {
+                    entries.push(Entry::new(cell, linked));
+                }
+                entries.last_mut().expect("there is one by now").amended.push(*write);
+            }
+        }
+        Ok(entries)
+    }
+}
+
+impl Statements {
+    fn of(run: &Records) -> Self {
+        let mut all = Self::default();
+        for linked in run.iter().filter(|linked| Category::of(linked.body) != Category::Write) {
+            match linked.record() {
+                Record::Outcomes(outcomes) => {
+                    for (write, outcome) in outcomes.filter(|&(write, _)| write < linked.index) {
+                        all.unanswered.extend((!is_answered(&outcome)).then_some(write));
+                        all.outcomes.push((linked.index, write, outcome.owned()));
+                    }
+                }
+                Record::Late { of, late_us, overtaken, .. } if of < linked.index => {
+                    all.late.push((of, Late { late_us, overtaken }));
+                }
+                _ => {}
+            }
+        }
+        all
     }
 }
 
@@ -49,59 +129,23 @@ impl Resolved {
         &self.resolutions[(index - self.run.range().start) as usize]
     }
 
-    fn apply(&mut self, later: &Records) {
-        for linked in later.iter() {
-            match linked.record() {
-                Record::Outcomes(outcomes) => {
-                    for (index, outcome) in outcomes {
-                        let Some(known) = self.before(index, linked) else { continue };
-                        if !known.outcome.as_ref().is_some_and(Outcome::is_final) {
-                            known.outcome = Some(outcome.owned());
-                        }
-                    }
-                }
-                Record::Late { of, late_us, overtaken, .. } => {
-                    if let Some(known) = self.before(of, linked) {
-                        known.late = Some(Late { late_us, overtaken });
-                    }
-                }
-                _ => {}
+    fn apply(&mut self, statements: &Statements) {
+        let records = self.run.range();
+        let place = |write: &u64| records.contains(write).then(|| (write - records.start) as usize);
+        for (_, write, outcome) in &statements.outcomes {
+            let Some(known) = place(write).map(|at| &mut self.resolutions[at].outcome) else {
+                continue;
+            };
+            if !known.as_ref().is_some_and(Outcome::is_final) {
+                *known = Some(outcome.clone());
             }
         }
-    }
-
-    /// The resolution of record `index`, if that is in the run and precedes `later`.
-    fn before(&mut self, index: u64, later: Linked<'_>) -> Option<&mut Resolution> {
-        let place = index.checked_sub(self.run.range().start).filter(|_| index < later.index)?;
-        self.resolutions.get_mut(usize::try_from(place).ok()?)
+        for (at, late) in statements.late.iter().filter_map(|(of, late)| Some((place(of)?, late))) {
+            self.resolutions[at].late = Some(*late);
+        }
     }
 }
 
-/// Every outcome in `run`, with the index of the record that holds it and that of its write.
-pub(super) fn outcomes_in(run: &Records) -> impl Iterator<Item = (u64, u64, Outcome<&[u8]>)> {
-    let lists = run.iter().filter_map(|linked| match linked.record() {
-        Record::Outcomes(outcomes) => Some((linked.index, outcomes)),
-        _ => None,
-    });
-    lists.flat_map(|(at, outcomes)| outcomes.map(move |(write, outcome)| (at, write, outcome)))
-}
-
-/// An entry for each record in `run` that settles a write which had been in doubt. A write that
-/// waited longer than `previous` lasted is taken to have been.
-pub(super) fn amendments(cell: &Arc<str>, previous: Option<&Records>, run: &Records) -> Vec<Entry> {
-    let seen_from = previous.unwrap_or(run).range().start;
-    let (mut doubted, mut entries) = (BTreeSet::new(), Vec::<Entry>::new());
-    for (at, write, outcome) in previous.into_iter().chain([run]).flat_map(outcomes_in) {
-        if !outcome.is_final() {
-            doubted.insert(write);
-        } else if (doubted.remove(&write) || write < seen_from)
-            && let Some(linked) = run.get(at)
-        {
-            if entries.last().is_none_or(|entry| entry.index != at) {
-                entries.push(Entry::new(cell, linked));
-            }
-            entries.last_mut().expect("there is one by now").amended.push(write);
-        }
-    }
-    entries
+fn is_answered(outcome: &Outcome<&[u8]>) -> bool {
+    matches!(outcome, Outcome::Forwarded { answer: Answer::Echo | Answer::Pdu(_), .. })
 }

@@ -4,13 +4,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_chain::{Record, WallTime};
+use qgate_chain::{Category, Record, WallTime};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
 use super::changes::{LOOKBACK_RECORDS, Past, Values};
 use super::item::{Entry, Gap};
-use super::outcomes::{self, Amendments, Resolved};
+use super::outcomes::{Resolved, Resolver};
 use super::request::{Fate, Kinds, Request};
 use super::retries;
 use super::tally::Tallies;
@@ -25,10 +25,9 @@ const BACKLOG_RUNS_MAX: usize = 64;
 /// A request's pages in one copy of a chain.
 pub(super) struct Pages {
     pub(super) cell: Arc<str>,
-    pub(super) chain: Chain,
+    pub(super) resolver: Resolver,
     request: Arc<Request>,
     signers: Option<Signers>,
-    amendments: Amendments,
     /// How many pages are made at once.
     pub(super) batch_len: usize,
 }
@@ -51,23 +50,24 @@ impl Pages {
         batch_len: usize,
     ) -> Self {
         // A page reads the run on either side of its own, and a proof of signatures one more.
-        let (cell, chain) = (chain.cell().into(), chain.keeping_runs(batch_len + 3));
-        Self { cell, chain, request, signers, amendments: Amendments::default(), batch_len }
+        let (cell, resolver) = (chain.cell().into(), Resolver::new(chain, batch_len + 3));
+        Self { cell, resolver, request, signers, batch_len }
     }
 
     /// Reads the segments' indexes, and returns the runs in `records` that may hold a match.
     pub(super) fn plan(&mut self, records: &Range<u64>) -> Result<Vec<u64>, Error> {
         let lookback = if self.request.filter.changes { LOOKBACK_RECORDS } else { 0 };
         let end = if self.request.kinds.needs_outcomes() { u64::MAX } else { records.end };
-        let segments =
-            Vec::from_iter(self.chain.segments(records.start.saturating_sub(lookback)..end));
+        let segments = Vec::from_iter(
+            self.resolver.chain.segments(records.start.saturating_sub(lookback)..end),
+        );
         let mut scopes = Vec::new();
         for batch in segments.chunks(self.batch_len) {
-            for segment in map(batch, |first| self.chain.scopes(first)) {
+            for segment in map(batch, |first| self.resolver.chain.scopes(first)) {
                 scopes.extend(segment?);
             }
         }
-        scopes.iter().for_each(|(run, scope)| self.amendments.note(*run, scope));
+        scopes.iter().for_each(|(run, scope)| self.resolver.note(*run, scope));
         let in_time =
             |place| self.request.times.as_ref().is_none_or(|t| may_cover(&scopes, place, t));
         let runs = (0..scopes.len()).filter(|&place| in_time(place)).map(|place| scopes[place].0);
@@ -82,8 +82,7 @@ impl Pages {
         values: &mut Values,
     ) -> Vec<Result<Page, Error>> {
         let mut pages = map(runs, |run| self.page(run, records));
-        let past =
-            Past { chain: &self.chain, amendments: &self.amendments, filter: &self.request.filter };
+        let past = Past { resolver: &self.resolver, filter: &self.request.filter };
         for page in pages.iter_mut().flatten() {
             if let Some(resolved) = page.resolved.take() {
                 values.apply(past, &resolved, &mut page.entries);
@@ -94,9 +93,9 @@ impl Pages {
 
     fn page(&self, index: u64, records: &Range<u64>) -> Result<Page, Error> {
         let Request { kinds, filter, .. } = &*self.request;
-        let run = self.chain.run(index)?;
+        let run = self.resolver.chain.run(index)?;
         if let Kinds::Tallies { with_waits } = *kinds {
-            let resolved = self.amendments.resolve(&self.chain, run.clone())?;
+            let resolved = self.resolver.resolve(run.clone())?;
             let tallies = Some(Tallies::of(&resolved, records, &self.request, with_waits));
             return Ok(Page {
                 run,
@@ -109,22 +108,20 @@ impl Pages {
         let (mut entries, mut gaps) = self.select(&run, records);
         let mut resolved = None;
         if kinds.has_writes() && (filter.changes || !entries.is_empty()) {
-            let resolved = resolved.insert(self.amendments.resolve(&self.chain, run.clone())?);
+            let resolved = resolved.insert(self.resolver.resolve(run.clone())?);
             entries
                 .iter_mut()
                 .for_each(|entry| entry.resolution = resolved.of(entry.index).clone());
             entries.retain(|entry| filter.admits_fate(Fate::of(entry.resolution.outcome.as_ref())));
-            retries::label(&self.chain, &run, &mut entries)?;
+            retries::label(&self.resolver, &run, &mut entries)?;
         }
         if kinds.has_events() && self.request.times.is_none() {
-            let previous = self.chain.runs_before(index, BLOCK_RECORDS).next();
-            let previous = previous.and_then(|index| self.chain.run(index).ok());
-            let amendments = outcomes::amendments(&self.cell, previous.as_deref(), &run);
+            let amendments = self.resolver.amendments(&self.cell, &run)?;
             entries.extend(amendments.into_iter().filter(|entry| records.contains(&entry.index)));
             entries.sort_by_key(|entry| entry.index);
         }
         if let (Some(signers), false) = (&self.signers, entries.is_empty()) {
-            let heads = signers.prove(&self.chain, run.range().end)?;
+            let heads = signers.prove(&self.resolver.chain, run.range().end)?;
             let signed_len = heads.first().map_or(0, |shorter| shorter.len);
             entries.iter_mut().for_each(|entry| entry.signed = Some(entry.index < signed_len));
         }
@@ -144,14 +141,20 @@ impl Pages {
     fn select(&self, run: &Records, records: &Range<u64>) -> (Vec<Entry>, Vec<Gap>) {
         let Request { kinds, filter, .. } = &*self.request;
         let (mut entries, mut gaps, mut of_unknown_effect) = (Vec::new(), Vec::new(), 0);
-        for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
+        let is_wanted = |category| match category {
+            _ if *kinds == Kinds::Raw => true,
+            Category::Write => kinds.has_writes(),
+            Category::Outcomes => false,
+            Category::Event => true,
+        };
+        let in_range = run.iter().filter(|linked| records.contains(&linked.index));
+        for linked in in_range.filter(|linked| is_wanted(Category::of(linked.body))) {
             let record = linked.record();
             let is_match = match record {
                 _ if !self.request.covers_time_of(&record) => false,
                 _ if *kinds == Kinds::Raw => true,
                 Record::Write(write) => {
-                    kinds.has_writes()
-                        && filter.admits_station(&write)
+                    filter.admits_station(&write)
                         && filter.admits_device(&write)
                         && filter.admits_addresses(&write).unwrap_or_else(|| {
                             of_unknown_effect += 1;
@@ -162,7 +165,6 @@ impl Pages {
                     gaps.push(Gap::Counted { count, from: time, until });
                     false
                 }
-                Record::Outcomes(_) => false,
                 _ => kinds.has_events(),
             };
             entries.extend(is_match.then(|| Entry::new(&self.cell, linked)));

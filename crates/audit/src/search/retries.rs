@@ -11,11 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use qgate_chain::{Answer, Outcome, Record, WallTime, Write, WriteVersion};
+use qgate_chain::{Record, WallTime, Write, WriteVersion};
 use qgate_history::{BLOCK_RECORDS, Records, block_of};
 
 use super::item::Entry;
-use super::outcomes::outcomes_in;
+use super::outcomes::Resolver;
 use crate::chain::Chain;
 use crate::error::Error;
 
@@ -25,7 +25,11 @@ const RECORDS_MAX: u64 = 4 * BLOCK_RECORDS;
 type Likeness<'a> = (IpAddr, &'a str, u8, u16, &'a [u8]);
 
 /// Labels `entries`, which lie in `run`. It reads the same runs whatever the search was for.
-pub(super) fn label(chain: &Chain, run: &Arc<Records>, entries: &mut [Entry]) -> Result<(), Error> {
+pub(super) fn label(
+    resolver: &Resolver,
+    run: &Arc<Records>,
+    entries: &mut [Entry],
+) -> Result<(), Error> {
     let mut unlabelled = Vec::new();
     for entry in entries {
         match entry.record() {
@@ -39,14 +43,32 @@ pub(super) fn label(chain: &Chain, run: &Arc<Records>, entries: &mut [Entry]) ->
     if unlabelled.is_empty() {
         return Ok(());
     }
-    let next = block_of(run.range().start) + BLOCK_RECORDS;
-    let next = chain.runs(next..next + 1).next().map(|index| chain.run(index)).transpose()?;
-    let runs = with_earlier(chain, run);
-    let outcomes = runs.iter().chain(&next).flat_map(|run| outcomes_in(run));
-    let unanswered = outcomes.filter(|(.., outcome)| !is_answered(outcome));
-    let retries = first_attempts(&runs, &unanswered.map(|(_, write, _)| write).collect());
-    for entry in unlabelled {
-        entry.retry_of = retries.get(&entry.index).copied();
+    let runs = with_earlier(&resolver.chain, run);
+    let mut unanswered = HashSet::default();
+    let speakers = runs[0].range().start..block_of(run.range().start) + BLOCK_RECORDS + 1;
+    for index in resolver.chain.runs(speakers) {
+        unanswered.extend(resolver.statements(index)?.unanswered.iter().copied());
+    }
+    let record = |&index: &u64| runs.iter().find_map(|run| run.get(index)).map(|at| at.record());
+    let mut earliest = HashMap::default();
+    for &index in &unanswered {
+        let Some(likeness) = record(&index).and_then(likeness) else { continue };
+        earliest
+            .entry(likeness)
+            .and_modify(|first: &mut u64| *first = index.min(*first))
+            .or_insert(index);
+    }
+    // This nearly always leaves none, and so spares a reading of every write.
+    unlabelled.retain(|entry| {
+        likeness(entry.record())
+            .and_then(|it| earliest.get(&it).copied())
+            .is_some_and(|first| first < entry.index)
+    });
+    if !unlabelled.is_empty() {
+        let retries = first_attempts(&runs, &unanswered);
+        unlabelled
+            .into_iter()
+            .for_each(|entry| entry.retry_of = retries.get(&entry.index).copied());
     }
     Ok(())
 }
@@ -73,9 +95,8 @@ fn first_attempts(runs: &[Arc<Records>], unanswered: &HashSet<u64>) -> HashMap<u
     let Some(&first) = unanswered.iter().min() else { return retries };
     let mut open = HashMap::<Likeness<'_>, VecDeque<(u64, WallTime)>>::default();
     for linked in runs.iter().flat_map(|run| run.iter()).filter(|linked| linked.index >= first) {
-        let Record::Write(write) = linked.record() else { continue };
-        let Write { station, controller, unit, transaction, pdu, time, .. } = write;
-        let likeness = (station.ip().to_canonical(), controller, unit, transaction, pdu);
+        let record = linked.record();
+        let (Some(likeness), Some(time)) = (likeness(record), record.time()) else { continue };
         let mut series = open.remove(&likeness).unwrap_or_default();
         while series.front().is_some_and(|&(index, then)| {
             linked.index - index > RECORDS_MAX || time.since(then) > TIME_MAX
@@ -91,6 +112,13 @@ fn first_attempts(runs: &[Arc<Records>], unanswered: &HashSet<u64>) -> HashMap<u
     retries
 }
 
-fn is_answered(outcome: &Outcome<&[u8]>) -> bool {
-    matches!(outcome, Outcome::Forwarded { answer: Answer::Echo | Answer::Pdu(_), .. })
+fn likeness(record: Record<'_>) -> Option<Likeness<'_>> {
+    let Record::Write(write) = record else { return None };
+    Some((
+        write.station.ip().to_canonical(),
+        write.controller,
+        write.unit,
+        write.transaction,
+        write.pdu,
+    ))
 }

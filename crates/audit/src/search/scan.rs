@@ -57,7 +57,8 @@ impl Scan {
         damage: Option<Error>,
     ) -> Result<Self, Error> {
         let runs = VecDeque::from(pages.plan(&records)?);
-        let head = pages.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
+        let head =
+            pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
         let seek = last.map(|last| Seek {
             wanted: usize::try_from(last).unwrap_or(usize::MAX),
@@ -86,7 +87,7 @@ impl Scan {
         let from = seek.unread.saturating_sub(seek.step);
         let runs = Vec::from_iter(self.runs.range(from..seek.unread).copied());
         let (mut indexes, mut values) = (Vec::new(), Values::default());
-        self.pages.chain.forget_runs();
+        self.pages.resolver.forget_runs();
         for batch in runs.chunks(self.pages.batch_len) {
             for page in self.pages.make(batch, &self.records, &mut values) {
                 let Page { run, entries, gaps, .. } = page?;
@@ -110,7 +111,7 @@ impl Scan {
             return Ok(());
         }
         self.runs.retain(|run| run + BLOCK_RECORDS > seek.start);
-        self.pages.chain.forget_runs();
+        self.pages.resolver.forget_runs();
         Ok(())
     }
 
@@ -121,7 +122,7 @@ impl Scan {
             let Range { start, end } = run.range();
             let previous = self.reached.replace((end, run.head()));
             if previous.is_some_and(|(len, head)| len == start && head != run.prev()) {
-                return Err(self.pages.chain.damaged(Flaw::Unlinked.at(start)));
+                return Err(self.pages.resolver.chain.damaged(Flaw::Unlinked.at(start)));
             }
             let (cell, len) = (&self.pages.cell, end.min(self.records.end));
             let head = run.head_at(len).map(|hash| Hex(hash.0));

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
 
-use qgate_chain::{Outcome, Record, WallTime};
+use qgate_chain::{Category, Outcome, Record, WallTime};
+use qgate_history::Linked;
 use serde::{Deserialize, Serialize};
 
 use super::outcomes::Resolved;
@@ -49,7 +50,10 @@ impl Tallies {
     pub(super) fn of(run: &Resolved, records: &Range<u64>, request: &Request, waits: bool) -> Self {
         let mut tallies = Self::default();
         let Some(times) = &request.times else { return tallies };
-        for linked in run.run.iter().filter(|linked| records.contains(&linked.index)) {
+        let is_wanted = |linked: &Linked<'_>| {
+            records.contains(&linked.index) && Category::of(linked.body) != Category::Outcomes
+        };
+        for linked in run.run.iter().filter(is_wanted) {
             match linked.record() {
                 Record::Write(write) if times.contains(&write.time) => {
                     let tally = tallies.0.entry(Self::sample_of(write.time)).or_default();

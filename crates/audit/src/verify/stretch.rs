@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qgate_chain::{Hash, Record, Topic};
+use qgate_chain::{Category, Hash, Record, Topic};
 use qgate_history::{BLOCK_RECORDS, Flaw, Linked, Records, SEGMENT_RECORDS, SignedHead};
 use rayon::prelude::*;
 
@@ -175,7 +175,10 @@ fn losses(run: &Records) -> Vec<AcceptedLoss> {
         }
         _ => None,
     };
-    run.iter().filter_map(loss).collect()
+    run.iter()
+        .filter(|linked| Category::of(linked.body) == Category::Event)
+        .filter_map(loss)
+        .collect()
 }
 
 fn check_beginning(name: &str, run: &Records) -> Option<Finding> {
