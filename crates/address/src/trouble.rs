@@ -44,9 +44,11 @@ pub enum Trouble {
          behind one interface"
     )]
     TwoInterfaces(String, String),
-    #[error("can't be used until the node has a route to one of the cell's controllers")]
+    #[error("can't be used, since the node has no route to the cell's controllers. Add one")]
     NoRoute,
-    #[error("can't be set up in the kernel: {0}")]
+    #[error(
+        "can't be set up in the kernel: {0}. It needs policy routing (CONFIG_IP_MULTIPLE_TABLES)"
+    )]
     Kernel(String),
 }
 

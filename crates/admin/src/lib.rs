@@ -28,7 +28,9 @@ mod tls;
 pub use backend::{Backend, BackendError, Declaration};
 pub use client::{Client, ClientError, Objection};
 pub use histogram::Histogram;
-pub use overview::{CellOverview, Health, NodeOverview, NodeState, Overview, Problem, Reports};
+pub use overview::{
+    AddressOverview, CellOverview, Health, NodeOverview, NodeState, Overview, Problem, Reports,
+};
 pub use qgate_paths::Path;
 pub use report::{Activity, Recent, Report};
 pub use server::{Server, StartError};

@@ -9,7 +9,6 @@ mod draft;
 mod file;
 mod grant;
 pub mod import;
-pub mod keepalived;
 pub mod keys;
 pub mod limits;
 mod plant;

@@ -32,8 +32,8 @@ pub(crate) enum Shared {
 pub(crate) struct Addresses {
     /// By address and process.
     claims: BTreeMap<(Shared, usize), Claimant>,
-    /// The nodes whose machines can't hold a source address.
-    unable: [bool; 3],
+    /// How ready each node is to hold a source address, unless it's simply ready.
+    source_readiness: [Option<Readiness>; 3],
     /// The node to which each controller sends what is for its cell's source address.
     pub(crate) source_at: BTreeMap<usize, NodeIndex>,
     /// The node at which the stations find each controller's floating address.
@@ -89,8 +89,12 @@ impl Settings {
 
 impl Addresses {
     pub(crate) fn standing(&self, node: NodeIndex, address: Shared, tenure: Tenure) -> Standing {
-        let is_unable = self.unable[node] && matches!(address, Shared::Source { .. });
-        Standing { readiness: if is_unable { Readiness::Unable } else { Readiness::Ready }, tenure }
+        match (address, self.source_readiness[node]) {
+            (Shared::Source { .. }, Some(readiness)) => {
+                Standing { readiness, tenure: Tenure::None }
+            }
+            _ => Standing { readiness: Readiness::Ready, tenure },
+        }
     }
 }
 
@@ -130,9 +134,9 @@ impl World {
         self.env.addresses.floating_at.get(&controller).copied()
     }
 
-    /// Tells a node whether its machine can hold the cells' source addresses.
-    pub fn set_source_usable(&mut self, node: NodeIndex, is_usable: bool) {
-        self.env.addresses.unable[node] = !is_usable;
+    /// Keeps a node from holding the cells' source addresses, for good or for the moment.
+    pub fn withhold_source(&mut self, node: NodeIndex, readiness: Readiness) {
+        self.env.addresses.source_readiness[node] = Some(readiness);
         for address in (0..self.env.settings.cells).map(|cell| Shared::Source { cell }) {
             let standing = self.env.addresses.standing(node, address, Tenure::None);
             self.give_to_machine(node, Input::Standing { address, standing });

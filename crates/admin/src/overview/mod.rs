@@ -1,6 +1,7 @@
 //! The state of a whole plant, pieced together from what its nodes report. Both `qgate status` and
 //! the console show this.
 
+mod addresses;
 mod problems;
 mod text;
 mod views;
@@ -12,6 +13,7 @@ use qgate_config::{Cell, Plant};
 use serde::Serialize;
 
 use crate::{CellSnapshot, ClientError, Disk, FenceMode, Report};
+pub use addresses::AddressOverview;
 pub use problems::Problem;
 use views::Views;
 
@@ -44,6 +46,8 @@ pub struct CellOverview {
     pub controllers_down: Vec<String>,
     /// The index of the last committed record, or 0 if no node tells of one.
     pub commit_index: u64,
+    /// Its source address and floating addresses, with their holders.
+    pub addresses: Vec<AddressOverview>,
     /// Its hall.
     pub hall: Option<String>,
     /// That of its worst problem.

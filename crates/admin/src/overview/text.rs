@@ -1,11 +1,11 @@
 //! The overview for a terminal: one screen for hundreds of cells, trouble first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use anstyle::{AnsiColor, Style};
 
-use super::{CellOverview, Health, NodeState, Overview, Problem};
+use super::{AddressOverview, CellOverview, Health, NodeState, Overview, Problem};
 use crate::FenceMode;
 
 const PROBLEMS_SHOWN: usize = 12;
@@ -32,6 +32,49 @@ impl Overview {
         if all {
             self.write_cells(out)?;
             self.write_nodes(out)?;
+        }
+        self.write_addresses(out, all)
+    }
+
+    fn write_addresses(&self, out: &mut dyn Write, all: bool) -> io::Result<()> {
+        let addresses =
+            self.cells.iter().flat_map(|cell| cell.addresses.iter().map(move |it| (cell, it)));
+        let mut holders = BTreeMap::<&str, u64>::new();
+        addresses.clone().for_each(|(_, it)| {
+            *holders.entry(it.holder.as_deref().unwrap_or("nobody")).or_default() += 1
+        });
+        if all && !holders.is_empty() {
+            let width = column(holders.keys().copied()).max("holder".len());
+            writeln!(out, "\n{BOLD}{:15}  {:width$}  for{BOLD:#}", "address", "holder")?;
+            for (cell, AddressOverview { address, controller, holder }) in addresses {
+                let holder = holder.as_deref().unwrap_or("nobody");
+                match controller {
+                    Some(name) => {
+                        writeln!(out, "{address:15}  {holder:width$}  {}/{name}", cell.name)
+                    }
+                    None => writeln!(out, "{address:15}  {holder:width$}  {} (source)", cell.name),
+                }?;
+            }
+        } else if !holders.is_empty() {
+            let counts =
+                Vec::from_iter(holders.iter().map(|(node, count)| format!("{node} {count}")));
+            writeln!(
+                out,
+                "\n{}",
+                textwrap::fill(&format!("Addresses held: {}", counts.join(", ")), WIDTH)
+            )?;
+        }
+
+        let has_source =
+            |cell: &&CellOverview| cell.addresses.iter().any(|it| it.controller.is_none());
+        if let without @ 1.. = self.cells.len() - self.cells.iter().filter(has_source).count() {
+            let note = format!(
+                "No source_address in {}. There the order of writes holds only through stalls shorter \
+                 than transit_max_ms, and an unplugged leader shuts its busy controllers for that \
+                 long. See docs/addresses.md.",
+                counted(without as u64, "cell")
+            );
+            writeln!(out, "\n{DIM}{}{DIM:#}", textwrap::fill(&note, WIDTH))?;
         }
         Ok(())
     }

@@ -127,6 +127,7 @@ impl<'a> Views<'a> {
             writable: self.has_quorum() && !is_cut_off,
             controllers_down: outages.into_iter().map(|(name, _)| name.clone()).collect(),
             commit_index: committed.saturating_sub(1),
+            addresses: self.addresses().collect(),
             hall: self.cell.hall.clone(),
             health,
             incomplete_disks: self.incomplete_disks().to_vec(),

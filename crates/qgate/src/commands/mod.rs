@@ -13,7 +13,6 @@ mod feed;
 mod fence;
 mod import;
 mod init;
-mod keepalived;
 mod key;
 mod log;
 mod move_cell;
@@ -49,7 +48,6 @@ pub(crate) enum Command {
     DraftRules(draft_rules::Args),
     Key(key::Args),
     Fence(fence::Args),
-    Keepalived(keepalived::Args),
     Plant(plant::Args),
     Doctor(doctor::Args),
     Completions(completions::Args),
@@ -78,7 +76,6 @@ impl Command {
             Self::DraftRules(args) => draft_rules::run(args),
             Self::Key(args) => key::run(args),
             Self::Fence(args) => fence::run(args),
-            Self::Keepalived(args) => keepalived::run(args),
             Self::Plant(args) => plant::run(args),
             Self::Doctor(args) => doctor::run(args),
             Self::Completions(args) => completions::run(args),

@@ -4,7 +4,6 @@
 mod changes;
 mod clients;
 mod commands;
-mod floating;
 mod frames;
 mod health;
 mod package;

@@ -1,5 +1,6 @@
 //! The source address's takeover, and the move of a floating address.
 
+use qgate_cell::Readiness;
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::check::Promise;
 use qgate_sim::{Fault, History, Moment, Settings, World, ms};
@@ -56,12 +57,23 @@ fn a_handshake_proves_nothing_about_a_write_from_a_nodes_own_address() {
     let settings = Settings { source_addresses: true, ..Settings::default() };
     for seed in 0..8 {
         let mut world = plant(settings.clone(), seed);
-        world.set_source_usable(A, false);
+        world.withhold_source(A, Readiness::Unable);
         world.run_for(ms(20));
         let stalled = write_into(&mut world, Fault::StallCable(A), 600);
         (0..20).for_each(|_| _ = write(&mut world, C));
         assert_eq!(deliveries(&passes(world), stalled), 1);
     }
+}
+
+#[test]
+fn a_leader_sends_no_write_from_its_own_address_until_the_chain_says_so() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        world.withhold_source(A, Readiness::Waiting);
+        assert!(!forwards(&mut world, A));
+        world.withhold_source(A, Readiness::Unable);
+        assert!(forwards(&mut world, A));
+        passes(world);
+    });
 }
 
 #[test]

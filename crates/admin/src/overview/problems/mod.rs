@@ -1,5 +1,6 @@
 //! What counts as trouble, and what to do about each kind.
 
+mod addresses;
 mod cells;
 mod controllers;
 mod nodes;
@@ -54,6 +55,7 @@ pub(super) fn find(
     }
     for views in cells {
         found.controllers(views);
+        found.addresses(views);
         for &(node, view) in &views.by_node {
             found.replica(node, view);
             found.links(views, node, reports);

@@ -189,7 +189,9 @@ impl Source {
         let is_outranked = is_in_use && self.standing.tenure == Tenure::Outranked;
         self.blocked_since = is_outranked.then(|| self.blocked_since.unwrap_or(now));
         if self.blocked_since.is_some_and(|since| now.since(since) >= 4 * RETRY_GAP) {
-            self.given_up = Some("is held by a node of another cell or plant".to_owned());
+            self.given_up = Some(
+                "is held by a node of another plant. Give this cell a free address".to_owned(),
+            );
         }
         if !is_in_use || !self.is_held() {
             return self.trial = None;

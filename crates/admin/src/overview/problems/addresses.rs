@@ -1,0 +1,42 @@
+//! Trouble with the addresses that move between a cell's nodes.
+
+use super::Found;
+use crate::overview::Health::{Critical, Warning};
+use crate::overview::views::Views;
+
+impl Found {
+    pub(super) fn addresses(&mut self, views: &Views<'_>) {
+        let cell = &views.cell.name;
+        for &(node, view) in &views.by_node {
+            for address in &view.addresses {
+                let Some(trouble) = &address.trouble else { continue };
+                let (cause, cure) = trouble.split_once(". ").unwrap_or((trouble, "See its log"));
+                let key = address.controller.as_ref().map_or("source", |_| "floating");
+                let problem =
+                    self.add(Warning, &format!("A {key}_address {cause}"), &format!("{cure}."));
+                problem.node(node).cell(cell);
+                problem
+                    .controllers
+                    .extend(address.controller.iter().map(|it| format!("{cell}/{it}")));
+            }
+        }
+        // A node of an earlier release reports none, and may be the holder.
+        if views.by_node.is_empty() || views.iter().any(|view| view.addresses.is_empty()) {
+            return;
+        }
+        for address in views.addresses().filter(|address| address.holder.is_none()) {
+            if let Some(controller) = address.controller {
+                let title = "No node holds a floating_address, so stations can't reach it";
+                let advice =
+                    "A node takes it within seconds, unless another problem here says why not.";
+                let problem = self.add(Critical, title, advice).cell(cell);
+                problem.controllers.insert(format!("{cell}/{controller}"));
+            } else if views.has_quorum() {
+                let title = "The leader isn't using the cell's source_address";
+                let advice = "Another problem here says why. Until it does, the order of writes \
+                              rests on transit_max_ms, and an unplugged leader costs that long.";
+                self.add(Warning, title, advice).cell(cell);
+            }
+        }
+    }
+}
