@@ -10,6 +10,8 @@
 mod in_flight;
 mod polls;
 mod service_time;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
