@@ -242,37 +242,39 @@ impl Queue {
         at: Readiness,
         accepts: Accepts,
     ) -> Option<Dispatch> {
-        let connection = accepts.connection();
-        let is_write_ready = self.is_write_ready(at, accepts);
-        let write_waits = is_write_ready
-            && self.has_own_polls()
-            && !self.has_come(at.now, self.pressed_at(at, accepts));
-        let poll = match accepts {
-            Accepts::Writes => None,
-            _ if is_write_ready && self.write_streak >= WRITE_STREAK_MAX => self
-                .first_ready_poll(at, connection)
-                .inspect(|_| self.write_streak = 0)
-                .or(self.poll_before_write(at, connection).filter(|_| write_waits)),
-            _ if is_write_ready && !write_waits => None,
-            Accepts::Anything if is_write_ready => {
-                self.write_streak += 1;
-                self.poll_before_write(at, connection)
-            }
-            Accepts::Anything if self.saves_turn_for_write(at) => None,
-            _ => self
-                .poll_before_write(at, connection)
-                .or_else(|| self.first_ready_poll(at, connection))
-                .inspect(|_| self.write_streak = 0),
-        };
-        let dispatch = match poll {
-            Some(place) => Dispatch::Poll(self.take_poll(place, at, connection)),
-            None if is_write_ready && !write_waits => {
-                Dispatch::Write(self.take_write(controller, at.now)?)
-            }
+        let is_write_next = self.is_write_ready(at, accepts)
+            && (!self.has_own_polls() || self.has_come(at.now, self.pressed_at(at, accepts)));
+        let dispatch = match self.choose_poll(at, accepts, is_write_next) {
+            Some(place) => Dispatch::Poll(self.take_poll(place, at, accepts.connection())),
+            None if is_write_next => Dispatch::Write(self.take_write(controller, at.now)?),
             None => return None,
         };
         self.service_time.sent(at.now);
         Some(dispatch)
+    }
+
+    /// The place of the poll to send, if one should go now.
+    fn choose_poll(
+        &mut self,
+        at: Readiness,
+        accepts: Accepts,
+        is_write_next: bool,
+    ) -> Option<usize> {
+        let connection = accepts.connection();
+        let writes_have_the_turn = match accepts {
+            Accepts::Writes => return None,
+            Accepts::Polls(_) => false,
+            Accepts::Anything if self.is_write_free(at) => self.write_streak < WRITE_STREAK_MAX,
+            Accepts::Anything => self.saves_turn_for_write(at),
+        };
+        if !writes_have_the_turn && let Some(place) = self.first_ready_poll(at, connection) {
+            self.write_streak = 0;
+            return Some(place);
+        }
+        // A poll that keeps the first write waiting goes on that write's turn.
+        let place = self.poll_before_write(at, connection).filter(|_| !is_write_next)?;
+        self.write_streak += 1;
+        Some(place)
     }
 
     fn take_write(&mut self, controller: ControllerId, now: Instant) -> Option<Permit> {

@@ -1,17 +1,20 @@
 //! One place for a connection: opening it, filling it with requests, and replacing it.
 
-use std::io::ErrorKind;
+mod ending;
+mod requests;
+
 use std::net::SocketAddr;
 
-use qgate_cell::{Accepts, Dispatch, Instant, Supersedes, WriteResult};
-use qgate_chain::DropReason;
+use qgate_cell::{Accepts, Instant, Supersedes};
 
+use self::ending::Ending;
+use self::requests::{keep_alive_at, probe};
 use crate::connection::Connection;
 use crate::device::Device;
 use crate::dialer::{Dialer, End, Goal, Handshake};
 use crate::flight::Job;
 use crate::health::Trouble;
-use crate::queue::{Queue, Request};
+use crate::queue::Queue;
 use crate::sockets::SocketId;
 use crate::step::Step;
 use crate::timing::{ACK_DELAY_USUAL, REACTION_MAX};
@@ -35,15 +38,6 @@ pub(crate) enum Duty {
     Serve(Accepts, Option<SocketAddr>),
     /// Finish what is in flight, and hold no connection.
     Rest,
-}
-
-/// Why a connection is closed.
-enum Ending {
-    /// It is no longer needed, or must make way for another.
-    Retired,
-    /// The device is done with it: it has had its one request, or has been evicted.
-    Spent,
-    Failed(Trouble),
 }
 
 impl<Q: Queue> Channel<Q> {
@@ -216,152 +210,12 @@ impl<Q: Queue> Channel<Q> {
             .then_some(accepts)
     }
 
-    fn fill_batch(
-        &mut self,
-        step: &mut Step<'_, Q>,
-        connection: &mut Connection<Q>,
-        duty: Accepts,
-    ) {
-        let room = connection.room(step.instant(), step.device);
-        while self.batch.len() < room {
-            let Some(job) = self.next_job(step, connection, duty) else { break };
-            let is_broadcast = step.device.is_broadcast(job.unit());
-            let backs_off = step.device.units.backs_off(job.unit(), job.is_write(), step.instant());
-            if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
-                job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
-                continue;
-            }
-            self.batch.push(job);
-            if is_broadcast {
-                break;
-            }
-        }
-        let is_stale = step.instant() >= keep_alive_at(connection, step.device);
-        if room > 0 && self.batch.is_empty() && is_stale {
-            let unit = step.device.probe_unit(None).unwrap_or(1);
-            self.batch.push(Job::Probe(unit, step.settings().probe_pdu()));
-        }
-    }
-
-    fn next_job(
-        &self,
-        step: &mut Step<'_, Q>,
-        connection: &mut Connection<Q>,
-        duty: Accepts,
-    ) -> Option<Job<Q>> {
-        loop {
-            // A device may accept more connections than it serves, and no poll is risked on that.
-            if !self.carries_writes()
-                && connection.answers == 0
-                && step.device.can_vet_connections()
-            {
-                return (connection.requests == 0 && self.batch.is_empty()).then(|| probe(step))?;
-            }
-            let needs_read = self.needs_read(step.device, connection);
-            let holds_polls = step.device.holds_polls();
-            if needs_read
-                && (holds_polls || !step.device.probe.has_failed())
-                && let Some(probe) = probe(step)
-            {
-                return Some(probe);
-            }
-            let takes_writes = !step.device.holds_writes() && !self.was_turned_away;
-            let accepts = if takes_writes { duty } else { Accepts::Polls(self.dialer.socket.0) };
-            match (!holds_polls).then(|| step.queue.next_request(step.now, step.key, accepts))? {
-                Some(Dispatch::Write(permit)) => {
-                    let timing = step.queue.timing_of(step.key);
-                    let head_start = connection.stream.head_start(step.sockets, &timing);
-                    let send_by = permit.deadline() - head_start;
-                    return Some(Job::Write(permit, send_by));
-                }
-                Some(Dispatch::Poll(poll)) => return Some(Job::Poll(poll)),
-                // Requests that are in hand were ordered before this, so they can't meet it.
-                Some(Dispatch::Probe { unit }) => step.device.probe.demand(Some(unit)),
-                Some(Dispatch::Reconnect) => {
-                    step.device.must_reconnect = true;
-                    return None;
-                }
-                None => return needs_read.then(|| probe(step))?,
-            }
-        }
-    }
-
-    /// Whether requests wait for an answer that nothing under way would give.
-    fn needs_read(&self, device: &Device, connection: &Connection<Q>) -> bool {
-        let latest = device.probe.latest_demand();
-        self.carries_writes()
-            && (device.holds_writes() || device.holds_polls())
-            && self.batch.iter().all(Job::is_write)
-            && !connection.flights().any(|it| it.demand == latest && !it.job.is_write())
-    }
-
-    fn end(&mut self, step: &mut Step<'_, Q>, connection: Connection<Q>, ending: Ending) {
-        let now = step.instant();
-        let peer_reset = matches!(&ending, Ending::Failed(Trouble::Broke(error))
-            if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe));
-        let peer_closed = peer_reset || matches!(ending, Ending::Failed(Trouble::Closed));
-        let (source, has_worked) = (connection.stream.path.source, has_worked(&connection, now));
-        let waiting_since = connection.flights().next().map(|flight| flight.sent_at);
-        let was_probing = connection.flights().any(|flight| flight.job.is_probe());
-        let ending = match ending {
-            Ending::Failed(trouble) if peer_closed => explain_close(step, &connection, trouble),
-            other => other,
-        };
-        if matches!(ending, Ending::Failed(Trouble::SingleUse)) {
-            step.device.reuse.note_failure(now);
-        }
-        let closed = connection.close(step, peer_reset);
-
-        let is_done_with =
-            peer_closed || matches!(ending, Ending::Spent | Ending::Failed(Trouble::SingleUse));
-        if closed.has_unknown_write {
-            self.unknown_source = Some(source);
-            if peer_reset {
-                step.queue.handle_handshake(step.now, step.key, now, Supersedes::OwnConnections);
-            }
-        }
-        // The shared port is not ours to clear: by then it may be a successor's.
-        if self.shared_source.take().is_none() && (closed.has_unknown_write || !is_done_with) {
-            self.dialer.reuse(source, closed.has_unknown_write || closed.was_unacknowledged);
-        }
-        if self.carries_writes() && !is_done_with && step.device.is_short_of_connections() {
-            step.device.probe.demand(None);
-        }
-        let Ending::Failed(trouble) = ending else { return };
-        if was_probing && !matches!(trouble, Trouble::SingleUse | Trouble::Unacknowledged) {
-            step.device.probe.note_failure();
-        }
-        match trouble {
-            Trouble::Unacknowledged => self.dialer.failing_since = waiting_since,
-            Trouble::SingleUse if !step.device.reuse.is_disproved() => return,
-            _ if has_worked => {}
-            _ => {
-                self.was_turned_away = true;
-                self.dialer.back_off(now);
-                if self.carries_writes() {
-                    step.device.probe.demand(None);
-                }
-            }
-        }
-        self.note_outage(step, trouble);
-    }
-
     /// Records trouble. A further connection that can't be had is no outage, and its pool reports it.
     fn note_outage(&self, step: &mut Step<'_, Q>, trouble: Trouble) {
         if self.carries_writes() || !trouble.is_outage() {
             step.note(trouble);
         }
     }
-}
-
-fn probe<Q: Queue>(step: &Step<'_, Q>) -> Option<Job<Q>> {
-    let unit = step.device.probe_unit(step.backlog().last_unit)?;
-    Some(Job::Probe(unit, step.device.probe.pdu(step.settings())))
-}
-
-fn keep_alive_at<Q: Queue>(connection: &Connection<Q>, device: &Device) -> Instant {
-    let interval = device.settings.keep_alive;
-    if interval.is_zero() { Instant::NEVER } else { connection.idle_since() + interval }
 }
 
 fn has_worked<Q: Queue>(connection: &Connection<Q>, now: Instant) -> bool {
@@ -388,27 +242,4 @@ fn spent_at<Q: Queue>(connection: &Connection<Q>, device: &Device) -> Instant {
     } else {
         Instant::default()
     }
-}
-
-/// Why the device has ended a connection.
-fn explain_close<Q: Queue>(
-    step: &mut Step<'_, Q>,
-    connection: &Connection<Q>,
-    how: Trouble,
-) -> Ending {
-    let now = step.instant();
-    let idle = now.since(connection.active_at);
-    let newest_at = step.device.connected_at;
-    let makes_room = connection.opened_at < newest_at && now < newest_at + ACK_DELAY_USUAL;
-    Ending::Failed(match connection.first_answer_at {
-        None if !has_worked(connection, now) => Trouble::TurnedAway,
-        Some(_) if step.device.is_single_use() && connection.is_idle() => return Ending::Spent,
-        _ if makes_room && !step.device.is_single_use() => {
-            step.device.has_evicted = true;
-            return Ending::Spent;
-        }
-        Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
-        _ if connection.is_idle() && idle >= REACTION_MAX => Trouble::ClosedIdle { idle },
-        _ => how,
-    })
 }

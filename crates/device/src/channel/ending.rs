@@ -1,0 +1,103 @@
+//! Closing a connection, and what its end shows about the device.
+
+use std::io::ErrorKind;
+
+use qgate_cell::Supersedes;
+
+use super::{Channel, has_worked};
+use crate::connection::Connection;
+use crate::health::Trouble;
+use crate::queue::Queue;
+use crate::step::Step;
+use crate::timing::{ACK_DELAY_USUAL, REACTION_MAX};
+
+/// Why a connection is closed.
+pub(super) enum Ending {
+    /// It is no longer needed, or must make way for another.
+    Retired,
+    /// The device is done with it: it has had its one request, or has been evicted.
+    Spent,
+    Failed(Trouble),
+}
+
+impl<Q: Queue> Channel<Q> {
+    /// Resets the connection, and prepares for the next.
+    pub(super) fn end(
+        &mut self,
+        step: &mut Step<'_, Q>,
+        connection: Connection<Q>,
+        ending: Ending,
+    ) {
+        let now = step.instant();
+        let peer_reset = matches!(&ending, Ending::Failed(Trouble::Broke(error))
+            if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe));
+        let peer_closed = peer_reset || matches!(ending, Ending::Failed(Trouble::Closed));
+        let (source, has_worked) = (connection.stream.path.source, has_worked(&connection, now));
+        let waiting_since = connection.flights().next().map(|flight| flight.sent_at);
+        let was_probing = connection.flights().any(|flight| flight.job.is_probe());
+        let ending = match ending {
+            Ending::Failed(trouble) if peer_closed => explain_close(step, &connection, trouble),
+            other => other,
+        };
+        if matches!(ending, Ending::Failed(Trouble::SingleUse)) {
+            step.device.reuse.note_failure(now);
+        }
+        let closed = connection.close(step, peer_reset);
+
+        let is_done_with =
+            peer_closed || matches!(ending, Ending::Spent | Ending::Failed(Trouble::SingleUse));
+        if closed.has_unknown_write {
+            self.unknown_source = Some(source);
+            if peer_reset {
+                step.queue.handle_handshake(step.now, step.key, now, Supersedes::OwnConnections);
+            }
+        }
+        // The shared port is not ours to clear: by then it may be a successor's.
+        if self.shared_source.take().is_none() && (closed.has_unknown_write || !is_done_with) {
+            self.dialer.reuse(source, closed.has_unknown_write || closed.was_unacknowledged);
+        }
+        if self.carries_writes() && !is_done_with && step.device.is_short_of_connections() {
+            step.device.probe.demand(None);
+        }
+        let Ending::Failed(trouble) = ending else { return };
+        if was_probing && !matches!(trouble, Trouble::SingleUse | Trouble::Unacknowledged) {
+            step.device.probe.note_failure();
+        }
+        match trouble {
+            Trouble::Unacknowledged => self.dialer.failing_since = waiting_since,
+            Trouble::SingleUse if !step.device.reuse.is_disproved() => return,
+            _ if has_worked => {}
+            _ => {
+                self.was_turned_away = true;
+                self.dialer.back_off(now);
+                if self.carries_writes() {
+                    step.device.probe.demand(None);
+                }
+            }
+        }
+        self.note_outage(step, trouble);
+    }
+}
+
+/// Why the device has ended a connection.
+fn explain_close<Q: Queue>(
+    step: &mut Step<'_, Q>,
+    connection: &Connection<Q>,
+    how: Trouble,
+) -> Ending {
+    let now = step.instant();
+    let idle = now.since(connection.active_at);
+    let newest_at = step.device.connected_at;
+    let makes_room = connection.opened_at < newest_at && now < newest_at + ACK_DELAY_USUAL;
+    Ending::Failed(match connection.first_answer_at {
+        None if !has_worked(connection, now) => Trouble::TurnedAway,
+        Some(_) if step.device.is_single_use() && connection.is_idle() => return Ending::Spent,
+        _ if makes_room && !step.device.is_single_use() => {
+            step.device.has_evicted = true;
+            return Ending::Spent;
+        }
+        Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
+        _ if connection.is_idle() && idle >= REACTION_MAX => Trouble::ClosedIdle { idle },
+        _ => how,
+    })
+}
