@@ -25,8 +25,8 @@ export function cellPage(page) {
     ),
     h("div", { class: "figures" }, traffic([cell], logged, page.refused_per_second)),
     source([cell], logged, absent.length > 0 && `Polls through ${absent.join(" and ")} are left out.`),
-    problems.length > 0 && problemList(problems),
     h("div", { class: "thirds" }, plots(page)),
+    problems.length > 0 && problemList(problems),
     h(
       "div",
       { class: "thirds" },

@@ -39,7 +39,7 @@ export function searchForm(search, names) {
     input("Register", "register", { placeholder: "40, or 40-49" }),
     input("Coil", "coil", { placeholder: "counted from 0" }),
     tag,
-    input("Station", "station", { placeholder: "name or subnet", list: "stations" }),
+    input("Station", "station", { placeholder: "name or address", list: "stations" }),
     select("Outcome", "outcome", OUTCOMES),
     select("Show", "show", KINDS),
     time("From (UTC)", "from"),

@@ -80,12 +80,12 @@ function outcome(write) {
     write.reason?.replace("_", " "),
     exception !== undefined && `exception ${exception}`,
     waited_us !== undefined && `sent after ${millis(waited_us)}`,
-    late_us !== undefined && `acknowledged ${millis(late_us)} past its deadline`,
+    late_us !== undefined && `${millis(late_us)} past its deadline`,
     write.overtaken && "perhaps after a later write",
     retry_of !== null && `retry of ${whole(retry_of)}`,
-    early_ms !== undefined && `arrived up to ${whole(early_ms)} ms earlier`,
+    early_ms !== undefined && `came up to ${whole(early_ms)} ms earlier`,
   ];
-  return [verdict(write), h("small", {}, details.filter(Boolean).join(", "))];
+  return [verdict(write), ...details.flatMap((text) => (text ? h("small", {}, text) : []))];
 }
 
 /**
@@ -105,7 +105,9 @@ function command(write, search) {
   const start = `${table} ${span} = ${values.slice(0, VALUES_SHOWN).join(" ")}`;
   const rest = values.slice(VALUES_SHOWN).join(" ");
   const all = rest ? h("details", {}, h("summary", {}, `${start} …`), rest) : start;
-  return picked.length ? [h("mark", {}, picked.join(", ")), h("small", {}, all)] : [all];
+  const marks = picked.slice(0, VALUES_SHOWN).map((text) => h("mark", {}, text));
+  const more = picked.length > VALUES_SHOWN && `and ${picked.length - VALUES_SHOWN} more in`;
+  return picked.length ? [...marks, h("small", {}, more, all)] : [all];
 }
 
 /**

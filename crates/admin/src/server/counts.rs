@@ -11,9 +11,9 @@ use qgate_chain::WallTime;
 
 /// A node knows of a write's outcome within this time, so newer samples are left for later.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
-/// Counting waits this many times as long as it took, which bounds what it costs the nodes.
-const REST_FACTOR: u32 = 4;
-const REST_MIN: Duration = Duration::from_secs(1);
+/// Counts begin this many times their duration apart, which bounds what they cost the nodes.
+const GAP_FACTOR: u32 = 5;
+const GAP_MIN: Duration = Duration::from_micros(Tallies::SAMPLE_US as u64);
 /// Older counts aren't shown.
 const AGE_MAX: Duration = Duration::from_secs(20);
 
@@ -63,7 +63,7 @@ impl Counter {
             ..Request::default()
         };
         let counts = Counts { samples: end - samples..end, cells: tallies(searcher, &request) };
-        let due = Some(Instant::now() + REST_MIN.max(REST_FACTOR * began.elapsed()));
+        let due = Some(began + GAP_MIN.max(GAP_FACTOR * began.elapsed()));
         let kept =
             Kept { newest: Some((Instant::now(), Arc::new(counts))), due, is_counting: false };
         self.0.lock().expect("no holder panics").insert(cell, kept);

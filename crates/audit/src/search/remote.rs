@@ -11,7 +11,7 @@ use qgate_config::Plant;
 
 use super::item::{Gap, Item};
 use super::merge::merge;
-use super::request::Request;
+use super::request::{Kinds, Request};
 use super::{Items, Searcher};
 use crate::error::{Error, unknown_name};
 use crate::jsonl;
@@ -127,8 +127,11 @@ fn gather(
         let error = Error::Unanswered { cells: unanswered, failures: failures.to_vec() };
         streams.push(Box::new([Err(error)].into_iter()));
     }
+    // These are asked again and again, and find little each time.
+    let is_routine = request.settled || matches!(request.kinds, Kinds::Tallies { .. });
+    let requests_max = if is_routine { 1 } else { REQUESTS_PER_NODE_MAX };
     for (node, cells) in &by_node {
-        let per_request = cells.len().div_ceil(REQUESTS_PER_NODE_MAX).max(CELLS_PER_REQUEST_MIN);
+        let per_request = cells.len().div_ceil(requests_max).max(CELLS_PER_REQUEST_MIN);
         for cells in cells.chunks(per_request) {
             let names = || cells.iter().map(|&(cell, _)| cell);
             let bounds = names().map(|cell| (cell.clone(), request.cells[cell].clone()));

@@ -64,6 +64,9 @@ pub(super) fn read(bytes: &[u8]) -> Result<Vec<Tag>, SheetError> {
         }
         tags.push(tag);
     }
+    if rows.is_empty() {
+        return Err(header.error("there are no tags under the header".into()));
+    }
     let mut registers = tags.iter().filter(|tag| tag.span.table == Table::HoldingRegisters);
     if columns.is_numbering_open && registers.any(|tag| on_wire(tag.span.start).is_some()) {
         return Err(header.error(
@@ -156,7 +159,7 @@ impl Columns {
             whole(text).ok_or_else(|| format!("{text:?} is not a unit id from 0 to 255"))
         });
         Ok(Some(Tag {
-            name: name.to_owned(),
+            name: plain(name),
             cell: field("cell").filter(|&cell| cell != "*").map(str::to_owned),
             controller: controller.to_owned(),
             unit: unit.transpose()?,
@@ -167,9 +170,15 @@ impl Columns {
                 scale: field("scale").map_or(Ok(1.0), scale)?,
                 offset: field("offset").map_or(Ok(0.0), number)?,
             },
-            units: units.to_owned(),
+            units: plain(units),
         }))
     }
+}
+
+/// Text with ordinary spaces, so that a search for it can be typed.
+fn plain(text: &str) -> String {
+    let words = text.split(|c: char| c.is_whitespace() || c.is_control());
+    Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ")
 }
 
 fn value_type(text: &str) -> Result<Type, String> {

@@ -111,7 +111,7 @@ fn changes_are_those_that_a_scan_from_the_start_finds() {
 
 const TAGS: &str = "Oven tags, revision 3\r\n\r\n\
     Tag name;PLC;Reference;Data type;Scale;Word order;Unit;Comment\r\n\
-    oven setpoint;Oven;40041;INT;0,1;;°C;\"zone 1; upper\"\r\n\
+    oven\u{a0}setpoint;Oven;40041;INT;0,1;;°C;\"zone 1; upper\"\r\n\
     =flow;oven;40042;REAL;;low first;l/min;\r\n\
     door;oven;00008;BOOL;;;;\r\n\
     sensor;oven;30001;INT;;;;read only\r\n";
