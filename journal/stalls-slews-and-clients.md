@@ -88,6 +88,11 @@ may have a write in the network, and its successor must then wait for `transit_m
 that, only for those faults, and only for a controller for which that node appended a write within 100 ms of
 the fault.
 
+Its check of a connection's order said that a poll never sees a later write. A write may now pass its own
+connection's poll of other registers, where it used to cost that poll its answer, and the check failed 741 times
+in one run. It now forbids that only for the same registers or a vendor's function, and half of the polls aim at
+the next write's registers so that the case comes up.
+
 ## Written once
 
 Slow disks were simulated twice: by a seccomp filter in the benchmark, and by the campaign's drive. The filter

@@ -95,7 +95,8 @@ def main() -> int:
             floor = Floor(plant, args.cell, args.rate, record)
             floor.run(args.start - WARM_UP, end)
         else:
-            Controllers(plant.cells[args.cell], record).run(end + SETTLE)
+            # They outlast the nodes' last `status`, which would otherwise find them down.
+            Controllers(plant.cells[args.cell], record).run(end + 2 * SETTLE)
     return 0
 
 

@@ -181,7 +181,10 @@ def an_answer_means_that_it_arrived(trace: Trace) -> Findings:
 
 @check
 def a_connection_takes_effect_in_order(trace: Trace) -> Findings:
-    """A poll sees the last earlier write of its connection that arrived, and no later one."""
+    """A poll sees the last earlier write of its connection that arrived.
+
+    A later write may pass it, but only one to other registers.
+    """
     connections: dict[int, list[Request]] = defaultdict(list)
     for request in trace.record.requests:
         if request.sent and request.style == "pipeline":
@@ -197,7 +200,14 @@ def a_connection_takes_effect_in_order(trace: Trace) -> Findings:
                     arrived, arrived_at = newest_sent or 0, receipt.time
             elif request.answer and newest_sent:
                 seen = int.from_bytes(request.answer[-4:])
-                if not arrived <= seen <= newest_sent:
+                passed = (
+                    wire.tagged_write(request.station, n + 1) for n in range(newest_sent, seen)
+                )
+                if seen < arrived or any(
+                    (request.station, pdu) in trace.received
+                    and wire.touch_the_same_registers(pdu, request.pdu)
+                    for pdu in passed
+                ):
                     yield f"saw write {seen}, not {arrived}: {request}"
 
 

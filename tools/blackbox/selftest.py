@@ -88,6 +88,16 @@ def poll(record: Record, answer: bytes | None) -> None:
     )
 
 
+def passed_poll(record: Record, nonce: int) -> None:
+    """Adds a poll and then a write, whose effect the poll sees."""
+    last = record.requests[-1]
+    serial = (wire.serial_of(last.pdu) or 0) + 1
+    pdu = wire.poll(2, serial + nonce)
+    poll(record, wire.poll_answer(pdu, 6001, serial))
+    record.requests[-1].pdu = pdu
+    send(record, replace(last, time=START + 3.6, pdu=wire.tagged_write(2, serial)))
+
+
 def swap_receipts(record: Record) -> None:
     record.receipts[0], record.receipts[1] = record.receipts[1], record.receipts[0]
 
@@ -126,6 +136,7 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
         checks.a_connection_takes_effect_in_order,
         [lambda r: poll(r, wire.poll_answer(wire.poll(2, 0), 6001, 1))],
     ),
+    (checks.a_connection_takes_effect_in_order, [lambda r: passed_poll(r, 0)]),
     (checks.a_healthy_cell_logs_every_frame, [lambda r: r.requests.append(r.requests[0])]),
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "b")]),
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
@@ -169,3 +180,7 @@ class EachCheck(unittest.TestCase):
     def test_a_resend_after_the_leaders_own_crash_may_be_carried_out(self) -> None:
         check = checks.a_resend_after_a_crash_is_not_carried_out
         self.assertEqual(findings(check, lambda r: resend_after_a_kill(r, "a")), [])
+
+    def test_a_write_may_pass_a_poll_of_other_registers(self) -> None:
+        check = checks.a_connection_takes_effect_in_order
+        self.assertEqual(findings(check, lambda r: passed_poll(r, 128)), [])

@@ -91,7 +91,8 @@ class Station:
                     serial += 1
                     self.send("write", wire.tagged_write(self.number, serial))
                 else:
-                    self.send("poll", wire.poll(self.number, self.transaction))
+                    # Half of the polls read the registers of the writes around them.
+                    self.send("poll", wire.poll(self.number, serial + random.choice((0, 128))))
             yield random.uniform(0, 2) * 7 / 6 / rate
 
     def resend(self) -> Behaviour:

@@ -90,6 +90,16 @@ def serial_of(pdu: bytes) -> int | None:
     return None if offset is None else int.from_bytes(pdu[offset : offset + 4])
 
 
+def touch_the_same_registers(one: bytes, other: bytes) -> bool:
+    """For polls and tagged writes. A vendor's function may touch any register."""
+    if VENDOR in (one[0], other[0]):
+        return True
+    (start, count), (other_start, other_count) = (
+        struct.unpack_from(">xHH", p) for p in (one, other)
+    )
+    return start < other_start + other_count and other_start < start + count
+
+
 def write_answer(pdu: bytes) -> bytes:
     """What a controller answers to a write: now and then an exception."""
     serial = serial_of(pdu)
