@@ -53,7 +53,7 @@ mod wire;
 pub use address::{AddressConfig, AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
 pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
-pub use engine::Engine;
+pub use engine::{Engine, ReplyMark};
 pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};
 pub use report::{CellStatus, Counters, DeclareError, MoveError, Phase, drop_counts};

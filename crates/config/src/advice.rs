@@ -18,6 +18,19 @@ impl Plant {
                     .to_owned(),
             );
         }
+        let unused = [
+            ("loops", self.loops),
+            ("flush_gap_us", self.flush_gap_us),
+            ("packet_gap_us", self.packet_gap_us),
+        ];
+        warnings.extend(unused.into_iter().filter(|(_, value)| value.is_some()).map(
+            |(name, _)| {
+                format!(
+                    "{name} has no effect, since a node fits its threads and batches to its load; \
+                 remove it once every node is upgraded"
+                )
+            },
+        ));
         warnings.extend(self.loopback_clash());
         let mut devices = HashMap::new();
         for (_, cell, controller) in self.controllers() {

@@ -41,10 +41,6 @@ impl Plant {
         if !self.path_check.is_zero() {
             top.within("path_check_ms", self.path_check.as_millis(), 100..=60_000)?;
         }
-        top.within("loops", self.loops as u128, 1..=64)?;
-        let gap_us_max = self.deadline.as_micros() / 4;
-        top.within("flush_gap_us", self.flush_gap.as_micros(), 0..=gap_us_max)?;
-        top.within("packet_gap_us", self.packet_gap.as_micros(), 0..=gap_us_max)?;
 
         unique_names("node", self.nodes.iter().map(|node| &node.name), Section::Node)?;
         for (n, node) in self.nodes.iter().enumerate() {

@@ -9,7 +9,7 @@ use qgate_modbus::{Access, Dialect, Malformed, Span, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::Station;
-use crate::values::{Address, ip_of, micros, millis, optional_millis, span, spans};
+use crate::values::{Address, ip_of, millis, optional_millis, span, spans};
 
 /// The longest name of a node, cell, hall or controller, in bytes.
 pub const NAME_LEN_MAX: usize = 64;
@@ -35,14 +35,12 @@ pub struct Plant {
     pub tags: Option<PathBuf>,
     /// Where the kernel filter that stops late writes is used.
     pub fence: FencePolicy,
-    /// Event loops per node.
-    pub loops: usize,
-    /// The least time between two flushes of a node's log.
-    #[serde(rename = "flush_gap_us", with = "micros")]
-    pub flush_gap: Duration,
-    /// The least time between two packets to one peer.
-    #[serde(rename = "packet_gap_us", with = "micros")]
-    pub packet_gap: Duration,
+    /// No longer used, since a node fits its threads to its load.
+    pub loops: Option<u64>,
+    /// No longer used, since a node fits its batches to its load.
+    pub flush_gap_us: Option<u64>,
+    /// Likewise.
+    pub packet_gap_us: Option<u64>,
     /// The machines that guard the cells.
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
@@ -101,9 +99,9 @@ impl Default for Plant {
             keys: "keys".into(),
             tags: None,
             fence: FencePolicy::Auto,
-            loops: 2,
-            flush_gap: Duration::from_micros(1000),
-            packet_gap: Duration::from_micros(250),
+            loops: None,
+            flush_gap_us: None,
+            packet_gap_us: None,
             nodes: Vec::new(),
             cells: Vec::new(),
             stations: Vec::new(),

@@ -123,28 +123,17 @@ pub(crate) fn three_nodes<'de, D: Deserializer<'de>>(input: D) -> Result<[String
     })
 }
 
-macro_rules! whole_units {
-    ($module:ident, $from_units:ident, $as_units:ident) => {
-        pub(crate) mod $module {
-            use super::*;
+pub(crate) mod millis {
+    use super::*;
 
-            pub(crate) fn serialize<S: Serializer>(
-                time: &Duration,
-                out: S,
-            ) -> Result<S::Ok, S::Error> {
-                out.serialize_u64(time.$as_units() as u64)
-            }
+    pub(crate) fn serialize<S: Serializer>(time: &Duration, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_u64(time.as_millis() as u64)
+    }
 
-            pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
-                input: D,
-            ) -> Result<Duration, D::Error> {
-                u32::deserialize(input).map(|units| Duration::$from_units(units.into()))
-            }
-        }
-    };
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
+        u32::deserialize(input).map(|millis| Duration::from_millis(millis.into()))
+    }
 }
-whole_units!(millis, from_millis, as_millis);
-whole_units!(micros, from_micros, as_micros);
 
 pub(crate) mod optional_millis {
     use super::*;

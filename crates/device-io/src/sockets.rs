@@ -1,6 +1,6 @@
 //! Non-blocking TCP sockets to one controller.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
+use qgate_senders::{Senders, Stream};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
@@ -28,16 +29,16 @@ pub struct TcpSockets {
     registry: Arc<Registry>,
     token_of: Box<dyn Fn(SocketId) -> Token + Send>,
     resolver: Resolver,
+    senders: Arc<Senders>,
     timeout: Duration,
     /// By their ids.
     open: Vec<Option<Open>>,
 }
 
 struct Open {
-    stream: TcpStream,
+    stream: Stream,
     route: Route,
     is_established: bool,
-    sent_at: Option<Instant>,
 }
 
 impl TcpSockets {
@@ -48,7 +49,19 @@ impl TcpSockets {
         token_of: impl Fn(SocketId) -> Token + Send + 'static,
     ) -> Self {
         let (token_of, resolver) = (Box::new(token_of), Resolver::new(fence));
-        Self { registry, token_of, resolver, timeout: Duration::ZERO, open: Vec::new() }
+        let (senders, timeout, open) = Default::default();
+        Self { registry, token_of, resolver, senders, timeout, open }
+    }
+
+    /// Lets `senders` make the sends that the fence guards. The others must follow their look at
+    /// the clock at once.
+    pub fn with_senders(self, senders: Arc<Senders>) -> Self {
+        Self { senders, ..self }
+    }
+
+    /// Makes the sends that were left to another thread now.
+    pub fn flush(&self) {
+        self.open.iter().flatten().for_each(|open| _ = open.stream.flush());
     }
 
     fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
@@ -95,7 +108,9 @@ impl TcpSockets {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut stream, (self.token_of)(id), interest)?;
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
-        self.open[id.0] = Some(Open { stream, route, is_established: false, sent_at: None });
+        let senders = if guard == Guard::Fence { self.senders.clone() } else { Arc::default() };
+        let stream = Stream::new(stream, senders);
+        self.open[id.0] = Some(Open { stream, route, is_established: false });
         Ok(Path { source, guard, retransmit_after })
     }
 
@@ -136,8 +151,8 @@ impl Sockets for TcpSockets {
 
     fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
         let open = self.get_mut(id);
-        open.is_established = open.stream.peer_addr().is_ok();
-        open.stream.take_error()?.map_or(Ok(open.is_established), Err)
+        open.is_established = open.stream.socket().peer_addr().is_ok();
+        open.stream.socket().take_error()?.map_or(Ok(open.is_established), Err)
     }
 
     fn is_current(&self, id: SocketId) -> bool {
@@ -145,11 +160,12 @@ impl Sockets for TcpSockets {
     }
 
     fn least_round_trip(&self, id: SocketId) -> Duration {
-        sys::least_round_trip(&self.get(id).stream)
+        sys::least_round_trip(&*self.get(id).stream.socket())
     }
 
     fn fence(&mut self, id: SocketId, limit: Instant) -> io::Result<Instant> {
-        let socket = SockRef::from(&self.get(id).stream);
+        let socket = self.get(id).stream.socket();
+        let socket = SockRef::from(&*socket);
         if limit == Instant::NEVER {
             return socket.set_mark(Mark::NONE.bits()).map(|()| limit);
         }
@@ -158,29 +174,29 @@ impl Sockets for TcpSockets {
     }
 
     fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
-        let taken = self.get_mut(id).stream.write(bytes);
-        self.get_mut(id).sent_at = Some(self.now());
-        taken
+        self.get(id).stream.send(bytes)
     }
 
     fn sent_at(&self, id: SocketId) -> Option<Instant> {
-        self.get(id).sent_at
+        self.get(id).stream.sent_at_ns().map(Instant)
     }
 
     fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
-        Ok(rustix::net::recv(&self.get(id).stream, spare_capacity(input), RecvFlags::empty())?.0)
+        let (room, flags) = (spare_capacity(input), RecvFlags::empty());
+        self.get(id).stream.receive(|socket| Ok(rustix::net::recv(socket, room, flags)?.0))
     }
 
     fn acknowledge(&mut self, id: SocketId) -> io::Result<()> {
-        SockRef::from(&self.get(id).stream).set_tcp_quickack(true)
+        SockRef::from(&*self.get(id).stream.socket()).set_tcp_quickack(true)
     }
 
     fn unacknowledged_bytes(&self, id: SocketId) -> u64 {
-        sys::unacknowledged_bytes(&self.get(id).stream)
+        let stream = &self.get(id).stream;
+        stream.count_with_unsent(|socket| sys::unacknowledged_bytes(socket))
     }
 
     fn unsent_bytes(&self, id: SocketId) -> u64 {
-        sys::unsent_bytes(&self.get(id).stream)
+        self.get(id).stream.count_with_unsent(|socket| sys::unsent_bytes(socket))
     }
 
     fn close(&mut self, id: SocketId) {

@@ -1,6 +1,5 @@
 //! The node as its admin port sees it.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,16 +7,14 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qgate_admin::{
-    Backend, BackendError, Declaration, Disk, FenceMode, Histogram, PeerSnapshot, Snapshot,
-};
+use qgate_admin::{Backend, BackendError, Declaration, Disk, FenceMode, Snapshot};
 use qgate_config::keys::{MoveOrder, Placement};
 use qgate_fence::Mode;
 
-use crate::command::{Command, LoopHandle};
+use crate::clock;
+use crate::command::{Command, LoopHandle, LoopSnapshot};
 use crate::event_loop::Surroundings;
 use crate::supervisor::Order;
-use crate::{clock, placement};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 /// An order to leave a cell waits for its handover.
@@ -25,11 +22,11 @@ const MOVE_TIME_MAX: Duration = Duration::from_secs(4);
 
 pub(crate) struct AdminBackend {
     surroundings: Surroundings,
-    loops: Vec<LoopHandle>,
+    event_loop: LoopHandle,
     supervisor: Sender<Order>,
     data: PathBuf,
     started_ms: u64,
-    /// Until the loops have their cells, the node would look as if none of them were recovering.
+    /// Until the loop has its cells, the node would look as if none of them were recovering.
     is_open: AtomicBool,
     reload_error: Mutex<Option<String>>,
 }
@@ -37,13 +34,13 @@ pub(crate) struct AdminBackend {
 impl AdminBackend {
     pub(crate) fn new(
         surroundings: Surroundings,
-        loops: Vec<LoopHandle>,
+        event_loop: LoopHandle,
         supervisor: Sender<Order>,
         data: PathBuf,
     ) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
         let (is_open, reload_error) = Default::default();
-        Self { surroundings, loops, supervisor, data, started_ms, is_open, reload_error }
+        Self { surroundings, event_loop, supervisor, data, started_ms, is_open, reload_error }
     }
 
     pub(crate) fn open(&self) {
@@ -61,7 +58,8 @@ impl Backend for AdminBackend {
             return Err(BackendError::Unavailable);
         }
         let Surroundings { setup, store, fence, .. } = &self.surroundings;
-        let parts: Vec<_> = self.loops.iter().map(|each| each.ask(Command::Snapshot)).collect();
+        let LoopSnapshot { leaving, flushes, peers, cells } =
+            answer(&self.event_loop.ask(Command::Snapshot))?;
         let (setup, stats) = (setup.current(), store.stats());
         let mut snapshot = Snapshot {
             name: setup.name.clone(),
@@ -79,40 +77,25 @@ impl Backend for AdminBackend {
                 free_bytes: stats.free_bytes,
                 days_left: stats.days_left,
             },
-            ..Snapshot::default()
+            leaving,
+            flushes,
+            peers,
+            cells,
         };
-        let mut peers = BTreeMap::<String, PeerSnapshot>::new();
-        for part in parts {
-            let part = answer(&part)?;
-            snapshot.leaving |= part.leaving;
-            snapshot.cells.extend(part.cells);
-            // The loops share their flushes, so the one that has seen the most speaks for all.
-            snapshot.flushes =
-                std::cmp::max_by_key(snapshot.flushes, part.flushes, Histogram::count);
-            // Each loop has its own link to a peer, and the worst is shown.
-            for link in part.peers {
-                if peers.get(&link.name).is_none_or(|other| other.connected) {
-                    peers.insert(link.name.clone(), link);
-                }
-            }
-        }
         for cell in &mut snapshot.cells {
             let history = stats.cells.get(&cell.name).cloned().unwrap_or_default();
             (cell.signed, cell.damage) = (history.signed, Vec::from_iter(history.trouble));
         }
-        snapshot.peers = peers.into_values().collect();
         snapshot.cells.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(snapshot)
     }
 
     fn declare_lost(&self, declaration: &Declaration) -> Result<(), BackendError> {
-        let owner = &self.loops[placement::loop_of(&declaration.cell, self.loops.len())];
-        answer(&owner.ask(|answer| Command::DeclareLost(declaration.clone(), answer)))?
+        answer(&self.event_loop.ask(|answer| Command::DeclareLost(declaration.clone(), answer)))?
     }
 
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
-        let owner = &self.loops[placement::loop_of(cell, self.loops.len())];
-        answer(&owner.ask(|answer| Command::AcceptLoss(cell.to_owned(), answer)))?
+        answer(&self.event_loop.ask(|answer| Command::AcceptLoss(cell.to_owned(), answer)))?
     }
 
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {

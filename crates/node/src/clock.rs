@@ -1,17 +1,10 @@
-//! The machine's two clocks, and an alarm that is finer than `epoll`'s milliseconds.
+//! The machine's two clocks.
 
-use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, SystemTime};
 
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
 use qgate_cell::{Instant, Now};
 use qgate_chain::WallTime;
-use rustix::time::{
-    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
-    timerfd_create, timerfd_settime,
-};
+use rustix::time::{ClockId, clock_gettime};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -50,44 +43,6 @@ pub(crate) fn later(one: Now, other: Now) -> Now {
 /// Converts the kernel's form of a wall-clock time.
 pub(crate) fn wall_time(seconds: i64, nanos: i64) -> WallTime {
     WallTime(seconds * 1_000_000 + nanos / 1000)
-}
-
-/// Wakes an event loop at a given moment.
-///
-/// Setting a timer is a system call, and in a virtual machine a costly one. So the alarm is only
-/// ever brought forward: when the wanted moment moves later, the loop wakes once for nothing.
-pub(crate) struct Alarm {
-    timer: OwnedFd,
-    set_for: Instant,
-    /// The same moment on the timer's own clock. That one is slewed, so it may get there first.
-    rings_at: Instant,
-}
-
-impl Alarm {
-    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
-        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { timer, set_for: Instant::NEVER, rings_at: Instant::NEVER })
-    }
-
-    /// Makes sure of a wake-up no later than `moment`, which lies after `now`.
-    pub(crate) fn ring_by(&mut self, now: Instant, moment: Instant) -> io::Result<()> {
-        let slewed = slewed_instant();
-        if now < self.set_for && self.set_for <= moment && slewed < self.rings_at {
-            return Ok(());
-        }
-        self.rings_at = slewed + moment.since(instant());
-        // Setting the timer also clears it, so it never needs to be read.
-        let it_value = Timespec {
-            tv_sec: (self.rings_at.0 / NANOS_PER_SECOND) as _,
-            tv_nsec: (self.rings_at.0 % NANOS_PER_SECOND) as _,
-        };
-        let once = Itimerspec { it_interval: Timespec::default(), it_value };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
-        self.set_for = moment;
-        Ok(())
-    }
 }
 
 /// Notices when the wall clock jumps, given readings of [`slewed_now`].

@@ -1,4 +1,4 @@
-//! What other threads ask of an event loop.
+//! What other threads ask of the event loop.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -14,11 +14,13 @@ use crate::Engine;
 use crate::setup::Setup;
 use crate::stations::Listener;
 use crate::transport::Channel;
+use crate::transport::handshake::Lane;
 
 pub(crate) enum Command {
     /// A connection to a peer is ready.
     Connected {
         peer: String,
+        lane: Lane,
         channel: Box<Channel>,
     },
     /// An attempt to connect failed, and differently from the one before.
@@ -43,7 +45,7 @@ pub(crate) enum Command {
 
 type EngineCall = Box<dyn FnOnce(&mut Engine, Now) + Send>;
 
-/// All that one loop is to run. Whatever could fail or wait has been done already.
+/// All that the loop is to run. Whatever could fail or wait has been done already.
 pub(crate) struct Plan {
     pub(crate) setup: Arc<Setup>,
     pub(crate) cells: Vec<CellPlan>,
@@ -59,7 +61,7 @@ pub(crate) struct CellPlan {
     pub(crate) listeners: Vec<Vec<Arc<Listener>>>,
 }
 
-/// One loop's part of the node's state.
+/// The loop's part of the node's state.
 pub(crate) struct LoopSnapshot {
     pub(crate) leaving: bool,
     pub(crate) flushes: Histogram,
@@ -67,22 +69,17 @@ pub(crate) struct LoopSnapshot {
     pub(crate) cells: Vec<CellSnapshot>,
 }
 
-/// The way to one event loop.
+/// The way to the event loop.
 #[derive(Clone)]
 pub(crate) struct LoopHandle {
-    loop_number: usize,
     commands: Sender<Command>,
     waker: Arc<Waker>,
 }
 
 impl LoopHandle {
-    pub(crate) fn new(loop_number: usize, waker: Waker) -> (Self, Receiver<Command>) {
+    pub(crate) fn new(waker: Waker) -> (Self, Receiver<Command>) {
         let (commands, inbox) = mpsc::channel();
-        (Self { loop_number, commands, waker: Arc::new(waker) }, inbox)
-    }
-
-    pub(crate) fn loop_number(&self) -> usize {
-        self.loop_number
+        (Self { commands, waker: Arc::new(waker) }, inbox)
     }
 
     /// Leaves a command, which a loop that has stopped ignores.

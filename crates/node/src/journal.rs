@@ -1,4 +1,4 @@
-//! An event loop's end of the write-ahead log.
+//! The event loop's end of the write-ahead log.
 
 use std::collections::VecDeque;
 use std::sync::mpsc::Sender;
@@ -50,6 +50,11 @@ impl MeteredLog {
                 None => return Some(notice),
             }
         }
+    }
+
+    /// How long the disk took over the newest flush.
+    pub(crate) fn last_flush(&self) -> Duration {
+        self.log.last_flush()
     }
 
     pub(crate) fn flush_times(&self) -> Histogram {

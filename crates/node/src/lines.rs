@@ -1,8 +1,8 @@
-//! The controllers' side of an event loop: which line to drive, and when.
+//! The controllers' side of the event loop: which line to drive, and when.
 //!
 //! Talking to controllers is most of a loop's work, and the only part that can wait without harm:
-//! a controller's queue gives up polls before it loses a write. So lines get short spells of each
-//! turn, and those whose writes are closest to their deadline go first.
+//! a controller's queue gives up polls before it loses a write. So lines get a time budget in
+//! each turn, and those whose writes are closest to their deadline go first.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -17,21 +17,22 @@ use qgate_config::Controller;
 use qgate_device::{Line, Report, SocketId};
 use qgate_device_io::TcpSockets;
 use qgate_fence::Fence;
+use qgate_senders::Senders;
 use slab::Slab;
 
-use crate::pace::{Pace, Streak};
 use crate::source::Source;
 use crate::{Engine, clock};
 
-/// One event loop's connections to controllers.
+/// The node's connections to controllers.
 pub(crate) struct Lines {
     registry: Arc<Registry>,
     fence: Fence,
+    senders: Arc<Senders>,
     lines: Slab<Entry>,
     slots: HashMap<ControllerId, usize>,
-    /// The lines that have had news since the last spell.
-    stirred: Vec<usize>,
-    /// The lines that are waiting for a spell, most urgent first.
+    /// The lines that have had news since the last turn.
+    ready: Vec<usize>,
+    /// The lines that are waiting to be driven, most urgent first.
     to_drive: BinaryHeap<Reverse<(Instant, usize)>>,
     /// No line's timer is due before this.
     timers_from: Instant,
@@ -42,15 +43,24 @@ struct Entry {
     line: Line<Engine>,
     sockets: TcpSockets,
     queued: bool,
-    /// Kept if the device takes one request at a time.
-    streak: Option<Streak>,
+    /// A socket has had news since the line was last driven.
+    has_input: bool,
 }
 
 impl Lines {
-    pub(crate) fn new(registry: Registry, fence: Fence) -> Self {
-        let (lines, slots, stirred, to_drive) = Default::default();
+    pub(crate) fn new(registry: Registry, fence: Fence, senders: Arc<Senders>) -> Self {
+        let (lines, slots, ready, to_drive) = Default::default();
         let registry = Arc::new(registry);
-        Self { registry, fence, lines, slots, stirred, to_drive, timers_from: Instant::NEVER }
+        Self {
+            registry,
+            fence,
+            senders,
+            lines,
+            slots,
+            ready,
+            to_drive,
+            timers_from: Instant::NEVER,
+        }
     }
 
     /// Keeps lines for exactly these controllers from now on.
@@ -62,7 +72,7 @@ impl Lines {
         for (_, slot) in self.slots.extract_if(|id, _| !controllers.contains_key(id)) {
             let Entry { mut line, mut sockets, .. } = self.lines.remove(slot);
             line.close(clock::now(), &mut sockets, engine);
-            self.stirred.retain(|&queued| queued != slot);
+            self.ready.retain(|&queued| queued != slot);
             self.to_drive.retain(|&Reverse((_, queued))| queued != slot);
         }
         for (&id, &settings) in controllers {
@@ -72,30 +82,30 @@ impl Lines {
                 let first = self.lines.vacant_key() * SocketId::COUNT_MAX;
                 let token_of = move |SocketId(socket)| Source::Line(first + socket).into();
                 let mut sockets =
-                    TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of);
+                    TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of)
+                        .with_senders(self.senders.clone());
                 let line = Line::new(id, settings.clone(), &mut sockets);
-                let entry = Entry { controller: id, line, sockets, queued: false, streak: None };
+                let entry =
+                    Entry { controller: id, line, sockets, queued: false, has_input: false };
                 self.slots.insert(id, self.lines.insert(entry));
             }
-            self.lines[self.slots[&id]].streak =
-                (settings.max_in_flight == 1).then(Streak::default);
             self.attend(id);
         }
     }
 
-    pub(crate) fn handle_event(&mut self, number: usize, event: &Event, pace: &mut Pace) {
+    pub(crate) fn handle_event(&mut self, number: usize, event: &Event) {
         let (slot, socket) = (number / SocketId::COUNT_MAX, SocketId(number % SocketId::COUNT_MAX));
         if let Some(entry) = self.lines.get_mut(slot) {
             entry.line.handle_ready(socket, event.is_read_closed() || event.is_error());
-            entry.streak.iter_mut().for_each(|streak| pace.handle_answer(streak));
-            entry.queue(slot, &mut self.stirred);
+            entry.has_input = true;
+            entry.queue(slot, &mut self.ready);
         }
     }
 
     /// Notes that the engine has something new for a controller.
     pub(crate) fn attend(&mut self, controller: ControllerId) {
         if let Some(&slot) = self.slots.get(&controller) {
-            self.lines[slot].queue(slot, &mut self.stirred);
+            self.lines[slot].queue(slot, &mut self.ready);
         }
     }
 
@@ -107,23 +117,23 @@ impl Lines {
         self.timers_from = Instant::NEVER;
         for (slot, entry) in &mut self.lines {
             match entry.line.wake_at() {
-                due if due <= now => entry.queue(slot, &mut self.stirred),
+                due if due <= now => entry.queue(slot, &mut self.ready),
                 later => self.timers_from = self.timers_from.min(later),
             }
         }
     }
 
-    /// Drives the lines that have something to do, for no longer than `spell`.
-    pub(crate) fn drive(&mut self, engine: &mut Engine, spell: Duration) {
-        if !self.has_work() {
-            return;
-        }
-        let mut now = clock::now();
-        for slot in self.stirred.drain(..) {
+    /// Drives the lines that have something to do, for no longer than `budget`.
+    ///
+    /// Returns the most requests that still wait at any controller that has just answered. Such a
+    /// controller needs a turn for each of them.
+    pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> u32 {
+        let (mut now, mut waiting_max) = (clock::now(), 0);
+        for slot in self.ready.drain(..) {
             let due_at = engine.serve_by(now, self.lines[slot].controller);
             self.to_drive.push(Reverse((due_at, slot)));
         }
-        let stop_at = now.instant + spell;
+        let stop_at = now.instant + budget;
         while now.instant < stop_at
             && let Some(Reverse((_, slot))) = self.to_drive.pop()
         {
@@ -132,13 +142,23 @@ impl Lines {
             entry.line.set_write_source(engine.write_source(entry.controller));
             entry.line.drive(now, &mut entry.sockets, engine);
             self.timers_from = self.timers_from.min(entry.line.wake_at());
+            let backlog = engine.backlog(entry.controller);
+            let waiting = (backlog.writes + backlog.polls) as u32;
+            if waiting > 1 {
+                // By way of another thread, the answer would miss the next turn.
+                entry.sockets.flush();
+            }
+            if std::mem::take(&mut entry.has_input) {
+                waiting_max = waiting_max.max(waiting);
+            }
             now = clock::now();
         }
+        waiting_max
     }
 
     /// Whether a line is waiting to be driven, so that the loop must not sleep.
     pub(crate) fn has_work(&self) -> bool {
-        !(self.stirred.is_empty() && self.to_drive.is_empty())
+        !(self.ready.is_empty() && self.to_drive.is_empty())
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
@@ -151,9 +171,9 @@ impl Lines {
 }
 
 impl Entry {
-    fn queue(&mut self, slot: usize, stirred: &mut Vec<usize>) {
+    fn queue(&mut self, slot: usize, ready: &mut Vec<usize>) {
         if !std::mem::replace(&mut self.queued, true) {
-            stirred.push(slot);
+            ready.push(slot);
         }
     }
 }

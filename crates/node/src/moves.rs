@@ -13,7 +13,6 @@ use qgate_chain::Members;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement};
 
 use crate::Error;
-use crate::command::LoopHandle;
 use crate::supervisor::Supervisor;
 
 /// How long a node that leaves a cell waits for the handover and its last answers.
@@ -40,7 +39,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
         MoveStep::Replace { old, new } => {
             setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
             let asked = node
-                .loop_of(&cell)
+                .event_loop()
                 .with_engine(move |engine, now| engine.replace_member(now, id, &old, &new));
             let answer = asked.recv().or(Err(BackendError::Unavailable))?;
             answer.map_err(|error| BackendError::Refused(error.to_string()))?;
@@ -56,18 +55,16 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
 /// Catches up with the moves that the engine knows of. It goes on without `qgate move`.
 pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
     let current = node.setup();
-    let ask = |each: &LoopHandle| {
-        let setup = current.clone();
-        each.with_engine(move |engine, _| {
-            let news = setup.plant.cells_of(&setup.name).filter_map(|cell| {
-                let members = engine.members(CellId::of(&cell.name)).filter(|it| it.since > 0)?;
-                let is_new = members.since > setup.roster.placement(&cell.name)?.since;
-                is_new.then(|| (cell.name.clone(), members.clone()))
-            });
-            news.collect::<Vec<_>>()
-        })
-    };
-    let news: Vec<_> = node.loops().flat_map(|each| ask(each).recv().unwrap_or_default()).collect();
+    let setup = current.clone();
+    let asked = node.event_loop().with_engine(move |engine, _| {
+        let news = setup.plant.cells_of(&setup.name).filter_map(|cell| {
+            let members = engine.members(CellId::of(&cell.name)).filter(|it| it.since > 0)?;
+            let is_new = members.since > setup.roster.placement(&cell.name)?.since;
+            is_new.then(|| (cell.name.clone(), members.clone()))
+        });
+        news.collect::<Vec<_>>()
+    });
+    let news = asked.recv().unwrap_or_default();
     if news.is_empty() {
         return Ok(());
     }
@@ -81,7 +78,7 @@ pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
 
 fn drain(node: &Supervisor, cell: &str) {
     let (id, started) = (CellId::of(cell), Instant::now());
-    let leave = || node.loop_of(cell).with_engine(move |engine, now| engine.leave_cell(now, id));
+    let leave = || node.event_loop().with_engine(move |engine, now| engine.leave_cell(now, id));
     while leave().recv() == Ok(false) {
         if started.elapsed() > DRAIN_TIME_MAX {
             return tracing::warn!(%cell, "leaving the cell without a full handover");

@@ -1,102 +1,65 @@
-//! Lets a busy event loop gather its work into fewer, fuller turns.
+//! The one rule by which a node batches its work.
 //!
-//! Going to sleep and being woken costs more than serving a request. A loop that wakes for every
-//! socket therefore fills its core whatever the load, and sends its peers many small packets. So
-//! once work overlaps, the loop turns on a tick instead. A lone request is never held back.
+//! Three things cost about the same however much work they carry: waking up, a packet to a peer,
+//! and a flush. The node times each of them, and leaves a gap of a fixed multiple of that time
+//! before the next. Batches therefore grow just where the machine is short of CPU, packets or
+//! flushes. No gap is longer than a twenty-fifth of the deadline.
+//!
+//! A gap pays only if something else may join the batch, so there are none until requests overlap.
 
 use std::time::Duration;
 
 use qgate_cell::Instant;
 
-/// The least time from one turn to the next, while the loop is paced.
-const TICK: Duration = Duration::from_micros(200);
-/// A turn that finds this many sockets ready has the next few paced.
-const CROWDED_SOCKETS: usize = 3;
-const PACED_TURNS: u32 = 8;
-/// A device that takes one request at a time gets none while the loop sleeps. If this many answers
-/// in a row come within a few ticks of each other, the tick is what limits it, and is suspended.
-const STREAK_MAX: u32 = 16;
-const SUSPENSION: Duration = Duration::from_millis(10);
-
-/// Decides when a loop's next turn may start.
-#[derive(Debug, Default)]
-pub(crate) struct Pace {
-    turned_at: Instant,
-    paced_turns: u32,
-    suspended_until: Instant,
+pub(crate) fn knob(name: &str, otherwise: u32) -> u32 {
+    std::env::var(name).map_or(otherwise, |it| it.parse().unwrap())
 }
 
-/// One device's run of answers that came close together.
-#[derive(Debug, Default)]
-pub(crate) struct Streak {
-    answered_at: Instant,
-    len: u32,
+/// Something whose cost a batch shares.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Overhead {
+    WakeUp,
+    Packet,
+    Flush,
+}
+
+#[derive(Debug)]
+pub(crate) struct Pace {
+    deadline: Duration,
+    /// A moving average for each [`Overhead`].
+    costs: [Duration; 3],
+    batches_until: Instant,
+    knobs: [(u32, u32, u32); 3],
 }
 
 impl Pace {
-    /// When the next turn is, if the loop is to sleep through whatever happens before.
-    pub(crate) fn next_tick(&self) -> Option<Instant> {
-        let is_paced = self.is_busy() && self.turned_at >= self.suspended_until;
-        is_paced.then(|| self.turned_at + TICK)
+    pub(crate) fn new(deadline: Duration) -> Self {
+        let knobs = [("T", 8, 2000), ("P", 16, 2000), ("F", 4, 3000)].map(|(n, k, max)| {
+            (knob(&format!("{n}K"), k), knob(&format!("{n}MIN"), 0), knob(&format!("{n}MAX"), max))
+        });
+        Self { deadline, costs: Default::default(), batches_until: Instant::default(), knobs }
     }
 
-    /// Whether work has overlapped in the last few turns.
-    pub(crate) fn is_busy(&self) -> bool {
-        self.paced_turns > 0
+    /// Notes that a request came while another was under way.
+    pub(crate) fn handle_overlap(&mut self, now: Instant) {
+        self.batches_until = now + self.deadline;
     }
 
-    /// Notes the start of a turn, and how many stations' and controllers' sockets were ready.
-    pub(crate) fn handle_turn(&mut self, now: Instant, sockets: usize) {
-        self.turned_at = now;
-        self.paced_turns = match sockets {
-            CROWDED_SOCKETS.. => PACED_TURNS,
-            _ => self.paced_turns.saturating_sub(1),
-        };
+    /// Notes how long one wake-up, packet or flush took.
+    pub(crate) fn handle_cost(&mut self, overhead: Overhead, took: Duration) {
+        let max = Duration::from_micros(self.knobs[overhead as usize].2.into());
+        let cost = &mut self.costs[overhead as usize];
+        // One stall says little about the next call.
+        *cost = (*cost * 15 + took.min(max)) / 16;
     }
 
-    /// Notes an answer from a device that takes one request at a time.
-    pub(crate) fn handle_answer(&mut self, streak: &mut Streak) {
-        let now = self.turned_at;
-        let is_close = now.since(streak.answered_at) <= 3 * TICK;
-        *streak = Streak {
-            answered_at: now,
-            len: if is_close { streak.len.saturating_add(1) } else { 0 },
-        };
-        if streak.len >= STREAK_MAX {
-            self.suspended_until = now + SUSPENSION;
+    /// The least time from one wake-up, packet or flush to the next.
+    pub(crate) fn gap(&self, now: Instant, overhead: Overhead) -> Duration {
+        if now >= self.batches_until {
+            return Duration::ZERO;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn tick(number: u32) -> Instant {
-        Instant(0) + Duration::from_secs(1) + number * TICK
-    }
-
-    #[test]
-    fn only_overlapping_work_is_paced() {
-        let mut pace = Pace::default();
-        let mut is_paced_after = |sockets| {
-            pace.handle_turn(tick(0), sockets);
-            pace.next_tick() == Some(tick(1))
-        };
-        assert!(!is_paced_after(2));
-        assert!(is_paced_after(3));
-        assert_eq!((0..20).filter(|_| is_paced_after(1)).count(), 7);
-    }
-
-    #[test]
-    fn a_device_that_waits_for_every_tick_suspends_it() {
-        for (ticks_per_answer, stays_paced) in [(1, false), (2, false), (5, true)] {
-            let (mut pace, mut streak) = (Pace::default(), Streak::default());
-            for answer in 0..100 {
-                pace.handle_turn(tick(answer * ticks_per_answer), 9);
-                pace.handle_answer(&mut streak);
-            }
-            assert_eq!(pace.next_tick().is_some(), stays_paced);
-        }
+        let (k, min, max) = self.knobs[overhead as usize];
+        let us = |us: u32| Duration::from_micros(us.into());
+        (self.costs[overhead as usize] * k).min(us(max)).max(us(min))
     }
 }

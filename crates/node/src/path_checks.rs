@@ -7,11 +7,11 @@ use qgate_paths::Watch;
 use crate::command::{Command, LoopHandle};
 use crate::setup::SharedSetup;
 
-/// Tells every loop what the checks find, for as long as the result is kept.
-pub(crate) fn start(setup: SharedSetup, loops: Vec<LoopHandle>) -> io::Result<Watch> {
+/// Tells the event loop what the checks find, for as long as the result is kept.
+pub(crate) fn start(setup: SharedSetup, event_loop: LoopHandle) -> io::Result<Watch> {
     Watch::start(
         setup.current().name.clone(),
         move || setup.current().plant.clone(),
-        move |paths| loops.iter().for_each(|each| each.send(Command::Paths(paths.clone()))),
+        move |paths| event_loop.send(Command::Paths(paths.clone())),
     )
 }

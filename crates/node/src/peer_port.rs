@@ -28,7 +28,7 @@ const CROWDED_PAUSE: Duration = Duration::from_millis(1);
 
 struct PeerPort {
     setup: SharedSetup,
-    loops: Vec<LoopHandle>,
+    event_loop: LoopHandle,
     history: History,
     histories: AtomicUsize,
     unauthenticated: Mutex<Vec<Unauthenticated>>,
@@ -46,12 +46,12 @@ struct Unauthenticated {
 pub(crate) fn open(
     listener: TcpListener,
     setup: SharedSetup,
-    loops: Vec<LoopHandle>,
+    event_loop: LoopHandle,
     history: History,
 ) -> io::Result<()> {
     let (histories, unauthenticated, refusal_log) = Default::default();
     let port =
-        Arc::new(PeerPort { setup, loops, history, histories, unauthenticated, refusal_log });
+        Arc::new(PeerPort { setup, event_loop, history, histories, unauthenticated, refusal_log });
     let receive_all = move || {
         loop {
             if let Err(error) = listener.accept().and_then(|accepted| port.receive(accepted)) {
@@ -101,10 +101,9 @@ impl PeerPort {
     fn admit(&self, accepted: (String, Purpose, Inbound)) -> Result<(), HandshakeError> {
         let (peer, purpose, stream) = accepted;
         match purpose {
-            Purpose::Link(number) => {
-                let handle = self.loops.get(number).ok_or(io::Error::other("no such loop"))?;
+            Purpose::Link(lane) => {
                 let channel = Box::new(Channel::new(stream.conn.into(), stream.sock)?);
-                handle.send(Command::Connected { peer, channel });
+                self.event_loop.send(Command::Connected { peer, lane, channel });
             }
             Purpose::History => {
                 if self.histories.fetch_add(1, Ordering::Relaxed) < HISTORIES_MAX {

@@ -1,4 +1,4 @@
-//! Which event loop runs a cell, and which of its nodes leads it when all is well.
+//! Which of its nodes leads a cell when all is well, and which link to a peer carries it.
 //!
 //! Both follow from the cell's name alone, so all nodes agree on them even while they disagree
 //! about the rest of the plant file, and no cell moves when another is added. A hash would do that
@@ -6,21 +6,19 @@
 
 use qgate_cell::CellId;
 
-/// The event loop that runs `cell`, out of `loops`.
-pub(crate) fn loop_of(cell: &str, loops: usize) -> usize {
+/// The link that carries `cell`, to a peer that has this many `lanes`.
+pub(crate) fn lane_of(cell: &str, lanes: usize) -> usize {
     let (stem, number) = split(cell);
-    spread(stem, number, loops)
+    spread(stem, number, lanes)
 }
 
 /// The cell's nodes in order of succession.
-pub(crate) fn succession(cell: &str, loops: usize, mut nodes: [String; 3]) -> [String; 3] {
+pub(crate) fn succession(cell: &str, mut nodes: [String; 3]) -> [String; 3] {
     let (stem, number) = split(cell);
-    // The last digit chose the loop, so leaving it out spreads the leaders within each loop.
-    let rank = number / loops as u64;
     nodes.sort();
-    nodes.rotate_left(spread(stem.rotate_left(32), rank, 3));
+    nodes.rotate_left(spread(stem.rotate_left(32), number, 3));
     // A lost node's cells go to both of the others.
-    if rank / 3 % 2 == 1 {
+    if number / 3 % 2 == 1 {
         nodes.swap(1, 2);
     }
     nodes
@@ -62,8 +60,8 @@ mod tests {
         counts.values().max().unwrap() - counts.values().min().unwrap()
     }
 
-    fn order(cell: &str, loops: usize) -> [String; 3] {
-        succession(cell, loops, ["a", "b", "c"].map(String::from))
+    fn order(cell: &str) -> [String; 3] {
+        succession(cell, ["a", "b", "c"].map(String::from))
     }
 
     fn hall(step: usize) -> impl Iterator<Item = String> {
@@ -71,27 +69,24 @@ mod tests {
     }
 
     #[test]
-    fn numbered_cells_spread_evenly_over_loops_and_leaders() {
-        for loops in 1..=4 {
-            assert!(unevenness(hall(1).map(|cell| loop_of(&cell, loops)), loops) <= 2);
-            assert!(unevenness(hall(1).map(|cell| order(&cell, loops)[0].clone()), 3) <= loops + 1);
-        }
+    fn numbered_cells_spread_evenly_over_the_leaders() {
+        assert!(unevenness(hall(1).map(|cell| order(&cell)[0].clone()), 3) <= 2);
     }
 
     #[test]
     fn every_third_cell_still_spreads_over_the_leaders() {
-        assert!(unevenness(hall(3).map(|cell| order(&cell, 1)[0].clone()), 3) <= 2);
+        assert!(unevenness(hall(3).map(|cell| order(&cell)[0].clone()), 3) <= 2);
     }
 
     #[test]
     fn a_lost_leaders_cells_go_to_both_other_nodes() {
-        assert!(unevenness(hall(1).map(|cell| order(&cell, 1)), 6) <= 4);
+        assert!(unevenness(hall(1).map(|cell| order(&cell)), 6) <= 4);
     }
 
     #[test]
     fn the_order_in_the_plant_file_does_not_matter() {
         for cell in ["oven", "7", "line 3 east", "c99999999999999999999999"] {
-            assert_eq!(succession(cell, 2, ["c", "a", "b"].map(String::from)), order(cell, 2));
+            assert_eq!(succession(cell, ["c", "a", "b"].map(String::from)), order(cell));
         }
     }
 }

@@ -31,7 +31,7 @@ pub(crate) struct Setup {
     pub(crate) tls: Tls,
 }
 
-/// The newest [`Setup`], for the threads beside the event loops.
+/// The newest [`Setup`], for the threads beside the event loop.
 #[derive(Clone)]
 pub(crate) struct SharedSetup(Arc<RwLock<Arc<Setup>>>);
 
@@ -74,8 +74,7 @@ impl Setup {
     }
 
     pub(crate) fn timing(&self) -> Timing {
-        let Plant { deadline, flush_gap, packet_gap, .. } = *self.plant;
-        Timing { deadline, flush_gap, packet_gap }
+        Timing::new(self.plant.deadline)
     }
 
     /// How long a peer may stay silent before another connection to it is tried.
@@ -89,9 +88,6 @@ impl Setup {
         let sockets = |node: &Node| (node.bind, node.peer_port, node.admin_port);
         let fixed = [
             ("deadline_ms", before.deadline == after.deadline),
-            ("flush_gap_us", before.flush_gap == after.flush_gap),
-            ("packet_gap_us", before.packet_gap == after.packet_gap),
-            ("loops", before.loops == after.loops),
             ("fence", before.fence == after.fence),
             (
                 "this node's bind, peer_port or admin_port",

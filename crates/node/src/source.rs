@@ -5,7 +5,7 @@ use mio::Token;
 /// Something that can wake an event loop. The numbers are slots in their owners' tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// The alarm, or another thread. Each turn looks at both anyway.
+    /// Another thread. Each turn looks for its messages anyway.
     Wakeup,
     /// A socket on which stations connect.
     Port(usize),

@@ -1,6 +1,6 @@
 //! Starts a node's parts, carries out reloads, and stops the parts in order.
 //!
-//! Whatever can fail or wait is done here, before any loop hears of it, so a reload that is refused
+//! Whatever can fail or wait is done here, before the event loop hears of it, so a reload that is refused
 //! changes nothing.
 
 use std::collections::{HashMap, HashSet};
@@ -26,7 +26,7 @@ use crate::history::History;
 use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
-use crate::{Error, Options, moves, path_checks, peer_port, placement, roster};
+use crate::{Error, Options, moves, path_checks, peer_port, roster};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
@@ -42,29 +42,25 @@ pub(crate) enum Order {
 pub(crate) struct Supervisor {
     options: Options,
     surroundings: Surroundings,
-    loops: Vec<RunningLoop>,
+    event_loop: LoopHandle,
+    notices: qgate_store::NoticeSender,
+    thread: JoinHandle<()>,
     listeners: Listeners,
-    /// The cells that the loops run.
+    /// The cells that the loop runs.
     cells: HashSet<CellId>,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
     _path_checks: qgate_paths::Watch,
 }
 
-struct RunningLoop {
-    handle: LoopHandle,
-    notices: qgate_store::Mailbox,
-    thread: JoinHandle<()>,
-}
-
 type Listeners = HashMap<SocketAddr, Arc<Listener>>;
 
 impl Supervisor {
-    /// Starts a node. A loop that can't go on calls `fail`.
+    /// Starts a node. An event loop that can't go on calls `fail`.
     pub(crate) fn start(
         options: Options,
         orders: Sender<Order>,
-        fail: impl Fn(Error) + Clone + Send + 'static,
+        fail: impl FnOnce(Error) + Send + 'static,
     ) -> Result<Self, Error> {
         let setup = Arc::new(Setup::load(&options)?);
         let connections_max = room_for_stations(&setup, crate::make_room_for_files()?)?;
@@ -89,30 +85,32 @@ impl Supervisor {
         let history = History::start(&store, shared.clone());
         let surroundings = Surroundings { setup: shared, store, addresses, fence, history };
 
-        let mut loops = Vec::new();
-        for number in 0..setup.plant.loops {
-            let share = connections_max / setup.plant.loops;
-            let (event_loop, handle, notices) =
-                EventLoop::new(number, surroundings.clone(), share)?;
-            let fail = fail.clone();
-            let thread = thread::Builder::new().name(format!("qgate-loop-{number}"));
-            let thread = thread.spawn(move || event_loop.run().unwrap_or_else(fail))?;
-            loops.push(RunningLoop { handle, notices, thread });
-        }
-        let handles: Vec<_> = loops.iter().map(|each| each.handle.clone()).collect();
+        let (runner, event_loop, notices) = EventLoop::new(surroundings.clone(), connections_max)?;
+        let thread = thread::Builder::new().name("qgate-loop".into());
+        let thread = thread.spawn(move || runner.run().unwrap_or_else(fail))?;
         let data = options.data.clone();
         let backend =
-            Arc::new(AdminBackend::new(surroundings.clone(), handles.clone(), orders, data));
+            Arc::new(AdminBackend::new(surroundings.clone(), event_loop.clone(), orders, data));
         let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
 
-        let _path_checks = path_checks::start(surroundings.setup.clone(), handles.clone())?;
+        let _path_checks = path_checks::start(surroundings.setup.clone(), event_loop.clone())?;
         let (listeners, cells) = Default::default();
-        let mut supervisor =
-            Self { options, surroundings, loops, listeners, cells, backend, admin, _path_checks };
+        let mut supervisor = Self {
+            options,
+            surroundings,
+            event_loop,
+            notices,
+            thread,
+            listeners,
+            cells,
+            backend,
+            admin,
+            _path_checks,
+        };
         supervisor.apply(&setup)?;
         supervisor.backend.open();
         let Surroundings { setup: shared, history, fence, .. } = supervisor.surroundings.clone();
-        peer_port::open(peer_port, shared, handles, history)?;
+        peer_port::open(peer_port, shared, supervisor.event_loop.clone(), history)?;
 
         let (version, plant) = (env!("CARGO_PKG_VERSION"), setup.fingerprint);
         supervisor.note(Topic::Started, &format!("qgate {version}, plant file {plant}"));
@@ -155,12 +153,8 @@ impl Supervisor {
         self.surroundings.setup.current()
     }
 
-    pub(crate) fn loops(&self) -> impl Iterator<Item = &LoopHandle> {
-        self.loops.iter().map(|each| &each.handle)
-    }
-
-    pub(crate) fn loop_of(&self, cell: &str) -> &LoopHandle {
-        &self.loops[placement::loop_of(cell, self.loops.len())].handle
+    pub(crate) fn event_loop(&self) -> &LoopHandle {
+        &self.event_loop
     }
 
     /// Checks that the node could open the ports of a cell that it doesn't guard yet.
@@ -198,7 +192,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Has the loops run `setup`, or else leaves them as they are.
+    /// Has the loop run `setup`, or else leaves it as it is.
     fn apply(&mut self, setup: &Arc<Setup>) -> Result<(), Error> {
         let wanted = setup.plant.cells_of(&setup.name).map(|cell| CellId::of(&cell.name)).collect();
         let store = self.surroundings.store.clone();
@@ -207,16 +201,13 @@ impl Supervisor {
             Ok::<_, Error>(planned)
         };
         let noted = NotedRules::load(&self.options.data);
-        let (plans, listeners) = self.plan(setup, &noted).and_then(pin).inspect_err(|_| {
+        let (plan, listeners) = self.plan(setup, &noted).and_then(pin).inspect_err(|_| {
             HashSet::difference(&wanted, &self.cells).for_each(|&cell| store.release(cell));
         })?;
         self.surroundings.setup.replace(setup.clone());
         self.surroundings.addresses.set_plant(&setup.plant, &setup.name);
-        let ask =
-            |(each, plan): (&RunningLoop, _)| each.handle.ask(|done| Command::Apply(plan, done));
-        let answers: Vec<_> = self.loops.iter().zip(plans).map(ask).collect();
         // A loop that hangs up instead has failed, and says so itself.
-        answers.iter().for_each(|done| done.recv().unwrap_or_default());
+        self.event_loop.ask(|done| Command::Apply(plan, done)).recv().unwrap_or_default();
         if let Err(error) = noted.replace(&self.options.data, &setup.plant) {
             tracing::warn!(
                 "can't remember the station rules, so they will be noted again: {error}"
@@ -230,13 +221,8 @@ impl Supervisor {
     }
 
     /// Opens the sockets and the cells that are new in `setup`.
-    fn plan(
-        &self,
-        setup: &Arc<Setup>,
-        noted: &NotedRules,
-    ) -> Result<(Vec<Plan>, Listeners), Error> {
-        let empty_plan = |_| Plan { setup: setup.clone(), cells: Vec::new() };
-        let mut plans: Vec<_> = self.loops.iter().map(empty_plan).collect();
+    fn plan(&self, setup: &Arc<Setup>, noted: &NotedRules) -> Result<(Plan, Listeners), Error> {
+        let mut plan = Plan { setup: setup.clone(), cells: Vec::new() };
         let mut open = Listeners::new();
         // Opening a cell makes its folder, so every port must be had before the first cell is.
         let mut listening = Vec::new();
@@ -244,21 +230,18 @@ impl Supervisor {
             let listen = |controller| self.listen(setup, cell, controller, &mut open);
             listening.push((cell, cell.controllers.iter().map(listen).collect::<Result<_, _>>()?));
         }
+        let new = listening.iter().map(|(cell, _)| cell.name.as_str());
+        self.surroundings
+            .store
+            .prepare(new.filter(|name| !self.cells.contains(&CellId::of(name))))?;
         for (cell, listeners) in listening {
-            let number = placement::loop_of(&cell.name, self.loops.len());
-            let restore =
-                || self.surroundings.store.restore(&cell.name, self.loops[number].notices.clone());
+            let restore = || self.surroundings.store.restore(&cell.name, self.notices.clone());
             let is_new = !self.cells.contains(&CellId::of(&cell.name));
             let restored = is_new.then(restore).transpose()?;
             let rule_notes = noted.notes(&setup.plant, &cell.name);
-            plans[number].cells.push(CellPlan {
-                cell: cell.clone(),
-                restored,
-                rule_notes,
-                listeners,
-            });
+            plan.cells.push(CellPlan { cell: cell.clone(), restored, rule_notes, listeners });
         }
-        Ok((plans, open))
+        Ok((plan, open))
     }
 
     /// The sockets on which stations reach `controller`, which are added to `open` too.
@@ -291,16 +274,14 @@ impl Supervisor {
     }
 
     fn note(&self, topic: Topic, text: &str) {
-        self.loops.iter().for_each(|each| each.handle.send(Command::Note(topic, text.into())));
+        self.event_loop.send(Command::Note(topic, text.into()));
     }
 
     fn stop(self) -> Result<(), Error> {
         tracing::info!("handing over");
         drop(self.listeners);
-        self.loops.iter().for_each(|each| each.handle.send(Command::Leave));
-        for each in self.loops {
-            each.thread.join().expect("a panic stops the process");
-        }
+        self.event_loop.send(Command::Leave);
+        self.thread.join().expect("a panic stops the process");
         self.surroundings.addresses.clear();
         self.surroundings.store.close().map_err(Error::DiskFailed)?;
         tracing::info!("stopped");

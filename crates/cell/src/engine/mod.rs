@@ -8,9 +8,12 @@ mod operator;
 mod peers;
 mod stations;
 
+use std::time::Duration;
+
 use qgate_chain::{Summary, Topic};
 
 use self::cells::Cells;
+pub use self::stations::ReplyMark;
 use crate::config::{CellConfig, CellId, ControllerConfig, PeerId};
 use crate::host::{Host, Identity};
 use crate::journal::{Journal, Restored};
@@ -19,7 +22,7 @@ use crate::request::Event;
 use crate::time::{Instant, Now};
 use crate::timing::Timing;
 
-/// All the cells of one event loop, and its links to their other nodes.
+/// All the cells of one node, and its links to their other nodes.
 pub struct Engine<J> {
     cells: Cells,
     ticked_at: Instant,
@@ -44,6 +47,11 @@ impl<J: Journal> Engine<J> {
     /// The plant's deadline, and the times that follow from it.
     pub fn timing(&self) -> Timing {
         self.host.timing
+    }
+
+    /// Sets [`Timing::flush_gap`] and [`Timing::packet_gap`], which the caller fits to its load.
+    pub fn set_gaps(&mut self, flush_gap: Duration, packet_gap: Duration) {
+        self.host.timing = Timing { flush_gap, packet_gap, ..self.host.timing };
     }
 
     /// The journal, for the caller to flush.

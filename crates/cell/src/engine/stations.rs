@@ -3,11 +3,16 @@
 use qgate_chain::DropReason;
 
 use super::Engine;
+use crate::config::{CellId, ControllerId};
 use crate::gate::Access;
 use crate::journal::Journal;
 use crate::replica::Replica;
 use crate::request::{Event, Request};
 use crate::time::Now;
+
+/// Stands for the replies that had been taken at some moment.
+#[derive(Debug)]
+pub struct ReplyMark(Vec<(CellId, u64)>);
 
 impl<J: Journal> Engine<J> {
     /// Takes a request that must be logged.
@@ -26,15 +31,32 @@ impl<J: Journal> Engine<J> {
         self.handle_request(now, Access::Poll, &request);
     }
 
+    /// Counts requests for a controller that an overloaded node refused as it read them.
+    pub fn handle_overload(&mut self, now: Now, controller: ControllerId, writes: u64, polls: u64) {
+        self.traffic(now, controller.cell, |it, _| it.gate.count_refused(now.wall, writes, polls));
+    }
+
     /// Reports that every [`Event::Reply`] taken so far has been written to its station's socket.
     /// If this node is lost, its peers look out for resends of the writes that it hadn't got to.
     pub fn handle_replies_sent(&mut self) {
+        let mark = self.mark_replies();
+        self.handle_marked_replies_sent(mark);
+    }
+
+    /// Marks the replies taken so far, for a caller that has another thread write them.
+    pub fn mark_replies(&mut self) -> ReplyMark {
         if self.host.events.iter().any(|event| matches!(event, Event::Reply { .. })) {
-            return;
+            return ReplyMark(Vec::new());
         }
-        while let Some(cell) = self.host.replied.pop() {
+        let mark = |cell| Some((cell, self.cells.get_mut(cell)?.gate.mark_replies()));
+        ReplyMark(self.host.replied.drain(..).filter_map(mark).collect())
+    }
+
+    /// Like [`Self::handle_replies_sent`], for the replies up to `mark`.
+    pub fn handle_marked_replies_sent(&mut self, ReplyMark(marks): ReplyMark) {
+        for (cell, mark) in marks {
             if let Some(replica) = self.cells.get_mut(cell) {
-                replica.gate.handle_replies_sent();
+                replica.gate.handle_replies_sent(mark);
                 replica.schedule_output(&mut self.host);
             }
         }

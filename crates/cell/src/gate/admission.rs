@@ -123,10 +123,10 @@ impl ForbiddenQuota {
 }
 
 impl Refusals {
-    pub(super) fn and_one(earlier: Option<Self>, time: WallTime) -> Self {
+    pub(super) fn and(earlier: Option<Self>, time: WallTime, more: u64) -> Self {
         let Self { first, last, count } =
             earlier.unwrap_or(Self { first: time, last: time, count: 0 });
-        Self { first: first.min(time), last: last.max(time), count: count + 1 }
+        Self { first: first.min(time), last: last.max(time), count: count + more }
     }
 
     pub(super) fn record(self, origin: Origin) -> Record<'static> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_chain::{
-    DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, Write, WriteVersion,
+    DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, WallTime, Write, WriteVersion,
 };
 
 use super::admission::{ForbiddenQuota, LoadShedder, Refusals};
@@ -245,7 +245,7 @@ impl Relay {
                 None => true,
             };
         if !is_kept {
-            self.refusals = Some(Refusals::and_one(self.refusals, request.arrival.wall));
+            self.refusals = Some(Refusals::and(self.refusals, request.arrival.wall, 1));
             self.counters.refused += 1;
             let reason = if has_leader { DropReason::Overload } else { DropReason::NoQuorum };
             let reply = Reply::Dropped(forbidden.unwrap_or(reason));
@@ -268,6 +268,17 @@ impl Relay {
         let payload =
             Payload::Record { deadline: Deadline { cutoff, reason }, body, epoch: request.epoch };
         self.push(Some((request, controller)), awaits, payload);
+    }
+
+    /// Counts the requests that the node refused before they got here.
+    pub(super) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
+        self.counters.writes += writes;
+        self.counters.refused += writes;
+        self.counters.polls += polls;
+        self.counters.polls_unanswered += polls;
+        if writes > 0 {
+            self.refusals = Some(Refusals::and(self.refusals, time, writes));
+        }
     }
 
     /// Keeps a station's resend of the write at index `of`, until the chain shows it.
@@ -484,11 +495,16 @@ impl Relay {
         }
     }
 
-    pub(super) fn handle_replies_sent(&mut self) {
+    /// The sequence below which every write has had its reply.
+    pub(super) fn mark_replies(&mut self) -> u64 {
         self.has_unsent_replies = false;
         let is_owed = |it: &Pending| it.ticket.is_some() && !matches!(it.awaits, Awaits::PollReply);
         let first = self.pending.range(self.reported..).find(|(_, pending)| is_owed(pending));
-        self.reported = first.map_or(self.next_sequence, |(&sequence, _)| sequence);
+        first.map_or(self.next_sequence, |(&sequence, _)| sequence)
+    }
+
+    pub(super) fn handle_replies_sent(&mut self, mark: u64) {
+        self.reported = self.reported.max(mark);
     }
 
     pub(super) fn has_report_for(&self, peer: PeerIndex) -> bool {

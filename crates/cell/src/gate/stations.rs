@@ -1,6 +1,6 @@
 //! The side of the node where a request arrives: taking it in, and passing it to the leader.
 
-use qgate_chain::{DropReason, Record, Topic};
+use qgate_chain::{DropReason, Record, Topic, WallTime};
 
 use super::Gate;
 use super::relay::{Outgoing, Payload, Route};
@@ -46,9 +46,17 @@ impl Gate {
         self.relay.push_record(host, |origin| Record::Note { origin, time, topic, node, text });
     }
 
-    /// Notes that the stations have been handed all replies so far.
-    pub(crate) fn handle_replies_sent(&mut self) {
-        self.relay.handle_replies_sent();
+    pub(crate) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
+        self.relay.count_refused(time, writes, polls);
+    }
+
+    pub(crate) fn mark_replies(&mut self) -> u64 {
+        self.relay.mark_replies()
+    }
+
+    /// Notes that the stations have been handed the replies up to `mark`.
+    pub(crate) fn handle_replies_sent(&mut self, mark: u64) {
+        self.relay.handle_replies_sent(mark);
     }
 
     /// Above every sequence that this cell has used.

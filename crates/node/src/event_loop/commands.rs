@@ -1,4 +1,4 @@
-//! What an event loop does for other threads.
+//! What the event loop does for other threads.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use qgate_admin::{BackendError, CellSnapshot, ControllerSnapshot, Declaration, LineState};
-use qgate_cell::{CellConfig, CellId, ControllerConfig, DeclareError, Now};
+use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeclareError, Now};
 use qgate_chain::{Members, Topic};
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
@@ -15,7 +15,7 @@ use qgate_paths::Path;
 
 use super::{EventLoop, Guarded};
 use crate::command::{CellPlan, Command, LoopSnapshot, Plan};
-use crate::stations::PortPlan;
+use crate::stations::{PortPlan, StationCounts};
 use crate::throttle::Throttle;
 use crate::{clock, placement};
 
@@ -30,8 +30,8 @@ impl EventLoop {
         let now = clock::now();
         // An answer that can't be sent is one that the asker has stopped waiting for.
         match command {
-            Command::Connected { peer, channel } => {
-                self.peers.handle_connected(&mut self.engine, &peer, channel);
+            Command::Connected { peer, lane, channel } => {
+                self.peers.handle_connected(&mut self.engine, &peer, lane, channel)?;
             }
             Command::Unreachable { peer, error } => self.peers.handle_unreachable(&peer, error),
             Command::Apply(plan, done) => {
@@ -63,7 +63,7 @@ impl EventLoop {
             let id = CellId::of(&cell.name);
             let configure = |it| engine_controller(&setup.plant, &self.fence, it);
             let controllers = cell.controllers.iter().map(configure).collect();
-            let members = placement::succession(&cell.name, setup.plant.loops, cell.nodes.clone());
+            let members = placement::succession(&cell.name, cell.nodes.clone());
             let rank = members.iter().position(|member| *member == setup.name).unwrap_or(0) as u8;
             match restored.take() {
                 Some(restored) => {
@@ -120,7 +120,7 @@ impl EventLoop {
     }
 
     fn snapshot(&mut self, now: Now) -> LoopSnapshot {
-        let mut cells = Vec::new();
+        let (mut cells, stations) = (Vec::new(), self.stations.counts());
         for (&id, Guarded { cell, .. }) in &self.cells {
             cells.push(CellSnapshot {
                 name: cell.name.clone(),
@@ -132,7 +132,7 @@ impl EventLoop {
                 controllers: Vec::from_iter(
                     cell.controllers
                         .iter()
-                        .map(|settings| self.controller_snapshot(cell, settings)),
+                        .map(|settings| self.controller_snapshot(cell, settings, &stations)),
                 ),
             });
         }
@@ -140,9 +140,14 @@ impl EventLoop {
         LoopSnapshot { leaving, flushes: self.engine.journal().flush_times(), peers, cells }
     }
 
-    fn controller_snapshot(&self, cell: &Cell, settings: &Controller) -> ControllerSnapshot {
+    fn controller_snapshot(
+        &self,
+        cell: &Cell,
+        settings: &Controller,
+        stations: &HashMap<ControllerId, StationCounts>,
+    ) -> ControllerSnapshot {
         let id = self.controller_id(cell, settings);
-        let (report, stations) = (self.lines.report(id), self.stations.counts(id));
+        let (report, stations) = (self.lines.report(id), stations[&id]);
         ControllerSnapshot {
             name: settings.name.clone(),
             line: match report.state {
@@ -184,7 +189,7 @@ impl EventLoop {
         Ok(())
     }
 
-    fn controller_id(&self, cell: &Cell, controller: &Controller) -> qgate_cell::ControllerId {
+    fn controller_id(&self, cell: &Cell, controller: &Controller) -> ControllerId {
         let id = self.engine.controller(CellId::of(&cell.name), &controller.name);
         id.expect("the engine has been given the controller")
     }

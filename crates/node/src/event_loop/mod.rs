@@ -1,6 +1,7 @@
-//! One thread, one engine, and the sockets of its cells.
+//! The thread that owns the engine and all its sockets.
 
 mod commands;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,41 +11,39 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Waker};
 use qgate_address::Addresses;
-use qgate_cell::{CellId, Event, Identity, Instant, Now};
+use qgate_cell::{CellId, Event, Identity, Instant, Now, ReplyMark};
 use qgate_config::Cell;
 use qgate_fence::Fence;
 use qgate_paths::Paths;
+use qgate_senders::{Checkpoint, Headcount, Senders};
 use qgate_store::{Notice, Store};
 
 use crate::addresses::CellAddresses;
-use crate::clock::{self, Alarm};
+use crate::clock;
 use crate::command::{Command, LoopHandle};
 use crate::history::History;
 use crate::journal::MeteredLog;
 use crate::lines::Lines;
-use crate::pace::Pace;
+use crate::pace::{Overhead, Pace};
 use crate::peers::Peers;
-use crate::probes::{Probe, Probes};
+use crate::probes::Probes;
 use crate::setup::SharedSetup;
 use crate::source::Source;
-use crate::stations::{RequestKind, StationChange, Stations};
+use crate::stations::{StationChange, Stations};
 use crate::throttle::Throttle;
 use crate::{Engine, Error};
 
 /// Readiness events fetched by one call.
 const EVENTS_MAX: usize = 1024;
-/// A shorter sleep costs more than it saves.
-const NAP_MIN: Duration = Duration::from_micros(50);
-/// A busy loop looks for controllers' answers between the steps of a turn, at most this often.
-const GLANCE_GAP: Duration = Duration::from_micros(60);
-/// How long controllers are served between the steps of a turn,
-const SPELL: Duration = Duration::from_micros(100);
-/// and at its end, when the turn's new requests have reached their queues.
-const LAST_SPELL: Duration = Duration::from_micros(300);
+/// How long one turn may read stations, and how long it may serve controllers. It bounds what
+/// heartbeats and commits wait for.
+const TIME_BUDGET: Duration = Duration::from_millis(1);
+/// How often the number of sending threads is fitted to the load.
+const HEADCOUNT_GAP: Duration = Duration::from_millis(5);
 /// How often the loop looks for what has no timer of its own.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
 
-/// What all of a node's loops share.
+/// What the event loop shares with the node's other threads.
 #[derive(Clone)]
 pub(crate) struct Surroundings {
     pub(crate) setup: SharedSetup,
@@ -57,12 +56,17 @@ pub(crate) struct Surroundings {
 pub(crate) struct EventLoop {
     poll: Poll,
     events: Events,
-    alarm: Alarm,
+    senders: Arc<Senders>,
+    headcount: Headcount,
+    counted_at: Instant,
+    /// Replies that the engine has marked, until the sends that hold them have been made.
+    replies: Option<(ReplyMark, Checkpoint)>,
     pace: Pace,
     /// `epoll` has reported everything that happened before this.
     quiet_at: Now,
-    /// A glance may have taken events from `epoll` that only the next turn will act on.
-    has_glanced: bool,
+    /// The next turn starts no earlier, unless this one leaves work undone.
+    rests_until: Instant,
+    knobs: (u32, u32),
     sweep_at: Instant,
 
     engine: Engine,
@@ -91,13 +95,12 @@ struct Guarded {
 impl EventLoop {
     /// A loop without cells, with the ways to reach it from the node and from the store.
     pub(crate) fn new(
-        number: usize,
         Surroundings { setup, store, addresses, fence, history }: Surroundings,
         connections_max: usize,
     ) -> io::Result<(Self, LoopHandle, qgate_store::NoticeSender)> {
         let (poll, now) = (Poll::new()?, clock::now());
         let registry = poll.registry();
-        let (handle, inbox) = LoopHandle::new(number, Waker::new(registry, Source::Wakeup.into())?);
+        let (handle, inbox) = LoopHandle::new(Waker::new(registry, Source::Wakeup.into())?);
         let waker = handle.clone();
         let log = store.log(move || waker.wake());
         let waker = handle.clone();
@@ -106,18 +109,28 @@ impl EventLoop {
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };
+        let senders = Arc::new(Senders::start(std::thread::available_parallelism()?.get())?);
         let event_loop = Self {
             events: Events::with_capacity(EVENTS_MAX),
-            alarm: Alarm::new(registry, Source::Wakeup.into())?,
-            pace: Pace::default(),
+            headcount: Headcount::default(),
+            counted_at: now.instant,
+            replies: None,
+            pace: Pace::new(timing.deadline),
             quiet_at: now,
-            has_glanced: false,
+            rests_until: now.instant,
+            knobs: (crate::pace::knob("S", 99), crate::pace::knob("Q", 2000)),
             sweep_at: now.instant,
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
-            stations: Stations::new(registry.try_clone()?, connections_max),
+            stations: Stations::new(
+                registry.try_clone()?,
+                senders.clone(),
+                timing.deadline,
+                connections_max,
+            ),
             peers: Peers::new(registry.try_clone()?, handle.clone(), setup),
             probes: Probes::new(registry.try_clone()?),
-            lines: Lines::new(registry.try_clone()?, fence.clone()),
+            lines: Lines::new(registry.try_clone()?, fence.clone(), senders.clone()),
+            senders,
             fence,
             addresses,
             history,
@@ -147,132 +160,35 @@ impl EventLoop {
     }
 
     /// Everything in, then time, then everything out. All that a turn takes in shares one flush,
-    /// one packet to each peer and one send to each station.
+    /// one packet to each peer, and one send to each controller and each station.
     fn turn(&mut self) -> Result<(), Error> {
         self.wait()?;
-        let is_request = |event: &&mio::event::Event| {
-            matches!(event.token().into(), Source::Station(_) | Source::Line(_))
-        };
-        self.pace.handle_turn(clock::instant(), self.events.iter().filter(is_request).count());
         self.take_input()?;
+
         let now = clock::now();
-        self.addresses.report(&mut self.engine, now);
-        while let Some(StationChange { controller, station, is_open }) = self.stations.poll_change()
-        {
-            self.engine.handle_station(now, controller, station, is_open);
-        }
+        let gap = |overhead| self.pace.gap(now.instant, overhead);
+        self.engine.set_gaps(gap(Overhead::Flush), gap(Overhead::Packet));
         self.engine.handle_time(now);
         self.lines.handle_time(now.instant);
-        self.handle_events();
-
-        // Commits wait for the flush and the packets, so those go first.
         if self.engine.poll_flush(now) {
             self.engine.journal().flush();
         }
-        self.peers.write(&mut self.engine, now);
-        self.glance()?;
-        self.lines.drive(&mut self.engine, LAST_SPELL);
         self.handle_events();
-        self.stations.write();
-        self.engine.handle_replies_sent();
-        if let Some(stations) = self.stations.poll_probes(now.instant) {
-            self.peers.probe_all(&mut self.probes, now.instant, &stations);
-        }
-        if now.instant >= self.sweep_at {
-            self.sweep(now.instant);
-        }
+        let waiting = self.lines.drive(&mut self.engine, TIME_BUDGET);
+        self.peers.write(&mut self.engine, clock::now(), &mut self.pace);
+        self.handle_events();
+        self.send_replies();
+
+        // A controller needs a turn for each request that waits, so they share the longest gap.
+        let shared = Duration::from_micros(self.knobs.1.into()) / waiting.max(1);
+        let gap = self.pace.gap(now.instant, Overhead::WakeUp).min(shared);
+        self.rests_until = self.quiet_at.instant + gap;
+        self.keep_house(now.instant);
         Ok(())
     }
 
-    fn wake_at(&self) -> Instant {
-        // An engine asks to be woken for every beat, which one without cells can do without.
-        if self.cells.is_empty() {
-            return self.sweep_at;
-        }
-        let timers = [
-            self.engine.wake_at(),
-            self.peers.wake_at(&self.engine),
-            self.lines.wake_at(),
-            self.stations.wake_at(),
-        ];
-        timers.into_iter().fold(self.sweep_at, Instant::min)
-    }
-
-    /// Sleeps until there is something to do, and notes which sockets are ready.
-    fn wait(&mut self) -> io::Result<()> {
-        let has_glanced = std::mem::take(&mut self.has_glanced);
-        if self.lines.has_work() || self.stations.has_input() && self.leave_by.is_none() {
-            return self.poll_sockets(Instant::default());
-        }
-        let Some(tick) = self.pace.next_tick() else {
-            let until = if has_glanced { Instant::default() } else { self.wake_at() };
-            return self.poll_sockets(until);
-        };
-        let rest = tick.since(clock::instant());
-        if rest > NAP_MIN {
-            std::thread::sleep(rest);
-        }
-        self.poll_sockets(Instant::default())
-    }
-
-    /// Notes which sockets have become ready during a busy turn. Most controllers take one request
-    /// at a time, and would otherwise stand idle from their answer until the next turn.
-    fn glance(&mut self) -> io::Result<()> {
-        if self.pace.is_busy() && clock::instant().since(self.quiet_at.instant) >= GLANCE_GAP {
-            self.poll_sockets(Instant::default())?;
-            self.has_glanced = true;
-        }
-        Ok(())
-    }
-
-    /// Asks `epoll` for all that is ready. If nothing is, it waits no longer than `until`.
-    fn poll_sockets(&mut self, until: Instant) -> io::Result<()> {
-        let mut may_sleep = true;
-        loop {
-            let now = clock::now();
-            may_sleep &= until > now.instant;
-            if may_sleep {
-                self.alarm.ring_by(now.instant, until)?;
-            }
-            let timeout = (!may_sleep).then_some(Duration::ZERO);
-            may_sleep = false;
-            match self.poll.poll(&mut self.events, timeout) {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                result => result?,
-            }
-            if self.note_readiness() < EVENTS_MAX {
-                self.quiet_at = now;
-                return Ok(());
-            }
-        }
-    }
-
-    /// Tells each socket's owner of its event, and counts them.
-    fn note_readiness(&mut self) -> usize {
-        for event in &self.events {
-            match event.token().into() {
-                Source::Wakeup => {}
-                Source::Port(slot) => self.stations.handle_port_event(slot, self.quiet_at),
-                Source::Station(slot) => self.stations.handle_event(slot, event, self.quiet_at),
-                Source::Peer(slot) => self.peers.handle_event(slot, event),
-                Source::Line(slot) => self.lines.handle_event(slot, event, &mut self.pace),
-                Source::Probe(slot) => {
-                    if let Some(Probe { peer, sent_at }) = self.probes.handle_event(slot) {
-                        let now = clock::now();
-                        self.stations.handle_probe_answered(now.instant);
-                        if let Some(peer) = peer {
-                            self.engine.handle_peer_probed(now, peer, sent_at);
-                        }
-                    }
-                }
-            }
-        }
-        self.events.iter().count()
-    }
-
-    /// Controllers are served before and after each other source, so that none of them idles.
+    /// Commits come first, and new requests last.
     fn take_input(&mut self) -> Result<(), Error> {
-        self.lines.drive(&mut self.engine, SPELL);
         while let Some(notice) = self.engine.journal().poll_notice() {
             self.handle_notice(notice)?;
         }
@@ -282,25 +198,66 @@ impl EventLoop {
         if self.peers.read(&mut self.engine) {
             self.stations.handle_peer_heard(clock::instant());
         }
-        self.glance()?;
-        self.lines.drive(&mut self.engine, SPELL);
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
-            self.stations.read(|now, kind, request| match kind {
-                RequestKind::Poll => self.engine.handle_poll(now, request),
-                RequestKind::Write => self.engine.handle_write(now, request),
-                RequestKind::DeniedWrite => self.engine.handle_denied(now, request),
+            self.stations.read(&mut self.engine, self.quiet_at, TIME_BUDGET);
+        }
+        let now = clock::now();
+        if self.stations.has_overlap() {
+            self.pace.handle_overlap(now.instant);
+        }
+        self.addresses.report(&mut self.engine, now);
+        while let Some(StationChange { controller, station, is_open }) = self.stations.poll_change()
+        {
+            self.engine.handle_station(now, controller, station, is_open);
+        }
+        Ok(())
+    }
+
+    /// Sends the stations their replies, and tells the engine which have reached the kernel.
+    fn send_replies(&mut self) {
+        self.stations.write();
+        self.senders.hand_over();
+        self.confirm_replies();
+        if self.replies.is_none() {
+            self.replies = Some((self.engine.mark_replies(), self.senders.checkpoint()));
+            self.confirm_replies();
+        }
+    }
+
+    fn confirm_replies(&mut self) {
+        if let Some((mark, _)) = self.replies.take_if(|(_, sends)| self.senders.has_passed(*sends))
+        {
+            self.engine.handle_marked_replies_sent(mark);
+        }
+    }
+
+    fn keep_house(&mut self, now: Instant) {
+        if let Some(stations) = self.stations.poll_probes(now) {
+            self.peers.probe_all(&mut self.probes, now, &stations);
+        }
+        if now >= self.counted_at + HEADCOUNT_GAP {
+            let now = clock::instant();
+            let elapsed = now.since(std::mem::replace(&mut self.counted_at, now));
+            let count = self.headcount.update(elapsed, self.senders.cpu_time());
+            self.senders.use_threads(if self.knobs.0 == 99 {
+                count
+            } else {
+                self.knobs.0 as usize
             });
         }
-        self.glance()?;
-        self.lines.drive(&mut self.engine, SPELL);
-        Ok(())
+        if now >= self.sweep_at {
+            self.sweep(now);
+        }
     }
 
     fn handle_notice(&mut self, notice: Notice) -> Result<(), Error> {
         let now = clock::now();
         match notice {
-            Notice::Flushed => self.engine.handle_flushed(now),
+            Notice::Flushed => {
+                self.pace.handle_cost(Overhead::Flush, self.engine.journal().last_flush());
+                self.engine.handle_flushed(now);
+            }
             Notice::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
             Notice::Installed { cell, summary, .. } => {
                 self.engine.handle_installed(now, cell, summary);

@@ -1,4 +1,4 @@
-//! A thread that connects to one peer whenever an event loop asks.
+//! A thread that connects to one peer whenever the event loop asks.
 
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use crate::command::{Command, LoopHandle};
 use crate::setup::SharedSetup;
 use crate::transport::Channel;
-use crate::transport::handshake::{self, HandshakeError, Purpose};
+use crate::transport::handshake::{self, HandshakeError, Lane, Purpose};
 
 /// The pause between attempts is a twentieth of the outage so far, within these bounds.
 const RETRY_GAP_MIN: Duration = Duration::from_millis(5);
@@ -22,11 +22,16 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub(super) fn spawn(setup: SharedSetup, peer: String, handle: LoopHandle) -> io::Result<Self> {
+    pub(super) fn spawn(
+        setup: SharedSetup,
+        peer: String,
+        mut lane: Lane,
+        handle: LoopHandle,
+    ) -> io::Result<Self> {
         let (requests, inbox) = mpsc::channel();
         std::thread::Builder::new().name("qgate-dial".into()).spawn(move || {
             while inbox.recv().is_ok() {
-                dial_until_connected(&setup, &peer, &handle, &inbox);
+                dial_until_connected(&setup, &peer, &mut lane, &handle, &inbox);
                 std::thread::sleep(CONNECTION_GAP_MIN);
             }
         })?;
@@ -48,14 +53,21 @@ impl Dialer {
 fn dial_until_connected(
     setup: &SharedSetup,
     peer: &str,
+    lane: &mut Lane,
     handle: &LoopHandle,
     inbox: &Receiver<()>,
 ) {
     let started = Instant::now();
     let mut reported = String::new();
     loop {
-        let error = match dial(setup, peer, handle.loop_number()) {
-            Ok(channel) => return handle.send(Command::Connected { peer: peer.into(), channel }),
+        let error = match dial(setup, peer, *lane) {
+            Ok(channel) => {
+                return handle.send(Command::Connected { peer: peer.into(), lane: *lane, channel });
+            }
+            Err(HandshakeError::Lanes(count)) if lane.index < count => {
+                lane.count = count;
+                continue;
+            }
             Err(error) => error.to_string(),
         };
         if error != reported {
@@ -69,7 +81,7 @@ fn dial_until_connected(
     }
 }
 
-fn dial(setup: &SharedSetup, peer: &str, number: usize) -> Result<Box<Channel>, HandshakeError> {
-    let stream = handshake::connect(&setup.current(), peer, Purpose::Link(number))?;
+fn dial(setup: &SharedSetup, peer: &str, lane: Lane) -> Result<Box<Channel>, HandshakeError> {
+    let stream = handshake::connect(&setup.current(), peer, Purpose::Link(lane))?;
     Ok(Box::new(Channel::new(stream.conn.into(), stream.sock)?))
 }

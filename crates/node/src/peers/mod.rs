@@ -1,8 +1,9 @@
-//! The peers' side of an event loop, and the threads that make its connections.
+//! The peers' side of the event loop, and the threads that make its connections.
 
 mod dialer;
 mod peer;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
@@ -11,20 +12,22 @@ use std::sync::Arc;
 use mio::Registry;
 use mio::event::Event;
 use qgate_admin::PeerSnapshot;
-use qgate_cell::{Instant, Now, PeerId};
+use qgate_cell::{CellId, Instant, Now, PeerId};
 
 use self::dialer::Dialer;
 use self::peer::Peer;
 use crate::command::LoopHandle;
+use crate::pace::Pace;
 use crate::probes::{Probe, Probes};
 use crate::setup::{Setup, SharedSetup};
 use crate::source::Source;
 use crate::transport::Channel;
-use crate::{Engine, clock};
+use crate::transport::handshake::Lane;
+use crate::{Engine, clock, placement};
 
 const READ_BYTES_MAX: usize = 64 << 10;
 
-/// One event loop's links to the nodes that share its cells.
+/// The links to the nodes that share a cell with this one.
 pub(crate) struct Peers {
     registry: Registry,
     handle: LoopHandle,
@@ -32,6 +35,8 @@ pub(crate) struct Peers {
     shared_setup: SharedSetup,
     setup: Arc<Setup>,
     links: BTreeMap<PeerId, Peer>,
+    /// The engine's numbers for the lanes after a peer's first, whether or not they are in use.
+    further_lanes: BTreeMap<(String, u16), PeerId>,
     scratch: Vec<u8>,
     outgoing: Vec<u8>,
 }
@@ -44,6 +49,7 @@ impl Peers {
             setup: shared_setup.current(),
             shared_setup,
             links: BTreeMap::new(),
+            further_lanes: BTreeMap::new(),
             scratch: vec![0; READ_BYTES_MAX],
             outgoing: Vec::new(),
         }
@@ -61,17 +67,10 @@ impl Peers {
         if setup.secret.signing_key() != self.setup.secret.signing_key() {
             self.links.values_mut().for_each(|link| link.renew(engine));
         }
-        for &name in names {
-            let id = engine.add_peer(name);
-            if self.links.contains_key(&id) {
-                continue;
-            }
-            let spawn =
-                || Dialer::spawn(self.shared_setup.clone(), name.into(), self.handle.clone());
-            let dialer = (setup.name.as_str() < name).then(spawn).transpose()?;
-            self.links.insert(id, Peer::new(name.into(), id, dialer));
-        }
         self.setup = setup;
+        for &name in names {
+            self.open_lanes(engine, name, self.lane_count(name).max(1))?;
+        }
         Ok(())
     }
 
@@ -79,20 +78,28 @@ impl Peers {
         self.links.get(&peer).map_or("a former peer", |link| &link.name)
     }
 
-    /// Takes a connection from the dialer or the peer port. It's closed if this loop has no such peer.
+    /// Takes a connection from a dialer or the peer port. It's closed if there is no such peer.
     pub(crate) fn handle_connected(
         &mut self,
         engine: &mut Engine,
         peer: &str,
+        lane: Lane,
         mut channel: Box<Channel>,
-    ) {
-        let Some((id, link)) = self.links.iter_mut().find(|(_, link)| link.name == peer) else {
-            return;
-        };
-        engine.handle_link_up(clock::now(), *id, channel.version());
+    ) -> io::Result<()> {
+        match self.lane_count(peer) {
+            0 => return Ok(()),
+            count if count == lane.count => {}
+            _ => self.open_lanes(engine, peer, lane.count)?,
+        }
+        for (&id, _) in self.links.iter().filter(|(_, link)| link.name == peer) {
+            engine.handle_link_up(clock::now(), id, channel.version());
+        }
+        let id = self.id_of(engine, peer, lane.index);
+        let link = self.links.get_mut(&id).expect("each lane is open");
         let registered = channel.register(&self.registry, Source::Peer(id.0).into());
         link.handle_connected(clock::instant(), registered.map(|()| channel));
         link.apply(engine, &self.setup);
+        Ok(())
     }
 
     pub(crate) fn handle_unreachable(&mut self, peer: &str, error: String) {
@@ -129,9 +136,9 @@ impl Peers {
     }
 
     /// Sends the packets that are due, and dials where a connection is missing or silent.
-    pub(crate) fn write(&mut self, engine: &mut Engine, now: Now) {
+    pub(crate) fn write(&mut self, engine: &mut Engine, now: Now, pace: &mut Pace) {
         for link in self.links.values_mut() {
-            link.write(engine, now, &mut self.outgoing);
+            link.write(engine, now, pace, &mut self.outgoing);
             link.handle_time(now.instant, self.setup.patience());
         }
     }
@@ -141,6 +148,45 @@ impl Peers {
     }
 
     pub(crate) fn snapshot(&self, now: Instant) -> Vec<PeerSnapshot> {
-        self.links.values().map(|link| link.snapshot(now, &self.setup)).collect()
+        let mut all =
+            Vec::from_iter(self.links.values().map(|link| link.snapshot(now, &self.setup)));
+        // Of a peer's lanes, the worst is shown.
+        all.sort_by(|one, other| (&one.name, one.connected).cmp(&(&other.name, other.connected)));
+        all.dedup_by(|one, other| one.name == other.name);
+        all
+    }
+
+    fn lane_count(&self, peer: &str) -> u16 {
+        self.links.values().filter(|link| link.name == peer).count() as u16
+    }
+
+    /// Keeps `count` links to a peer, and has each cell use the one on which the peer expects it.
+    fn open_lanes(&mut self, engine: &mut Engine, peer: &str, count: u16) -> io::Result<()> {
+        let had_several = self.lane_count(peer) > 1;
+        self.links.retain(|_, link| link.name != peer || link.lane < count);
+        let ids = Vec::from_iter((0..count).map(|index| self.id_of(engine, peer, index)));
+        for (index, &id) in (0..).zip(&ids) {
+            if let Entry::Vacant(entry) = self.links.entry(id) {
+                let (setup, lane) = (self.shared_setup.clone(), Lane { index, count });
+                let spawn = || Dialer::spawn(setup, peer.into(), lane, self.handle.clone());
+                let dialer = (self.setup.name.as_str() < peer).then(spawn).transpose()?;
+                entry.insert(Peer::new(peer.into(), index, id, dialer));
+            }
+        }
+        if had_several || count > 1 {
+            let cells = self.setup.plant.cells_of(&self.setup.name);
+            for cell in cells.filter(|cell| cell.nodes.iter().any(|node| node == peer)) {
+                let lane = placement::lane_of(&cell.name, ids.len());
+                engine.set_link(clock::now(), CellId::of(&cell.name), ids[lane]);
+            }
+        }
+        Ok(())
+    }
+
+    fn id_of(&mut self, engine: &mut Engine, peer: &str, lane: u16) -> PeerId {
+        if lane == 0 {
+            return engine.add_peer(peer);
+        }
+        *self.further_lanes.entry((peer.into(), lane)).or_insert_with(|| engine.add_link(peer))
     }
 }

@@ -1,4 +1,4 @@
-//! One event loop's link to one peer, across however many connections that takes.
+//! The link to one peer, across however many connections that takes.
 //!
 //! Of two nodes, the one whose name sorts first dials. It dials again when the connection breaks,
 //! and also when it falls silent, because TCP's back-off would keep a healed link dead for seconds.
@@ -15,6 +15,7 @@ use qgate_cell::{Instant, Now, PeerId};
 use qgate_config::Fingerprint;
 
 use super::dialer::Dialer;
+use crate::pace::{Overhead, Pace};
 use crate::setup::Setup;
 use crate::throttle::Throttle;
 use crate::transport::Channel;
@@ -28,6 +29,7 @@ const SEND_BYTES_MAX: usize = 256 << 10;
 
 pub(super) struct Peer {
     pub(super) name: String,
+    pub(super) lane: u16,
     id: PeerId,
     dialer: Option<Dialer>,
     current: Option<Box<Channel>>,
@@ -45,9 +47,10 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(name: String, id: PeerId, dialer: Option<Dialer>) -> Self {
+    pub(super) fn new(name: String, lane: u16, id: PeerId, dialer: Option<Dialer>) -> Self {
         Self {
             name,
+            lane,
             id,
             dialer,
             current: None,
@@ -152,7 +155,13 @@ impl Peer {
     }
 
     /// Sends the engine's packets, if the connection has room for them.
-    pub(super) fn write(&mut self, engine: &mut Engine, now: Now, out: &mut Vec<u8>) {
+    pub(super) fn write(
+        &mut self,
+        engine: &mut Engine,
+        now: Now,
+        pace: &mut Pace,
+        out: &mut Vec<u8>,
+    ) {
         let Some(channel) = &mut self.current else { return };
         let result = channel.flush().and_then(|()| {
             out.clear();
@@ -160,7 +169,12 @@ impl Peer {
                 && out.len() < SEND_BYTES_MAX
                 && wire::put_packet(out, |out| engine.poll_packet(now, self.id, out))
             {}
-            if out.is_empty() { Ok(()) } else { channel.send(out) }
+            if !out.is_empty() {
+                let began = clock::instant();
+                channel.send(out)?;
+                pace.handle_cost(Overhead::Packet, clock::instant().since(began));
+            }
+            Ok(())
         });
         self.check(engine, result);
     }

@@ -11,7 +11,7 @@ use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
 use qgate_config::Grant;
 
-use super::{Connection, Port, PortPlan, Readable, SLOT_BITS, Stations, floating};
+use super::{Connection, Port, PortPlan, SLOT_BITS, Stations, floating};
 use crate::source::Source;
 use crate::{clock, crowd};
 
@@ -49,7 +49,7 @@ impl Stations {
             let slot = self.ports.insert(Port::new(plan));
             let token = Source::Port(slot).into();
             self.registry.register(&mut SourceFd(&socket), token, Interest::READABLE)?;
-            self.to_read.push_back(Readable::Port(slot));
+            self.to_accept.push_back(slot);
         }
         Ok(())
     }
@@ -60,7 +60,7 @@ impl Stations {
             && port.waiting_since.is_none()
         {
             port.waiting_since = Some(quiet_at);
-            self.to_read.push_back(Readable::Port(slot));
+            self.to_accept.push_back(slot);
         }
     }
 
@@ -84,7 +84,7 @@ impl Stations {
                 }
             }
         }
-        self.to_read.push_back(Readable::Port(slot));
+        self.to_accept.push_back(slot);
     }
 
     fn admit(
@@ -105,7 +105,8 @@ impl Stations {
         self.registry.register(&mut socket, Source::Station(slot).into(), interest)?;
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
-        let mut connection = Connection::new(id, port, (socket, station), empty_at)?;
+        let mut connection =
+            Connection::new(id, port, (socket, station), self.senders.clone(), empty_at)?;
         connection.grant = Some(self.ports[port].grant(station));
         if !connection.is_local {
             self.reach.handle_heard(clock::instant());

@@ -18,8 +18,8 @@ use qgate_chain::WallTime;
 
 use crate::clock;
 
-/// A bound that is this close needs no timestamp, which costs a second system call.
-const TIGHT: Duration = Duration::from_millis(1);
+/// A bound that is this close needs no timestamp.
+const TIGHT: Duration = Duration::from_millis(2);
 
 /// What one read brought.
 #[derive(Clone, Copy, Debug)]
@@ -32,12 +32,13 @@ pub(super) struct Receipt {
     pub(super) time: WallTime,
 }
 
-/// Reads from a socket that was empty at `empty_at`.
+/// Reads from a socket that was empty at `empty_at`, and had had no FIN by `open_at`.
 pub(super) fn receive(
     stamps: &mut Stamps,
     mut socket: &TcpStream,
     buffer: &mut [u8],
     empty_at: Now,
+    open_at: Option<WallTime>,
     now: Now,
 ) -> io::Result<Receipt> {
     if now.instant.since(empty_at.instant) <= TIGHT {
@@ -51,7 +52,7 @@ pub(super) fn receive(
     let after = clock::now();
     let placed =
         stamp.and_then(|stamp| stamps.place(stamp, empty_at.instant, after, wall_offset()));
-    let exact = placed.filter(|_| len < buffer.len() && is_open(socket));
+    let exact = placed.filter(|_| len < buffer.len() && (stamp < open_at || is_open(socket)));
     Ok(Receipt {
         len,
         last_byte: exact.unwrap_or(empty_at.instant),
@@ -154,7 +155,7 @@ mod tests {
 
     fn last_byte(node: &TcpStream, empty_at: Now) -> Instant {
         let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
-        receive(&mut stamps, node, &mut [0; 64], empty_at, clock::now()).unwrap().last_byte
+        receive(&mut stamps, node, &mut [0; 64], empty_at, None, clock::now()).unwrap().last_byte
     }
 
     #[test]

@@ -1,14 +1,17 @@
 //! One station's connection: requests in, replies out.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mio::net::TcpStream;
 use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
+use qgate_chain::WallTime;
 use qgate_config::Grant;
-use qgate_modbus::{Frame, FramingError};
+use qgate_modbus::{FRAME_LEN_MAX, Frame, FramingError};
+use qgate_senders::{Senders, Stream};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{self, Framing};
@@ -16,6 +19,8 @@ use crate::{clock, sys};
 
 /// A connection isn't read while this many of its requests are open.
 const OUTSTANDING_MAX: usize = 256;
+/// What one connection may hand in before the next has its turn.
+const READ_BYTES_MAX: usize = 2048;
 /// How long the rest of a frame may take to follow its start.
 pub(super) const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -46,7 +51,7 @@ pub(super) struct Connection {
     pub(super) queued_to_read: bool,
     /// It has a place in the queue of sockets to write.
     pub(super) queued_to_write: bool,
-    socket: TcpStream,
+    stream: Stream,
     input: Input,
     /// The station has sent a FIN or a reset, perhaps behind bytes that are still to be read.
     hung_up: bool,
@@ -68,6 +73,21 @@ enum Input {
     Readable,
     /// Nothing more will be read. The connection closes when its last reply is out.
     Ended,
+}
+
+/// What all connections share for reading.
+pub(super) struct Reader {
+    pub(super) stamps: Stamps,
+    /// `epoll` has reported every FIN that came before this.
+    pub(super) polled_at: WallTime,
+    scratch: Box<[u8]>,
+}
+
+impl Default for Reader {
+    fn default() -> Self {
+        let scratch = vec![0; FRAME_LEN_MAX + READ_BYTES_MAX].into();
+        Self { stamps: Stamps::default(), polled_at: WallTime(0), scratch }
+    }
 }
 
 /// A whole frame, not yet checked.
@@ -104,6 +124,7 @@ impl Connection {
         id: u64,
         port: usize,
         (socket, station): (TcpStream, SocketAddr),
+        senders: Arc<Senders>,
         empty_at: Now,
     ) -> io::Result<Self> {
         let (info, now) = (sys::tcp_info(&socket), clock::instant());
@@ -124,7 +145,7 @@ impl Connection {
             outstanding: 0,
             queued_to_read: false,
             queued_to_write: false,
-            socket,
+            stream: Stream::new(socket, senders),
             input: Input::Readable,
             hung_up: false,
             empty_at,
@@ -146,6 +167,11 @@ impl Connection {
         }
     }
 
+    /// Offers the socket what it had no room for.
+    pub(super) fn handle_writable(&self) {
+        self.stream.flush();
+    }
+
     /// Whether it has input, and has kept up with its replies well enough to be given more.
     pub(super) fn wants_read(&self) -> bool {
         self.input == Input::Readable
@@ -157,11 +183,10 @@ impl Connection {
     pub(super) fn read(
         &mut self,
         now: Now,
-        stamps: &mut Stamps,
-        scratch: &mut [u8],
+        reader: &mut Reader,
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
-        let result = self.read_frames(now, stamps, scratch, take);
+        let result = self.read_frames(now, reader, take);
         if result.is_err() {
             self.end_input();
         }
@@ -180,7 +205,7 @@ impl Connection {
     /// Whether the station's machine has missed its keepalive probes.
     pub(super) fn is_out_of_reach(&mut self, now: Instant) -> bool {
         if now.since(self.heard_at) >= STATION_SILENCE_MAX {
-            let info = sys::tcp_info(&self.socket);
+            let info = sys::tcp_info(&*self.stream.socket());
             let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
             self.heard_at = now - Duration::from_millis(silence_ms.into());
         }
@@ -189,7 +214,7 @@ impl Connection {
 
     /// Has the connection end with a reset, which empties the station's side too.
     pub(super) fn reset_on_close(&self) {
-        reset_on_close(&self.socket);
+        reset_on_close(&self.stream.socket());
     }
 
     /// Adds a reply to what the next [`Self::write`] sends.
@@ -202,7 +227,7 @@ impl Connection {
         if self.unsent.is_empty() {
             return Ok(());
         }
-        let sent = match self.socket.write(&self.unsent) {
+        let sent = match self.stream.send(&self.unsent) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
             result => result?,
         };
@@ -217,20 +242,25 @@ impl Connection {
 
     /// Whether nothing is left to read, to wait for or to send.
     pub(super) fn is_finished(&self) -> bool {
-        self.input == Input::Ended && self.outstanding == 0 && self.unsent.is_empty()
+        self.input == Input::Ended
+            && self.outstanding == 0
+            && self.unsent.is_empty()
+            && self.stream.flush() == 0
     }
 
     fn read_frames(
         &mut self,
         now: Now,
-        stamps: &mut Stamps,
-        scratch: &mut [u8],
+        reader: &mut Reader,
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
+        let Reader { stamps, polled_at, scratch } = reader;
         let (kept, room) = scratch.split_at_mut(self.partial.len());
         kept.copy_from_slice(&self.partial);
         let empty_at = self.empty_at;
-        let receipt = match arrival::receive(stamps, &self.socket, room, empty_at, now) {
+        let open_at = (!self.hung_up).then_some(*polled_at);
+        let receive = |socket: &_| arrival::receive(stamps, socket, room, empty_at, open_at, now);
+        let receipt = match self.stream.receive(receive) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 (self.input, self.empty_at) = (Input::Empty, now);
                 return Ok(());
@@ -262,7 +292,7 @@ impl Connection {
         if !rest.is_empty() {
             self.partial_since = self.partial_since.min(now.instant);
             // Nagle's algorithm may be holding the rest back until this part is acknowledged.
-            socket2::SockRef::from(&self.socket).set_tcp_quickack(true)?;
+            socket2::SockRef::from(&*self.stream.socket()).set_tcp_quickack(true)?;
         }
         Ok(())
     }
@@ -315,6 +345,7 @@ fn reset_on_close(socket: &TcpStream) {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::thread::sleep;
 
     use super::*;
@@ -323,8 +354,8 @@ mod tests {
     #[test]
     fn the_recorded_span_of_each_request_in_a_backlog_holds_its_arrival() {
         let listener = crate::stations::listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
-        let (mut stamps, empty_at) = (Stamps::default(), clock::now());
-        stamps.watch();
+        let (mut reader, empty_at) = (Reader::default(), clock::now());
+        reader.stamps.watch();
         let mut station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let sent = [(); 3].map(|()| {
             sleep(Duration::from_millis(150));
@@ -335,7 +366,7 @@ mod tests {
         let (socket, address) = listener.accept().unwrap();
         socket.set_nonblocking(true).unwrap();
         let accepted = (TcpStream::from_std(socket), address);
-        let mut node = Connection::new(0, 0, accepted, empty_at).unwrap();
+        let mut node = Connection::new(0, 0, accepted, Arc::default(), empty_at).unwrap();
 
         let mut sent = sent.into_iter();
         let check = |Arrived { at, early_ms, .. }: Arrived<'_>| {
@@ -343,7 +374,7 @@ mod tests {
             assert!(before <= at.wall && at.wall.since(after).as_millis() <= early_ms.into());
             true
         };
-        node.read(clock::now(), &mut stamps, &mut [0; 1024], check).unwrap();
+        node.read(clock::now(), &mut reader, check).unwrap();
         assert_eq!(node.outstanding, 3);
     }
 }

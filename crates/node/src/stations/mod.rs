@@ -1,70 +1,69 @@
-//! The stations' side of an event loop: ports, connections, and a fair share of each turn.
-//!
-//! Sockets with input wait in one queue. Each gets one bounded read or a few accepts and then goes
-//! to the back, so a station that never stops sending delays the others by one read a round.
+//! The stations' side of the event loop: ports and connections, requests in and replies out.
 
 mod admission;
 mod arrival;
 mod backlogs;
 mod connection;
+mod fair_queue;
 mod floating;
 mod framing;
+mod overload;
 mod port;
+mod requests;
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use mio::Registry;
 use mio::event::Event;
 use qgate_backlog::Reach;
-use qgate_cell::{ControllerId, Instant, Now, Reply, Request, Ticket};
+use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket};
 use qgate_chain::DropReason;
 use qgate_config::OnDrop;
-use qgate_modbus::{Exception, FRAME_LEN_MAX, Frame};
+use qgate_modbus::{Exception, Frame};
+use qgate_senders::Senders;
 use slab::Slab;
 
-use self::arrival::Stamps;
-use self::connection::{Arrived, Connection, ReadError};
+use self::connection::{Connection, Reader};
+use self::fair_queue::{Queue, RoundRobin};
 pub(crate) use self::floating::StationChange;
+use self::overload::Overload;
 use self::port::Port;
-pub(crate) use self::port::{Listener, PortPlan, RequestKind, listen};
+pub(crate) use self::port::{Listener, PortPlan, listen};
 use crate::clock;
 use crate::throttle::Throttle;
 
 /// Replies that stations are slow to take, over all connections. Past it, the slow are closed.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
-/// What one connection may hand in before the next has its turn.
-const READ_BYTES_MAX: usize = 2048;
-/// How long one turn may read stations, however short the turns are. Most controllers take one
-/// request at a time, so a long spell of reading would starve them.
-const SPELL_MIN: Duration = Duration::from_micros(100);
 /// A connection's id is a serial number above this many bits of slot.
 const SLOT_BITS: u32 = 24;
 
-/// All the station connections of one event loop.
+/// All the station connections of the node.
 pub(crate) struct Stations {
     registry: Registry,
     ports: Slab<Port>,
     connections: Slab<Connection>,
     connections_max: usize,
     accepted: u64,
-    to_read: VecDeque<Readable>,
-    /// When the last spell of reading ended.
-    read_at: Instant,
+    senders: Arc<Senders>,
+    /// The slots of the ports where stations wait to be accepted.
+    to_accept: VecDeque<usize>,
+    /// The ids of the connections with input, by host and then by port.
+    to_read: RoundRobin<IpAddr, RoundRobin<usize, VecDeque<u64>>>,
+    /// How many requests await their end.
+    outstanding: usize,
+    overload: Overload,
+    per_turn: usize,
     to_write: Vec<u64>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
     reach: Reach,
-    stamps: Stamps,
-    scratch: Box<[u8; FRAME_LEN_MAX + READ_BYTES_MAX]>,
+    reader: Reader,
     crowding_log: Throttle,
     reset_log: Throttle,
-}
-
-#[derive(Clone, Copy)]
-enum Readable {
-    Port(usize),
-    Connection(u64),
 }
 
 /// What the stations of one controller have done.
@@ -76,7 +75,12 @@ pub(crate) struct StationCounts {
 }
 
 impl Stations {
-    pub(crate) fn new(registry: Registry, connections_max: usize) -> Self {
+    pub(crate) fn new(
+        registry: Registry,
+        senders: Arc<Senders>,
+        deadline: Duration,
+        connections_max: usize,
+    ) -> Self {
         assert!(connections_max < 1 << SLOT_BITS);
         Self {
             registry,
@@ -84,14 +88,17 @@ impl Stations {
             connections: Slab::new(),
             connections_max,
             accepted: 0,
-            to_read: VecDeque::new(),
-            read_at: Instant::default(),
+            senders,
+            to_accept: VecDeque::new(),
+            to_read: RoundRobin::default(),
+            outstanding: 0,
+            overload: Overload::new(deadline),
+            per_turn: crate::pace::knob("N", 32) as usize,
             to_write: Vec::new(),
             unsent_bytes: 0,
             changes: VecDeque::new(),
             reach: Reach::new(clock::instant()),
-            stamps: Stamps::default(),
-            scratch: Box::new([0; _]),
+            reader: Reader::default(),
             crowding_log: Throttle::default(),
             reset_log: Throttle::default(),
         }
@@ -101,35 +108,13 @@ impl Stations {
     pub(crate) fn handle_event(&mut self, slot: usize, event: &Event, quiet_at: Now) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         let hung_up = event.is_read_closed() || event.is_error();
+        if event.is_writable() {
+            connection.handle_writable();
+        }
         if event.is_readable() || hung_up {
             connection.handle_readable(quiet_at, hung_up);
         }
         self.schedule(slot);
-    }
-
-    /// Whether input is waiting, so that the loop must not sleep.
-    pub(crate) fn has_input(&self) -> bool {
-        !self.to_read.is_empty()
-    }
-
-    /// Gives one round of sockets their turn, and hands each well-formed request to `submit`.
-    pub(crate) fn read(&mut self, mut submit: impl FnMut(Now, RequestKind, Request<'_>)) {
-        let mut now = clock::now();
-        // Stations may take a third of a busy loop's time. With less, writes would age in their
-        // sockets while the loop served polls.
-        let stop_at = now.instant + (now.instant.since(self.read_at) / 2).max(SPELL_MIN);
-        for _ in 0..self.to_read.len() {
-            match self.to_read.pop_front() {
-                Some(Readable::Port(slot)) => self.accept(slot, now),
-                Some(Readable::Connection(id)) => self.read_connection(id, now, &mut submit),
-                None => break,
-            }
-            now = clock::now();
-            if now.instant > stop_at {
-                break;
-            }
-        }
-        self.read_at = now.instant;
     }
 
     /// Takes the end of a request. What the station gets leaves with the next [`Self::write`].
@@ -137,6 +122,8 @@ impl Stations {
         let Some(slot) = self.slot_of(ticket.connection) else { return };
         let connection = &mut self.connections[slot];
         connection.outstanding -= 1;
+        self.ports[connection.port].outstanding -= 1;
+        self.outstanding -= 1;
         let refusal = match reply {
             Reply::Dropped(DropReason::Denied) => Exception::ILLEGAL_FUNCTION,
             _ => Exception::GATEWAY_NO_PATH,
@@ -179,7 +166,7 @@ impl Stations {
     /// Gives up on silent stations and on frames that never finish, and retries ports that failed
     /// to accept. Call it a few times a second.
     pub(crate) fn sweep(&mut self, now: Instant) {
-        self.stamps.watch();
+        self.reader.stamps.watch();
         self.reset_where(now, |connection| connection.is_out_of_reach(now));
         let mut ended = Vec::new();
         for (slot, connection) in &mut self.connections {
@@ -189,80 +176,20 @@ impl Stations {
             }
         }
         ended.into_iter().for_each(|slot| self.schedule(slot));
-        self.to_read.retain(|readable| matches!(readable, Readable::Connection(_)));
+        self.to_read.shrink();
         let waiting = self.ports.iter().filter(|(_, port)| port.waiting_since.is_some());
-        self.to_read.extend(waiting.map(|(slot, _)| Readable::Port(slot)));
+        self.to_accept = waiting.map(|(slot, _)| slot).collect();
     }
 
-    pub(crate) fn counts(&self, controller: ControllerId) -> StationCounts {
-        let mut counts = StationCounts::default();
-        for (_, port) in self.ports.iter().filter(|(_, port)| port.plan.controller == controller) {
+    pub(crate) fn counts(&self) -> HashMap<ControllerId, StationCounts> {
+        let mut all = HashMap::<_, StationCounts>::default();
+        for (_, port) in &self.ports {
+            let counts = all.entry(port.plan.controller).or_default();
             counts.connections += port.connections as u64;
             counts.malformed += port.malformed;
             counts.polls_denied += port.polls_denied;
         }
-        counts
-    }
-
-    fn read_connection(
-        &mut self,
-        id: u64,
-        now: Now,
-        submit: &mut impl FnMut(Now, RequestKind, Request<'_>),
-    ) {
-        let Some(slot) = self.slot_of(id) else { return };
-        let connection = &mut self.connections[slot];
-        connection.queued_to_read = false;
-        let (port, station) = (&mut self.ports[connection.port], connection.station);
-        let grant = connection.grant.take().unwrap_or_else(|| port.grant(station));
-        let mut refusals = Vec::new();
-        let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
-        let mut has_backlog = false;
-        if !connection.is_local {
-            self.reach.handle_heard(now.instant);
-        }
-        let take = |Arrived { frame, at, early_ms, earlier, first_transaction }: Arrived<'_>| {
-            let Frame { transaction, unit, pdu } = frame;
-            let ticket = Ticket { connection: id, transaction, unit, function: pdu[0] };
-            let controller = port.plan.controller;
-            let request = Request {
-                ticket,
-                controller,
-                station,
-                arrival: at,
-                early_ms,
-                earlier,
-                first_transaction,
-                epoch: port.epoch,
-                pdu,
-            };
-            match port.judge(now.instant, station, &grant, frame) {
-                Ok(RequestKind::Write) if is_suspect => has_backlog = true,
-                // The request may have arrived after `now` was read.
-                Ok(kind) => submit(clock::later(now, at), kind, request),
-                Err(exception) => {
-                    refusals.push((ticket, exception.reply_to(ticket.function)));
-                    return false;
-                }
-            }
-            true
-        };
-        let result = connection.read(now, &mut self.stamps, &mut self.scratch[..], take);
-        connection.grant = Some(grant);
-        match result {
-            _ if has_backlog => return self.reset(now.instant, slot),
-            Ok(()) => {}
-            Err(ReadError::Io(_)) => return self.close(slot),
-            Err(error) => port.count_malformed(now.instant, station, error),
-        }
-        if port.plan.settings.on_drop == OnDrop::Exception {
-            for (Ticket { transaction, unit, .. }, pdu) in refusals {
-                let frame = Frame { transaction, unit, pdu: &pdu };
-                self.unsent_bytes += frame.wire_len();
-                connection.push_reply(frame);
-            }
-        }
-        self.schedule(slot);
+        all
     }
 
     /// Queues a connection for whatever it now needs.
@@ -278,13 +205,15 @@ impl Stations {
     fn schedule_read(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         if connection.wants_read() && !std::mem::replace(&mut connection.queued_to_read, true) {
-            self.to_read.push_back(Readable::Connection(connection.id));
+            self.to_read.push((connection.station.ip(), (connection.port, connection.id)));
         }
     }
 
     fn close(&mut self, slot: usize) {
         let connection = self.connections.remove(slot);
         self.ports[connection.port].connections -= 1;
+        self.ports[connection.port].outstanding -= connection.outstanding;
+        self.outstanding -= connection.outstanding;
         self.note_change(connection.port, connection.station, false);
         self.unsent_bytes -= connection.unsent_bytes();
     }

@@ -75,6 +75,8 @@ pub(super) struct Port {
     /// On a floating address, the epoch that stations are served in, unless they are refused.
     pub(super) epoch: Option<u64>,
     pub(super) connections: usize,
+    /// Its connections' requests that await their end.
+    pub(super) outstanding: usize,
     pub(super) malformed: u64,
     malformed_log: Throttle,
     pub(super) polls_denied: u64,
@@ -90,6 +92,7 @@ impl Port {
             waiting_since,
             epoch: None,
             connections: 0,
+            outstanding: 0,
             malformed: 0,
             malformed_log,
             polls_denied: 0,

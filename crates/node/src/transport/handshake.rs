@@ -20,7 +20,7 @@ use crate::setup::Setup;
 const STEP_TIME_MAX: Duration = Duration::from_secs(1);
 /// A connection that has made no progress for this long is closed.
 const STALL_TIME_MAX: Duration = Duration::from_secs(30);
-/// Marks a greeting for history, in the place of a loop's number.
+/// Marks a greeting for history, in the place of a lane's index.
 const HISTORY: u16 = u16::MAX;
 
 /// A blocking, authenticated connection that this node opened.
@@ -31,10 +31,22 @@ pub(crate) type Inbound = StreamOwned<ServerConnection, TcpStream>;
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
-    /// Packets between the two nodes' event loops with this number.
-    Link(usize),
+    /// The engines' packets.
+    Link(Lane),
     /// Sealed history and signed heads.
     History,
+}
+
+/// One of the links to a peer. A node of protocol 1 has a link for each of its event loops, with
+/// some of the cells on each. Later nodes have one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Lane {
+    pub(crate) index: u16,
+    pub(crate) count: u16,
+}
+
+impl Lane {
+    pub(crate) const ONLY: Self = Self { index: 0, count: 1 };
 }
 
 /// Why two nodes could not connect.
@@ -52,8 +64,8 @@ pub(crate) enum HandshakeError {
     UnknownNode,
     #[error("the peer speaks protocol {0} and this node {PROTOCOL_VERSION}; upgrade the older")]
     Version(u16),
-    #[error("the peer runs {theirs} loops and this node {ours}; restart both on one plant file")]
-    Loops { theirs: u16, ours: u16 },
+    #[error("the peer now has {0} links")]
+    Lanes(u16),
 }
 
 /// Connects to `peer`.
@@ -75,7 +87,7 @@ pub(crate) fn connect(
     let tls = ClientConnection::new(config.into(), address.ip().into());
     let mut stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
     stream.conn.complete_io(&mut stream.sock)?;
-    let ours = Greeting::new(setup, &stream.conn, purpose);
+    let ours = Greeting::new(&stream.conn, purpose);
     ours.write(&mut stream)?;
     ours.agree(Greeting::read(&mut stream)?)?;
     set_options(&stream.sock, STALL_TIME_MAX)?;
@@ -96,10 +108,12 @@ pub(crate) fn accept(
     let peer = setup.tls.peer_name(&stream.conn).ok_or(HandshakeError::UnknownKey)?.to_owned();
     let purpose = match theirs.purpose {
         HISTORY => Purpose::History,
-        number => Purpose::Link(number.into()),
+        _ if version(&stream.conn) > 1 => Purpose::Link(Lane::ONLY),
+        index if index < theirs.lanes => Purpose::Link(Lane { index, count: theirs.lanes }),
+        _ => return Err(HandshakeError::Lanes(theirs.lanes)),
     };
     // The peer gets a greeting even if the two disagree, so that it can say why.
-    let ours = Greeting::new(setup, &stream.conn, purpose);
+    let ours = Greeting::new(&stream.conn, purpose);
     ours.write(&mut stream)?;
     ours.agree(theirs)?;
     set_options(&stream.sock, STALL_TIME_MAX)?;
@@ -141,21 +155,21 @@ fn set_options(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
 #[derive(Clone, Copy)]
 struct Greeting {
     version: u16,
-    loops: u16,
+    lanes: u16,
     purpose: u16,
 }
 
 impl Greeting {
-    fn new(setup: &Setup, tls: &CommonState, purpose: Purpose) -> Self {
-        let purpose = match purpose {
-            Purpose::Link(number) => number as u16,
-            Purpose::History => HISTORY,
+    fn new(tls: &CommonState, purpose: Purpose) -> Self {
+        let (lanes, purpose) = match purpose {
+            Purpose::Link(Lane { index, count }) => (count, index),
+            Purpose::History => (1, HISTORY),
         };
-        Self { version: version(tls), loops: setup.plant.loops as u16, purpose }
+        Self { version: version(tls), lanes, purpose }
     }
 
     fn write(self, stream: &mut impl Write) -> io::Result<()> {
-        let words = [self.version, self.loops, self.purpose].map(u16::to_be_bytes);
+        let words = [self.version, self.lanes, self.purpose].map(u16::to_be_bytes);
         stream.write_all(words.as_flattened())?;
         stream.flush()
     }
@@ -163,17 +177,17 @@ impl Greeting {
     fn read(stream: &mut impl Read) -> io::Result<Self> {
         let mut words = [[0; 2]; 3];
         stream.read_exact(words.as_flattened_mut())?;
-        let [version, loops, purpose] = words.map(u16::from_be_bytes);
-        Ok(Self { version, loops, purpose })
+        let [version, lanes, purpose] = words.map(u16::from_be_bytes);
+        Ok(Self { version, lanes, purpose })
     }
 
     fn agree(self, theirs: Self) -> Result<(), HandshakeError> {
         if theirs.version != self.version {
             return Err(HandshakeError::Version(theirs.version));
         }
-        // With different numbers of loops, the two would look for a cell on different links.
-        if theirs.loops != self.loops && self.purpose != HISTORY {
-            return Err(HandshakeError::Loops { theirs: theirs.loops, ours: self.loops });
+        // With different numbers of lanes, the two would look for a cell on different links.
+        if theirs.lanes != self.lanes && self.purpose != HISTORY {
+            return Err(HandshakeError::Lanes(theirs.lanes));
         }
         Ok(())
     }

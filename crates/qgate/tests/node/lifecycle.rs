@@ -47,8 +47,7 @@ fn a_starting_node_reports_all_its_cells_or_nothing() {
 
 #[test]
 fn cells_come_and_go_while_the_others_lose_no_write() {
-    let options =
-        "--cells 4 --seconds 4 --writes 200 --polls 200 --deadline-ms 1000 --setting loops=2";
+    let options = "--cells 4 --seconds 4 --writes 200 --polls 200 --deadline-ms 1000";
     let mut cluster = Cluster::launch(QGATE, options).unwrap();
     let before = Plant::load(cluster.scenario.plant_file()).unwrap();
     let controller = another(&before.cells[0].controllers[0], "press", 500);

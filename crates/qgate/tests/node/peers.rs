@@ -1,13 +1,12 @@
 //! Who can open a link, and what unauthenticated connections can't do to one.
 
-use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 
 use qgate_admin::Snapshot;
 use qgate_config::keys;
 
-use crate::rig::{Rig, eventually};
+use crate::rig::Rig;
 
 fn is_linked(node: &Snapshot) -> bool {
     node.peers.iter().all(|peer| peer.connected)
@@ -71,18 +70,4 @@ fn nodes_that_disagree_about_the_plant_file_say_so_and_carry_on() {
 
     rig.signal_reload();
     rig.await_snapshot(0, |node| is_linked(node) && node.peers.iter().all(|p| !p.plant_differs));
-}
-
-#[test]
-fn a_node_with_another_number_of_loops_is_told_why_it_gets_no_link() {
-    let mut rig = Rig::start();
-    rig.cluster.nodes[0].stop().unwrap();
-    rig.plant.loops += 1;
-    rig.save();
-    rig.cluster.nodes[0].start().unwrap();
-    eventually(|| {
-        let log = fs::read_to_string(&rig.cluster.nodes[0].log).unwrap();
-        log.contains("restart both on one plant file").then_some(()).ok_or(log)
-    });
-    rig.station(1, 0).set(1);
 }

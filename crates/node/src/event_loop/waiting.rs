@@ -1,0 +1,101 @@
+//! What the event loop does between two turns: it rests, sleeps, and asks which sockets are ready.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use qgate_cell::Instant;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+
+use super::{EVENTS_MAX, EventLoop};
+use crate::clock;
+use crate::pace::Overhead;
+use crate::probes::Probe;
+use crate::source::Source;
+
+impl EventLoop {
+    /// Returns once there is something to do, having told each ready socket's owner.
+    pub(super) fn wait(&mut self) -> io::Result<()> {
+        let has_work =
+            self.lines.has_work() || self.stations.has_input() && self.leave_by.is_none();
+        if has_work {
+            return self.poll_sockets().map(drop);
+        }
+        // Whoever sends to a resting loop doesn't pay for waking it.
+        let rest = self.rests_until.since(clock::instant());
+        if !rest.is_zero() {
+            std::thread::sleep(rest);
+            self.pace.handle_cost(Overhead::WakeUp, clock::instant().since(self.rests_until));
+            if self.poll_sockets()? > 0 {
+                return Ok(());
+            }
+        }
+        self.sleep_until(self.wake_at())?;
+        self.poll_sockets().map(drop)
+    }
+
+    fn wake_at(&self) -> Instant {
+        // An engine asks to be woken for every beat, which one without cells can do without.
+        if self.cells.is_empty() {
+            return self.sweep_at;
+        }
+        let timers = [
+            self.engine.wake_at(),
+            self.peers.wake_at(&self.engine),
+            self.lines.wake_at(),
+            self.stations.wake_at(),
+        ];
+        timers.into_iter().fold(self.sweep_at, Instant::min)
+    }
+
+    /// Sleeps until a socket is ready or `moment` has come. `epoll`'s own timeout is too coarse.
+    fn sleep_until(&self, moment: Instant) -> io::Result<()> {
+        let span = moment.since(clock::instant());
+        if span.is_zero() {
+            return Ok(());
+        }
+        let (epoll, timeout) = (self.poll.registry().as_fd(), span.try_into().ok());
+        match poll(&mut [PollFd::new(&epoll, PollFlags::IN)], timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Hands out all the events that `epoll` has, and counts them.
+    fn poll_sockets(&mut self) -> io::Result<usize> {
+        let mut total = 0;
+        loop {
+            let now = clock::now();
+            self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+            let count = self.note_readiness();
+            total += count;
+            if count < EVENTS_MAX {
+                self.quiet_at = now;
+                return Ok(total);
+            }
+        }
+    }
+
+    fn note_readiness(&mut self) -> usize {
+        for event in &self.events {
+            match event.token().into() {
+                Source::Wakeup => {}
+                Source::Port(slot) => self.stations.handle_port_event(slot, self.quiet_at),
+                Source::Station(slot) => self.stations.handle_event(slot, event, self.quiet_at),
+                Source::Peer(slot) => self.peers.handle_event(slot, event),
+                Source::Line(slot) => self.lines.handle_event(slot, event),
+                Source::Probe(slot) => {
+                    if let Some(Probe { peer, sent_at }) = self.probes.handle_event(slot) {
+                        let now = clock::now();
+                        self.stations.handle_probe_answered(now.instant);
+                        if let Some(peer) = peer {
+                            self.engine.handle_peer_probed(now, peer, sent_at);
+                        }
+                    }
+                }
+            }
+        }
+        self.events.iter().count()
+    }
+}

@@ -1,0 +1,145 @@
+//! Reads the stations' requests, and hands the engine those that are admitted.
+//!
+//! Each connection with input gets one bounded read, and then waits for its next turn. Hosts take
+//! turns, and so do each host's ports, so a flood delays others by one read at a time.
+
+use std::time::Duration;
+
+use qgate_cell::{Now, Request, Ticket};
+use qgate_config::OnDrop;
+use qgate_modbus::{Access, Exception, Frame};
+
+use super::Stations;
+use super::connection::{Arrived, ReadError};
+use super::fair_queue::Queue;
+use super::port::RequestKind;
+use crate::{Engine, clock};
+
+/// With this many requests open on a port, only a connection that has none may add a poll. No
+/// controller's queue holds more.
+const PORT_OUTSTANDING_MAX: usize = 1024;
+
+impl Stations {
+    /// Whether input is waiting, so that the loop must not sleep.
+    pub(crate) fn has_input(&self) -> bool {
+        !(self.to_read.is_empty() && self.to_accept.is_empty())
+    }
+
+    /// Whether several requests are under way at once.
+    pub(crate) fn has_overlap(&self) -> bool {
+        self.outstanding > 1
+    }
+
+    /// Accepts and reads for no longer than `budget`. `epoll` was last asked at `polled_at`.
+    pub(crate) fn read(&mut self, engine: &mut Engine, polled_at: Now, budget: Duration) {
+        let mut now = clock::now();
+        let stop_at = now.instant + budget;
+        self.reader.polled_at = polled_at.wall;
+        for _ in 0..self.to_accept.len() {
+            let Some(slot) = self.to_accept.pop_front_if(|_| now.instant < stop_at) else { break };
+            self.accept(slot, now);
+            now = clock::now();
+        }
+        let (stop_at, mut admitted) = (now.instant + budget, 0);
+        while admitted < self.per_turn
+            && now.instant < stop_at
+            && let Some((_, (_, id))) = self.to_read.pop()
+        {
+            admitted += self.read_connection(engine, id, now);
+            now = clock::now();
+        }
+        self.overload.handle_turn(now.instant, !self.to_read.is_empty());
+    }
+
+    /// Reads once, and says how many requests the engine was given.
+    fn read_connection(&mut self, engine: &mut Engine, id: u64, now: Now) -> usize {
+        let Some(slot) = self.slot_of(id) else { return 0 };
+        let connection = &mut self.connections[slot];
+        connection.queued_to_read = false;
+        if !connection.is_local {
+            self.reach.handle_heard(now.instant);
+        }
+        let (port, station) = (&mut self.ports[connection.port], connection.station);
+        let (controller, epoch) = (port.plan.controller, port.epoch);
+        let grant = connection.grant.take().unwrap_or_else(|| port.grant(station));
+        let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
+        let (was_outstanding, mut admitted, mut has_backlog) = (connection.outstanding, 0, false);
+        let (mut refusals, mut shed_writes, mut shed_polls) = (Vec::new(), 0, 0);
+
+        let take = |Arrived { frame, at, early_ms, earlier, first_transaction }: Arrived<'_>| {
+            let Frame { transaction, unit, pdu } = frame;
+            let ticket = Ticket { connection: id, transaction, unit, function: pdu[0] };
+            let arrival = at;
+            let request = Request {
+                ticket,
+                controller,
+                station,
+                arrival,
+                early_ms,
+                earlier,
+                first_transaction,
+                epoch,
+                pdu,
+            };
+            // The request may have arrived after `now` was read.
+            let now = clock::later(now, at);
+            let is_crowded =
+                port.outstanding >= PORT_OUTSTANDING_MAX && was_outstanding + admitted > 0;
+            let mut sheds = |access| self.overload.refuses(now.instant, access, at.instant);
+            let refusal = match port.judge(now.instant, station, &grant, frame) {
+                Ok(RequestKind::Poll) if is_crowded || sheds(Access::Read) => {
+                    shed_polls += 1;
+                    return false;
+                }
+                Ok(RequestKind::Write) if is_suspect => {
+                    has_backlog = true;
+                    return false;
+                }
+                Ok(RequestKind::Write) if sheds(Access::Write) => {
+                    shed_writes += 1;
+                    Exception::GATEWAY_NO_PATH
+                }
+                Ok(kind) => {
+                    submit(engine, now, kind, request);
+                    (admitted, port.outstanding) = (admitted + 1, port.outstanding + 1);
+                    return true;
+                }
+                Err(exception) => exception,
+            };
+            if port.plan.settings.on_drop == OnDrop::Exception {
+                refusals.push((ticket, refusal.reply_to(ticket.function)));
+            }
+            false
+        };
+        let result = connection.read(now, &mut self.reader, take);
+
+        connection.grant = Some(grant);
+        self.outstanding += admitted;
+        if shed_writes + shed_polls > 0 {
+            engine.handle_overload(now, controller, shed_writes, shed_polls);
+        }
+        for (Ticket { transaction, unit, .. }, pdu) in refusals {
+            let frame = Frame { transaction, unit, pdu: &pdu };
+            self.unsent_bytes += frame.wire_len();
+            connection.push_reply(frame);
+        }
+        match result {
+            _ if has_backlog => self.reset(now.instant, slot),
+            Err(ReadError::Io(_)) => self.close(slot),
+            Err(error) => {
+                port.count_malformed(now.instant, station, error);
+                self.schedule(slot);
+            }
+            Ok(()) => self.schedule(slot),
+        }
+        admitted
+    }
+}
+
+fn submit(engine: &mut Engine, now: Now, kind: RequestKind, request: Request<'_>) {
+    match kind {
+        RequestKind::Poll => engine.handle_poll(now, request),
+        RequestKind::Write => engine.handle_write(now, request),
+        RequestKind::DeniedWrite => engine.handle_denied(now, request),
+    }
+}
