@@ -97,7 +97,7 @@ def touch_the_same_registers(one: bytes, other: bytes) -> bool:
     (start, count), (other_start, other_count) = (
         struct.unpack_from(">xHH", p) for p in (one, other)
     )
-    return start < other_start + other_count and other_start < start + count
+    return bool(start < other_start + other_count and other_start < start + count)
 
 
 def write_answer(pdu: bytes) -> bytes:
