@@ -28,6 +28,8 @@ pub(crate) struct Flight<Q: Queue> {
     pub(crate) timeout_at: Instant,
     /// The number of the latest demand for a read when it was sent.
     pub(crate) demand: u64,
+    /// Whether it was seen unacknowledged for longer than devices usually take.
+    pub(crate) was_ack_delayed: bool,
     /// The last time that it was seen unacknowledged on a path that passed nothing.
     pub(crate) stalled_at: Option<Instant>,
     /// Whether another connection had requests in flight when it was sent.

@@ -1,18 +1,23 @@
 //! A write that lies in a stalled link, and one that is lost in a cut one.
 
 use std::thread::sleep;
+use std::time::Duration;
 
 use qgate_cell::Supersedes;
 use qgate_fence::Policy;
 use qgate_netlab::{Paths, Switch};
 
-use crate::device::{Device, Peer};
+use crate::device::Device;
 use crate::rig::{AMPLE, Fate, MS, Rig};
+
+const SLOW_UNIT: u8 = 2;
 
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn a_stalled_write_is_reported_late_and_keeps_its_place_and_its_answer() {
     on_a_switch(|rig, switch, paths| {
+        // A slow answer doesn't excuse a slow acknowledgement.
+        assert_eq!(rig.read(SLOW_UNIT), Fate::Answered);
         switch.stall(&paths[..1]).unwrap();
         let write = rig.queue_write(1, 45 * MS);
         rig.run_until(|rig| rig.queue.reached == Some(false));
@@ -46,12 +51,12 @@ fn a_lost_write_s_connection_is_proved_dead_whether_or_not_another_is_wanted() {
 #[test]
 fn a_device_that_is_slow_for_once_is_neither_late_nor_out_of_reach() {
     let device = Device::on_request(|peer, request| {
-        sleep(if request.unit == 2 { 300 * MS } else { MS });
+        sleep(if request.unit == SLOW_UNIT { 300 * MS } else { MS });
         peer.answer(&request);
     });
     let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
     assert!((0..20).all(|_| rig.read(1) == Fate::Answered));
-    assert_eq!((rig.write(2), rig.queue.reached), (Fate::Answered, Some(true)));
+    assert_eq!((rig.write(SLOW_UNIT), rig.queue.reached), (Fate::Answered, Some(true)));
     assert!(rig.queue.late.is_empty());
 }
 
@@ -60,7 +65,14 @@ fn on_a_switch(test: impl Fn(&mut Rig, &Switch, &[Paths; 2]) + Sync) {
     let mut switch = Switch::new("10.0.0.250/24").unwrap();
     let (node, near) = switch.add_host("10.0.0.1/24").unwrap();
     let (controller, far) = switch.add_host("10.0.0.2/24").unwrap();
-    let device = controller.run(|| Device::on_connection("10.0.0.2:502", Peer::behave));
+    let device = controller.run(|| {
+        Device::on_connection("10.0.0.2:502", |mut peer| {
+            while let Some(request) = peer.request() {
+                sleep(if request.unit == SLOW_UNIT { 400 * MS } else { Duration::ZERO });
+                peer.answer(&request);
+            }
+        })
+    });
     node.run(|| {
         let mut rig = Rig::fenced(Policy::Auto, device.address, |it| it.timeout = 2 * AMPLE);
         assert_eq!(rig.read(1), Fate::Answered);

@@ -233,13 +233,14 @@ impl<Q: Queue> Connection<Q> {
         };
         // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
         let is_trial = self.requests > 0 && device.is_single_use();
-        let patience = if is_trial { device.speed.ack_patience() } else { Duration::MAX };
+        let patience = if is_trial { device.speed.answer_patience() } else { Duration::MAX };
         let flight = Flight {
             transaction,
             bytes,
             sent_at,
             timeout_at: sent_at + patience.min(device.settings.timeout),
             demand: device.probe.latest_demand(),
+            was_ack_delayed: false,
             stalled_at: None,
             is_crowded: device.is_crowded(self.stream.socket),
             is_broadcast: device.is_broadcast(job.unit()),

@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use qgate_cell::Instant;
-use qgate_modbus::{Exception, Frame, may_confirm_itself};
+use qgate_modbus::{Exception, Frame, may_confirm_itself, rtu};
 
 use super::Connection;
 use crate::codec::{self, Codec, Garbled, Parsed};
@@ -207,11 +207,12 @@ impl<Q: Queue> Connection<Q> {
                 took,
                 flight.is_crowded || device.is_crowded(self.stream.socket),
             );
-            device.speed.note_answer(
-                took,
-                (job.pdu().len() + pdu.len() + 6) as u32,
-                job.is_write(),
-            );
+            device
+                .speed
+                .note_answer(took, (job.pdu().len() + pdu.len() + 2 * rtu::OVERHEAD) as u32);
+            device
+                .speed
+                .note_acknowledgement(flight.was_ack_delayed.then_some(took), job.is_write());
         }
     }
 

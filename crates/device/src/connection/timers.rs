@@ -32,8 +32,11 @@ const ABANDONED_MAX: usize = 16;
 pub(super) struct Overdue {
     /// Its end in the stream.
     end: u64,
-    since: Instant,
-    ping_answered_at: Option<Instant>,
+    /// When the latest ping was asked for, and whether it has been answered.
+    pinged_at: Instant,
+    is_answered: bool,
+    /// Since when pings have been answered.
+    clear_since: Option<Instant>,
 }
 
 impl<Q: Queue> Connection<Q> {
@@ -71,17 +74,21 @@ impl<Q: Queue> Connection<Q> {
 
     /// Whether a ping would show why an acknowledgement is missing.
     pub(crate) fn wants_ping(&self) -> bool {
-        self.overdue().is_some_and(|overdue| overdue.ping_answered_at.is_none())
+        self.overdue().is_some_and(|overdue| !overdue.is_answered)
     }
 
     pub(crate) fn handle_ping_answered(&mut self, now: Instant) {
-        self.overdue.iter_mut().for_each(|it| _ = it.ping_answered_at.get_or_insert(now));
+        if let Some(overdue) = &mut self.overdue {
+            overdue.is_answered = true;
+            overdue.clear_since.get_or_insert(now);
+        }
     }
 
     /// Whether the path passes nothing. That is too little to reset on, but enough to let another
     /// node try.
     pub(crate) fn is_stalled(&self) -> bool {
-        let has_had_time = |it: Overdue| self.acknowledgements_checked_at >= it.since + PING_GRACE;
+        let has_had_time =
+            |it: Overdue| self.acknowledgements_checked_at >= it.pinged_at + PING_GRACE;
         self.wants_ping() && self.overdue.is_some_and(has_had_time)
     }
 
@@ -97,8 +104,12 @@ impl<Q: Queue> Connection<Q> {
             true => poll_at,
             false if flight.bytes.end <= self.stream.acknowledged => Instant::NEVER,
             false => {
-                let overdue_at = flight.sent_at + device.speed.ack_patience();
-                let check_at = overdue_at.min(flight.job.send_by() - ACK_POLL).max(poll_at);
+                let patience = match flight.was_ack_delayed {
+                    true => device.speed.ack_patience(),
+                    false => ACK_DELAY_USUAL,
+                };
+                let check_at =
+                    (flight.sent_at + patience).min(flight.job.send_by() - ACK_POLL).max(poll_at);
                 check_at.min(self.give_up_at(flight, device))
             }
         };
@@ -119,17 +130,6 @@ impl<Q: Queue> Connection<Q> {
             return Err(Trouble::Unacknowledged);
         }
 
-        let patience = step.device.speed.ack_patience();
-        let oldest = self.unacknowledged().next().filter(|flight| now >= flight.sent_at + patience);
-        let anew =
-            oldest.map(|it| Overdue { end: it.bytes.end, since: now, ping_answered_at: None });
-        self.overdue = self.overdue().or(anew);
-        let acknowledged = self.stream.acknowledged;
-        if self.is_stalled() {
-            let missing = self.flights.iter_mut().filter(|flight| flight.bytes.end > acknowledged);
-            missing.for_each(|flight| flight.stalled_at = Some(now));
-        }
-
         for flight in self.unacknowledged() {
             if let Job::Write(permit, send_by) = &flight.job
                 && checked_before < *send_by
@@ -138,7 +138,9 @@ impl<Q: Queue> Connection<Q> {
                 step.queue.handle_unacknowledged(step.now, permit);
             }
         }
+        self.watch_path(now, step.device);
 
+        let acknowledged = self.stream.acknowledged;
         // An acknowledgement is all that a broadcast will get.
         let is_done = |flight: &Flight<Q>| flight.is_broadcast && flight.bytes.end <= acknowledged;
         while let Some(done) = self.flights.iter().position(is_done) {
@@ -147,6 +149,27 @@ impl<Q: Queue> Connection<Q> {
             self.abandon(step, done);
         }
         Ok(())
+    }
+
+    /// Asks for pings while a request is overdue, and marks the requests that are still missing.
+    fn watch_path(&mut self, now: Instant, device: &Device) {
+        let patience = device.speed.ack_patience();
+        let oldest = self.unacknowledged().next().filter(|flight| now >= flight.sent_at + patience);
+        let anew = |end| Overdue { end, pinged_at: now, is_answered: false, clear_since: None };
+        self.overdue = self.overdue().or(oldest.map(|flight| anew(flight.bytes.end)));
+        let is_stalled = self.is_stalled();
+        match &mut self.overdue {
+            Some(overdue) if is_stalled => overdue.clear_since = None,
+            // The path may stall at any time.
+            Some(overdue) if overdue.is_answered && now >= overdue.pinged_at + ACK_DELAY_USUAL => {
+                (overdue.pinged_at, overdue.is_answered) = (now, false);
+            }
+            _ => {}
+        }
+        for flight in self.flights.iter_mut().filter(|it| it.bytes.end > self.stream.acknowledged) {
+            flight.was_ack_delayed |= now >= flight.sent_at + ACK_DELAY_USUAL;
+            flight.stalled_at = is_stalled.then_some(now).or(flight.stalled_at);
+        }
     }
 
     /// When to reset the connection if `flight` is still unacknowledged.
@@ -159,7 +182,7 @@ impl<Q: Queue> Connection<Q> {
             Guard::None if is_pipelined => send_by,
             Guard::None | Guard::Loopback => send_by.max(flight.sent_at + BEFORE_RETRANSMIT),
         };
-        let lost_at = self.overdue().and_then(|it| it.ping_answered_at).map(|answered_at| {
+        let lost_at = self.overdue().and_then(|it| it.clear_since).map(|answered_at| {
             // A device that delays acknowledgements still acknowledges a repeated segment at once.
             let repeats = self.stream.path.retransmit_after;
             let was_repeated = repeats.is_some_and(|after| flight.sent_at + 3 * after < send_by);

@@ -20,8 +20,8 @@ const BAUD_MIN: u32 = 1_200;
 
 #[derive(Default)]
 pub(crate) struct Speed {
-    /// The slowest recent answer to a read, and to a write. Each fades with later answers.
-    slowest: [Option<Duration>; 2],
+    /// The longest that it has lately kept back its acknowledgement of a read, and of a write.
+    ack_delays: [Option<Duration>; 2],
     /// The last two answers' times.
     latest: [Duration; 2],
     answers: u64,
@@ -51,9 +51,7 @@ impl Default for Slowness {
 
 impl Speed {
     /// Notes an exchange of `bytes` in both directions together.
-    pub(crate) fn note_answer(&mut self, took: Duration, bytes: u32, was_write: bool) {
-        let slowest = self.slowest[usize::from(was_write)].get_or_insert(took);
-        *slowest = took.max(fade(*slowest));
+    pub(crate) fn note_answer(&mut self, took: Duration, bytes: u32) {
         self.answers += 1;
         self.latest = [took, self.latest[0]];
         self.byte_time_max = Some(self.byte_time_max.unwrap_or(took).min(took / bytes));
@@ -65,6 +63,12 @@ impl Speed {
             None => sum.saturating_sub(1),
         };
         *is_slow = *sum > if *is_slow { 0 } else { SLOWNESS_STEP_MAX };
+    }
+
+    /// Notes how long an answered request may have gone unacknowledged, if that was unusually long.
+    pub(crate) fn note_acknowledgement(&mut self, delay: Option<Duration>, was_write: bool) {
+        let longest = self.ack_delays[usize::from(was_write)].get_or_insert_default();
+        *longest = fade(*longest).max(delay.unwrap_or_default());
     }
 
     /// Notes whether other connections were busy beside a request that `took` this long.
@@ -107,8 +111,13 @@ impl Speed {
     /// How long a request may go unacknowledged before that is a sign of trouble. A device may
     /// save its acknowledgement for its answer.
     pub(crate) fn ack_patience(&self) -> Duration {
-        let slowest = self.slowest.into_iter().flatten().max();
+        let slowest = self.ack_delays.into_iter().flatten().max();
         slowest.map_or(ACK_DELAY_MAX, |it| (2 * it).clamp(ACK_DELAY_USUAL, ACK_DELAY_MAX))
+    }
+
+    /// How long to wait for an answer that is unlikely to come.
+    pub(crate) fn answer_patience(&self) -> Duration {
+        (2 * self.latest[0].max(self.latest[1])).max(ACK_DELAY_USUAL)
     }
 
     /// How long `bytes` may take on the serial line.
