@@ -43,6 +43,23 @@ fn write_that_comes_out_of_a_stall_late_is_marked() {
 }
 
 #[test]
+fn leader_that_stops_after_its_path_has_stalled_is_not_overtaken() {
+    for after_ms in [50, 100, 300] {
+        on_one_cell(|mut world| {
+            write_into(&mut world, Fault::StallPath(A), 900);
+            world.run_for(ms(after_ms));
+            world.inject(Fault::Pause(A, Moment::Now), ms(300));
+            (0..20).for_each(|_| _ = write(&mut world, C));
+            let history = passes(world);
+            assert!(
+                history.deliveries.iter().filter_map(|got| got.write).is_sorted(),
+                "{after_ms}"
+            );
+        });
+    }
+}
+
+#[test]
 fn stalled_cable_shuts_only_the_controller_with_a_write_in_flight() {
     on_one_cell(|mut world| {
         write_into(&mut world, Fault::StallCable(A), 900);
