@@ -7,7 +7,6 @@
 //! The gate proposes records to [`Consensus`] and reads its log, and changes nothing else of it.
 
 mod addresses;
-mod admission;
 mod controllers;
 mod holds;
 mod outcomes;
@@ -202,7 +201,7 @@ impl Gate {
         if self.route().term_at(peer).is_some() {
             self.reroute(Route::Waiting { since: host.instant() });
         }
-        self.relay.report_again(peer);
+        self.relay.reported.tell_again(peer);
         let link = host.link_mut(consensus.peer_id(peer));
         self.floating.iter_mut().for_each(|it| it.resynchronise(link, self.cell, peer));
         self.brief(host, consensus, peer);
@@ -243,7 +242,7 @@ impl Gate {
     pub(crate) fn tidy(&mut self, host: &mut Host, log: &Log) {
         self.outcomes.tidy(log);
         self.controllers.shrink();
-        self.relay.report_replies(host);
+        self.relay.reported.invalidate(host);
         queue::shrink(&mut self.deferred);
         queue::shrink(&mut host.events);
     }
@@ -254,7 +253,7 @@ impl Gate {
         if self.route().term_at(peer).is_some() && has_news() {
             return Some(Priority::Urgent);
         }
-        self.relay.has_report_for(peer).then_some(Priority::Lazy)
+        self.relay.reported.has_news_for(peer).then_some(Priority::Lazy)
     }
 
     /// Writes the next of what `peer` hasn't been told, until `out` has grown to about `limit`.
@@ -267,7 +266,7 @@ impl Gate {
         limit: usize,
     ) {
         let link = host.link(consensus.peer_id(peer));
-        if let Some(sequence) = self.relay.take_report_for(peer) {
+        if let Some(sequence) = self.relay.reported.take_news_for(peer) {
             link.put(out, self.cell, &Message::Reported { sequence });
         }
         if let Some(term) = self.route().term_at(peer) {

@@ -56,7 +56,7 @@ impl Gate {
 
     /// Notes that the stations have been handed the replies up to `mark`.
     pub(crate) fn handle_replies_sent(&mut self, mark: u64) {
-        self.relay.handle_replies_sent(mark);
+        self.relay.reported.advance(mark);
     }
 
     /// Above every sequence that this cell has used.

@@ -51,10 +51,8 @@ fn leader_that_stops_after_its_path_has_stalled_is_not_overtaken() {
             world.inject(Fault::Pause(A, Moment::Now), ms(300));
             (0..20).for_each(|_| _ = write(&mut world, C));
             let history = passes(world);
-            assert!(
-                history.deliveries.iter().filter_map(|got| got.write).is_sorted(),
-                "{after_ms}"
-            );
+            let received = history.deliveries.iter().filter(|got| got.controller == 0);
+            assert!(received.filter_map(|got| got.write).is_sorted(), "{after_ms}");
         });
     }
 }

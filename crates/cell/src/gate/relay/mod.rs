@@ -6,6 +6,11 @@
 //!
 //! Each request ends here exactly once, so this is also where its end is counted.
 
+mod admission;
+mod neighbours;
+mod pending;
+mod reported;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,7 +20,11 @@ use qgate_chain::{
     DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, WallTime, Write, WriteVersion,
 };
 
-use super::admission::{ForbiddenQuota, LoadShedder, Refusals};
+use self::admission::{ForbiddenQuota, LoadShedder, Refusals};
+use self::neighbours::LastWrites;
+pub(super) use self::pending::Payload;
+use self::pending::{Awaits, Deadline, Pending};
+use self::reported::Reported;
 use crate::config::{CellId, ControllerConfig, PeerIndex};
 use crate::host::Host;
 use crate::report::Counters;
@@ -28,8 +37,7 @@ use crate::wire::Neighbour;
 const PENDING_MAX: usize = 1 << 14;
 /// Expired writes of one cell that a node keeps for a quorum to return. It only counts the rest.
 const EXPIRED_MAX: usize = 1024;
-
-/// A long backlog is swept less often, so that sweeping never takes more than a few percent of a core.
+/// A long backlog is swept less often, so that sweeping takes little of a core.
 const SWEEP_GAP_PER_REQUEST: Duration = Duration::from_micros(10);
 
 /// Where requests go.
@@ -44,14 +52,12 @@ pub(crate) enum Route {
 }
 
 pub(super) struct Relay {
-    cell: CellId,
     route: Route,
     pending: BTreeMap<u64, Pending>,
     next_sequence: u64,
     /// Everything below this sequence has gone down the current route.
     cursor: u64,
-    /// For each connection with a recent write, the last one proposed.
-    last_writes: BTreeMap<u64, LastWrite>,
+    last_writes: LastWrites,
     /// The index and sequence of each committed write that is still pending.
     committed: VecDeque<(u64, u64)>,
     /// How many pending writes were past their deadline and uncommitted at the last sweep.
@@ -61,72 +67,10 @@ pub(super) struct Relay {
     shedders: Vec<LoadShedder>,
     forbidden: ForbiddenQuota,
     refusals: Option<Refusals>,
-    /// The stations have been handed the replies to all writes below this sequence.
-    reported: u64,
-    /// How much of that each peer has been told.
-    told: [u64; 2],
-    has_unsent_replies: bool,
+    pub(super) reported: Reported,
     counters: Counters,
     /// Kept to save an allocation for each record.
     buffer: Vec<u8>,
-}
-
-struct Pending {
-    /// Taken when the station gets its reply. The node's own records have none.
-    ticket: Option<Ticket>,
-    connection: u64,
-    reply_by: Instant,
-    /// The term in which it last went to a leader. A poll takes an answer from that term only.
-    sent_in: Option<u64>,
-    /// Whether it ever went to another node.
-    has_left: bool,
-    awaits: Awaits,
-    payload: Payload,
-}
-
-/// What ends a pending request.
-enum Awaits {
-    /// The outcome of a write to the controller in `slot`, which is past by `over_at`.
-    Outcome {
-        slot: usize,
-        over_at: Instant,
-    },
-    /// The commit of a `Resend` record, upon which the station gets this answer.
-    Resend(Box<[u8]>),
-    /// The commit of a record that no station waits for.
-    Commit,
-    PollReply,
-}
-
-#[derive(Clone)]
-pub(super) enum Payload {
-    /// A write that came by a floating address has an `epoch`.
-    Record {
-        deadline: Deadline,
-        body: Arc<[u8]>,
-        epoch: Option<u64>,
-    },
-    Poll {
-        slot: usize,
-        unit: u8,
-        pdu: Arc<[u8]>,
-    },
-}
-
-/// When a write may last be sent, and why it's dropped if that passes on this node.
-#[derive(Clone, Copy)]
-pub(super) struct Deadline {
-    cutoff: Instant,
-    reason: DropReason,
-}
-
-#[derive(Clone, Copy)]
-struct LastWrite {
-    sequence: u64,
-    /// By then it has reached its controller, or never will.
-    over_at: Instant,
-    /// The highest term in which any write of the connection was proposed.
-    term: u64,
 }
 
 /// A request to pass on.
@@ -153,33 +97,21 @@ impl Route {
     }
 }
 
-impl Deadline {
-    /// For a record that is never sent to a controller.
-    const NONE: Self = Self { cutoff: Instant(0), reason: DropReason::Late };
-
-    pub(super) fn at(self, now: Instant) -> Result<Instant, DropReason> {
-        if self.cutoff > now { Ok(self.cutoff) } else { Err(self.reason) }
-    }
-}
-
 impl Relay {
     pub(super) fn new(cell: CellId, now: Instant, first_sequence: u64) -> Self {
         Self {
-            cell,
             route: Route::Waiting { since: now },
             pending: BTreeMap::new(),
             next_sequence: first_sequence,
             cursor: 0,
-            last_writes: BTreeMap::new(),
+            last_writes: LastWrites::default(),
             committed: VecDeque::new(),
             expired: 0,
             sweep_at: now,
             shedders: Vec::new(),
             forbidden: ForbiddenQuota::default(),
             refusals: None,
-            reported: first_sequence,
-            told: [0; 2],
-            has_unsent_replies: false,
+            reported: Reported::new(cell, first_sequence),
             counters: Counters::default(),
             buffer: Vec::new(),
         }
@@ -228,30 +160,25 @@ impl Relay {
     ) {
         let (now, timing, ticket) = (host.instant(), controller.timing(), request.ticket);
         let (slot, cutoff) = (request.controller.slot, request.arrival.instant + timing.cutoff());
-        self.counters.writes += 1;
-        if self.shedders.len() <= slot {
-            self.shedders.resize_with(slot + 1, LoadShedder::default);
-        }
-        // The backlog of an outage must not crowd out the first writes after it.
+        let is_readable = version > 1 || forbidden.is_none() && request.pdu.len() <= PDU_BYTES_MAX;
         let has_leader = self.route.has_leader();
-        let is_kept = self.pending.len() < PENDING_MAX
-            && self.expired < if has_leader { 2 * EXPIRED_MAX } else { EXPIRED_MAX }
-            && (version > 1 || forbidden.is_none() && request.pdu.len() <= PDU_BYTES_MAX)
+        let is_kept = is_readable
+            && self.has_room_for_write()
             && match forbidden {
                 Some(_) => self.forbidden.admit(now),
-                None if has_leader => {
-                    self.shedders[slot].admit(now, &timing, self.next_sequence, cutoff)
+                None => {
+                    let sequence = self.next_sequence;
+                    !has_leader || self.shedder(slot).admit(now, &timing, sequence, cutoff)
                 }
-                None => true,
             };
         if !is_kept {
-            self.refusals = Some(Refusals::and(self.refusals, request.arrival.wall, 1));
-            self.counters.refused += 1;
+            self.count_refused(request.arrival.wall, 1, 0);
             let reason = if has_leader { DropReason::Overload } else { DropReason::NoQuorum };
             let reply = Reply::Dropped(forbidden.unwrap_or(reason));
             return host.events.push_back(Event::Reply { ticket, reply });
         }
 
+        self.counters.writes += 1;
         let body = self.encode(&write_record(host.origin(self.next_sequence), request, controller));
         if let Some(reason) = forbidden {
             self.counters.dropped[reason as usize] += 1;
@@ -270,7 +197,7 @@ impl Relay {
         self.push(Some((request, controller)), awaits, payload);
     }
 
-    /// Counts the requests that the node refused before they got here.
+    /// Counts requests that there was no room for.
     pub(super) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
         self.counters.writes += writes;
         self.counters.refused += writes;
@@ -293,8 +220,7 @@ impl Relay {
         let (origin, time) = (host.origin(self.next_sequence), request.arrival.wall);
         let body = self.encode(&Record::Resend { origin, time, station: request.station, of });
         self.counters.writes += 1;
-        let payload = Payload::Record { deadline: Deadline::NONE, body, epoch: None };
-        self.push(Some((request, controller)), Awaits::Resend(answer), payload);
+        self.push(Some((request, controller)), Awaits::Resend(answer), Payload::note(body));
     }
 
     /// Keeps a station's poll, or refuses it if there is no room.
@@ -318,11 +244,7 @@ impl Relay {
     pub(super) fn push_record<'a>(&mut self, host: &Host, make: impl FnOnce(Origin) -> Record<'a>) {
         if self.pending.len() < 2 * PENDING_MAX {
             let body = self.encode(&make(host.origin(self.next_sequence)));
-            self.push(
-                None,
-                Awaits::Commit,
-                Payload::Record { deadline: Deadline::NONE, body, epoch: None },
-            );
+            self.push(None, Awaits::Commit, Payload::note(body));
         }
     }
 
@@ -334,30 +256,21 @@ impl Relay {
     pub(super) fn next_outgoing(&mut self) -> Option<Outgoing> {
         let (&sequence, pending) = self.pending.range_mut(self.cursor..).next()?;
         self.cursor = sequence + 1;
-        let last = self.last_writes.get(&pending.connection).copied();
+        let connection = pending.connection;
         let term = if let Route::Leader { term, .. } = self.route { term } else { 0 };
         if term > 0 || matches!(pending.awaits, Awaits::PollReply) {
             pending.sent_in = Some(term);
         }
         pending.has_left |= matches!(self.route, Route::Leader { peer: Some(_), .. });
         if let (Awaits::Outcome { over_at, .. }, Some(_)) = (&pending.awaits, pending.ticket) {
-            let this = LastWrite { sequence, over_at: *over_at, term };
-            let newest = last.filter(|last| last.sequence >= sequence).unwrap_or(this);
-            let term = last.map_or(term, |last| last.term.max(term));
-            self.last_writes.insert(pending.connection, LastWrite { term, ..newest });
+            self.last_writes.insert(connection, sequence, term, *over_at);
         }
-        Some(Outgoing {
-            sequence,
-            connection: pending.connection,
-            neighbour: match last {
-                None => Neighbour::None,
-                Some(last) if last.sequence < sequence => Neighbour::WriteBefore,
-                Some(last) if last.term > term => Neighbour::Overtaken,
-                Some(_) => Neighbour::WriteAfter,
-            },
-            neighbour_over_at: last.map_or(Instant::default(), |last| last.over_at),
-            payload: pending.payload.clone(),
-        })
+        let (neighbour, neighbour_over_at) = match pending.awaits {
+            Awaits::PollReply => self.last_writes.beside(connection, sequence, term),
+            _ => (Neighbour::None, Instant::default()),
+        };
+        let payload = pending.payload.clone();
+        Some(Outgoing { sequence, connection, neighbour, neighbour_over_at, payload })
     }
 
     /// Notes that the record at `index` is committed, in case it's one of this node's.
@@ -415,7 +328,7 @@ impl Relay {
             _ => (Reply::Silence, None),
         };
         if let Some(ticket) = ticket {
-            self.shedders[slot].ended(host.instant(), sequence, waited);
+            self.shedder(slot).ended(host.instant(), sequence, waited);
             self.reply_to_write(host, ticket, reply);
         }
     }
@@ -481,48 +394,37 @@ impl Relay {
 
         let oldest = self.pending.iter().find(|(_, pending)| pending.ticket.is_some());
         let oldest = oldest.map_or(u64::MAX, |(&sequence, _)| sequence);
-        self.last_writes.retain(|_, last| last.over_at > now || last.sequence > oldest);
+        self.last_writes.sweep(now, oldest);
         self.committed.retain(|(_, sequence)| self.pending.contains_key(sequence));
         if let Some(refusals) = self.refusals.take_if(|_| self.expired < EXPIRED_MAX) {
             self.push_record(host, |origin| refusals.record(origin));
         }
     }
 
-    /// Has [`Self::handle_replies_sent`] called once the node has sent all replies so far.
-    pub(super) fn report_replies(&mut self, host: &mut Host) {
-        if !std::mem::replace(&mut self.has_unsent_replies, true) {
-            host.replied.push(self.cell);
-        }
-    }
-
     /// The sequence below which every write has had its reply.
     pub(super) fn mark_replies(&mut self) -> u64 {
-        self.has_unsent_replies = false;
+        let from = self.reported.begin_update();
         let is_owed = |it: &Pending| it.ticket.is_some() && !matches!(it.awaits, Awaits::PollReply);
-        let first = self.pending.range(self.reported..).find(|(_, pending)| is_owed(pending));
+        let first = self.pending.range(from..).find(|(_, pending)| is_owed(pending));
         first.map_or(self.next_sequence, |(&sequence, _)| sequence)
     }
 
-    pub(super) fn handle_replies_sent(&mut self, mark: u64) {
-        self.reported = self.reported.max(mark);
+    fn has_room_for_write(&self) -> bool {
+        // The backlog of an outage must not crowd out the first writes after it.
+        let expired_max = if self.route.has_leader() { 2 * EXPIRED_MAX } else { EXPIRED_MAX };
+        self.pending.len() < PENDING_MAX && self.expired < expired_max
     }
 
-    pub(super) fn has_report_for(&self, peer: PeerIndex) -> bool {
-        self.told[peer] < self.reported
-    }
-
-    pub(super) fn take_report_for(&mut self, peer: PeerIndex) -> Option<u64> {
-        (std::mem::replace(&mut self.told[peer], self.reported) < self.reported)
-            .then_some(self.reported)
-    }
-
-    pub(super) fn report_again(&mut self, peer: PeerIndex) {
-        self.told[peer] = 0;
+    fn shedder(&mut self, slot: usize) -> &mut LoadShedder {
+        if self.shedders.len() <= slot {
+            self.shedders.resize_with(slot + 1, LoadShedder::default);
+        }
+        &mut self.shedders[slot]
     }
 
     fn reply_to_write(&mut self, host: &mut Host, ticket: Ticket, reply: Reply) {
         host.events.push_back(Event::Reply { ticket, reply });
-        self.report_replies(host);
+        self.reported.invalidate(host);
     }
 
     fn push(
