@@ -7,6 +7,7 @@ use toml::de::{DeTable, DeValue};
 
 use crate::Plant;
 use crate::check::Mistake;
+use crate::limits::{ITEMS_MAX, excess_item};
 
 /// Why a plant file can't be used.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +62,10 @@ impl Plant {
             let message = setting.and_then(crate::text::lookalike).unwrap_or(message);
             PlantError::Mistake { path: path.to_owned(), line, message }
         };
+        if let Some(offset) = excess_item(text) {
+            let problem = format!("the limit is {ITEMS_MAX} headings, settings and list entries");
+            return Err(mistake(offset, format!("{problem}; split it into several plants")));
+        }
         let plant: Self = toml::from_str(text)
             .map_err(|error| mistake(error.span().unwrap_or(0..0).start, explain(&error)))?;
         plant.check().map_err(|found| mistake(locate(text, &found).unwrap_or(0), found.message))?;

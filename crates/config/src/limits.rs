@@ -7,6 +7,8 @@ use crate::check::{Checked, Section};
 
 /// The size of a plant file, a key file or an imported list.
 pub const FILE_BYTES_MAX: u64 = 4 << 20;
+/// Headings, settings and entries of lists in a plant file. Each takes the parser up to 700 bytes.
+pub const ITEMS_MAX: usize = 300_000;
 /// Nodes in a plant.
 pub const NODES_MAX: usize = 4096;
 /// Cells in a plant.
@@ -21,6 +23,15 @@ pub const LOGGED_READS_MAX: usize = 256;
 pub const STATION_HOSTS_MAX: usize = 20_000;
 /// Entries in all stations' `write` together.
 pub const WRITE_RULES_MAX: usize = 50_000;
+
+/// The offset in `text` at which it passes [`ITEMS_MAX`], found without building anything.
+pub(crate) fn excess_item(text: &str) -> Option<usize> {
+    use toml_parser::lexer::TokenKind::{Comma, Dot, Equals, LeftCurlyBracket, LeftSquareBracket};
+
+    let starts_item = [Comma, Dot, Equals, LeftCurlyBracket, LeftSquareBracket];
+    let mut items = toml_parser::Source::new(text).lex().filter(|it| starts_item.contains(&it.kind()));
+    items.nth(ITEMS_MAX).map(|token| token.span().start())
+}
 
 impl Plant {
     /// This runs before the other checks, and so bounds their work.

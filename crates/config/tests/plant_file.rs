@@ -167,6 +167,8 @@ fn a_plant_past_a_limit_is_refused_by_that_limit() {
     assert!(with_cells(2048).is_ok());
     assert!(with_cells(2049).unwrap_err().to_string().contains("2048 cells on a node"));
     assert!(with_cells(25_000).unwrap_err().to_string().contains("4096 cells in a plant"));
+    let dense = Plant::parse(&format!("cell = [{}]", "{},".repeat(1_000_000)), "plant.toml");
+    assert!(dense.unwrap_err().to_string().contains("300000 headings, settings and list entries"));
     let endless = Plant::load("/dev/zero").unwrap_err().to_string();
     assert!(endless.contains("the limit of 4 MiB"), "{endless}");
 }

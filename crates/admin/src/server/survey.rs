@@ -14,6 +14,8 @@ use crate::{ClientError, Overview};
 const SURVEY_GAP_MIN: Duration = Duration::from_secs(1);
 /// A small machine runs out of packets first, so a large plant is surveyed less often.
 const SURVEY_GAP_PER_NODE: Duration = Duration::from_millis(20);
+/// Reading three reports on a cell takes about a hundredth of this.
+const SURVEY_GAP_PER_CELL: Duration = Duration::from_millis(6);
 
 #[derive(Default)]
 pub(super) struct Survey(Mutex<Option<Arc<Surveyed>>>);
@@ -36,7 +38,7 @@ impl Survey {
         let (mut reports, mine) =
             tokio::join!(identity.dialer.get_all(others, "/api/node"), monitor.report());
         reports.insert(me.clone(), mine.map_err(|error| ClientError::Failed(error.to_string())));
-        let gap = SURVEY_GAP_MIN.max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32);
+        let gap = SURVEY_GAP_MIN.max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32).max(SURVEY_GAP_PER_CELL * plant.cells.len() as u32);
         let overview =
             Overview::with_fingerprint(plant, identity.fingerprint.to_string(), &reports);
         let stale_at = Instant::now() + gap;
