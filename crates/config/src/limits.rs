@@ -29,7 +29,8 @@ pub(crate) fn excess_item(text: &str) -> Option<usize> {
     use toml_parser::lexer::TokenKind::{Comma, Dot, Equals, LeftCurlyBracket, LeftSquareBracket};
 
     let starts_item = [Comma, Dot, Equals, LeftCurlyBracket, LeftSquareBracket];
-    let mut items = toml_parser::Source::new(text).lex().filter(|it| starts_item.contains(&it.kind()));
+    let mut items =
+        toml_parser::Source::new(text).lex().filter(|it| starts_item.contains(&it.kind()));
     items.nth(ITEMS_MAX).map(|token| token.span().start())
 }
 

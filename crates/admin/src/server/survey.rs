@@ -38,7 +38,9 @@ impl Survey {
         let (mut reports, mine) =
             tokio::join!(identity.dialer.get_all(others, "/api/node"), monitor.report());
         reports.insert(me.clone(), mine.map_err(|error| ClientError::Failed(error.to_string())));
-        let gap = SURVEY_GAP_MIN.max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32).max(SURVEY_GAP_PER_CELL * plant.cells.len() as u32);
+        let gap = SURVEY_GAP_MIN
+            .max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32)
+            .max(SURVEY_GAP_PER_CELL * plant.cells.len() as u32);
         let overview =
             Overview::with_fingerprint(plant, identity.fingerprint.to_string(), &reports);
         let stale_at = Instant::now() + gap;

@@ -326,8 +326,8 @@ impl Gate {
                 DropReason::Held
             } else if reach.is_down() {
                 DropReason::ControllerDown
-            } else if now.since(queued.deadline) > host.timing.suspicion() {
-                // A running node would have swept it up by now.
+            } else if queued.came_late || now.since(queued.deadline) > host.timing.suspicion() {
+                // A node that had been running would have swept it up sooner.
                 DropReason::Late
             } else {
                 self.controllers[slot].queue.count_expired_write();
@@ -365,9 +365,12 @@ impl Gate {
 
         let queued = admitted.and_then(|(slot, deadline)| {
             let (unit, pdu) = (record.unit, record.pdu.into());
+            let came_late =
+                deadline.since(now) < self.controllers[slot].config.timing().cutoff() / 2;
             self.controllers[slot].queue.push_write(QueuedWrite {
                 write,
                 deadline,
+                came_late,
                 unit,
                 pdu,
                 requester,

@@ -63,9 +63,10 @@ impl Found {
 fn explain(reason: DropReason) -> (&'static str, &'static str) {
     let failover = "This follows the loss of a leader. If it goes on, check the nodes' links.";
     match reason {
-        DropReason::Late => {
-            ("too late for the leader", "Look for a node that is short of CPU, or a slow link.")
-        }
+        DropReason::Late => (
+            "a node was paused or slow, or there was no leader",
+            "Look for a node that was stopped or is short of CPU, or for a slow link.",
+        ),
         DropReason::NoQuorum => {
             ("not on two disks in time", "Check the nodes' flush times with `qgate doctor`.")
         }

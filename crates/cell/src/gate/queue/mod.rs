@@ -59,6 +59,8 @@ type Turn = u64;
 pub(super) struct QueuedWrite {
     pub(super) write: WriteRef,
     pub(super) deadline: Instant,
+    /// Most of its time was gone before it was appended, so the controller is not to blame.
+    pub(super) came_late: bool,
     pub(super) unit: u8,
     pub(super) pdu: Box<[u8]>,
     pub(super) requester: Requester,
@@ -278,7 +280,8 @@ impl Queue {
     }
 
     fn take_write(&mut self, controller: ControllerId, now: Instant) -> Option<Permit> {
-        let (_, QueuedWrite { write, deadline, unit, pdu, requester }) = self.writes.pop_front()?;
+        let (_, QueuedWrite { write, deadline, unit, pdu, requester, .. }) =
+            self.writes.pop_front()?;
         self.write_streak += 1;
         let request = RequestId::Write(write);
         self.in_flight.push(Sent { request, connection: 0, at: now, requester, poll: None });

@@ -58,7 +58,14 @@ impl Rig {
     fn write(&mut self, station: u64) {
         let requester = self.requester(station);
         let (write, deadline) = (WriteRef { index: self.requests, tag: 0 }, self.now + 45 * MS);
-        let queued = QueuedWrite { write, deadline, unit: 1, pdu: WRITE.into(), requester };
+        let queued = QueuedWrite {
+            write,
+            deadline,
+            came_late: false,
+            unit: 1,
+            pdu: WRITE.into(),
+            requester,
+        };
         self.queue.push_write(queued).unwrap();
     }
 
