@@ -30,6 +30,8 @@ pub(crate) struct Controller {
     pub(super) config: ControllerConfig,
     pub(super) queue: Queue,
     pub(super) holds: Holds,
+    /// When it was last seen to have a hold.
+    pub(super) held_at: Instant,
     pub(super) reach: Reach,
     pub(super) permits_out: u32,
     /// Its place in the plant file, or none once it has been removed.
@@ -56,6 +58,7 @@ impl Controllers {
                     queue: Queue::default(),
                     holds: Holds::default(),
                     reach: Reach::default(),
+                    held_at: Instant::default(),
                     permits_out: 0,
                     place,
                     is_wanted: false,

@@ -319,10 +319,12 @@ impl Gate {
     pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (now, log) = (host.instant(), consensus.log());
         while let Some(queued) = self.controllers[slot].queue.pop_expired_write(now) {
-            let Controller { holds, reach, .. } = &self.controllers[slot];
+            let Controller { config, holds, held_at, reach, .. } = &self.controllers[slot];
+            // The controller is to blame only if the write had half of its time left for it.
+            let was_held_long = queued.deadline.since(*held_at) < config.timing().cutoff() / 2;
             let reason = if queued.write.index >= log.committed().len() {
                 DropReason::NoQuorum
-            } else if holds.holds_back(queued.write) {
+            } else if holds.holds_back(queued.write) || was_held_long {
                 DropReason::Held
             } else if reach.is_down() {
                 DropReason::ControllerDown
@@ -338,8 +340,9 @@ impl Gate {
         while let Some(poll) = self.controllers[slot].queue.pop_expired_poll(now) {
             self.reply_to_poll(host, poll.requester, poll.term, None);
         }
-        let Controller { config, holds, .. } = &mut self.controllers[slot];
+        let Controller { config, holds, held_at, .. } = &mut self.controllers[slot];
         if !holds.is_empty() {
+            *held_at = now;
             let ended = holds.advance(host, config);
             self.doubt_ended_holds(host, log, slot, ended);
         }

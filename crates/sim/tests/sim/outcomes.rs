@@ -1,11 +1,14 @@
 //! What the chain says of writes that met a fault.
 
 use qgate_cell::Reply;
-use qgate_chain::{DropReason, Record};
+use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::check::Promise;
 use qgate_sim::{Fault, Load, Moment, Settings, ms, us};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, on_one_cell, outcomes, passes, plant, records, write};
+use crate::{
+    A, B, C, FOR_GOOD, deliveries, on_loopback, on_one_cell, outcomes, passes, plant, records,
+    write,
+};
 
 fn ends_as(fault: Fault, delivered: usize, expected: &[&str]) {
     on_one_cell(|mut world| {
@@ -165,4 +168,29 @@ fn node_without_a_quorum_is_not_drained_while_it_holds_a_write() {
         world.run_for(ms(400));
         assert_eq!(outcomes(&passes(world), refused), ["dropped"]);
     });
+}
+
+/// The controller has time to spare, so an operator must not be sent to look at it.
+#[test]
+fn paused_leader_is_not_blamed_on_the_controller() {
+    let usual = Settings::default();
+    let load = Load { gap: us(1_500), polls: 0.0, ..usual.load };
+    let settings =
+        Settings { load, controllers_per_cell: 1, service_time: us(100), ..on_loopback() };
+    let (mut dropped, mut blamed) = (0, 0);
+    for seed in 0..8 {
+        let mut world = plant(settings.clone(), seed);
+        world.set_loaded(true);
+        world.run_for(ms(50));
+        world.inject(Fault::Pause(A, Moment::Now), ms(300));
+        world.run_for(ms(600));
+        for (_, record) in records(&passes(world)) {
+            let Record::Outcomes(list) = record else { continue };
+            for (_, outcome) in list {
+                dropped += usize::from(matches!(outcome, Outcome::Dropped(_)));
+                blamed += usize::from(outcome == Outcome::Dropped(DropReason::ControllerBusy));
+            }
+        }
+    }
+    assert!(dropped > 0 && blamed == 0, "{blamed} of {dropped}");
 }
