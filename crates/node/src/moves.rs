@@ -18,6 +18,8 @@ use crate::supervisor::Supervisor;
 /// How long a node that leaves a cell waits for the handover and its last answers.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
 const DRAIN_CHECK_GAP: Duration = Duration::from_millis(1);
+/// A node that has left and hears no more takes its place again, since the cell may need it.
+const ABSENCE_MAX: Duration = Duration::from_secs(5);
 
 /// Carries out one order of `qgate move`, and says where the cell is.
 pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement, BackendError> {
@@ -34,7 +36,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
         MoveStep::Prepare => node.check_ports(&setup, &cell).map_err(failed)?,
         MoveStep::Leave => {
             drain(node, &cell);
-            setup.left.insert(cell.clone());
+            setup.left.insert(cell.clone(), Instant::now());
         }
         MoveStep::Replace { old, new } => {
             setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
@@ -52,7 +54,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
     Ok(node.setup().roster.placement(&cell).expect("it was just noted").clone())
 }
 
-/// Catches up with the moves that the engine knows of. It goes on without `qgate move`.
+/// Catches up with the moves that the engine knows of, even if `qgate move` has been interrupted.
 pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
     let current = node.setup();
     let setup = current.clone();
@@ -65,10 +67,12 @@ pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
         news.collect::<Vec<_>>()
     });
     let news = asked.recv().unwrap_or_default();
-    if news.is_empty() {
+    let is_brief = |left_at: &Instant| left_at.elapsed() < ABSENCE_MAX;
+    if news.is_empty() && current.left.values().all(is_brief) {
         return Ok(());
     }
     let mut setup = (*current).clone();
+    setup.left.retain(|_, left_at| is_brief(left_at));
     for (cell, Members { nodes, since }) in news {
         tracing::info!(%cell, nodes = nodes.join(", "), since, "the cell has moved");
         setup.roster.note_placement(&cell, Placement::new(nodes, since));

@@ -1,8 +1,8 @@
 //! The plant file and keys that a node runs on.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use qgate_cell::Timing;
@@ -21,8 +21,8 @@ pub(crate) struct Setup {
     /// The plant as its file has it.
     pub(crate) file: Arc<Plant>,
     pub(crate) roster: Roster,
-    /// The cells that this node has left in order to be replaced, which `plant` therefore lacks.
-    pub(crate) left: BTreeSet<String>,
+    /// The cells that this node has left in order to be replaced, and when. `plant` lacks them.
+    pub(crate) left: BTreeMap<String, Instant>,
     /// The cells that the file wants on other nodes.
     pub(crate) moves: Vec<PendingMove>,
     pub(crate) fingerprint: Fingerprint,
@@ -41,7 +41,7 @@ impl Setup {
         plant.node(&name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
         let (keys, tls) = (PublicKeys::load(&plant)?, Tls::load(&plant, &name)?);
         let (secret, fingerprint) = (NodeSecret::load(&plant, &name)?, plant.fingerprint());
-        let (file, left) = (Arc::new(plant.clone()), BTreeSet::new());
+        let (file, left) = (Arc::new(plant.clone()), BTreeMap::new());
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         let moves = roster.admit(&mut plant, Some(&name))?.moves;
         roster::check_signers(&plant, &name, &options.data)?;
@@ -63,8 +63,9 @@ impl Setup {
     pub(crate) fn placed(mut self) -> Result<Self, Error> {
         let mut plant = (*self.file).clone();
         self.moves = self.roster.place_cells(&mut plant, Some(&self.name))?;
-        self.left.retain(|cell| self.roster.placement(cell).is_some_and(|it| it.has(&self.name)));
-        plant.cells.retain(|cell| !self.left.contains(&cell.name));
+        self.left
+            .retain(|cell, _| self.roster.placement(cell).is_some_and(|it| it.has(&self.name)));
+        plant.cells.retain(|cell| !self.left.contains_key(&cell.name));
         Ok(Self { plant: Arc::new(plant), ..self })
     }
 

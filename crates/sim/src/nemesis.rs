@@ -274,7 +274,7 @@ impl Nemesis {
     fn stall_link(&mut self, node: NodeIndex, span: Duration) {
         let settings = &self.world.env.settings;
         let plc = self.rng.usize(..settings.controllers());
-        let long = between(&mut self.rng, ms(50), settings.transit_max * 6 / 5);
+        let long = between(&mut self.rng, ms(50), ms(50) + settings.transit_max * 6 / 5);
         let span = pick(&mut self.rng, &[span, long]);
         let cable = Fault::StallCable(node);
         self.one_of(&[cable, cable, Fault::StallPath(node), Fault::StallSide(plc)], span);

@@ -160,7 +160,7 @@ impl Settings {
             wire_time: pick(rng, &[us(100), ms(1), ms(4)]),
             service_time: pick(rng, &[us(200), ms(2)]),
             controller_timeout: pick(rng, &[ms(60), ms(250), ms(1_000)]),
-            transit_max: pick(rng, &[ms(100), ms(300), ms(1_000)]),
+            transit_max: pick(rng, &[ms(0), ms(100), ms(300), ms(1_000)]),
             window: pick(rng, &[1, 1, 4]),
             one_connection: rng.u8(..6) == 0,
             further_connections: rng.bool(),

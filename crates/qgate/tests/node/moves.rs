@@ -169,6 +169,10 @@ fn a_move_that_was_cut_short_goes_on() {
     let replace = |node| order(node, MoveStep::Replace { old: name(0), new: name(3) });
     assert!(replace(1).is_err() && replace(2).is_err(), "the old node must leave first");
     order(0, MoveStep::Leave).unwrap();
+    site.await_cells(0, 0);
+    // It hears no more, so it comes back by itself.
+    site.await_cells(0, 1);
+    order(0, MoveStep::Leave).unwrap();
     eventually(|| replace(1).or_else(|_| replace(2)).map(drop));
     site.rig.station(1, 0).set(2);
 

@@ -94,10 +94,11 @@ fn may_be_resent(write: &Request) -> bool {
 }
 
 fn follows_only_repeats(history: &History, number: usize) -> bool {
-    let (before, connection) = (&history.requests[..number], history.requests[number].connection());
-    let (own, others): (Vec<_>, Vec<_>) =
-        before.iter().partition(|request| request.connection() == connection);
-    own.iter().all(|own| own.is_write && others.iter().any(|other| key(other) == key(own)))
+    let connection = history.requests[number].connection();
+    let own = history.requests[..number].iter().filter(|it| it.connection() == connection);
+    // A request that was held up can come after its own resend, and then counts as the repeat.
+    let others = || history.requests.iter().filter(|it| it.connection() != connection);
+    own.into_iter().all(|own| own.is_write && others().any(|other| key(other) == key(own)))
 }
 
 /// Whether the chain had the controller's answer to `first` when `again` was logged.

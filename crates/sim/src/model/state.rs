@@ -42,8 +42,8 @@ pub(super) struct Stored {
     pub(super) term: u8,
     pub(super) vote: Vote,
     pub(super) whole: Whole,
-    /// The life held for each peer, by node.
-    pub(super) lives: [Life; 3],
+    /// The epoch held for each peer, by node.
+    pub(super) epochs: [Epoch; 3],
     pub(super) log: Log,
 }
 
@@ -75,9 +75,9 @@ pub(super) enum Vote {
     For(u8),
 }
 
-/// All that matters of a life's number is whether its node still goes by it.
+/// All that matters of an epoch's number is whether its node still goes by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) enum Life {
+pub(super) enum Epoch {
     #[default]
     Current,
     Earlier,
@@ -137,9 +137,9 @@ impl State {
         })
     }
 
-    /// Whether `node` holds the life that `peer` goes by.
+    /// Whether `node` holds the epoch that `peer` goes by.
     pub(super) fn knows(&self, index: NodeIndex, peer: NodeIndex) -> bool {
-        self.nodes[index].memory.lives[peer] == Life::Current
+        self.nodes[index].memory.epochs[peer] == Epoch::Current
     }
 
     /// Whether `node` counts `peer` as a full member.

@@ -2,14 +2,14 @@
 
 use std::sync::LazyLock;
 
-use super::state::{Fate, Life, Node, RECORDS_MAX, Record, Recovery, Role, State, Stored, Vote};
+use super::state::{Epoch, Fate, Node, RECORDS_MAX, Record, Recovery, Role, State, Stored, Vote};
 use super::{Flaw, Protocol};
 use crate::{NODES, NodeIndex, others};
 
 /// Something that a node does or suffers. With two nodes, the first acts on what the second says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Heeds a peer's lives and term (`handle_status`).
+    /// Heeds a peer's epochs and term (`handle_status`).
     Hear(NodeIndex, NodeIndex),
     /// Starts a new term, before its own vote is flushed (`stand`).
     Stand(NodeIndex),
@@ -32,7 +32,7 @@ pub enum Step {
     },
     /// Waits out the hold, and lets a write out (`next_request`).
     Send(NodeIndex),
-    /// Starts recovery again, under the same life (`recheck_recovery`).
+    /// Starts recovery again, under the same epoch (`recheck_recovery`).
     Retry(NodeIndex),
     /// Gets a peer's answer to it (`choose_source`).
     HearReport(NodeIndex, NodeIndex),
@@ -114,20 +114,20 @@ impl State {
     }
 
     fn hear(&mut self, index: NodeIndex, peer: NodeIndex) -> Option<()> {
-        let held = self.nodes[index].memory.lives[peer];
-        let is_disowned = match self.nodes[peer].memory.lives[index] {
-            Life::Current => false,
-            Life::Earlier => {
-                self.knows(index, peer) || held != Life::Revoked && self.nodes[peer].is_active()
+        let held = self.nodes[index].memory.epochs[peer];
+        let is_disowned = match self.nodes[peer].memory.epochs[index] {
+            Epoch::Current => false,
+            Epoch::Earlier => {
+                self.knows(index, peer) || held != Epoch::Revoked && self.nodes[peer].is_active()
             }
-            Life::Revoked => true,
+            Epoch::Revoked => true,
         };
         if is_disowned && self.nodes[index].is_active() {
             self.begin_recovery(index);
         }
         let is_joining = matches!(self.nodes[peer].role, Role::Recovering(step) if !step.asking);
-        if held != Life::Current && is_joining {
-            self.set_life(index, peer, Life::Current);
+        if held != Epoch::Current && is_joining {
+            self.set_epoch(index, peer, Epoch::Current);
         }
         let (term, counts) = (self.nodes[peer].memory.term, self.counts(index, peer));
         let node = &mut self.nodes[index];
@@ -265,23 +265,23 @@ impl State {
     fn begin_recovery(&mut self, index: NodeIndex) {
         let node = &mut self.nodes[index];
         node.role = Role::Recovering(Recovery::default());
-        // It takes on whatever lives its peers go by.
-        for life in node.memory.lives.iter_mut().filter(|life| **life != Life::Revoked) {
-            *life = Life::Current;
+        // It takes on whatever epochs its peers go by.
+        for epoch in node.memory.epochs.iter_mut().filter(|epoch| **epoch != Epoch::Revoked) {
+            *epoch = Epoch::Current;
         }
         node.flush();
         for peer in others(index) {
             let Node { memory, disk, .. } = &mut self.nodes[peer];
-            if memory.lives[index] == Life::Current {
-                (memory.lives[index], disk.lives[index]) = (Life::Earlier, Life::Earlier);
+            if memory.epochs[index] == Epoch::Current {
+                (memory.epochs[index], disk.epochs[index]) = (Epoch::Earlier, Epoch::Earlier);
             }
         }
     }
 
-    /// Forgets the acknowledgements of the peer's earlier life.
-    fn set_life(&mut self, index: NodeIndex, peer: NodeIndex, life: Life) {
+    /// Forgets the acknowledgements of the peer's earlier epoch.
+    fn set_epoch(&mut self, index: NodeIndex, peer: NodeIndex, epoch: Epoch) {
         let node = &mut self.nodes[index];
-        node.memory.lives[peer] = life;
+        node.memory.epochs[peer] = epoch;
         node.flush();
         if let Role::Leader(acked) = &mut node.role {
             acked[peer] = 0;
@@ -297,7 +297,7 @@ impl State {
         others(index).into_iter().filter(move |&peer| {
             let third = 3 - index - peer;
             let is_lost =
-                |holder: NodeIndex| self.nodes[holder].memory.lives[peer] == Life::Revoked;
+                |holder: NodeIndex| self.nodes[holder].memory.epochs[peer] == Epoch::Revoked;
             !(is_lost(index) && is_lost(third) && self.knows(index, third))
         })
     }
@@ -348,7 +348,7 @@ impl State {
         let survivor = 3 - index - lost;
         only_if(self.knows(index, survivor))?;
         only_if(self.nodes[index].memory.whole && self.nodes[survivor].memory.whole)?;
-        self.set_life(index, lost, Life::Revoked);
+        self.set_epoch(index, lost, Epoch::Revoked);
         Some(())
     }
 

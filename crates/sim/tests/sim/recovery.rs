@@ -77,7 +77,7 @@ fn commit_between_two_peers_answers_is_not_missed() {
         world.run_for(ms(3));
         world.inject(Fault::CutLink(A, B), ms(15));
         world.inject(Fault::RollBack(B), ms(0));
-        // C takes on B's new life. Only then does it get the write, which A commits and forwards.
+        // C takes on B's new epoch. Only then does it get the write, which A commits and forwards.
         world.run_for(ms(11));
         assert_eq!(deliveries(world.history(), request), 1);
         // Now C alone has the record, so whatever it told B before is out of date.
