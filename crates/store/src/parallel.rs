@@ -1,5 +1,7 @@
-//! Shares work on many cells among a few threads.
+//! Shares work among a few threads.
 
+use std::collections::VecDeque;
+use std::sync::mpsc::channel;
 use std::thread;
 
 use parking_lot::Mutex;
@@ -22,5 +24,35 @@ pub(crate) fn try_for_each<T: Send>(
         let helpers: Vec<_> = (0..helpers).map(|_| scope.spawn(work)).collect();
         let results = helpers.into_iter().map(|helper| helper.join().expect("a panic aborts"));
         results.fold(work(), Result::and)
+    })
+}
+
+/// Does `work` on each item on `threads` other threads, and gives `take` the results in order.
+/// It reads two items ahead for each thread.
+pub(crate) fn map_in_order<T: Send, U: Send, E>(
+    items: impl Iterator<Item = Result<T, E>>,
+    threads: usize,
+    work: impl Fn(T) -> U + Sync,
+    mut take: impl FnMut(U) -> Result<(), E>,
+) -> Result<(), E> {
+    let (work, mut items) = (&work, items.fuse());
+    thread::scope(|scope| {
+        let start_worker = || {
+            let ((tasks, inbox), (outbox, results)) = (channel(), channel());
+            scope
+                .spawn(move || inbox.into_iter().try_for_each(|item| outbox.send(work(item)).ok()));
+            (tasks, results)
+        };
+        let (mut workers, mut awaited) = (Vec::new(), VecDeque::new());
+        let mut turns = (0..threads).cycle();
+        loop {
+            for (item, turn) in items.by_ref().take(2 * threads - awaited.len()).zip(&mut turns) {
+                workers.resize_with(workers.len().max(turn + 1), start_worker);
+                workers[turn].0.send(item?).expect("a panic aborts");
+                awaited.push_back(turn);
+            }
+            let Some(turn) = awaited.pop_front() else { return Ok(()) };
+            take(workers[turn].1.recv().expect("a panic aborts"))?;
+        }
     })
 }

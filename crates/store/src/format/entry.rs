@@ -41,6 +41,7 @@ impl LogEntry<'_> {
 impl<'a> Iterator for LogEntries<'a> {
     type Item = Result<(CellId, LogEntry<'a>), postcard::Error>;
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let bytes = Some(std::mem::take(&mut self.0)).filter(|bytes| !bytes.is_empty())?;
         Some(postcard::take_from_bytes(bytes).map(|(entry, rest)| {

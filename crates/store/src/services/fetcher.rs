@@ -1,6 +1,6 @@
 //! One peer's side of a catch-up: asks for segments, and finds a second node to vouch for them.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,13 +11,14 @@ use qgate_history::{BLOCK_RECORDS, Block, SEGMENT_RECORDS, SignedHead};
 use super::staging::Staging;
 use super::wire::{HistoryConnection, PeerError, SignRequest};
 use super::{ServiceState, Stream};
+use crate::parallel;
 use crate::stored_cell::StoredCell;
 
 pub(super) struct Fetcher<'a> {
     context: &'a ServiceState,
     peer: &'a str,
-    /// The connection between two answers. One that fails isn't put back.
-    idle: Option<HistoryConnection<Box<dyn Stream>>>,
+    /// The connection to each node, between two answers. One that fails isn't put back.
+    idle: HashMap<String, HistoryConnection<Box<dyn Stream>>>,
     /// A segment's last records wait here for the first head of the next.
     staged: HashMap<CellId, Staging>,
     /// When each third node last failed to answer.
@@ -25,7 +26,7 @@ pub(super) struct Fetcher<'a> {
 }
 
 /// Blocks that are checked at once, on no more than half the cores.
-const CHECKERS_MAX: usize = 4;
+const CHECKERS_MAX: usize = 6;
 /// If more records than this would wait for their cell's next turn, the third node is asked.
 const WAITING_RECORDS_MAX: u64 = 4 * BLOCK_RECORDS;
 /// A node that is paused takes a second to give up on, which must not be paid for every cell.
@@ -33,7 +34,13 @@ const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
 
 impl<'a> Fetcher<'a> {
     pub(super) fn new(context: &'a ServiceState, peer: &'a str) -> Self {
-        Self { context, peer, idle: None, staged: HashMap::new(), silent_at: HashMap::new() }
+        Self {
+            context,
+            peer,
+            idle: HashMap::new(),
+            staged: HashMap::new(),
+            silent_at: HashMap::new(),
+        }
     }
 
     /// Fetches up to one segment, and sums up the history if that was the peer's last.
@@ -63,14 +70,14 @@ impl<'a> Fetcher<'a> {
     ) -> Result<bool, PeerError> {
         let from = staging.len();
         let mut connection =
-            self.idle.take().map_or_else(|| self.context.connect(self.peer), Ok)?;
+            self.idle.remove(self.peer).map_or_else(|| self.context.connect(self.peer), Ok)?;
         let segment = connection.segment(stored.cell, from)?;
         let first = segment.start.len();
         if first > from {
             staging.skip_to(segment.start);
         }
         self.take_blocks(stored, &mut connection, segment.heads, staging)?;
-        self.idle = Some(connection);
+        self.idle.insert(self.peer.to_owned(), connection);
 
         let is_last = staging.len() >= segment.history_len;
         if !is_last
@@ -102,29 +109,26 @@ impl<'a> Fetcher<'a> {
             members.contains(&head.node) || replaced_at.is_some_and(|index| head.len <= index)
         });
 
-        let checkers = thread::available_parallelism().map_or(1, |cores| cores.get() / 2);
-        let mut blocks = std::iter::from_fn(|| connection.next_block().transpose()).fuse();
-        let mut checking = VecDeque::new();
-        loop {
-            for block in blocks.by_ref().take(checkers.clamp(1, CHECKERS_MAX) - checking.len()) {
-                let block: Block = block?;
-                checking.push_back(thread::spawn(|| block.check()));
-            }
-            let Some(oldest) = checking.pop_front() else { return Ok(()) };
-            let checked = oldest
-                .join()
-                .expect("a check doesn't panic")
-                .map_err(qgate_history::Error::from)?;
-            let records = checked.records().range();
-            let inside =
-                heads.extract_if(.., |head| records.start < head.len && head.len <= records.end);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let blocks = std::iter::from_fn(|| connection.next_block().transpose());
+        let check = |block: Block| {
+            let records = block.range();
+            let inside = heads.iter().filter(|it| records.start < it.len && it.len <= records.end);
             let genuine = inside.filter(|head| self.context.network.is_genuine(&stored.name, head));
-            staging.push(checked, genuine.collect())?;
-            staging.install(stored)?;
-        }
+            (block.check(), genuine.cloned().collect())
+        };
+        parallel::map_in_order(
+            blocks,
+            (cores / 2).clamp(1, CHECKERS_MAX),
+            check,
+            |(checked, heads)| {
+                staging.push(checked.map_err(qgate_history::Error::from)?, heads)?;
+                staging.install(stored)
+            },
+        )
     }
 
-    /// Has the cell's third node sign its own copy as far as the intake reaches, if it answers.
+    /// Has the cell's third node sign its own copy as far as the staged records reach, if it answers.
     fn consult_third_node(
         &mut self,
         stored: &StoredCell,
@@ -138,12 +142,19 @@ impl<'a> Fetcher<'a> {
         };
         // The first shows whether it's the third node's copy that has been rewritten.
         let lens = [staging.vouched_len(), staging.len()];
-        let requests = lens.map(|len| SignRequest { cell: stored.cell, len, known: 0 }).into();
-        let connection = self.context.connect(&third).map_err(PeerError::from);
-        let Ok(heads) = connection.and_then(|mut connection| connection.sign(requests)) else {
+        let requests = lens.map(|len| SignRequest { cell: stored.cell, len, known: 0 });
+        let ask = |mut connection: HistoryConnection<_>| {
+            connection.sign(requests.into()).ok().map(|heads| (connection, heads))
+        };
+        // The third node may have closed a connection that was idle for long.
+        let answer = self.idle.remove(&third).and_then(ask);
+        let Some((connection, heads)) =
+            answer.or_else(|| ask(self.context.connect(&third).ok()?))
+        else {
             self.silent_at.insert(third, Instant::now());
             return Ok(());
         };
+        self.idle.insert(third.clone(), connection);
         let mut heads = Vec::from_iter(heads.into_iter().map(|(_, head)| head));
         heads.retain(|head| head.node == third && network.is_genuine(&stored.name, head));
         if heads.iter().any(|head| staging.is_on_other_chain(head)) {
