@@ -109,16 +109,22 @@ pub(crate) fn python(script: &str) -> Command {
     command
 }
 
-fn node_station() -> Command {
+pub(crate) fn node_station() -> Command {
     let mut command = Command::new("node");
     command.arg(source("node_station.js"));
     command
 }
 
-fn libmodbus_station(rig: &Rig) -> Command {
-    let program = rig.folder().join("libmodbus_station");
-    let mut cc = Command::new("cc");
-    cc.args(["-Wall", "-Werror", &source("libmodbus_station.c"), "-lmodbus", "-o"]).arg(&program);
+pub(crate) fn libmodbus_station(rig: &Rig) -> Command {
+    compile(rig, "libmodbus_station", &["-lmodbus"])
+}
+
+pub(crate) fn compile(rig: &Rig, name: &str, flags: &[&str]) -> Command {
+    let (program, mut cc) = (rig.folder().join(name), Command::new("cc"));
+    cc.args(["-Wall", "-Werror", &source(&format!("{name}.c"))])
+        .args(flags)
+        .arg("-o")
+        .arg(&program);
     succeeded(cc.output().unwrap());
     Command::new(program)
 }

@@ -1,6 +1,7 @@
 //! The program as a plant meets it: real processes, other people's Modbus software, an operator's
 //! changes, and the installed package.
 
+mod addresses;
 mod changes;
 mod clients;
 mod commands;

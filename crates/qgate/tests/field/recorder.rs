@@ -30,7 +30,11 @@ impl Recorder {
     }
 
     pub(crate) fn at(ip: IpAddr) -> Self {
-        let listener = TcpListener::bind((ip, 0)).unwrap();
+        Self::on((ip, 0).into())
+    }
+
+    pub(crate) fn on(address: SocketAddr) -> Self {
+        let listener = TcpListener::bind(address).unwrap();
         let recorder = Self { address: listener.local_addr().unwrap(), state: Arc::default() };
         let state = recorder.state.clone();
         thread::spawn(move || {

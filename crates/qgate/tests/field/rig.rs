@@ -105,7 +105,11 @@ impl Rig {
     }
 
     pub(crate) fn reload(&self, node: usize) {
-        self.nodes[node].as_ref().expect("the node is running").signal(Signal::HUP);
+        self.signal(node, Signal::HUP);
+    }
+
+    pub(crate) fn signal(&self, node: usize, signal: Signal) {
+        self.nodes[node].as_ref().expect("the node is running").signal(signal);
     }
 
     /// Waits until every node is up and every cell writable, and returns the first cell's leader.
@@ -139,7 +143,7 @@ impl Rig {
         self.on_host(0, || self.command(args).output().unwrap())
     }
 
-    fn command(&self, args: &[&str]) -> Command {
+    pub(crate) fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(&self.program[0]);
         command.args(&self.program[1..]).args(args);
         command.current_dir(self.folder()).env("QGATE_MEMO_DIR", "memos");

@@ -1,14 +1,16 @@
 //! Stations that count up in a register, and what became of each step.
 
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::net::{SocketAddr, TcpStream};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::recorder::{receive, send};
+use crate::recorder::{Message, receive, send};
 use crate::rig::{Process, eventually};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Station {
     pub(crate) register: u16,
@@ -49,10 +51,26 @@ impl Station {
     /// Only writes, over one connection that it never opens again.
     pub(crate) fn plain(gate: SocketAddr, register: u16) -> Self {
         let mut stream = connect(gate);
+        Self::counting(register, move |request| exchange(&mut stream, request))
+    }
+
+    /// Only writes, and connects again after any failure.
+    pub(crate) fn reconnecting(gate: SocketAddr, register: u16) -> Self {
+        let mut stream = Some(connect(gate));
+        Self::counting(register, move |request| {
+            let mut open = stream.take().map_or_else(|| try_connect(gate), Ok)?;
+            exchange(&mut open, request).inspect(|_| stream = Some(open))
+        })
+    }
+
+    fn counting(
+        register: u16,
+        mut exchange: impl FnMut(&Message) -> io::Result<Message> + Send + 'static,
+    ) -> Self {
         let steps = (1..=u16::MAX).map(move |value| {
             thread::sleep(Duration::from_millis(2));
             let request = (value, 1, write_pdu(register, value));
-            match send(&mut stream, &request).and_then(|()| receive(&mut stream)) {
+            match exchange(&request) {
                 Ok(reply) if reply == request => (value, Verdict::Ok),
                 Ok(_) => (value, Verdict::Wrong),
                 Err(_) => (value, Verdict::Failed),
@@ -92,6 +110,13 @@ impl Station {
         self.steps.lock().unwrap().clone()
     }
 
+    /// The longest time between two good steps, from step number `first` on.
+    pub(crate) fn longest_outage(&self, first: usize) -> Duration {
+        let good = self.steps().into_iter().skip(first).filter(|step| step.verdict == Verdict::Ok);
+        let times = Vec::from_iter(good.map(|step| step.at));
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
+
     pub(crate) fn count(&self, verdict: Verdict) -> usize {
         self.steps().iter().filter(|step| step.verdict == verdict).count()
     }
@@ -106,9 +131,17 @@ impl Station {
 }
 
 pub(crate) fn connect(gate: SocketAddr) -> TcpStream {
-    let stream = eventually("the port is open", || TcpStream::connect(gate).ok());
-    stream.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
-    stream
+    eventually("the port is open", || try_connect(gate).ok())
+}
+
+fn try_connect(gate: SocketAddr) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect_timeout(&gate, TIMEOUT)?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    Ok(stream)
+}
+
+fn exchange(stream: &mut TcpStream, request: &Message) -> io::Result<Message> {
+    send(stream, request).and_then(|()| receive(stream))
 }
 
 pub(crate) fn write_pdu(register: u16, value: u16) -> Vec<u8> {

@@ -11,7 +11,7 @@ int main(int argc, char **argv) {
     modbus_t *client = modbus_new_tcp(argv[1], atoi(argv[2]));
     int address = atoi(argv[3]);
     modbus_set_slave(client, 1);
-    modbus_set_response_timeout(client, 2, 0);
+    if (!getenv("LIBRARY_DEFAULTS")) modbus_set_response_timeout(client, 2, 0);
 
     bool connected = false;
     for (int value = 1; value <= UINT16_MAX; value++) {

@@ -1,5 +1,6 @@
 """Counts up in a register, reading each value back: pymodbus_station.py HOST PORT REGISTER."""
 
+import os
 import sys
 import time
 
@@ -7,7 +8,10 @@ from pymodbus.client import ModbusTcpClient
 from pymodbus.exceptions import ModbusException
 
 host, port, register = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
-client = ModbusTcpClient(host, port=port, timeout=2, retries=0)
+if "LIBRARY_DEFAULTS" in os.environ:
+    client = ModbusTcpClient(host, port=port)
+else:
+    client = ModbusTcpClient(host, port=port, timeout=2, retries=0)
 
 
 def step(value: int) -> str:

@@ -1,0 +1,263 @@
+//! Cells with addresses of their own: stations that know one address, and controllers that see one.
+//!
+//! `FAULTS=50 cargo test --release --test field addresses -- --ignored --nocapture` repeats each
+//! fault, and prints the outages.
+
+use std::io::{BufRead, BufReader};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::process::{Command, Stdio};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use qgate_config::{FLOATING_PORT, Plant, Protocol};
+use qgate_netlab::Host;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::clients::{
+    assert_logged, compile, libmodbus_station, node_station, pymodbus_server, python,
+};
+use crate::recorder::{Recorder, receive, send};
+use crate::rig::{Lan, NODES, PLANT_FILE, Process, Rig, eventually};
+use crate::station::{Station, connect};
+
+const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
+const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 60));
+const GATE: SocketAddr = SocketAddr::new(FLOATING, FLOATING_PORT);
+
+type Action = fn(&mut Rig, usize);
+
+/// Each way to lose a node, with its cure.
+const FAULTS: [(&str, Action, Action); 4] = [
+    ("paused", pause, |_, _| ()),
+    ("killed", Rig::kill, Rig::start),
+    ("unplugged", |rig, node| plug(rig, node, "down"), |rig, node| plug(rig, node, "up")),
+    ("stopped", Rig::stop, Rig::start),
+];
+
+#[test]
+#[ignore = "needs root, pymodbus, libmodbus, a C compiler and Node.js"]
+fn four_clients_that_know_one_address_outlast_each_loss_of_its_holder() {
+    let (lan, device) = (Lan::new(), SocketAddr::new(Lan::FLOOR, 5020));
+    let _server = lan.floor.run(|| pymodbus_server(device, Protocol::Tcp));
+    let mut rig = addressed(lan, device);
+    rig.plant.deadline = Plant::default().deadline;
+    let programs = [python("pymodbus_station.py"), libmodbus_station(&rig), node_station()];
+    rig.start_all();
+
+    let stations = rig.lan().floor.run(|| {
+        let start = |(mut program, register): (Command, _)| {
+            program.env("LIBRARY_DEFAULTS", "1");
+            Station::program(program, GATE, register)
+        };
+        let libraries = programs.into_iter().zip(1..).map(start);
+        Vec::from_iter([Station::reconnecting(GATE, 0)].into_iter().chain(libraries))
+    });
+    let names = ["plain", "pymodbus", "libmodbus", "modbus-serial"];
+    suffer_each_fault(&mut rig, FLOATING, &Vec::from_iter(names.into_iter().zip(&stations)));
+
+    let confirmed = Vec::from_iter(stations.into_iter().map(|it| (it.register, it.finish())));
+    // pymodbus repeats an unanswered write, which then rightly stands twice in the log.
+    let single = confirmed.iter().filter(|(register, _)| names[*register as usize] != "pymodbus");
+    single.for_each(|(register, values)| assert_logged(&rig, *register, values));
+    rig.verify();
+}
+
+#[test]
+#[ignore = "needs root, lwIP and a C compiler"]
+fn a_successor_takes_over_an_embedded_controller_that_has_many_connections_or_one() {
+    for connections in [4, 1] {
+        let (lan, device) = (Lan::new(), SocketAddr::from(([10, 0, 0, 10], 502)));
+        lan.floor.sh("ip tuntap add plc mode tap; ip link set plc up master switch");
+        let mut rig = addressed(lan, device);
+        rig.plant.deadline = Plant::default().deadline;
+        rig.plant.cells[0].controllers[0].max_connections = Some(connections);
+        let mut lwip = compile(&rig, "lwip_controller", &["-I/usr/include/lwip", "-llwip"]);
+        lwip.args(["plc", &device.ip().to_string(), &connections.to_string()]);
+        let mut lwip = rig.lan().floor.run(|| Process::spawn(lwip.stdout(Stdio::piped())));
+        let lines = BufReader::new(lwip.0.stdout.take().unwrap()).lines();
+        let received = thread::spawn(|| Vec::from_iter(lines.map_while(Result::ok)));
+        rig.start_all();
+
+        holder(&rig, SOURCE);
+        let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
+        suffer_each_fault(&mut rig, SOURCE, &[(&format!("lwIP with {connections}"), &station)]);
+        let confirmed = station.finish();
+        drop(lwip);
+        let value =
+            |line: String| line.strip_suffix(&format!(" {SOURCE}")).unwrap().parse().unwrap();
+        let values: Vec<u16> = received.join().unwrap().into_iter().map(value).collect();
+        assert!(values.is_sorted_by(|a, b| a < b));
+        assert!(confirmed.iter().all(|value| values.binary_search(value).is_ok()));
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_retrofit_needs_no_new_address_and_can_be_undone() {
+    let (lan, plc, isolated) = (Lan::new(), Host::new(), Host::new());
+    let attach = |switch: &Host| {
+        plc.plug("wire", switch, "plc");
+        switch.sh("ip link set plc master switch");
+        plc.sh(&format!(
+            "ip addr add {FLOATING}/24 dev wire; sysctl -qw net.ipv4.conf.wire.arp_notify=1"
+        ));
+    };
+    isolated.sh("ip link add switch up type bridge");
+    for (number, node) in lan.nodes.iter().enumerate() {
+        node.plug("isolated", &isolated, &format!("port{number}"));
+        node.sh(&format!("ip addr add 10.0.0.20{number}/32 dev isolated"));
+        isolated.sh(&format!("ip link set port{number} master switch"));
+    }
+    attach(&lan.floor);
+    let device = plc.run(|| Recorder::on(SocketAddr::from(([0, 0, 0, 0], FLOATING_PORT))));
+    let mut rig = addressed(lan, GATE);
+    rig.init();
+    (0..3).for_each(|node| rig.start(node));
+    await_problem(&rig, "floating_address is in use by the host");
+    let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
+    station.wait_until_working();
+    assert!(rig.writes(0).is_empty());
+
+    plc.sh("ip link del wire");
+    attach(&isolated);
+    let first = holder(&rig, FLOATING);
+    station.wait_until_working();
+    rig.kill(first);
+    station.wait_until_working();
+    let logged = rig.writes((first + 1) % 3).len();
+    assert!(0 < logged && logged < device.received().len());
+
+    (0..3).filter(|&node| node != first).for_each(|node| rig.stop(node));
+    plc.sh("ip link del wire");
+    attach(&rig.lan().floor);
+    rig.lan().floor.sh("ip neigh flush all");
+    station.wait_until_working();
+}
+
+#[test]
+#[ignore = "needs root and nft"]
+fn a_controller_that_refuses_the_source_address_is_served_from_the_nodes_own() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    lan.floor.lose(&format!("ip saddr {SOURCE}"));
+    let mut rig = addressed(lan, device.address);
+    rig.init();
+    (0..3).for_each(|node| rig.start(node));
+    await_problem(&rig, "source_address gets no connection to oven");
+    let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
+    station.wait_until_working();
+
+    rig.lan().floor.heal();
+    (0..3).for_each(|node| rig.reload(node));
+    holder(&rig, SOURCE);
+    station.wait_until_working();
+    assert_logged(&rig, 0, &station.finish());
+}
+
+/// That is how things stand in an upgrade, until keepalived has been stopped.
+#[test]
+#[ignore = "needs root"]
+fn the_cell_follows_an_address_that_other_software_assigns() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    let mut rig = addressed(lan, device.address);
+    let assign = |rig: &Rig, node: usize, verb| {
+        rig.lan().nodes[node].sh(&format!("ip addr {verb} {FLOATING}/32 dev {}", Lan::INTERFACE));
+    };
+    assign(&rig, 0, "add");
+    rig.start_all();
+    let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
+    for node in 0..3 {
+        eventually("the cell follows", || (holder(&rig, FLOATING) == node).then_some(()));
+        station.wait_until_working();
+        assign(&rig, node, "del");
+        (node + 1..3).take(1).for_each(|next| assign(&rig, next, "add"));
+    }
+    rig.lan().floor.sh("ip neigh flush all");
+    station.wait_until_working();
+    assert_eq!(holder(&rig, FLOATING), 2);
+    assert_logged(&rig, 0, &station.finish());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_last_node_takes_the_address_so_that_polls_go_on() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    let mut rig = addressed(lan, device.address);
+    rig.start_all();
+    let first = holder(&rig, FLOATING);
+    [(first + 1) % 3, first].into_iter().for_each(|node| rig.kill(node));
+    assert_eq!(holder(&rig, FLOATING), (first + 2) % 3);
+    let mut stream = rig.lan().floor.run(|| connect(GATE));
+    send(&mut stream, &(7, 1, vec![3, 0, 0, 0, 1])).unwrap();
+    assert_eq!(receive(&mut stream).unwrap().0, 7);
+}
+
+/// A cell with both kinds of address. A failover that waited for `transit_max` would fail its test.
+fn addressed(lan: Lan, device: SocketAddr) -> Rig {
+    let mut rig = Rig::on_lan(lan, device);
+    rig.plant.transit_max = Duration::from_secs(60);
+    rig.plant.cells[0].source_address = Some(SOURCE);
+    rig.plant.cells[0].controllers[0].floating_address = Some(FLOATING);
+    rig
+}
+
+/// Inflicts each fault on the holder of `address`, and prints each station's outages.
+fn suffer_each_fault(rig: &mut Rig, address: IpAddr, stations: &[(&str, &Station)]) {
+    let rounds = std::env::var("FAULTS").map_or(1, |count| count.parse().unwrap());
+    let all_work = || stations.iter().for_each(|(_, station)| station.wait_until_working());
+    for (fault, inflict, mend) in FAULTS {
+        let mut outages = vec![Vec::new(); stations.len()];
+        for _ in 0..rounds {
+            all_work();
+            let node = holder(rig, address);
+            let marks = Vec::from_iter(stations.iter().map(|(_, it)| it.steps().len() - 1));
+            inflict(rig, node);
+            all_work();
+            mend(rig, node);
+            rig.wait_until_healthy();
+            assert_ne!(holder(rig, FLOATING), node, "the address stayed, or moved back");
+            all_work();
+            for ((outages, (_, station)), mark) in outages.iter_mut().zip(stations).zip(marks) {
+                outages.push(station.longest_outage(mark));
+            }
+        }
+        for (mut outages, (name, _)) in outages.into_iter().zip(stations) {
+            outages.sort();
+            let (median, worst) = (outages[rounds / 2], &outages[rounds.saturating_sub(3)..]);
+            println!(
+                "holder {fault}, {name}: out for {median:.0?} at the median, {worst:.0?} at worst"
+            );
+        }
+    }
+}
+
+fn pause(rig: &mut Rig, node: usize) {
+    rig.signal(node, Signal::STOP);
+    sleep(Duration::from_millis(300));
+    rig.signal(node, Signal::CONT);
+}
+
+fn plug(rig: &Rig, node: usize, state: &str) {
+    rig.lan().floor.sh(&format!("ip link set port{node} {state}"));
+}
+
+fn status(rig: &Rig) -> Value {
+    let output = rig.lan().floor.run(|| rig.command(&["status", PLANT_FILE, "--json"]).output());
+    serde_json::from_slice(&output.unwrap().stdout).unwrap()
+}
+
+fn holder(rig: &Rig, address: IpAddr) -> usize {
+    eventually("a node holds the address", || {
+        let status = status(rig);
+        let mut addresses = status["cells"][0]["addresses"].as_array()?.iter();
+        let found = addresses.find(|it| it["address"] == address.to_string())?;
+        NODES.iter().position(|&name| found["holder"] == name)
+    })
+}
+
+fn await_problem(rig: &Rig, words: &str) {
+    eventually(words, || status(rig)["problems"].to_string().contains(words).then_some(()));
+}
