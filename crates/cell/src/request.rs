@@ -95,8 +95,7 @@ pub enum Event {
         stations: Vec<SocketAddr>,
     },
     /// Reset the connections to a controller's floating address, and from now on serve new ones in
-    /// `epoch` or refuse them. They are refused until the first such event. Epoch 0 lasts while no
-    /// node has been given the address, and its connections may stay for the next epoch.
+    /// `epoch` or refuse them. They are refused until the first such event.
     Serve {
         /// Whose address it is.
         controller: ControllerId,

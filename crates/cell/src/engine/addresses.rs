@@ -12,7 +12,7 @@ use crate::time::Now;
 impl<J: Journal> Engine<J> {
     /// Replaces a cell's addresses. Call it straight after giving the cell its controllers.
     pub fn set_addresses(&mut self, now: Now, cell: CellId, config: AddressConfig) {
-        self.control(now, cell, |replica, host| replica.gate.set_addresses(host, config));
+        self.control(now, cell, |it, host| it.gate.set_addresses(host, &it.consensus, config));
     }
 
     /// Reports a change in how one of a cell's addresses stands on this node.
@@ -36,7 +36,10 @@ impl<J: Journal> Engine<J> {
 
     /// How a cell's source address and floating addresses stand on this node.
     pub fn addresses(&self, cell: CellId) -> Vec<AddressStatus> {
-        self.cells.get(cell).map(|it| it.gate.address_statuses(&it.consensus)).unwrap_or_default()
+        self.cells
+            .get(cell)
+            .map(|it| it.gate.address_statuses(&self.host, &it.consensus))
+            .unwrap_or_default()
     }
 
     /// Where a controller's writes must come from. Ask before each turn of its line, since any

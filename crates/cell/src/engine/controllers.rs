@@ -125,6 +125,8 @@ impl<J: Journal> Engine<J> {
         ControllerId { cell, slot }: ControllerId,
         reached: bool,
     ) {
-        self.control(now, cell, |it, _| it.gate.controllers_mut().handle_reach(slot, reached));
+        self.control(now, cell, |it, host| {
+            it.gate.handle_reach(host, &it.consensus, slot, reached)
+        });
     }
 }

@@ -4,6 +4,7 @@
 //! [`Record::Address`]. Every node then makes its claims from the committed records.
 
 mod floating;
+mod refusal;
 mod source;
 
 use std::net::{IpAddr, SocketAddr};
@@ -28,8 +29,13 @@ struct Assignment {
 }
 
 impl Gate {
-    pub(crate) fn set_addresses(&mut self, host: &mut Host, config: AddressConfig) {
-        self.source.configure(host, config.source);
+    pub(crate) fn set_addresses(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        config: AddressConfig,
+    ) {
+        self.source.configure(host, consensus.log().len(), config.source);
         let mut former = std::mem::take(&mut self.floating);
         for (address, controller) in config.floating {
             let Some(slot) = self.controllers.slot_of(&controller) else { continue };
@@ -43,6 +49,23 @@ impl Gate {
     pub(crate) fn handle_standing(&mut self, address: IpAddr, standing: Standing) {
         self.source.handle_standing(address, standing);
         self.floating_mut(address).into_iter().for_each(|it| it.standing = standing);
+    }
+
+    /// Notes that a controller's line has connected, or has failed to.
+    pub(crate) fn handle_reach(
+        &mut self,
+        host: &Host,
+        consensus: &Consensus,
+        slot: usize,
+        is_reached: bool,
+    ) {
+        self.controllers.handle_reach(slot, is_reached);
+        self.source.handle_reach(
+            host.instant(),
+            slot,
+            self.write_source(consensus, slot),
+            is_reached,
+        );
     }
 
     /// Notes that a station's connection to a controller's floating address has opened or closed.
@@ -104,10 +127,14 @@ impl Gate {
         self.floating.iter().any(|it| it.could_be_handed_over(host, consensus))
     }
 
-    pub(crate) fn address_statuses(&self, consensus: &Consensus) -> Vec<AddressStatus> {
+    pub(crate) fn address_statuses(
+        &self,
+        host: &Host,
+        consensus: &Consensus,
+    ) -> Vec<AddressStatus> {
         let name = |slot: usize| self.controllers[slot].config.name.clone();
         let floating = self.floating.iter().map(|it| it.status(name(it.slot)));
-        self.source.status(consensus).into_iter().chain(floating).collect()
+        self.source.status(host, consensus).into_iter().chain(floating).collect()
     }
 
     /// On the leader, whether `controller`'s floating address has left `node` since `epoch`.

@@ -2,12 +2,13 @@
 //!
 //! A handshake from the source address ends only connections that came from it too. So the chain
 //! says when leaders use it: every write after a record that gives it to [`LEADER`] is sent from
-//! there or not at all, until a record that gives it to [`NOBODY`] has been committed.
+//! there or not at all, until a record that takes it away has been committed.
 
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Hash, Holder, Summary};
 
+use super::refusal::Refusal;
 use super::{Assignment, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
 use crate::config::PEERS;
@@ -15,11 +16,14 @@ use crate::consensus::Consensus;
 use crate::gate::Controllers;
 use crate::host::Host;
 use crate::time::Instant;
-use crate::timing::{PATIENCE, RETRY_GAP};
+use crate::timing::RETRY_GAP;
 
-/// No node can have either name.
+/// No node can have such a name.
 const LEADER: &str = "(leader)";
 const NOBODY: &str = "(nobody)";
+/// Like [`NOBODY`], and no leader tries again until it has read its plant file anew. The name of
+/// the controller follows, and a closing bracket.
+const REFUSED_BY: &str = "(refused by ";
 /// The ports that writes come from. Linux chooses none of them by itself.
 const PORTS: std::ops::Range<u16> = 16_384..32_768;
 
@@ -31,34 +35,13 @@ pub(in crate::gate) struct Source {
     /// Until then, a leader that is about to hold the address makes no connection without it.
     taking_until: Option<Instant>,
     /// What the lines were last told to go by.
-    told: (Option<u64>, Standing, Claim, bool),
-    /// Since when this leader has been able to hold the address, and yet hasn't held it.
-    blocked_since: Option<Instant>,
-    trial: Option<Trial>,
-    /// The slot after the last one on trial.
-    next_slot: usize,
-    /// Why this node leads without the address, until the plant file is read again.
-    given_up: Option<String>,
-}
-
-/// A test of whether a controller that can't be reached refuses the source address alone.
-#[derive(Clone, Copy)]
-struct Trial {
-    slot: usize,
-    step: Step,
-    until: Instant,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Step {
-    /// Waits to see that the failure lasts.
-    Failing,
-    /// Connects from the node's own address, for polls only.
-    TryingOwn,
-    /// That worked, so the source address is tried again.
-    TryingAgain,
-    /// Waits to see that this failure lasts too.
-    FailingAgain,
+    told: (Option<u64>, Standing, Claim, bool, usize),
+    /// Since when this leader has heard another node claim the address with a later epoch.
+    outranked_since: Option<Instant>,
+    /// By controller slot.
+    refusals: Vec<Refusal>,
+    /// The log's length when the plant file was last read. A refusal before that is tried again.
+    configured_at: u64,
 }
 
 impl Source {
@@ -67,19 +50,37 @@ impl Source {
         in_use(chain).map(|holder| holder.since)
     }
 
-    pub(super) fn configure(&mut self, host: &mut Host, address: Option<IpAddr>) {
-        self.given_up = None;
+    pub(super) fn configure(&mut self, host: &mut Host, log_len: u64, address: Option<IpAddr>) {
         if address != self.address {
             self.address
                 .into_iter()
                 .for_each(|former| claim(host, former, Claim::None, Vec::new()));
             *self = Self { address, ..Self::default() };
         }
+        self.refusals.clear();
+        (self.configured_at, self.outranked_since) = (log_len, None);
     }
 
     pub(super) fn handle_standing(&mut self, address: IpAddr, standing: Standing) {
         if self.address == Some(address) {
             self.standing = standing;
+        }
+    }
+
+    pub(super) fn handle_reach(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        source: WriteSource,
+        is_reached: bool,
+    ) {
+        if self.address.is_some() {
+            self.refusals.resize(self.refusals.len().max(slot + 1), Refusal::default());
+            self.refusals[slot].handle_reach(
+                now,
+                matches!(source, WriteSource::Shared(_)),
+                is_reached,
+            );
         }
     }
 
@@ -90,17 +91,26 @@ impl Source {
         consensus: &Consensus,
         controllers: &Controllers,
     ) -> Option<Assignment> {
-        let in_use = in_use(consensus.tip()?).map(|holder| holder.address);
-        self.watch_for_failure(host.instant(), controllers, in_use.is_some());
-        let is_usable = self.given_up.is_none() && self.standing.readiness != Readiness::Unable;
-        let (address, holder) = match (in_use, self.address.filter(|_| is_usable)) {
-            (Some(address), wanted) if wanted != in_use => (address, NOBODY),
-            (None, Some(address)) if self.standing.readiness >= Readiness::Ready => {
-                (address, LEADER)
-            }
-            _ => return None,
+        let tip = consensus.tip()?;
+        let is_usable = self.standing.readiness != Readiness::Unable && !self.is_anothers(host);
+        let wanted = self.address.filter(|_| is_usable);
+        let Some(&Holder { address, .. }) = in_use(tip) else {
+            let may_try = self.refusal(tip).is_none_or(|(since, _)| since < self.configured_at);
+            let is_due = may_try && self.standing.readiness >= Readiness::Ready;
+            return Some(Assignment {
+                address: wanted.filter(|_| is_due)?,
+                holder: LEADER.to_owned(),
+            });
         };
-        Some(Assignment { address, holder: holder.to_owned() })
+        if wanted != Some(address) {
+            return Some(Assignment { address, holder: NOBODY.to_owned() });
+        }
+        let slot = self.refusals.iter().position(Refusal::is_proved)?;
+        self.refusals.clear();
+        Some(Assignment {
+            address,
+            holder: format!("{REFUSED_BY}{})", controllers[slot].config.name),
+        })
     }
 
     /// Brings the claim up to date, and says whether any line must look at its source again.
@@ -111,8 +121,11 @@ impl Source {
         controllers: &Controllers,
     ) -> bool {
         let now = host.instant();
-        if !consensus.is_leader() {
-            (self.trial, self.blocked_since) = (None, None);
+        let holds = self.is_held() && consensus.is_leader();
+        self.refusals.iter_mut().for_each(|refusal| refusal.advance(now, holds));
+        if !self.is_anothers(host) {
+            let is_outranked = consensus.is_leader() && self.standing.tenure == Tenure::Outranked;
+            self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         }
         let tip = consensus.tip().and_then(in_use).map(|holder| holder.address);
         let committed = in_use(consensus.log().committed());
@@ -144,9 +157,9 @@ impl Source {
             }
             _ => None,
         };
-        let tries_own = self.trial.is_some_and(|trial| trial.step == Step::TryingOwn);
-        let is_unusual = tries_own || self.is_being_taken();
-        let state = (committed.map(|it| it.since), self.standing, self.claim, is_unusual);
+        let trying_own = self.refusals.iter().filter(|refusal| refusal.tries_own()).count();
+        let since = committed.map(|holder| holder.since);
+        let state = (since, self.standing, self.claim, self.is_being_taken(), trying_own);
         std::mem::replace(&mut self.told, state) != state
     }
 
@@ -163,7 +176,7 @@ impl Source {
         let Some(&Holder { address, .. }) = in_use(consensus.log().committed()) else {
             return WriteSource::Own;
         };
-        let tries_own = self.trial.is_some_and(|it| (it.slot, it.step) == (slot, Step::TryingOwn));
+        let tries_own = self.refusals.get(slot).is_some_and(Refusal::tries_own);
         if self.address != Some(address) || !self.is_held() || tries_own {
             return WriteSource::Pending;
         }
@@ -173,56 +186,34 @@ impl Source {
         WriteSource::Shared(SocketAddr::new(address, port))
     }
 
-    pub(super) fn status(&self, consensus: &Consensus) -> Option<AddressStatus> {
+    pub(super) fn status(&self, host: &Host, consensus: &Consensus) -> Option<AddressStatus> {
+        let trouble = match self.refusal(consensus.log().committed()) {
+            Some((_, name)) => Some(format!(
+                "gets no connection to {name}, though the nodes' own addresses do. Let it through \
+                 any firewall or list of allowed hosts, and reload the nodes"
+            )),
+            None => self.is_anothers(host).then(|| {
+                "is held by a node of another plant. Give this cell a free address".to_owned()
+            }),
+        };
         let is_held = self.is_held() && consensus.is_leader();
-        let (controller, trouble) = (None, self.given_up.clone());
-        Some(AddressStatus { address: self.address?, controller, is_held, trouble })
+        Some(AddressStatus { address: self.address?, controller: None, is_held, trouble })
     }
 
     fn is_held(&self) -> bool {
         self.claim != Claim::None && self.standing.tenure == Tenure::Held
     }
 
-    /// Gives the address up on evidence that the node's own would do better. A path that has only
-    /// stalled is no such evidence, and is where the address is needed most.
-    fn watch_for_failure(&mut self, now: Instant, controllers: &Controllers, is_in_use: bool) {
-        let is_outranked = is_in_use && self.standing.tenure == Tenure::Outranked;
-        self.blocked_since = is_outranked.then(|| self.blocked_since.unwrap_or(now));
-        if self.blocked_since.is_some_and(|since| now.since(since) >= 4 * RETRY_GAP) {
-            self.given_up = Some(
-                "is held by a node of another plant. Give this cell a free address".to_owned(),
-            );
-        }
-        if !is_in_use || !self.is_held() {
-            return self.trial = None;
-        }
-        let is_down = |slot: usize| controllers[slot].reach.is_down();
-        let next = |slot, step, span| Some(Trial { slot, step, until: now + span });
-        self.trial = match self.trial {
-            None => {
-                let turns = controllers.slots().skip(self.next_slot).chain(controllers.slots());
-                let failing = turns.into_iter().find(|&slot| is_down(slot));
-                failing.and_then(|slot| next(slot, Step::Failing, RETRY_GAP))
-            }
-            Some(Trial { slot, step, until }) => {
-                self.next_slot = slot + 1;
-                match (step, is_down(slot), now >= until) {
-                    (Step::TryingOwn, false, _) => next(slot, Step::TryingAgain, 2 * PATIENCE),
-                    (Step::Failing, true, true) => next(slot, Step::TryingOwn, 2 * PATIENCE),
-                    (Step::TryingAgain, true, true) => next(slot, Step::FailingAgain, RETRY_GAP),
-                    (Step::FailingAgain, true, true) => {
-                        let name = &controllers[slot].config.name;
-                        self.given_up = Some(format!(
-                            "gets no connection to {name}, though the node's own address does. \
-                             Let it through any firewall or list of allowed hosts, and reload"
-                        ));
-                        None
-                    }
-                    (Step::Failing | Step::FailingAgain, false, _) | (_, _, true) => None,
-                    _ => self.trial,
-                }
-            }
-        };
+    /// A deposed leader soon learns of its successor, so a lasting rival belongs to another plant.
+    /// The finding stands until the plant file is read again.
+    fn is_anothers(&self, host: &Host) -> bool {
+        self.outranked_since.is_some_and(|since| host.instant().since(since) >= 4 * RETRY_GAP)
+    }
+
+    /// The index of the record that says a controller refuses the address, and that one's name.
+    fn refusal<'a>(&self, chain: &'a Summary) -> Option<(u64, &'a str)> {
+        let Holder { node, since, .. } = chain.holder(self.address?)?;
+        Some((*since, node.strip_prefix(REFUSED_BY)?.strip_suffix(')')?))
     }
 }
 

@@ -16,7 +16,7 @@ let client = new ModbusClient();
  */
 async function step(value) {
   try {
-    if (!process.env.LIBRARY_DEFAULTS) client.setTimeout(2000);
+    client.setTimeout(2000);
     if (!client.isOpen) await client.connectTCP(host, { port });
     await client.writeRegister(register, value);
     const { data } = await client.readHoldingRegisters(register, 1);
