@@ -157,3 +157,14 @@ fn a_resend_after_a_followers_crash_gets_the_first_answer() {
     let report = report(&mut qgate(dir.path(), &format!("{faults} --clients 10 --pause-ms 0-2")));
     assert!(report["counts"]["resends_due_an_answer"].as_u64() > Some(0));
 }
+
+#[test]
+#[ignore = "needs root, FUSE, loop devices and nft"]
+fn no_takeover_or_move_of_an_address_breaks_a_promise() {
+    let dir = temporary_dir().unwrap();
+    let kinds = "pause,kill,restart,unplug,partition,stall-path,stall-and-pause,stall-and-kill";
+    let faults = format!("plant faults --addresses both --aims leader --kinds {kinds}");
+    let report = report(&mut qgate(dir.path(), &faults));
+    assert_eq!(report["faults"].as_array().unwrap().len(), 8);
+    assert!(report["counts"]["forwarded"].as_u64() > Some(100));
+}
