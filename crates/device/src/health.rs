@@ -12,7 +12,8 @@ use crate::flight::Circumstance;
 use crate::sockets::DialError;
 use crate::timing::{RETEST_AFTER, TURNAROUND};
 
-const SHOWN_FOR: Duration = RETEST_AFTER.saturating_mul(30);
+/// How long trouble is reported after it has last happened.
+pub const SHOWN_FOR: Duration = RETEST_AFTER.saturating_mul(30);
 const LOG_INTERVAL: Duration = RETEST_AFTER.saturating_mul(10);
 
 /// A line's state and counts.

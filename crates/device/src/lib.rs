@@ -33,7 +33,7 @@ mod step;
 mod stream;
 mod timing;
 
-pub use health::{LineState, Report};
+pub use health::{LineState, Report, SHOWN_FOR};
 pub use line::Line;
 pub use pollers::allows_further_connections;
 pub use queue::{Queue, Request};

@@ -158,7 +158,11 @@ impl EventLoop {
             path: self.paths.to(settings),
             answering: report.answered_ago.is_some_and(|ago| ago < ANSWER_AGE_MAX),
             hung: report.diagnosis.is_some() && report.silent_for > Some(settings.timeout),
-            diagnosis: report.diagnosis,
+            diagnosis: report
+                .diagnosis
+                .into_iter()
+                .chain(stations.advice.map(|it| it.to_string()))
+                .reduce(|a, b| format!("{a}; {b}")),
             connects: report.connects,
             timeouts: report.timeouts,
             bad_answers: report.bad_answers,

@@ -10,11 +10,11 @@ use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
 use qgate_chain::WallTime;
 use qgate_config::Grant;
-use qgate_modbus::{FRAME_LEN_MAX, Frame, FramingError};
+use qgate_modbus::{FRAME_LEN_MAX, Frame};
 use qgate_senders::{Senders, Stream};
 
 use super::arrival::{self, Receipt, Stamps};
-use super::framing::{self, Framing};
+use super::framing::{BadFraming, Framing};
 use crate::{clock, sys};
 
 /// A connection isn't read while this many of its requests are open.
@@ -61,6 +61,8 @@ pub(super) struct Connection {
     partial: Vec<u8>,
     partial_since: Instant,
     framing: Option<Framing>,
+    /// Whether its controller speaks RTU, and so the station may too.
+    pub(super) takes_rtu: bool,
     /// How many frames have come, and the transaction id of the first.
     frames: u32,
     first_transaction: u16,
@@ -108,11 +110,9 @@ pub(super) enum ReadError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
-    Framing(#[from] FramingError),
+    Framing(#[from] BadFraming),
     #[error("the rest of a frame never came")]
     Unfinished,
-    #[error("the station sends RTU frames; set it to Modbus TCP")]
-    Rtu,
 }
 
 impl Connection {
@@ -152,6 +152,7 @@ impl Connection {
             partial: Vec::new(),
             partial_since: Instant::NEVER,
             framing: None,
+            takes_rtu: false,
             frames: 0,
             first_transaction: 0,
             unsent: Vec::new(),
@@ -218,8 +219,11 @@ impl Connection {
     }
 
     /// Adds a reply to what the next [`Self::write`] sends.
-    pub(super) fn push_reply(&mut self, frame: Frame<'_>) {
-        frame.encode(&mut self.unsent);
+    /// Returns by how many bytes that has grown.
+    pub(super) fn push_reply(&mut self, frame: Frame<'_>) -> usize {
+        let before = self.unsent.len();
+        self.framing.expect("a request has come").encode(frame, &mut self.unsent);
+        self.unsent.len() - before
     }
 
     /// Sends as much as the socket takes, in one call.
@@ -282,10 +286,11 @@ impl Connection {
         self.heard_at = self.heard_at.max(receipt.last_byte);
 
         let stream = &scratch[..self.partial.len() + receipt.len];
-        self.framing = self.framing.or_else(|| framing::detect(stream));
+        if self.framing.is_none() {
+            self.framing = Framing::choose(stream, self.takes_rtu)?;
+        }
         let rest = match self.framing {
-            Some(Framing::Mbap) => self.take_frames(stream, empty_at, receipt, take)?,
-            Some(Framing::Rtu) => return Err(ReadError::Rtu),
+            Some(framing) => self.take_frames(framing, stream, empty_at, receipt, take)?,
             None => stream,
         };
         rest.clone_into(&mut self.partial);
@@ -300,14 +305,15 @@ impl Connection {
     /// Hands on the whole frames in `stream`, which came after `empty_at`, and returns the rest.
     fn take_frames<'a>(
         &mut self,
+        framing: Framing,
         mut stream: &'a [u8],
         empty_at: Now,
         Receipt { last_byte, time, .. }: Receipt,
         mut take: impl FnMut(Arrived<'_>) -> bool,
-    ) -> Result<&'a [u8], FramingError> {
+    ) -> Result<&'a [u8], BadFraming> {
         let mut is_first = true;
-        while let Some(frame) = Frame::parse(stream)? {
-            stream = &stream[frame.wire_len()..];
+        while let Some((frame, length)) = framing.parse(stream)? {
+            stream = &stream[length..];
             let is_dated = stream.is_empty() && last_byte > empty_at.instant;
             // The frames before it lay unacknowledged, which may have held it up in the station.
             let held = if std::mem::take(&mut is_first) { Duration::ZERO } else { ACK_DELAY_MAX };

@@ -7,7 +7,7 @@
 use qgate_modbus::function::{
     MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
 };
-use qgate_modbus::rtu;
+use qgate_modbus::{Access, Frame, FramingError, classify, function, rtu};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Framing {
@@ -16,8 +16,56 @@ pub(super) enum Framing {
     Rtu,
 }
 
-/// The framing of a stream that starts with these bytes, or `None` if more are needed.
-pub(super) fn detect(start: &[u8]) -> Option<Framing> {
+/// Why a station's bytes can't be split into requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum BadFraming {
+    #[error(transparent)]
+    Mbap(#[from] FramingError),
+    #[error(transparent)]
+    Rtu(#[from] rtu::Error),
+    #[error("the station sends RTU frames, which this controller doesn't take")]
+    UnexpectedRtu,
+    #[error("the first request is a write in RTU, and another request in Modbus TCP; read first")]
+    Ambiguous,
+}
+
+impl Framing {
+    /// The framing in which to serve a stream that starts with these bytes, or `None` if more are
+    /// needed. RTU is served where a direct connection would have taken it.
+    pub(super) fn choose(start: &[u8], takes_rtu: bool) -> Result<Option<Self>, BadFraming> {
+        let is_write = |it: rtu::Frame<'_>| classify(it.pdu) != Ok(Access::Read);
+        let is_plausible =
+            |it: Frame<'_>| !function::is_vendor(it.pdu[0]) && classify(it.pdu).is_ok();
+        match detect(start) {
+            Some(Self::Rtu) if !takes_rtu => Err(BadFraming::UnexpectedRtu),
+            Some(Self::Rtu)
+                if rtu::Frame::parse_request(start)?.is_some_and(is_write)
+                    && Frame::parse(start).is_ok_and(|frame| frame.is_some_and(is_plausible)) =>
+            {
+                Err(BadFraming::Ambiguous)
+            }
+            framing => Ok(framing),
+        }
+    }
+
+    /// The request at the start of `stream`, and its size there. RTU has no ids, so each gets 0.
+    pub(super) fn parse(self, stream: &[u8]) -> Result<Option<(Frame<'_>, usize)>, BadFraming> {
+        Ok(match self {
+            Self::Mbap => Frame::parse(stream)?.map(|frame| (frame, frame.wire_len())),
+            Self::Rtu => rtu::Frame::parse_request(stream)?
+                .map(|it| (Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len())),
+        })
+    }
+
+    pub(super) fn encode(self, reply: Frame<'_>, out: &mut Vec<u8>) {
+        match self {
+            Self::Mbap => reply.encode(out),
+            Self::Rtu => rtu::Frame { unit: reply.unit, pdu: reply.pdu }.encode(out),
+        }
+    }
+}
+
+fn detect(start: &[u8]) -> Option<Framing> {
     match rtu::Frame::parse_request(start) {
         // No read goes to unit 0, which is where a first transaction id of 1 would send it.
         Ok(Some(rtu::Frame { unit: 0, pdu: [0..=4, ..] })) => Some(Framing::Mbap),
@@ -44,8 +92,6 @@ fn may_begin_an_rtu_write(start: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use qgate_modbus::Frame;
-
     use super::*;
 
     fn rtu_requests() -> impl Iterator<Item = Vec<u8>> {
@@ -72,6 +118,16 @@ mod tests {
                 assert_eq!(detect(part), None, "{part:02x?}");
             }
         }
+    }
+
+    #[test]
+    fn a_write_that_is_also_a_modbus_tcp_request_is_served_in_neither_framing() {
+        // As Modbus TCP, this asks unit 8 for its event counter.
+        let write = [1, 6, 0, 0, 0, 2, 8, 11];
+        assert_eq!(Framing::choose(&write, true), Err(BadFraming::Ambiguous));
+        let read = [1, 3, 0, 0, 0, 2, 0xc4, 11];
+        assert_eq!(Framing::choose(&read, true), Ok(Some(Framing::Rtu)));
+        assert_eq!(Framing::choose(&read, false), Err(BadFraming::UnexpectedRtu));
     }
 
     #[test]

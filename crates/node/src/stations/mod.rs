@@ -72,6 +72,7 @@ pub(crate) struct StationCounts {
     pub(crate) connections: u64,
     pub(crate) malformed: u64,
     pub(crate) polls_denied: u64,
+    pub(crate) advice: Option<port::Advice>,
 }
 
 impl Stations {
@@ -137,8 +138,7 @@ impl Stations {
         if let Some(pdu) = pdu {
             // A station that has sent its FIN still gets the answer, in case it only half closed.
             let frame = Frame { transaction: ticket.transaction, unit: ticket.unit, pdu };
-            self.unsent_bytes += frame.wire_len();
-            connection.push_reply(frame);
+            self.unsent_bytes += connection.push_reply(frame);
         }
         self.schedule(slot);
     }
@@ -182,12 +182,13 @@ impl Stations {
     }
 
     pub(crate) fn counts(&self) -> HashMap<ControllerId, StationCounts> {
-        let mut all = HashMap::<_, StationCounts>::default();
+        let (mut all, now) = (HashMap::<_, StationCounts>::default(), crate::clock::instant());
         for (_, port) in &self.ports {
             let counts = all.entry(port.plan.controller).or_default();
             counts.connections += port.connections as u64;
             counts.malformed += port.malformed;
             counts.polls_denied += port.polls_denied;
+            counts.advice = counts.advice.or(port.advice(now));
         }
         all
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use nix::sys::socket::{setsockopt, sockopt};
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{ControllerId, Instant, Now};
-use qgate_config::{Controller, Grant, Plant};
+use qgate_config::{Controller, Grant, Plant, Protocol};
 use qgate_modbus::{Access, Exception, Frame, Malformed};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
@@ -68,6 +68,18 @@ pub(crate) enum RequestKind {
     DeniedWrite,
 }
 
+/// A setting under which a request that was refused would pass.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Advice {
+    #[error("a station sends it requests in Enron Modbus; if it speaks that, set enron = true")]
+    Enron,
+    #[error(
+        "a station sends it RTU frames; set the station to Modbus TCP, or if the controller takes \
+         RTU, set protocol = \"rtu-over-tcp\""
+    )]
+    Rtu,
+}
+
 pub(super) struct Port {
     pub(super) plan: PortPlan,
     /// Set while connections may be waiting, to a moment when none was.
@@ -79,6 +91,8 @@ pub(super) struct Port {
     pub(super) outstanding: usize,
     pub(super) malformed: u64,
     malformed_log: Throttle,
+    /// The latest advice, and when it was last called for.
+    advice: Option<(Advice, Instant)>,
     pub(super) polls_denied: u64,
     denied_log: Throttle,
 }
@@ -95,6 +109,7 @@ impl Port {
             outstanding: 0,
             malformed: 0,
             malformed_log,
+            advice: None,
             polls_denied: 0,
             denied_log,
         }
@@ -114,6 +129,9 @@ impl Port {
         Frame { unit, pdu, .. }: Frame<'_>,
     ) -> Result<RequestKind, Exception> {
         let access = self.plan.settings.classify(pdu).map_err(|why| {
+            if why.is_enron() {
+                self.advise(now, Advice::Enron);
+            }
             self.count_malformed(now, station, why);
             refusal(why)
         })?;
@@ -126,6 +144,20 @@ impl Port {
                 Err(Exception::ILLEGAL_FUNCTION)
             }
         }
+    }
+
+    pub(super) fn advise(&mut self, now: Instant, advice: Advice) {
+        self.advice = Some((advice, now));
+    }
+
+    /// Recent advice that the settings have yet to follow.
+    pub(super) fn advice(&self, now: Instant) -> Option<Advice> {
+        let (advice, _) = self.advice.filter(|&(_, at)| now < at + qgate_device::SHOWN_FOR)?;
+        let is_followed = match advice {
+            Advice::Enron => self.plan.settings.enron,
+            Advice::Rtu => self.plan.settings.protocol == Protocol::RtuOverTcp,
+        };
+        (!is_followed).then_some(advice)
     }
 
     fn count_denied_poll(&mut self, now: Instant, station: SocketAddr) {

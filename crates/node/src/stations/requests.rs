@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use qgate_cell::{Now, Request, Ticket};
-use qgate_config::OnDrop;
+use qgate_config::{OnDrop, Protocol};
 use qgate_modbus::{Access, Exception, Frame};
 
 use super::Stations;
 use super::connection::{Arrived, ReadError};
 use super::fair_queue::Queue;
-use super::port::RequestKind;
+use super::framing::BadFraming;
+use super::port::{Advice, RequestKind};
 use crate::{Engine, clock};
 
 /// With this many requests open on a port, only a connection that has none may add a poll. No
@@ -62,6 +63,7 @@ impl Stations {
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
         let grant = connection.grant.take().unwrap_or_else(|| port.grant(station));
+        connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
         let (was_outstanding, mut admitted, mut has_backlog) = (connection.outstanding, 0, false);
         let (mut refusals, mut shed_writes, mut shed_polls) = (Vec::new(), 0, 0);
@@ -120,13 +122,15 @@ impl Stations {
         }
         for (Ticket { transaction, unit, .. }, pdu) in refusals {
             let frame = Frame { transaction, unit, pdu: &pdu };
-            self.unsent_bytes += frame.wire_len();
-            connection.push_reply(frame);
+            self.unsent_bytes += connection.push_reply(frame);
         }
         match result {
             _ if has_backlog => self.reset(now.instant, slot),
             Err(ReadError::Io(_)) => self.close(slot),
             Err(error) => {
+                if matches!(error, ReadError::Framing(BadFraming::UnexpectedRtu)) {
+                    port.advise(now.instant, Advice::Rtu);
+                }
                 port.count_malformed(now.instant, station, error);
                 self.schedule(slot);
             }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod backlogs;
+mod dialects;
 mod lifecycle;
 mod moves;
 mod one_chain;

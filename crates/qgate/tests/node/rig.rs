@@ -244,7 +244,7 @@ impl Station {
 fn read_frame(socket: &mut TcpStream) -> std::io::Result<(u16, Vec<u8>)> {
     let mut header = [0; HEADER_LEN];
     socket.read_exact(&mut header)?;
-    let mut pdu = vec![0; usize::from(header[5]) - 1];
+    let mut pdu = vec![0; usize::from(u16::from_be_bytes([header[4], header[5]])) - 1];
     socket.read_exact(&mut pdu)?;
     Ok((u16::from_be_bytes([header[0], header[1]]), pdu))
 }

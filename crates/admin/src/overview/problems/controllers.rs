@@ -22,8 +22,9 @@ impl Found {
                 let problem = self.add(Warning, "Node has no path to its controllers", advice);
                 problem.controller(views, name).nodes.extend(cut_off.into_iter().map(Into::into));
             }
-            let connected = views.of_controller(name).filter(|(_, it)| it.line == LineState::Up);
-            for diagnosis in connected.filter_map(|(_, view)| view.diagnosis.as_deref()) {
+            // A node without a line may still have advice about its stations' requests.
+            let informed = views.of_controller(name).filter(|(_, it)| it.line != LineState::Down);
+            for diagnosis in informed.filter_map(|(_, view)| view.diagnosis.as_deref()) {
                 let advice = "See docs/devices.md for the controller's settings.";
                 let title = format!("Controller misbehaving: {diagnosis}");
                 self.add(Warning, &title, advice).controller(views, name);

@@ -1,0 +1,103 @@
+//! Stations that don't speak plain Modbus TCP, and the advice that `status` gives about them.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::thread;
+
+use qgate_config::Protocol;
+use qgate_modbus::rtu;
+
+use crate::rig::{QGATE, Rig, eventually, read, write};
+
+#[test]
+fn enron_requests_pass_once_the_advice_is_followed() {
+    let (wide_write, archive_read) = ([6, 0x1b, 0x59, 0x43, 0xc8, 0, 0], [3, 0x02, 0xbd, 0, 126]);
+    let mut rig = Rig::start();
+    let mut station = rig.station(rig.follower(), 0);
+    station.send(&wide_write);
+    station.send(&archive_read);
+    await_advice(&rig, "enron = true", true);
+    assert!(rig.devices[0].values().is_empty());
+
+    rig.plant.cells[0].controllers[0].enron = true;
+    rig.save();
+    rig.signal_reload();
+    await_advice(&rig, "enron = true", false);
+    assert_eq!(station.ask(&wide_write), wide_write);
+    assert_eq!(station.ask(&archive_read).len(), 2 + 252);
+}
+
+#[test]
+fn a_long_vendor_frame_is_logged_and_passes_whole() {
+    let rig = Rig::start();
+    let request: Vec<u8> = [90].into_iter().chain((0..=255).cycle().take(999)).collect();
+    for node in [rig.leader(), rig.follower()] {
+        assert_eq!(rig.station(node, 0).ask(&request), request);
+    }
+    eventually(|| {
+        let mut log = Command::new(QGATE);
+        log.arg("log").arg("--plant").arg(rig.plant_file()).args(["--format", "jsonl"]);
+        let log = String::from_utf8(log.output().unwrap().stdout).unwrap();
+        let whole = log
+            .lines()
+            .filter(|it| it.contains(&hex::encode(&request)) && it.contains("forwarded"));
+        if whole.count() == 2 { Ok(()) } else { Err(log) }
+    });
+}
+
+#[test]
+fn an_rtu_station_is_served_once_the_advice_is_followed() {
+    let mut rig = Rig::start();
+    let mut station = rig.station(rig.follower(), 0);
+    station.socket.write_all(&rtu_frame(&read(0))).unwrap();
+    station.assert_closed();
+    await_advice(&rig, "protocol = \"rtu-over-tcp\"", true);
+
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let controller = &mut rig.plant.cells[0].controllers[0];
+    (controller.protocol, controller.address) =
+        (Protocol::RtuOverTcp, gateway.local_addr().unwrap().into());
+    thread::spawn(move || {
+        gateway.incoming().flatten().for_each(|it| _ = thread::spawn(|| serve_rtu(it)))
+    });
+    rig.save();
+    rig.signal_reload();
+    for node in 0..3 {
+        rig.await_snapshot(node, |it| it.cells[0].controllers[0].diagnosis.is_none());
+    }
+    await_advice(&rig, "rtu-over-tcp", false);
+
+    // Stations of both kinds share the gateway.
+    let (mut serial, mut modern) = (rig.station(rig.follower(), 0), rig.station(rig.follower(), 0));
+    for (request, answer) in [(read(0), vec![3, 2, 0, 7]), (write(2), write(2))] {
+        serial.socket.write_all(&rtu_frame(&request)).unwrap();
+        let mut got = vec![0; rtu::OVERHEAD + answer.len()];
+        serial.socket.read_exact(&mut got).unwrap();
+        assert_eq!(got, rtu_frame(&answer));
+        assert_eq!(modern.ask(&request), answer);
+    }
+}
+
+fn serve_rtu(mut socket: TcpStream) -> std::io::Result<()> {
+    let mut request = [0; 8];
+    loop {
+        socket.read_exact(&mut request)?;
+        let pdu = rtu::Frame::parse_request(&request).unwrap().unwrap().pdu;
+        socket.write_all(&rtu_frame(if pdu[0] == 3 { &[3, 2, 0, 7] } else { pdu }))?;
+    }
+}
+
+fn rtu_frame(pdu: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    rtu::Frame { unit: 1, pdu }.encode(&mut bytes);
+    bytes
+}
+
+fn await_advice(rig: &Rig, setting: &str, is_expected: bool) {
+    eventually(|| {
+        let output = Command::new(QGATE).arg("status").arg(rig.plant_file()).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        if text.contains(setting) == is_expected { Ok(()) } else { Err(text) }
+    });
+}
