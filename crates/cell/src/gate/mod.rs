@@ -49,8 +49,8 @@ pub(crate) struct Gate {
     deferred: VecDeque<DeferredReply>,
     /// How many committed records have been acted on.
     applied: u64,
-    /// The last two terms that this process led. It counts what is committed in them.
-    terms_led: [u64; 2],
+    /// The terms that this process led, while more of them may commit. It counts what does.
+    terms_led: Vec<u64>,
     /// What this node did as a leader. The relay counts the rest.
     counters: Counters,
 }
@@ -72,7 +72,7 @@ impl Gate {
             outcomes: KnownOutcomes::default(),
             deferred: VecDeque::new(),
             applied: 0,
-            terms_led: [u64::MAX; 2],
+            terms_led: Vec::new(),
             counters: Counters::default(),
         }
     }

@@ -180,7 +180,8 @@ impl Gate {
     /// Holds back each controller that an earlier leader may have sent to.
     pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
         let (log, Some(tip)) = (consensus.log(), consensus.tip()) else { return };
-        self.terms_led = [consensus.term(), self.terms_led[0]];
+        self.terms_led.retain(|&term| term >= log.committed().term());
+        self.terms_led.push(consensus.term());
         self.controllers.iter_mut().for_each(|controller| controller.holds.handle_elected());
         for write in tip.open() {
             if let Some(outcome) = self.outcomes.get(write) {
