@@ -43,7 +43,6 @@ pub(crate) struct Supervisor {
     options: Options,
     surroundings: Surroundings,
     event_loop: LoopHandle,
-    notices: qgate_store::NoticeSender,
     thread: JoinHandle<()>,
     listeners: Listeners,
     /// The cells that the loop runs.
@@ -85,7 +84,7 @@ impl Supervisor {
         let history = History::start(&store, shared.clone());
         let surroundings = Surroundings { setup: shared, store, addresses, fence, history };
 
-        let (runner, event_loop, notices) = EventLoop::new(surroundings.clone(), connections_max)?;
+        let (runner, event_loop) = EventLoop::new(surroundings.clone(), connections_max)?;
         let thread = thread::Builder::new().name("qgate-loop".into());
         let thread = thread.spawn(move || runner.run().unwrap_or_else(fail))?;
         let data = options.data.clone();
@@ -99,7 +98,6 @@ impl Supervisor {
             options,
             surroundings,
             event_loop,
-            notices,
             thread,
             listeners,
             cells,
@@ -235,7 +233,7 @@ impl Supervisor {
             .store
             .prepare(new.filter(|name| !self.cells.contains(&CellId::of(name))))?;
         for (cell, listeners) in listening {
-            let restore = || self.surroundings.store.restore(&cell.name, self.notices.clone());
+            let restore = || self.surroundings.store.restore(&cell.name);
             let is_new = !self.cells.contains(&CellId::of(&cell.name));
             let restored = is_new.then(restore).transpose()?;
             let rule_notes = noted.notes(&setup.plant, &cell.name);

@@ -1,4 +1,4 @@
-//! Loads a store as one event loop would, with no network, and reports what that costs.
+//! Loads a store as the event loop would, with no network, and reports what that costs.
 //!
 //! ```text
 //! cargo run --release -p qgate-store --example load -- DIR WRITES_A_SECOND SECONDS CELLS GAP_US
@@ -102,7 +102,7 @@ fn open(options: &Options, count: usize) -> Result<(Store, LogWriter), Box<dyn E
     let log = store.log(move || this.unpark());
     let names: Vec<_> = (0..count).map(|cell| format!("c{cell}")).collect();
     store.prepare(names.iter().map(String::as_str))?;
-    names.iter().try_for_each(|name| store.restore(name, log.notifier()).map(drop))?;
+    names.iter().try_for_each(|name| store.restore(name).map(drop))?;
     Ok((store, log))
 }
 

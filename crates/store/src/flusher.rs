@@ -1,4 +1,4 @@
-//! The thread that writes and flushes batches. It shares no lock with any other.
+//! The thread that writes and flushes batches. It never waits for a lock that is held for long.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,19 +13,14 @@ use crate::format::LogPosition;
 use crate::log_file::LogFile;
 use crate::memo::Memo;
 use crate::shared::Shared;
-use crate::writer::{Notice, NoticeSender};
+use crate::writer::Notice;
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;
-/// A flush that takes this long is followed by a rest of an eighth of its time,
-const SLOW_FLUSH: Duration = Duration::from_millis(1);
-/// but of no more than this.
-const REST_MAX: Duration = Duration::from_micros(600);
-
 const MEMO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum FlushRequest {
-    Flush(Vec<u8>, NoticeSender),
+    Flush(Vec<u8>),
     Stop,
 }
 
@@ -44,38 +39,16 @@ pub(crate) struct Flusher {
 }
 
 impl Flusher {
-    /// Batches clock themselves: each holds what all the loops ordered during the one before.
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        let mut waiting = Vec::new();
-        while let FlushRequest::Flush(mut payload, notifier) = self.next_request() {
-            waiting.push(notifier);
-            let mut stop = false;
-            for order in self.orders.try_iter() {
-                match order {
-                    FlushRequest::Flush(more, notifier) => {
-                        payload.extend_from_slice(&more);
-                        waiting.push(notifier);
-                    }
-                    FlushRequest::Stop => stop = true,
-                }
-            }
-            let mut took = Duration::ZERO;
+        while let FlushRequest::Flush(payload) = self.next_request() {
             if !payload.is_empty() {
                 self.wait_for_sealer();
-                took = self.write(payload)?;
+                self.write(payload)?;
             }
             if self.shared.failure().is_some() {
                 break;
             }
-            waiting.drain(..).for_each(|notifier| notifier.post(Notice::Flushed));
-            if stop {
-                break;
-            }
-            // A loop orders its next flush only when it hears of this one. Without time for that,
-            // the loops would take turns, and each would wait out the others' flushes too.
-            if took >= SLOW_FLUSH {
-                thread::sleep((took / 8).min(REST_MAX));
-            }
+            self.shared.notifier.post(Notice::Flushed);
         }
         Ok(())
     }
@@ -98,8 +71,8 @@ impl Flusher {
         }
     }
 
-    /// Makes one batch durable, and says how long the disk took.
-    fn write(&mut self, payload: Vec<u8>) -> Result<Duration, Error> {
+    /// Makes one batch durable.
+    fn write(&mut self, payload: Vec<u8>) -> Result<(), Error> {
         let end = self.position.offset + LogPosition::framed_len(&payload) as u64;
         // Without a spare the file grows, which is slower than overwriting but needs no waiting.
         if end > FILE_BYTES
@@ -115,12 +88,11 @@ impl Flusher {
         if let Err(cause) = self.file.append(&self.framed, &mut self.scratch) {
             return Err(cause).context("flush", &self.shared.folder.file(self.position.file));
         }
-        let took = began.elapsed();
-        self.shared.last_flush_us.store(took.as_micros() as u64, Relaxed);
+        self.shared.last_flush_us.store(began.elapsed().as_micros() as u64, Relaxed);
         self.shared.backlog_bytes.fetch_add(self.framed.len() as u64, Relaxed);
         self.memo.flushed(self.position);
         let _ = self.flushed.send((payload, self.position));
-        Ok(took)
+        Ok(())
     }
 
     /// If the sealer is hopelessly behind, the node acts as one with a slow disk.

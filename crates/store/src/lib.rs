@@ -2,9 +2,9 @@
 //! it, and the sealer that moves committed records on into each cell's history.
 //!
 //! ```text
-//! event loops ── LogWriter ──► flush thread ──► log files ──► sealer ──► histories
-//!      ▲                      │                           │
-//!      └────── Notice ────────┴───────────────────────────┘
+//! event loop ── LogWriter ──► flush thread ──► log files
+//!     ▲                          │    └──────► sealer ──► histories
+//!     └───────── Notice ─────────┴───────────────┘
 //! ```
 //!
 //! Start at [`Store`]. [`mod@format`] holds all that doesn't need a disk, and [`read_tail`] is the
@@ -38,10 +38,9 @@ pub use services::{Network, Services, Stream};
 pub use stats::{CellStats, Scrubs, Stats};
 pub use store::{MEMO_DIR_VARIABLE, Options, Store};
 pub use tail::{CellTail, Tail, read_tail};
-pub use writer::NoticeSender as Mailbox;
-pub use writer::{LogWriter, Notice, NoticeSender};
+pub use writer::{LogWriter, Notice};
 
-/// Puts the calling thread behind the event loops and the flush thread when a core is contended.
+/// Puts the calling thread behind the event loop and the flush thread when a core is contended.
 fn lower_priority(niceness: i32) {
     // On Linux this affects one thread. Failing only leaves the thread as eager as it was.
     let _ = rustix::process::setpriority_process(None, niceness);

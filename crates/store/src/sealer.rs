@@ -44,7 +44,7 @@ const CELL_BYTES_MIN: usize = 4 << 10;
 /// that are waiting.
 const THREAD_BYTES: usize = 12 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
-/// Behind the event loops, but with enough of a busy core to keep up with them.
+/// Behind the event loop, but with enough of a busy core to keep up with them.
 const NICENESS: i32 = 5;
 
 pub(crate) struct Sealer {

@@ -17,7 +17,7 @@ use crate::folder::DataFolder;
 use crate::memo::MemoPlace;
 use crate::stats::{DiskUsage, Scrubs};
 use crate::stored_cell::StoredCell;
-use crate::writer::{Notice, NoticeSender};
+use crate::writer::{Notice, Notifier};
 
 pub(crate) struct Shared {
     pub(crate) folder: DataFolder,
@@ -31,7 +31,7 @@ pub(crate) struct Shared {
     pub(crate) cells: Mutex<BTreeMap<CellId, Arc<StoredCell>>>,
     flushed: Mutex<FlushedLog>,
     orders: Sender<FlushRequest>,
-    subscribers: Mutex<Vec<NoticeSender>>,
+    pub(crate) notifier: Arc<Notifier>,
     failure: OnceLock<Arc<Error>>,
     /// Keeps other processes out for as long as any thread could write.
     _lock: File,
@@ -44,6 +44,7 @@ impl Shared {
         memo: MemoPlace,
         log: FlushedLog,
         orders: Sender<FlushRequest>,
+        notifier: Notifier,
     ) -> Self {
         Self {
             folder,
@@ -55,7 +56,7 @@ impl Shared {
             cells: Mutex::default(),
             flushed: Mutex::new(log),
             orders,
-            subscribers: Mutex::default(),
+            notifier: Arc::new(notifier),
             failure: OnceLock::new(),
             _lock: lock,
         }
@@ -77,14 +78,6 @@ impl Shared {
         let _ = self.orders.send(order);
     }
 
-    pub(crate) fn subscribe(&self, notifier: NoticeSender) {
-        let mut subscribers = self.subscribers.lock();
-        if let Some(failure) = self.failure.get() {
-            notifier.post(Notice::Failed(Arc::clone(failure)));
-        }
-        subscribers.push(notifier);
-    }
-
     /// Starts a thread whose failure is the store's.
     pub(crate) fn spawn(
         self: &Arc<Self>,
@@ -97,14 +90,12 @@ impl Shared {
         thread.spawn(work).expect("the system can start a thread")
     }
 
-    /// Stops trusting the disk, for good, and tells every loop to stop the node.
+    /// Stops trusting the disk, for good, and tells the event loop to stop the node.
     fn fail(&self, error: Error) {
         self.memo.erase();
-        let (subscribers, error) = (self.subscribers.lock(), Arc::new(error));
+        let error = Arc::new(error);
         if self.failure.set(Arc::clone(&error)).is_ok() {
-            subscribers
-                .iter()
-                .for_each(|notifier| notifier.post(Notice::Failed(Arc::clone(&error))));
+            self.notifier.post(Notice::Failed(error));
         }
     }
 

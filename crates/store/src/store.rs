@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, channel};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -24,7 +24,7 @@ use crate::shared::Shared;
 use crate::startup::{self, Start};
 use crate::stats::{DiskUsage, Stats};
 use crate::stored_cell::StoredCell;
-use crate::writer::{LogWriter, NoticeSender};
+use crate::writer::{LogWriter, Notice, Notifier};
 
 /// The environment variable that names the boot memo's folder.
 pub const MEMO_DIR_VARIABLE: &str = "QGATE_MEMO_DIR";
@@ -55,6 +55,8 @@ struct Inner {
     /// What start-up found wrong with the log.
     report: Option<String>,
     notes: Mutex<MemoNotes>,
+    /// Waits here for the one [`LogWriter`].
+    notices: Mutex<Option<Receiver<Notice>>>,
     /// Histories that are open but not restored yet, each with what was wrong with it.
     prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
     threads: Mutex<Option<[JoinHandle<()>; 2]>>,
@@ -84,6 +86,8 @@ impl Store {
         let file = files.recv().expect("the first file is ready");
 
         let notes = Mutex::new(memo.current().notes());
+        let (notifier, notices) = Notifier::new();
+        let notices = Mutex::new(Some(notices));
         let (order, orders) = channel();
         let (flushed, flushes) = channel();
         let shared = Arc::new(Shared::new(
@@ -92,6 +96,7 @@ impl Store {
             memo,
             FlushedLog { state, batches: flushes },
             order,
+            notifier,
         ));
         DiskUsage::sample(&shared)?;
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
@@ -116,6 +121,7 @@ impl Store {
             boot,
             report,
             notes,
+            notices,
             prepared: Mutex::default(),
             threads,
             sealer_order,
@@ -128,9 +134,14 @@ impl Store {
         self.0.boot
     }
 
-    /// A journal for one event loop. Other threads call `wake` when it has a notice.
+    /// The engine's journal. Other threads call `wake` when it has a notice.
+    ///
+    /// # Panics
+    ///
+    /// If it's called twice: a store has one writer.
     pub fn log(&self, wake: impl Fn() + Send + Sync + 'static) -> LogWriter {
-        LogWriter::new(Arc::clone(&self.0.shared), Arc::new(wake))
+        let notices = self.0.notices.lock().take().expect("a store has one writer");
+        LogWriter::new(Arc::clone(&self.0.shared), notices, wake)
     }
 
     /// Opens the histories of many cells at once, so that [`Self::restore`] finds them ready.
@@ -146,10 +157,10 @@ impl Store {
         })
     }
 
-    /// Opens a cell, whose notices go to `notifier` from now on. This waits for the disk.
+    /// Opens a cell, which the engine gets notices about from now on. This waits for the disk.
     ///
-    /// To open a cell again after [`Self::release`], let its old journal finish a flush first.
-    pub fn restore(&self, name: &str, notifier: NoticeSender) -> Result<Restored, Error> {
+    /// To open a cell again after [`Self::release`], let the journal finish a flush first.
+    pub fn restore(&self, name: &str) -> Result<Restored, Error> {
         let shared = &self.0.shared;
         let cell = CellId::of(name);
         let known = shared.cells.lock().get(&cell).cloned();
@@ -167,7 +178,7 @@ impl Store {
                 (Arc::new(stored), damage)
             }
         };
-        let mut restored = stored.restore(shared, notifier)?;
+        let mut restored = stored.restore(shared)?;
         restored.notes = notes.unwrap_or_default();
         self.0.report.iter().for_each(|report| stored.note(report.clone()));
         damage.into_iter().for_each(|damage| stored.report(damage));

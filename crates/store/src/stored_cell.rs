@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
@@ -12,7 +13,7 @@ use qgate_history::{Folder, History, Snapshot};
 use crate::error::Error;
 use crate::folder;
 use crate::shared::Shared;
-use crate::writer::{Notice, NoticeSender};
+use crate::writer::{Notice, Notifier};
 
 pub(crate) struct StoredCell {
     pub(crate) cell: CellId,
@@ -25,8 +26,9 @@ pub(crate) struct StoredCell {
     first: AtomicU64,
     /// The length in the newest [`Notice::Sealed`].
     announced: AtomicU64,
-    /// Set while an engine guards the cell.
-    notifier: Mutex<Option<NoticeSender>>,
+    /// Whether the engine has the cell.
+    is_guarded: AtomicBool,
+    notifier: Arc<Notifier>,
     /// Damage that has been found and not yet put right.
     findings: Mutex<BTreeMap<FindingKind, String>>,
 }
@@ -53,7 +55,8 @@ impl StoredCell {
             first: Folder(path.clone()).released()?.into(),
             path,
             history: Mutex::new(history),
-            notifier: Mutex::default(),
+            is_guarded: AtomicBool::new(false),
+            notifier: Arc::clone(&shared.notifier),
             signed: AtomicU64::default(),
             announced: AtomicU64::default(),
             findings: Mutex::default(),
@@ -61,15 +64,11 @@ impl StoredCell {
         Ok((stored, damage.map(|damage| format!("history is damaged at {damage}"))))
     }
 
-    /// Joins the history and the log, for the engine behind `notifier`.
-    pub(crate) fn restore(
-        &self,
-        shared: &Shared,
-        notifier: NoticeSender,
-    ) -> Result<Restored, Error> {
+    /// Joins the history and the log, for the engine.
+    pub(crate) fn restore(&self, shared: &Shared) -> Result<Restored, Error> {
         let mut history = self.history.lock();
         history.sync()?;
-        *self.notifier.lock() = Some(notifier);
+        self.is_guarded.store(true, Ordering::Release);
         let (committed, restored) = {
             let mut flushed = shared.flushed();
             let log = flushed.state.cells.entry(self.cell).or_default();
@@ -89,11 +88,11 @@ impl StoredCell {
     }
 
     pub(crate) fn release(&self) {
-        *self.notifier.lock() = None;
+        self.is_guarded.store(false, Ordering::Release);
     }
 
     pub(crate) fn is_guarded(&self) -> bool {
-        self.notifier.lock().is_some()
+        self.is_guarded.load(Ordering::Acquire)
     }
 
     /// Moves all the committed records from the log's state into the history, durably.
@@ -185,8 +184,8 @@ impl StoredCell {
     }
 
     pub(crate) fn post(&self, notice: Notice) {
-        if let Some(notifier) = &*self.notifier.lock() {
-            notifier.post(notice);
+        if self.is_guarded() {
+            self.notifier.post(notice);
         }
     }
 }

@@ -1,8 +1,8 @@
-//! One event loop's end of the shared log.
+//! The event loop's end of the log.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use qgate_cell::{Ballot, CellId, Journal, Progress};
@@ -11,22 +11,23 @@ use qgate_chain::{Hash, Summary, Topic, WriteRef};
 use crate::error::Error;
 use crate::flusher::FlushRequest;
 use crate::format::LogEntry;
+use crate::memo::Memo;
 use crate::shared::Shared;
 
-/// The [`Journal`] of one event loop. None of its methods waits for the disk.
+/// The [`Journal`] of a node's engine. None of its methods waits for the disk.
 pub struct LogWriter {
     shared: Arc<Shared>,
     /// The entries that the next flush will take.
     payload: Vec<u8>,
-    notifier: NoticeSender,
+    /// Only this writer adds notes, so they need no lock.
+    memo: Arc<Memo>,
     notices: Receiver<Notice>,
 }
 
-/// Where the store's threads leave [`Notice`]s for one [`LogWriter`].
-#[derive(Clone)]
-pub struct NoticeSender {
+/// Where the store's threads leave [`Notice`]s for the [`LogWriter`].
+pub(crate) struct Notifier {
     notices: Sender<Notice>,
-    wake: Arc<dyn Fn() + Send + Sync>,
+    wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 /// Something that the event loop must pass on to its engine.
@@ -62,18 +63,21 @@ pub enum Notice {
 }
 
 impl LogWriter {
-    pub(crate) fn new(shared: Arc<Shared>, wake: Arc<dyn Fn() + Send + Sync>) -> Self {
-        let (sender, notices) = channel();
-        let notifier = NoticeSender { notices: sender, wake };
-        shared.subscribe(notifier.clone());
-        Self { shared, payload: Vec::new(), notifier, notices }
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        notices: Receiver<Notice>,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> Self {
+        // Some notices may be waiting already.
+        shared.notifier.wake.get_or_init(|| Box::new(wake))();
+        Self { memo: shared.memo.current(), shared, payload: Vec::new(), notices }
     }
 
     /// Starts flushing all the entries so far. One [`Notice::Flushed`] follows each call.
     pub fn flush(&mut self) {
         let next = Vec::with_capacity(self.payload.len());
         let payload = std::mem::replace(&mut self.payload, next);
-        self.shared.order(FlushRequest::Flush(payload, self.notifier.clone()));
+        self.shared.order(FlushRequest::Flush(payload));
     }
 
     /// The next notice, if there is one.
@@ -84,11 +88,6 @@ impl LogWriter {
     /// How long the disk took over the newest flush.
     pub fn last_flush(&self) -> Duration {
         Duration::from_micros(self.shared.last_flush_us.load(Relaxed))
-    }
-
-    /// For [`Store::restore`](crate::Store::restore).
-    pub fn notifier(&self) -> NoticeSender {
-        self.notifier.clone()
     }
 }
 
@@ -114,14 +113,22 @@ impl Journal for LogWriter {
     }
 
     fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
-        self.shared.memo.note(cell, write, progress);
+        if self.memo.is_replaced() {
+            self.memo = self.shared.memo.current();
+        }
+        self.memo.note(cell, write, progress);
     }
 }
 
-impl NoticeSender {
+impl Notifier {
+    pub(crate) fn new() -> (Self, Receiver<Notice>) {
+        let (sender, notices) = channel();
+        (Self { notices: sender, wake: OnceLock::new() }, notices)
+    }
+
     pub(crate) fn post(&self, notice: Notice) {
         if self.notices.send(notice).is_ok() {
-            (self.wake)();
+            self.wake.get().inspect(|wake| wake());
         }
     }
 }

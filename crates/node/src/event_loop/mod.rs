@@ -93,11 +93,11 @@ struct Guarded {
 }
 
 impl EventLoop {
-    /// A loop without cells, with the ways to reach it from the node and from the store.
+    /// A loop without cells, and the way to reach it.
     pub(crate) fn new(
         Surroundings { setup, store, addresses, fence, history }: Surroundings,
         connections_max: usize,
-    ) -> io::Result<(Self, LoopHandle, qgate_store::NoticeSender)> {
+    ) -> io::Result<(Self, LoopHandle)> {
         let (poll, now) = (Poll::new()?, clock::now());
         let registry = poll.registry();
         let (handle, inbox) = LoopHandle::new(Waker::new(registry, Source::Wakeup.into())?);
@@ -105,7 +105,6 @@ impl EventLoop {
         let log = store.log(move || waker.wake());
         let waker = handle.clone();
         let addresses = CellAddresses::new(addresses, move || waker.wake());
-        let notices = log.notifier();
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };
@@ -140,7 +139,7 @@ impl EventLoop {
             paths: Arc::default(),
             poll,
         };
-        Ok((event_loop, handle, notices))
+        Ok((event_loop, handle))
     }
 
     /// Runs until the loop has left its cells, or the disk has failed.

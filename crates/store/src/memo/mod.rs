@@ -8,6 +8,7 @@ mod notes;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 pub(crate) use notes::MemoNotes;
@@ -27,7 +28,10 @@ pub(crate) struct MemoPlace {
     current: Mutex<Arc<Memo>>,
 }
 
-pub(crate) struct Memo(Mapping);
+pub(crate) struct Memo {
+    mapping: Mapping,
+    is_replaced: AtomicBool,
+}
 
 /// What the memo says of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,13 +73,13 @@ impl MemoPlace {
     /// Makes the memo anew if it has been deleted, as logind does when its user logs out. Only the
     /// flush thread may call this, since the log must end at `end` throughout.
     pub(crate) fn renew(&self, end: LogPosition) -> Result<Arc<Memo>, Error> {
-        if self.current().0.is_deleted() {
+        if self.current().mapping.is_deleted() {
             let new = Arc::new(Memo::open(&self.dir, &self.owner)?);
             // Another process may have left this file, and its notes would pass for the newest.
             new.store(NOTES, 0);
             let mut current = self.current.lock();
             new.vouch(current.load(BOOT), end);
-            *current = new;
+            std::mem::replace(&mut *current, new).is_replaced.store(true, Release);
         }
         Ok(self.current())
     }
@@ -84,15 +88,12 @@ impl MemoPlace {
     pub(crate) fn erase(&self) {
         self.current.lock().store(BOOT, 0);
     }
-
-    pub(crate) fn note(&self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
-        self.current.lock().ring().push(cell, write, progress);
-    }
 }
 
 impl Memo {
     fn open(dir: &Path, owner: &Owner) -> Result<Self, Error> {
-        let memo = Self(Mapping::open(dir, owner, HEADER_WORDS + RING_WORDS)?);
+        let mapping = Mapping::open(dir, owner, HEADER_WORDS + RING_WORDS)?;
+        let memo = Self { mapping, is_replaced: AtomicBool::new(false) };
         let kernel = fs::read(KERNEL_BOOT_ID).context("read", Path::new(KERNEL_BOOT_ID))?;
         let stamp = Hash::ZERO.link(LAYOUT.as_bytes()).link(&kernel).tag();
         if memo.load(STAMP) != stamp {
@@ -135,20 +136,30 @@ impl Memo {
         self.store(BATCHES, end.batches);
     }
 
+    /// Whether [`MemoPlace::renew`] has made a newer memo. That one starts without notes, which is
+    /// safe: a write's notes may be forgotten, as long as the older ones go first.
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Acquire)
+    }
+
+    pub(crate) fn note(&self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
+        self.ring().push(cell, write, progress);
+    }
+
     pub(crate) fn notes(&self) -> MemoNotes {
         self.ring().newest()
     }
 
     fn ring(&self) -> Ring<'_> {
-        let words = self.0.words();
+        let words = self.mapping.words();
         Ring { count: &words[NOTES], words: &words[HEADER_WORDS..] }
     }
 
     fn load(&self, word: usize) -> u64 {
-        self.0.words()[word].load(Acquire)
+        self.mapping.words()[word].load(Acquire)
     }
 
     fn store(&self, word: usize, value: u64) {
-        self.0.words()[word].store(value, Release);
+        self.mapping.words()[word].store(value, Release);
     }
 }

@@ -1,6 +1,6 @@
 //! The work on histories that needs peers: catching up, signing heads and scrubbing.
 //!
-//! It all runs on threads of its own, behind the event loops, over blocking connections.
+//! It all runs on threads of its own, behind the event loop, over blocking connections.
 
 mod catch_up;
 mod fetcher;
@@ -65,7 +65,7 @@ struct ServiceState {
     stop: Condvar,
 }
 
-/// Far behind the event loops, yet not starved: these threads take locks that the sealer needs.
+/// Far behind the event loop, yet not starved: these threads take locks that the sealer needs.
 const NICENESS: i32 = 10;
 
 impl Services {

@@ -81,8 +81,7 @@ impl Examiner {
             return Err("the memo no longer vouches".into());
         }
         for ((cell, chain), promised) in CELLS.iter().zip(&self.chains).zip(promised) {
-            let found =
-                node.store.restore(cell, node.log.notifier()).map_err(|error| error.to_string())?;
+            let found = node.store.restore(cell).map_err(|error| error.to_string())?;
             let len = found.base.len() as usize + found.records.len();
             let head = found.records.iter().fold(found.base.head(), |head, body| head.link(body));
             let is_prefix = head == chain[..len].last().map_or(Hash::ZERO, |last| last.0);
@@ -151,7 +150,6 @@ fn the_examiner_notices_a_missing_flush() {
 fn fail_flushes(part: &'static str, code: i32, chain: &Chain) -> String {
     let machine = Machine::new("a");
     let mut node = machine.start();
-    let mut other_loop = Node::on(node.store.clone());
     node.restore("c");
     watch(
         &machine.data(),
@@ -167,7 +165,6 @@ fn fail_flushes(part: &'static str, code: i32, chain: &Chain) -> String {
         _ => None,
     };
     let message = node.wait_for(failure);
-    assert_eq!(other_loop.wait_for(failure), message);
     node.notices.retain(|notice| part == ".wal" && matches!(notice, Notice::Flushed));
 
     watch(&machine.data(), |_| Ok(()));
@@ -175,13 +172,13 @@ fn fail_flushes(part: &'static str, code: i32, chain: &Chain) -> String {
     assert!(node.store.close().is_err());
     assert!(node.notices.is_empty() && node.log.poll_notice().is_none(), "a flush was reported");
     let boot = node.store.boot();
-    drop((node, other_loop));
+    drop(node);
     assert_ne!(machine.start().store.boot(), boot, "the memo still vouches");
     message
 }
 
 #[test]
-fn a_failed_flush_erases_the_memo_and_stops_every_loop() {
+fn a_failed_flush_erases_the_memo_and_stops_the_node() {
     let chain = chain("c", 70_000, 1);
     assert!(fail_flushes(".wal", libc::EIO, &chain[..5]).contains("can't flush"));
     assert!(fail_flushes(".wal", libc::ENOSPC, &chain[..5]).starts_with("the disk is full"));

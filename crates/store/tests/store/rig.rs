@@ -87,7 +87,7 @@ impl Node {
     }
 
     pub(crate) fn restore(&self, cell: &str) -> Restored {
-        self.store.restore(cell, self.log.notifier()).unwrap()
+        self.store.restore(cell).unwrap()
     }
 
     /// Appends `chain` from `first` on, without a flush.

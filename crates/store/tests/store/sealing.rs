@@ -1,4 +1,4 @@
-//! The log under load: sealing, the reuse of files, several loops, and readers at the same time.
+//! The log under load: sealing, the reuse of files, several cells, and readers at the same time.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::channel;
@@ -10,7 +10,7 @@ use qgate_chain::WriteRef;
 use qgate_store::Notice;
 
 use crate::disk::watch;
-use crate::rig::{Machine, Node, assert_holds, audit, chain, eventually, files_in, hashes};
+use crate::rig::{Machine, assert_holds, audit, chain, eventually, files_in, hashes};
 
 #[test]
 fn a_cell_that_left_the_plant_outlasts_the_reuse_of_files() {
@@ -45,25 +45,19 @@ fn a_cell_that_left_the_plant_outlasts_the_reuse_of_files() {
 }
 
 #[test]
-fn loops_share_the_log_while_a_reader_raises_no_false_alarm() {
+fn cells_share_the_log_while_a_reader_raises_no_false_alarm() {
     const CELLS: [&str; 3] = ["x", "y", "z"];
     const LEN: usize = 200_000;
     let (machine, chains) = (Machine::new("a"), CELLS.map(|cell| chain(cell, LEN, 3)));
-    let first = machine.start();
+    let mut node = machine.start();
+    CELLS.iter().for_each(|cell| drop(node.restore(cell)));
     let (flushed, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
     thread::scope(|scope| {
-        let writers = [0, 1, 2].map(|number| {
-            let (mut node, cell, chain) = (Node::on(first.store.clone()), CELLS[number], &chains[number]);
-            let flushed = &flushed;
-            node.restore(cell);
-            scope.spawn(move || {
-                for len in (100..=LEN).step_by(100) {
-                    node.commit(cell, &chain[..len], len - 100);
-                    flushed.fetch_max(if number == 0 { len } else { 0 }, SeqCst);
-                }
-                let is_own = |notice: &Notice| matches!(notice, Notice::Sealed { cell: id, .. } if *id == CellId::of(cell));
-                assert!(node.wait_for(|notice| Some(is_own(notice))) && node.notices.iter().all(is_own));
-            })
+        let writer = scope.spawn(|| {
+            for len in (100..=LEN).step_by(100) {
+                (0..3).for_each(|cell| node.commit(CELLS[cell], &chains[cell][..len], len - 100));
+                flushed.store(len, SeqCst);
+            }
         });
         scope.spawn(|| {
             while !is_over.load(SeqCst) {
@@ -72,9 +66,9 @@ fn loops_share_the_log_while_a_reader_raises_no_false_alarm() {
                 assert!(found == hashes(&chains[0][from..][..found.len()]));
             }
         });
-        let results = writers.map(thread::ScopedJoinHandle::join);
+        let result = writer.join();
         is_over.store(true, SeqCst);
-        assert!(results.iter().all(Result::is_ok));
+        assert!(result.is_ok());
     });
     for (cell, chain) in CELLS.iter().zip(&chains) {
         assert!(audit(&machine.data(), cell, 0) == hashes(chain));
