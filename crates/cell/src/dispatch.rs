@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use qgate_chain::{DropReason, Origin, WriteRef};
+use qgate_modbus::Span;
 
 use crate::config::{ControllerId, PeerId};
 use crate::time::Instant;
@@ -94,6 +95,8 @@ pub struct Poll {
     pub(crate) controller: ControllerId,
     pub(crate) unit: u8,
     pub(crate) pdu: Arc<[u8]>,
+    /// What it reads, if its function names addresses. Searches of a queue look here first.
+    pub(crate) span: Option<Span>,
     pub(crate) requester: Requester,
     /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
     pub(crate) term: u64,
@@ -161,9 +164,19 @@ impl Permit {
 }
 
 impl Poll {
+    pub(crate) fn new(
+        controller: ControllerId,
+        unit: u8,
+        pdu: Arc<[u8]>,
+        requester: Requester,
+        term: u64,
+    ) -> Self {
+        Self { controller, unit, span: Span::read_by(&pdu), pdu, requester, term, turn: 0 }
+    }
+
     /// Whether one request can serve both.
     pub(crate) fn is_twin_of(&self, other: &Self) -> bool {
-        self.unit == other.unit && self.pdu == other.pdu
+        self.span == other.span && self.unit == other.unit && self.pdu == other.pdu
     }
 
     pub(crate) fn duplicate(&self) -> Self {

@@ -10,6 +10,7 @@ use qgate_chain::{
     Answer, DecodeError, DropReason, Hash, LONG_PDU_BYTES_MAX, Origin, Outcome, PDU_BYTES_MAX,
     Record, Topic, Write, WriteRef, WriteVersion,
 };
+use qgate_modbus::{Access, Dialect};
 use serde::{Deserialize, Serialize};
 
 use crate::address::Readiness;
@@ -237,9 +238,7 @@ impl Message<'_> {
     /// Refuses a PDU that no frame could hold, and a poll that would be an unlogged write.
     fn check(&self) -> Result<(), PacketError> {
         let pdu = match *self {
-            Self::Poll(poll)
-                if qgate_modbus::classify(poll.pdu) != Ok(qgate_modbus::Access::Read) =>
-            {
+            Self::Poll(poll) if Dialect::Enron.classify(poll.pdu) != Ok(Access::Read) => {
                 return Err(PacketError::Misbehaved("a relayed poll isn't a read"));
             }
             Self::PollReply { answer: Some(pdu), .. }

@@ -68,6 +68,12 @@ impl Span {
         Some(Self::new(table, word(pdu, 1), word(pdu, 3)))
     }
 
+    /// What a gated request may change, or `None` if its effect is unknown. A read is gated if it
+    /// has side effects, such as clearing the registers that it reads.
+    pub fn changed_by(pdu: &[u8]) -> Option<Self> {
+        Write::decode(pdu).map(|write| write.span).or_else(|| Self::read_by(pdu))
+    }
+
     /// How many addresses there are.
     pub fn count(&self) -> u32 {
         u32::from(self.last - self.start) + 1
@@ -162,13 +168,6 @@ impl<'a> Write<'a> {
             _ => None,
         }
     }
-}
-
-/// Whether the gated request `write` may change what `read` reads. One of unknown effect may.
-pub fn may_change(write: &[u8], read: &[u8]) -> bool {
-    // A read is gated if it has side effects, such as clearing the registers that it reads.
-    let written = Write::decode(write).map(|write| write.span).or_else(|| Span::read_by(write));
-    written.is_none_or(|written| Span::read_by(read).is_some_and(|read| read.overlaps(&written)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

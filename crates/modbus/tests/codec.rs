@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use qgate_modbus::{
     Access, Dialect, Exception, Frame, FramingError, Malformed, Span, Table, Write, classify,
-    may_change, may_confirm_itself, rtu,
+    may_confirm_itself, rtu,
 };
 
 /// Short PDUs with small bytes are far more often well-formed than uniform ones.
@@ -220,8 +220,9 @@ fn only_a_vendor_s_frame_may_be_long_and_it_is_a_write() {
 }
 
 #[test]
-fn a_write_changes_only_what_it_overlaps_unless_its_effect_is_unknown() {
-    let read = [3, 0, 10, 0, 5];
-    assert!(may_change(&[6, 0, 14, 0, 1], &read) && may_change(&[90, 0], &read));
-    assert!(!may_change(&[6, 0, 15, 0, 1], &read) && !may_change(&[5, 0, 14, 255, 0], &read));
+fn a_gated_request_changes_what_it_names_unless_its_effect_is_unknown() {
+    let changed = |pdu: &[u8]| Span::changed_by(pdu).map(|span| span.to_string());
+    assert_eq!(changed(&[6, 0, 14, 0, 1]).unwrap(), "holding 14");
+    assert_eq!(changed(&[4, 0, 14, 0, 2]).unwrap(), "input 14-15");
+    assert_eq!(changed(&[90, 0]), None);
 }

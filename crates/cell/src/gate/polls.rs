@@ -103,8 +103,7 @@ impl Gate {
     }
 
     fn poll(&self, slot: usize, unit: u8, pdu: Arc<[u8]>, requester: Requester, term: u64) -> Poll {
-        let controller = ControllerId { cell: self.cell, slot };
-        Poll { controller, unit, pdu, requester, term, turn: 0 }
+        Poll::new(ControllerId { cell: self.cell, slot }, unit, pdu, requester, term)
     }
 
     fn queue_on_leader(

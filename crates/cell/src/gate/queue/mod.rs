@@ -16,7 +16,7 @@ mod tests;
 use std::collections::VecDeque;
 
 use qgate_chain::{DropReason, WriteRef};
-use qgate_modbus::may_change;
+use qgate_modbus::Span;
 
 use self::in_flight::{InFlight, RequestId, Sent};
 use self::polls::Returning;
@@ -225,9 +225,11 @@ impl Queue {
             return None;
         }
         let (turn, write) = self.writes.front()?;
+        let changed = Span::changed_by(&write.pdu);
         let conflicts = |poll: &Poll| {
             // Unit 0 may be a broadcast.
-            (write.unit == poll.unit || write.unit == 0) && may_change(&write.pdu, &poll.pdu)
+            (write.unit == poll.unit || write.unit == 0)
+                && changed.is_none_or(|changed| poll.span.is_some_and(|it| it.overlaps(&changed)))
         };
         let place =
             own_polls(&self.polls, *turn, write).find(|&it| conflicts(&self.polls[it].queued.poll));

@@ -43,8 +43,7 @@ impl Rig {
 
     fn poll(&mut self, station: u64, pdu: &[u8]) {
         let requester = self.requester(station);
-        let poll =
-            Poll { controller: CONTROLLER, unit: 1, pdu: pdu.into(), requester, term: 1, turn: 0 };
+        let poll = Poll::new(CONTROLLER, 1, pdu.into(), requester, 1);
         let (expires, barrier) = (Instant::NEVER, PollBarrier::None);
         let refused = self.queue.push_poll(QueuedPoll {
             poll,
