@@ -59,3 +59,30 @@ The first look at 380 cells on a busy machine showed two mistakes:
 
 `qgate status` on 380 cells and 27 nodes, debug build, all on 8 busy cores, one run each: 0.21 s, and
 1.61 s with one node paused.
+
+## What a watched console costs
+A console's node asks every other node for its report. On 380 cells and 27 nodes with 4,000 writes a second, release
+build, a busy shared machine, one run of ten refreshes each, the admin threads of that node took:
+
+| step | CPU for each refresh |
+| --- | --- |
+| Before | 79 ms |
+| The plant file's fingerprint is taken once for each reload, not for each refresh (90d6ebf) | 46 ms, which by then included counting writes from the chains |
+
+What is left is flat in a profile, and is mostly reading 1.9 MB of JSON. A binary format would need a second route
+for mixed versions. Instead the gap between surveys grows by 6 ms for each cell, so 380 cells are surveyed every 2.3 s,
+which is the width of a sample anyway. That should leave about 2% of a core. It was not measured again.
+
+My first comparison showed no gain at all, 69 against 67 ms. It averaged four refreshes, and the first of them pays
+about 100 ms for 26 TLS handshakes.
+
+A scrape of a node with 42 cells takes 4.3 ms for 230 kB, and a report 1.6 ms for 70 kB. Both were left alone. The share
+of the event loop hid a real fault, though: it scanned every port for every controller, which is 2.8 million steps
+on a node with 420 cells, every two seconds. It now makes one pass.
+
+On the same plant, nearly idle, `status` took 0.19 to 0.28 s and `doctor` 0.5 to 0.9 s for 1,576 checks (six runs each).
+
+## The connection pool
+hyper-util's client replaced the hand-written pool. A node's name is the host in the URI, and a connector turns it into
+an address and a pinned key. One retry stays ours, because hyper retries only a request that it has not begun to write,
+and a blocking client whose runtime sleeps between calls learns of a closed connection only by writing to it.

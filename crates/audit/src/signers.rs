@@ -53,7 +53,7 @@ impl Signers {
         let mut by_node = BTreeMap::<String, Vec<_>>::new();
         for (node, public) in keys.iter() {
             let has_held = placement.is_some_and(|it| it.has(node)) || former.contains_key(node);
-            if has_held || plant.cell(cell).is_none_or(|cell| cell.seat_of(node).is_some()) {
+            if has_held || plant.cell(cell).is_none_or(|cell| cell.has_node(node)) {
                 by_node.entry(node.to_owned()).or_default().push(Hex(public.key.to_bytes()));
             }
         }

@@ -85,12 +85,12 @@ impl Plant {
         let at = Section::Cell(c);
         cell.hall.iter().try_for_each(|hall| at.name("hall", hall))?;
         at.present("nodes", cell.nodes != <[String; 3]>::default())?;
-        for (seat, name) in cell.nodes.iter().enumerate() {
+        for (position, name) in cell.nodes.iter().enumerate() {
             if self.node(name).is_none() {
                 let message = format!("no node is named {name:?}; correct it, or add its [[node]]");
                 return at.fail("nodes", message);
             }
-            if cell.nodes[..seat].contains(name) {
+            if cell.nodes[..position].contains(name) {
                 let message = format!("{name:?} is listed twice; name three different nodes");
                 return at.fail("nodes", message);
             }

@@ -80,7 +80,7 @@ impl Plant {
 
     /// The cells that `node` guards.
     pub fn cells_of<'a>(&'a self, node: &'a str) -> impl Iterator<Item = &'a Cell> {
-        self.cells.iter().filter(move |cell| cell.seat_of(node).is_some())
+        self.cells.iter().filter(move |cell| cell.has_node(node))
     }
 
     /// The other nodes that share a cell with `node`.
@@ -188,9 +188,9 @@ pub struct Cell {
 }
 
 impl Cell {
-    /// The position of `node` in [`Self::nodes`].
-    pub fn seat_of(&self, node: &str) -> Option<usize> {
-        self.nodes.iter().position(|name| name == node)
+    /// Whether `node` is one of its three.
+    pub fn has_node(&self, node: &str) -> bool {
+        self.nodes.iter().any(|name| name == node)
     }
 
     /// The controller of this name.

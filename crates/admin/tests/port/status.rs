@@ -137,7 +137,7 @@ fn a_large_plant_in_trouble_fits_one_screen() {
     let (node, cell) = (plant.nodes[0].clone(), plant.cells[0].clone());
     (plant.nodes, plant.cells) = (Vec::new(), Vec::new());
     for hall in 1..=9 {
-        let nodes = ["a", "b", "c"].map(|seat| format!("h{hall}-{seat}"));
+        let nodes = ["a", "b", "c"].map(|node| format!("h{hall}-{node}"));
         plant.nodes.extend(nodes.clone().map(|name| qgate_config::Node { name, ..node.clone() }));
         plant.cells.extend((1..=42).map(|number| qgate_config::Cell {
             name: format!("h{hall}-c{number:02}"),

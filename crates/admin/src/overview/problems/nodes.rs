@@ -66,8 +66,7 @@ impl Found {
                           then each node applies its own station rules.";
             flag(Warning, "The node's plant file differs from this one", advice);
         }
-        let is_elsewhere =
-            |name: &str| plant.cell(name).is_some_and(|cell| !cell.nodes.iter().any(|n| n == node));
+        let is_elsewhere = |name: &str| plant.cell(name).is_some_and(|cell| !cell.has_node(node));
         for cell in snapshot.cells.iter().filter(|cell| is_elsewhere(&cell.name)) {
             let title = "A cell runs on other nodes than the plant file names";
             let advice = "Run `qgate move PLANT --cell NAME`, or put the old names back.";
