@@ -3,6 +3,8 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use qgate_modbus::rtu;
+
 use crate::check::DEADLINE_MS;
 use crate::values::{canonical_host, ip_of};
 use crate::{Controller, FencePolicy, Node, Plant};
@@ -35,6 +37,7 @@ impl Plant {
         let mut devices = HashMap::new();
         for (_, cell, controller) in self.controllers() {
             let name = format!("{}/{}", cell.name, controller.name);
+            warnings.extend(self.slow_serial_line(controller).map(|why| format!("{name}: {why}")));
             warnings.extend(self.missed_deadline(controller).map(|why| format!("{name}: {why}")));
             if let Some(other) = devices.insert(controller.address.canonical(), name.clone()) {
                 warnings.push(format!(
@@ -66,6 +69,21 @@ impl Plant {
                  closely follows another request, and such writes are dropped; lower gap_ms, or \
                  give this controller deadline_ms = {}",
                 Controller::deadline_for(controller.gap).as_millis()
+            )
+        })
+    }
+
+    /// A write can also wait out a poll on a serial line, even one of a modest size.
+    fn slow_serial_line(&self, controller: &Controller) -> Option<String> {
+        const REGISTERS: u32 = 20;
+        let baud = controller.baud?;
+        let poll = rtu::line_time(8 + 5 + 2 * REGISTERS, baud) + controller.gap;
+        (poll >= self.deadline_of(controller) * 9 / 10).then(|| {
+            format!(
+                "at {baud} baud a read of {REGISTERS} registers takes {} ms, and a write behind it \
+                 is dropped; give this controller deadline_ms = {}",
+                poll.as_millis(),
+                Controller::deadline_for(poll).as_millis()
             )
         })
     }

@@ -154,6 +154,9 @@ fn a_read_with_side_effects_is_gated() {
 #[test]
 fn a_gap_that_outlasts_the_deadline_is_reported() {
     assert!(edited("6001", "6001\ngap_ms = 10").unwrap().warnings().is_empty());
+    let warnings = edited("6001", "6001\nbaud = 9600").unwrap().warnings();
+    assert!(warnings[0].ends_with("give this controller deadline_ms = 200"), "{warnings:?}");
+    assert!(edited("6001", "6001\nbaud = 9600\ndeadline_ms = 200").unwrap().warnings().is_empty());
     let warnings = edited("6001", "6001\ngap_ms = 50").unwrap().warnings();
     assert!(warnings[0].starts_with("paint/oven: gap_ms = 50 makes deadline_ms = 50 unreachable"));
 }

@@ -1,5 +1,7 @@
 //! RTU framing as serial gateways carry it over TCP: unit id, PDU and CRC, with no length field.
 
+use std::time::Duration;
+
 use crc::{CRC_16_MODBUS, Crc};
 
 use crate::function::*;
@@ -78,6 +80,11 @@ impl<'a> Frame<'a> {
         let (&unit, pdu) = covered.split_first()?;
         (CRC.checksum(covered) == u16::from_le_bytes(crc)).then_some(Self { unit, pdu })
     }
+}
+
+/// How long `bytes` take on a serial line. Each has a start bit, a parity bit and a stop bit.
+pub fn line_time(bytes: u32, baud: u32) -> Duration {
+    Duration::from_secs(11) * bytes / baud
 }
 
 /// Why a stream is not RTU.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
+use qgate_modbus::rtu;
 
 use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, RETEST_AFTER};
 
@@ -12,8 +13,6 @@ const SLOW_ANSWER: Duration = ACK_POLL;
 /// Each answer adds how many times it took [`SLOW_ANSWER`], up to this, or takes one away. A
 /// device is slow from when the sum passes this until it is back at zero.
 const SLOWNESS_STEP_MAX: u32 = 4;
-/// Start, data, parity and stop bits.
-const BITS_PER_BYTE: u32 = 11;
 /// The usual speed of a serial line, and the slowest that is taken on evidence alone.
 const BAUD_USUAL: u32 = 9_600;
 const BAUD_MIN: u32 = 1_200;
@@ -122,7 +121,7 @@ impl Speed {
 
     /// How long `bytes` may take on the serial line.
     pub(crate) fn serial_time(&self, bytes: u32, settings: &Controller) -> Duration {
-        let at = |baud| Duration::from_secs(BITS_PER_BYTE.into()) / baud;
+        let at = |baud| rtu::line_time(1, baud);
         let inferred = self.byte_time_max.unwrap_or_default().clamp(at(BAUD_USUAL), at(BAUD_MIN));
         settings.baud.map_or(inferred, at) * bytes
     }
