@@ -175,7 +175,8 @@ impl Storage for Prefix {
         headers.iter().for_each(|&(name, value)| action.headers_mut().insert(name, value));
         let url = action.sign(REQUEST_TIMEOUT);
         self.request(name, || {
-            let request = self.agent.put(url.as_str());
+            // Without this, a store that refuses early resets the connection under its own answer.
+            let request = self.agent.put(url.as_str()).header("expect", "100-continue");
             let request = headers.iter().fold(request, |r, &(name, value)| r.header(name, value));
             match request.send(bytes)? {
                 response if response.status() == StatusCode::PRECONDITION_FAILED => Ok(()),
