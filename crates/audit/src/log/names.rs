@@ -1,17 +1,22 @@
 //! Looks up the names in a question. A wrong one is an error, since an empty answer would read as
 //! "nobody wrote".
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::sync::Arc;
 
 use qgate_config::{Plant, Subnet};
+use qgate_history::SEGMENT_RECORDS;
 use qgate_modbus::Table;
 
 use super::query::{Format, Query};
 use crate::error::{Error, unknown_name};
-use crate::search::{Addresses, Bounds, Filter, Item, Kinds, Request, Searcher};
+use crate::search::{Addresses, Filter, Item, Kinds, Request, Searcher};
 use crate::tags::Tags;
 
+/// How far back a controller's name is looked for, so that a typo doesn't read years of history.
+const RECENT_RECORDS: u64 = 4 * SEGMENT_RECORDS;
 /// How many of a chain's newest writes are read for the names to suggest.
 const SUGGESTION_WRITES: u64 = 200;
 
@@ -80,7 +85,8 @@ pub(super) fn resolve(
     Ok(request)
 }
 
-/// Checks the controller's name in a search that found nothing.
+/// Checks the controller's name in a search that found nothing. It must be in the plant file or in
+/// the searched range, or without a plant file among the newest records.
 pub(super) fn check_controller(
     searcher: &mut dyn Searcher,
     query: &Query,
@@ -92,28 +98,51 @@ pub(super) fn check_controller(
     if labels.plant.is_some() && missing.is_none() {
         return Ok(());
     }
-    let mut controllers = |controller: Option<&String>, last| {
-        let probe = Request {
-            cells: request.cells.keys().map(|cell| (cell.clone(), Bounds::default())).collect(),
-            times: request.times.clone().filter(|_| labels.plant.is_some()),
-            filter: Filter { controller: controller.cloned(), ..Filter::default() },
-            last: Some(last),
-            ..Request::default()
-        };
-        let mut names = BTreeSet::new();
-        for item in searcher.search(&probe)? {
-            if let Item::Entry(entry) = item? {
-                names.extend(entry.write().map(|write| write.controller.to_owned()));
-            }
-        }
-        Ok::<_, Error>(names)
+    let mut probe = |records: &dyn Fn(&str) -> Range<u64>, times, controller, last| {
+        let cells = request.cells.keys().map(|cell| (cell.clone(), records(cell).into())).collect();
+        let filter = Filter { controller, ..Filter::default() };
+        Sighting::of(
+            searcher,
+            &Request { cells, times, filter, last: Some(last), ..Request::default() },
+        )
     };
-    if !controllers(Some(name), 1)?.is_empty() {
+    let in_range =
+        probe(&|_| query.window.indexes(), request.times.clone(), Some(name.clone()), 1)?;
+    if !in_range.controllers.is_empty() {
         return Ok(());
     }
     missing.map_or(Ok(()), Err)?;
-    let known = controllers(None, SUGGESTION_WRITES)?;
-    Err(Error::Refused(unknown_name("the log", "write to a controller", name, known)))
+    let newest = probe(&|_| 0..u64::MAX, None, None, SUGGESTION_WRITES)?;
+    let recent = |cell: &str| newest.lens[cell].saturating_sub(RECENT_RECORDS)..u64::MAX;
+    if !probe(&recent, None, Some(name.clone()), 1)?.controllers.is_empty() {
+        return Ok(());
+    }
+    let problem = unknown_name("this part of the log", "controller", name, newest.controllers);
+    Err(Error::Refused(format!("{problem}. Add --plant to check the name against the plant file")))
+}
+
+/// What a search for controllers' names came across.
+#[derive(Default)]
+struct Sighting {
+    controllers: BTreeSet<String>,
+    /// Where each cell's search ended.
+    lens: BTreeMap<Arc<str>, u64>,
+}
+
+impl Sighting {
+    fn of(searcher: &mut dyn Searcher, request: &Request) -> Result<Self, Error> {
+        let mut seen = Self::default();
+        for item in searcher.search(request)? {
+            match item? {
+                Item::Entry(entry) => {
+                    seen.controllers.extend(entry.write().map(|write| write.controller.to_owned()));
+                }
+                Item::Position(position) => _ = seen.lens.insert(position.cell, position.len),
+                _ => {}
+            }
+        }
+        Ok(seen)
+    }
 }
 
 /// The error to give if the plant file has no such controller in the cells that are searched.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::io::{self, Write};
+use std::time::{Duration, Instant};
 
 use qgate_chain::{Hash, Record};
 use qgate_modbus::Span;
@@ -22,8 +23,10 @@ use crate::search::{Entry, Gap, Request};
 use crate::signers::Hex;
 use crate::tags::on_wire;
 
-/// Lines are printed once this many are waiting, or the search shows progress.
-const BATCH_LINES: usize = 4096;
+/// Lines are printed once this many are waiting, which is enough to keep every core busy.
+const BATCH_LINES: usize = 16_384;
+/// Fewer wait no longer than this for more.
+const BATCH_TIME: Duration = Duration::from_millis(100);
 /// How many lines one core makes at a time.
 const CHUNK_LINES: usize = 128;
 
@@ -39,6 +42,7 @@ pub(super) struct Printer<'a, 'b> {
     /// To be said if nothing matches.
     hint: Option<Note>,
     lines: u64,
+    printed_at: Instant,
     has_heading: bool,
 }
 
@@ -102,6 +106,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             notes: Vec::new(),
             hint: numbering,
             lines: 0,
+            printed_at: Instant::now(),
             has_heading: false,
         }
     }
@@ -119,7 +124,7 @@ impl<'a, 'b> Printer<'a, 'b> {
         self.waiting.push_back(entry);
         match self.newest {
             Some(lines) if self.waiting.len() > lines => _ = self.waiting.pop_front(),
-            None if self.waiting.len() >= BATCH_LINES => self.flush()?,
+            None if self.waiting.len() >= BATCH_LINES => self.print_waiting()?,
             _ => {}
         }
         Ok(())
@@ -133,8 +138,15 @@ impl<'a, 'b> Printer<'a, 'b> {
         }
     }
 
-    /// Prints the lines that are certain by now.
+    /// Shows that the search is at work, and prints the lines that have waited long enough.
     pub(super) fn flush(&mut self) -> Result<(), Error> {
+        if self.printed_at.elapsed() >= BATCH_TIME {
+            self.print_waiting()?;
+        }
+        Ok(self.out.flush()?)
+    }
+
+    fn print_waiting(&mut self) -> Result<(), Error> {
         if self.newest.is_none() && !self.waiting.is_empty() {
             self.print_notes(Note::comes_first)?;
             self.print_heading()?;
@@ -143,14 +155,15 @@ impl<'a, 'b> Printer<'a, 'b> {
             for text in style.render_all(entries) {
                 self.out.write_all(&text)?;
             }
+            self.printed_at = Instant::now();
         }
-        Ok(self.out.flush()?)
+        Ok(())
     }
 
     /// Prints all that is left of one search.
     pub(super) fn end_round(&mut self) -> Result<(), Error> {
         self.newest = None;
-        self.flush()?;
+        self.print_waiting()?;
         self.notes.extend(self.hint.take().filter(|_| self.lines == 0));
         self.print_notes(|_| true)?;
         self.print_heading()?;

@@ -64,7 +64,7 @@ impl<'a> Local<'a> {
         let signers = self.plant.as_ref().filter(|_| request.signed);
         let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
-        let batch_len = (2 * threads / request.cells.len()).max(1);
+        let batch_len = (4 * threads / request.cells.len()).max(1);
         let pages = Pages::new(chain, request.clone(), signers, batch_len);
         let scan = Scan::new(pages, records, request.last, archived, damage)?;
         Ok(Box::new(excerpt.into_iter().chain(scan)))
