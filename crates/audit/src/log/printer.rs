@@ -150,11 +150,11 @@ impl<'a, 'b> Printer<'a, 'b> {
         if self.newest.is_none() && !self.waiting.is_empty() {
             self.print_notes(Note::comes_first)?;
             self.print_heading()?;
-            let (style, entries) = (self.style, Vec::from(std::mem::take(&mut self.waiting)));
-            self.lines += entries.len() as u64;
-            for text in style.render_all(entries) {
+            self.lines += self.waiting.len() as u64;
+            for text in self.style.render_all(self.waiting.make_contiguous()) {
                 self.out.write_all(&text)?;
             }
+            self.waiting.clear();
             self.printed_at = Instant::now();
         }
         Ok(())
@@ -206,8 +206,8 @@ impl<'a, 'b> Printer<'a, 'b> {
 }
 
 impl Style<'_> {
-    fn render_all(self, entries: Vec<Entry>) -> Vec<Vec<u8>> {
-        let render = |entries: Vec<Entry>| {
+    fn render_all(self, entries: &[Entry]) -> Vec<Vec<u8>> {
+        let render = |entries: &[Entry]| {
             let mut text = Vec::with_capacity(entries.len() * 512);
             let printed = entries.iter().try_for_each(|entry| self.render(entry, &mut text));
             printed.expect("printing into memory can't fail");
@@ -216,7 +216,7 @@ impl Style<'_> {
         if !self.uses_all_cores || entries.len() <= CHUNK_LINES {
             return vec![render(entries)];
         }
-        entries.into_par_iter().chunks(CHUNK_LINES).map(render).collect()
+        entries.par_chunks(CHUNK_LINES).map(render).collect()
     }
 
     fn render(self, entry: &Entry, out: &mut Vec<u8>) -> io::Result<()> {

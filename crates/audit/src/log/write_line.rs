@@ -75,6 +75,9 @@ impl<'a> WriteLine<'a> {
             let tags = labels.tags.within(&entry.cell, write.controller, write.unit, effect.span);
             Command { effect, old_values }.tag_values(tags)
         });
+        let mut values =
+            Vec::with_capacity(effect.map_or(0, |effect| effect.span.count() as usize));
+        values.extend(effect.iter().flat_map(|effect| effect.values()));
         let (and_mask, or_mask) = effect.and_then(|effect| effect.masks()).unzip();
         Self {
             cell: &entry.cell,
@@ -91,7 +94,7 @@ impl<'a> WriteLine<'a> {
             hash: entry.hash,
             table: effect.map(|effect| effect.span.table.name()),
             address: effect.map(|effect| effect.span.start),
-            values: effect.iter().flat_map(|effect| effect.values()).collect(),
+            values,
             and_mask,
             or_mask,
             old_values,
