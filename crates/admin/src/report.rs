@@ -50,7 +50,7 @@ pub struct Activity {
     /// Writes that there was no room to log, so that the chain only counts them.
     pub refused: u64,
     /// Writes that were logged and dropped, in the order of [`DropReason::ALL`].
-    #[serde(serialize_with = "as_list", deserialize_with = "qgate_cell::drop_counts")]
+    #[serde(with = "qgate_cell::drop_counts")]
     pub dropped: [u64; DropReason::ALL.len()],
     /// Writes that were marked as in doubt.
     pub in_doubt: u64,
@@ -117,11 +117,6 @@ impl AddAssign<&Self> for Activity {
     fn add_assign(&mut self, other: &Self) {
         *self = self.combine(other, u64::saturating_add);
     }
-}
-
-/// Writes a length, which an array lacks, and which [`qgate_cell::drop_counts`] reads.
-fn as_list<S: serde::Serializer>(counts: &[u64], out: S) -> Result<S::Ok, S::Error> {
-    out.collect_seq(counts)
 }
 
 /// The last ten minutes of a node's cells.

@@ -61,7 +61,7 @@ pub struct Counters {
     /// Writes that this node forwarded.
     pub forwarded: u64,
     /// Of this node's stations' writes, how many were logged as dropped, in the order of [`DropReason::ALL`].
-    #[serde(deserialize_with = "drop_counts")]
+    #[serde(with = "drop_counts")]
     pub dropped: [u64; DropReason::ALL.len()],
     /// Writes that this node marked as in doubt.
     pub in_doubt: u64,
@@ -79,12 +79,26 @@ pub struct Counters {
     pub handovers: u64,
 }
 
-/// Reads counts by [`DropReason`] from a release that knows fewer reasons, or more.
-pub fn drop_counts<'de, D: serde::Deserializer<'de>>(
-    input: D,
-) -> Result<[u64; DropReason::ALL.len()], D::Error> {
-    let counts = Vec::deserialize(input)?;
-    Ok(std::array::from_fn(|reason| counts.get(reason).copied().unwrap_or(0)))
+/// Counts by [`DropReason`], as a list that releases with other reasons can read too.
+pub mod drop_counts {
+    use qgate_chain::DropReason;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    type Counts = [u64; DropReason::ALL.len()];
+
+    /// Leaves out the newer reasons until one has been counted. The first release refuses a longer
+    /// list, and no cell that it guards has such a count.
+    pub fn serialize<S: Serializer>(counts: &Counts, out: S) -> Result<S::Ok, S::Error> {
+        let is_needed = |reason: &DropReason| reason.version() == 1 || counts[*reason as usize] > 0;
+        let len = DropReason::ALL.iter().rposition(is_needed).map_or(0, |last| last + 1);
+        out.collect_seq(&counts[..len])
+    }
+
+    /// Takes a missing count for zero, and ignores one for an unknown reason.
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Counts, D::Error> {
+        let counts = Vec::deserialize(input)?;
+        Ok(std::array::from_fn(|reason| counts.get(reason).copied().unwrap_or(0)))
+    }
 }
 
 /// Why a node won't accept that a peer, or a part of the chain, is lost.
