@@ -76,7 +76,9 @@ for a stopped process whose writes could no longer be on their way.
 
 The checker first demanded a late mark on every write that a stall made 20 ms late. That failed on 11 writes
 that had left just in time and were held for about 30 ms. No sender can tell that from a delayed
-acknowledgement, so the rule now counts 70 ms from when the write left.
+acknowledgement, so the rule now counts 70 ms from when the write left. Nor can a sender that was paused for
+the whole stall tell it from a slow device, so `stall-and-pause` demands no mark. A third unmarked write, 422 ms
+late, was a real fault: one answered ping hid the rest of the stall.
 
 ## The black-box check
 

@@ -26,17 +26,21 @@ impl Inquiry<'_> {
             && exceeds(sent_us, unacknowledged_us)
             && !exceeds(unacknowledged_us, arrived_us);
         let way_in = self.checker.faults.iter().find_map(|f| self.blocks_way_in(f, trace));
-        let is_stalled =
-            |fault| self.blocks_way_out(fault, sent_ns, u64::from(deadline_us) * MICROSECOND);
+        let deadline_ns = u64::from(deadline_us) * MICROSECOND;
+        let stall =
+            self.checker.faults.iter().find(|f| self.blocks_way_out(f, sent_ns, deadline_ns));
         if way_in == Some(Backlog::MustBeRefused) {
             self.blame(Rule::Backlog, trace);
         } else if seen_to_be_held || way_in.is_some() && !left_late {
             self.report.counts.held_before_gate += 1;
-        } else if self.checker.faults.iter().any(is_stalled) && !left_late {
+        } else if let Some(stall) = stall.filter(|_| !left_late) {
             self.report.counts.held_after_gate += 1;
             let unmarked = trace.logged.filter(|l| l.outcome == Outcome::Forwarded && !l.is_late);
             let left_us = unmarked.map(|l| sent_us.saturating_add(l.waited_us.unwrap_or(0)));
-            if left_us.is_some_and(|us| arrived_us.saturating_sub(us) > NOTICEABLE_STALL_US) {
+            // A sender that slept through the stall finds only an answer, as from a slow device.
+            if stall.known_kind() != Some(Kind::StallAndPause)
+                && left_us.is_some_and(|us| arrived_us.saturating_sub(us) > NOTICEABLE_STALL_US)
+            {
                 self.blame(Rule::LateUnmarked, trace);
             }
         } else {

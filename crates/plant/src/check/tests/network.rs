@@ -26,6 +26,7 @@ fn a_stall_excuses_a_write_that_left_in_time_and_is_not_logged_as_on_time() {
     assert_eq!(rules("stall-path", "g1-a", 0.2, |write| write.is_late = true), []);
     assert_eq!(rules("stall-path", "g1-a", 0.2, |write| write.outcome = Outcome::InDoubt), []);
     assert_eq!(rules("stall-path", "g1-a", 0.2, |_| ()), [Rule::LateUnmarked]);
+    assert_eq!(rules("stall-and-pause", "g1-a", 0.2, |_| ()), []);
 }
 
 #[test]
