@@ -4,8 +4,9 @@
 //! cargo run --release -p qgate-audit --example synthesize -- PLANT DIR --writes 39500 --seconds 600
 //! ```
 //!
-//! Each node's folder is `DIR/NODE`, and the nodes can be started on them. The key folder must hold
-//! every node's secret key. One write in 200 comes from the batch server 10.0.0.7.
+//! Each node's folder is `DIR/NODE`, and the key folder must hold every node's secret key. Nodes
+//! that are started on these folders wait for `qgate accept-loss --all`, since they have no votes.
+//! One write in 200 comes from the batch server 10.0.0.7.
 
 use std::error::Error;
 use std::path::PathBuf;

@@ -1,0 +1,22 @@
+# A feed without gaps
+
+## Problem
+A SIEM wants one stream of the whole plant. Nodes fail, the feed is restarted, and so is the receiver. A lost line is a write that nobody will ever see there, and an unmarked repeat is a command that seems to have been given twice.
+
+## Options
+- **Each node pushes its cells' lines.** The three copies would have to agree on who sends and how far, which is a second consensus problem, and it puts a foreign server behind the write path's process. We didn't build it.
+- **One long `log --follow` for each cell.** That is 380 queries against a bound of 16 on each node.
+- **A reader that asks each second from a saved position.** A chain is already an ordered log with a hash at each index, so the position is all the state there is. We built this.
+
+## What shows that a line arrived
+The state file is written before a batch and after it. The first write bounds what may have been sent, so exactly those lines are marked after a crash.
+
+Syslog over TCP has no acknowledgements, and a successful `write` only means that the bytes are in our own kernel. But a receiver sees our FIN only after all the data, and one that closes with data unread sends a reset.
+So each batch gets its own connection, and the receiver's orderly close is its receipt. With rsyslog stopped for 3 s and the feed killed once, all of 9,304 writes arrived.
+
+## Wrong guesses
+- We expected a wiped chain to show as a hash that differs at the saved position. It does only once the new chain has grown that long, and until then the feed would have been silent. A current copy that stays shorter for 20 rounds now counts too.
+- Tests that reopened a feed failed now and then with "another feed is using" its state. Another test's child process, between `fork` and `exec`, still held the locked file. The feed now unlocks it rather than only closing it.
+
+## Cost
+Each request reads the node's whole write-ahead log, which took about 60 ms of CPU in a normal hall. So a feed makes one request to each node in a round, where a search makes up to four. A reader that kept its place in that log would remove the cost.
