@@ -71,7 +71,9 @@ build, a busy shared machine, one run of ten refreshes each, the admin threads o
 
 What is left is flat in a profile, and is mostly reading 1.9 MB of JSON. A binary format would need a second route
 for mixed versions. Instead the gap between surveys grows by 6 ms for each cell, so 380 cells are surveyed every 2.3 s,
-which is the width of a sample anyway. That should leave about 2% of a core. It was not measured again.
+which is the width of a sample anyway. I expected 2% of a core, and measured 4.7% with a refresh every second. Of those 47 ms,
+27 are the thread that surveys and answers, and 20 are the threads that count writes from the chains, which cost about 5 in
+the earlier run. The machine's load differed between the runs, so the gain of this step is not well measured.
 
 My first comparison showed no gain at all, 69 against 67 ms. It averaged four refreshes, and the first of them pays
 about 100 ms for 26 TLS handshakes.

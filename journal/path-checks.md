@@ -25,7 +25,7 @@ Only Linux has been tried as the device.
 
 ## What it replaced
 Followers used to dial a controller in turn once the leader had lost it. Placement now gets each node's own result,
-and moves the lead away from a node without a path before that costs a write.
+and moves the lead away from a node without a path without waiting for a write to fail.
 
 ## What `status` promises
 `writable` still means that a write can commit, with one addition: it is false if the leader has a path to none of the

@@ -12,7 +12,7 @@ A reload with a 26 MB file aborted a node under a 512 MiB cap. One with 25,000 c
 
 I had taken a limit on bytes to be enough, since a plausible file of 2.7 MB needed 131 MB. But the parser builds a whole
 tree first, and a table costs it about 600 bytes however short its text is. The lexer allocates nothing, and refuses
-such a file in 20 ms or less. A plant of 380 cells has about 15,000 items.
+such a file in 20 ms or less. A plant of 380 cells has about 12,000 items.
 
 The folders were a matter of order. A reload opened each cell and then its ports. It now checks the limit on open files
 and takes every port first. Checks that compared each controller with every other were rewritten with sets, so that a

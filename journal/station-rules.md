@@ -28,5 +28,6 @@ two nodes' notes and the fingerprint in its next start note remain.
 ## Cost
 With 401 stations, and the load's host matching the last of its 20 rules, all of a request's classification and
 checking took 0.18% of the nodes' CPU samples (10 cells, 5,000 writes and 20,000 polls a second). Four alternating
-pairs of runs took 13.0 to 14.8 CPU seconds without rules and 12.3 to 18.9 with them. The machine was too busy for
-those totals to show anything, so the profile is the evidence.
+pairs of runs took 13.0 to 14.8 CPU seconds without rules and 12.3 to 18.9 with them. Six more pairs, of four seconds each and in
+mixed order, gave medians of 10.2 without and 9.1 with. The machine was too busy for those totals to show anything, so
+the profile is the evidence.

@@ -51,7 +51,7 @@ impl Plant {
             let mut seen = HashSet::new();
             if hosts.filter(|host| !is_loopback(host)).any(|h| !seen.insert(canonical_host(h))) {
                 warnings.push(format!(
-                    "{}: two of its nodes share a host, and can be lost together; use three machines",
+                    "{}: two of its nodes share a host, and can fail together; use three machines",
                     cell.name
                 ));
             }

@@ -2,7 +2,7 @@
 //!
 //! Many devices take one connection, and evict the old one for a new one, so a follower must not
 //! test its path by connecting. It sends a SYN to a port that is closed. The device's TCP answers
-//! with a reset and keeps no state (RFC 9293, section 3.10.7.1), and that proves the path both ways.
+//! with a reset and keeps no state (RFC 9293, section 3.10.7.1). That proves the path both ways.
 
 #![forbid(unsafe_code)]
 

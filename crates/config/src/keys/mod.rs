@@ -95,7 +95,7 @@ impl fmt::Display for PlantId {
 #[expect(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum KeyError {
     #[error(
-        "{} is missing; copy it from where `qgate init` ran, or run that now for a new plant or node",
+        "{} is missing; copy it from where `qgate init` ran, or run it for a new plant or node",
         .0.display()
     )]
     Missing(PathBuf),
