@@ -268,7 +268,8 @@ impl Consensus {
         for peer in self.witnesses() {
             let status = self.known(peer)?;
             let report = status.report.filter(|report| report.round == round)?;
-            if status.role.is_active() && self.is_disputed(peer, status) {
+            // One that is still joining has yet to be accepted, which will settle who it is.
+            if status.role != Role::Joining && self.is_disputed(peer, status) {
                 return None;
             }
             answers.push((report.end, status.term, peer));

@@ -3,10 +3,10 @@
 use qgate_cell::Phase;
 use qgate_chain::{Record, Topic};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, Moment, NODES, World, ms};
+use qgate_sim::{Fault, Moment, NODES, Settings, World, ms, us};
 
 use crate::{
-    A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, on_one_loopback_cell, passes, records,
+    A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, on_one_loopback_cell, passes, plant, records,
     write,
 };
 
@@ -215,6 +215,22 @@ fn rebooted_node_does_not_pair_up_with_a_replaced_machine() {
         world.run_for(ms(300));
         passes(world);
     });
+}
+
+#[test]
+fn machine_that_is_replaced_in_the_middle_of_its_recovery_makes_no_second_quorum() {
+    for (seed, delay_us) in (0..).zip((500..2_500).step_by(5)) {
+        // B recovers too, and hears only the old A once that wakes. C hears only the new one.
+        let mut world = plant(Settings::default(), seed);
+        [A, B].into_iter().for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), ms(1)));
+        world.run_for(ms(1) + us(delay_us));
+        world.inject(Fault::Replace(A, Some(B)), us(1_000 + seed % 8 * 300));
+        world.run_for(ms(10));
+        world.inject(Fault::CutLink(B, C), ms(100));
+        world.set_loaded(true);
+        world.run_for(ms(100));
+        passes(world);
+    }
 }
 
 #[test]
