@@ -157,6 +157,11 @@ impl<'a> Evidence<'a> {
                     if address == (Shared::Source { cell }).ip() =>
                 {
                     is_from_source_address = holder == "(leader)";
+                    // A cell that gives the address up has only its holds for the writes in transit.
+                    for (_, open) in self.writes.range_mut((cell, 0)..(cell, index)) {
+                        open.is_from_source_address &=
+                            is_from_source_address || !open.outcomes.is_empty();
+                    }
                 }
                 Record::Term { leader, .. } => appender = Name::parse(leader).map(|name| name.node),
                 _ => {}

@@ -1,0 +1,156 @@
+//! What wakes a process, and what it then tells its engine.
+
+use qgate_cell::{CellId, Now, Request, Standing};
+use qgate_chain::{Members, Summary};
+use qgate_device::SocketId;
+
+use super::{Process, rank};
+use crate::address::Shared;
+use crate::env::{Env, trace};
+use crate::name::Name;
+use crate::probe::Purpose;
+use crate::settings::controller_name;
+
+/// What a process can be woken by.
+#[derive(Debug)]
+pub(crate) enum Input {
+    Request { number: usize, arrival: Now },
+    Packet { from: Name, bytes: Vec<u8> },
+    ProbeAnswered(Purpose),
+    LinkDown { peer: Name },
+    Line { controller: usize, socket: SocketId, is_ending: bool },
+    Standing { address: Shared, standing: Standing },
+    Accepted { connection: usize, controller: usize },
+    Flushed,
+    Sealed { cell: CellId, len: u64 },
+    Installed { cell: CellId, summary: Summary },
+    Declare { lost: Name },
+    AcceptLoss,
+    Leave,
+    LeaveCell,
+    Replace { old: Name, new: Name },
+    Members(Members),
+    Reload { without: Option<usize> },
+}
+
+impl Process {
+    pub(super) fn handle(&mut self, env: &mut Env, input: Input) {
+        self.idle_turns = 0;
+        let (now, name) = (self.now, self.caller.name);
+        match input {
+            Input::Request { number, arrival } => self.take_request(env, number, arrival),
+            Input::ProbeAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
+            Input::ProbeAnswered(Purpose::SilentPeer { peer, sent_at }) => {
+                env.history.probes.push((peer.node, env.now));
+                self.reach.handle_heard(now.instant);
+                let id = self.peers.id_of(peer).expect("the engine asked for the probe");
+                self.engine.handle_peer_probed(now, id, sent_at);
+            }
+            Input::Packet { from, bytes } => {
+                let Some(peer) = self.peers.id_of(from) else { return };
+                if self.reach.handle_peer_heard(now.instant) {
+                    (0..env.connections.len()).for_each(|open| self.reset_if_suspect(env, open));
+                }
+                let result = self.engine.handle_packet(now, peer, &bytes);
+                let garbled = env.settings.links.garbled > 0.0;
+                assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
+            }
+            Input::LinkDown { peer } => {
+                self.peers
+                    .id_of(peer)
+                    .into_iter()
+                    .for_each(|id| self.engine.handle_link_down(now, id));
+            }
+            Input::Line { controller, socket, is_ending } => {
+                self.lines[controller].handle_ready(socket, is_ending);
+                self.to_attend.push(controller);
+            }
+            Input::Standing { address, standing } => {
+                let cell = env.cell_ids[address.cell(&env.settings)];
+                self.engine.handle_standing(now, cell, address.ip(), standing);
+            }
+            Input::Accepted { connection, controller } => {
+                let station = env.address_of(connection);
+                self.engine.handle_station(now, self.lines[controller].id, station, true);
+            }
+            Input::Flushed => self.engine.handle_flushed(now),
+            Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
+            Input::Installed { cell, summary } => {
+                trace!(env, "{name} installs history of {} records", summary.len());
+                self.engine.handle_installed(now, cell, summary);
+            }
+            Input::Declare { lost } => {
+                for &cell in &env.cell_ids {
+                    let result = self.engine.declare_lost(now, cell, lost.as_str(), false);
+                    trace!(env, "{name} is told that {lost} is lost: {result:?}");
+                }
+            }
+            Input::AcceptLoss => {
+                for &cell in &env.cell_ids {
+                    let result = self.engine.accept_loss(now, cell);
+                    trace!(env, "{name} is told to accept a loss: {result:?}");
+                }
+            }
+            Input::Leave => {
+                self.leaving = true;
+                self.engine.begin_leaving(now);
+            }
+            Input::LeaveCell => {
+                (self.leaving, self.is_leaving_cell) = (true, true);
+                self.engine.leave_cell(now, env.cell_ids[0]);
+            }
+            Input::Replace { old, new } => {
+                let result =
+                    self.engine.replace_member(now, env.cell_ids[0], old.as_str(), new.as_str());
+                trace!(env, "{name} is told to replace {old} by {new}: {result:?}");
+            }
+            Input::Members(members) => {
+                self.engine.set_members(now, env.cell_ids[0], members, rank(self.caller, 0));
+            }
+            Input::Reload { without } => {
+                for (number, &cell) in env.cell_ids.iter().enumerate() {
+                    let mut listed = env.settings.controller_configs(number);
+                    listed.retain(|plc| without.map(controller_name).as_ref() != Some(&plc.name));
+                    self.engine.set_controllers(cell, listed);
+                }
+            }
+        }
+    }
+
+    fn take_request(&mut self, env: &mut Env, number: usize, arrival: Now) {
+        self.reach.handle_heard(self.now.instant);
+        let connection = env.history.requests[number].connection();
+        if env.history.requests[number].is_write {
+            self.reset_if_suspect(env, connection);
+        }
+        // The engine ignores them, and the node will close their connections.
+        env.connections[connection].is_reset |= self.is_leaving_cell;
+        if env.connections[connection].is_reset {
+            return;
+        }
+        let sent = &mut env.history.requests[number];
+        sent.taken = true;
+        let request = Request {
+            ticket: sent.ticket,
+            controller: self.lines[sent.controller].id,
+            station: sent.source,
+            arrival,
+            early_ms: 0,
+            earlier: sent.earlier,
+            first_transaction: sent.first_transaction,
+            epoch: sent.epoch,
+            pdu: &sent.pdu,
+        };
+        if sent.is_write {
+            self.engine.handle_write(self.now, request);
+        } else {
+            self.engine.handle_poll(self.now, request);
+        }
+    }
+
+    fn reset_if_suspect(&self, env: &mut Env, connection: usize) {
+        let open = &mut env.connections[connection];
+        open.is_reset |=
+            open.process == self.caller.process && self.reach.is_suspect(open.opened_at);
+    }
+}
