@@ -94,3 +94,7 @@ followers try the one free slot, and the lead goes to the one that didn't get it
   connect are now kept apart from trouble on a connection.
 
 With the first three fixed, 256 seeds of 200 requests each passed.
+
+Later decisions replace some of these: see [the line without I/O](line-without-io.md),
+[a missing acknowledgement](missing-acknowledgement.md), [the probe](probe-never-lapses.md),
+[odd replies](odd-replies.md) and [slow controllers](slow-controllers.md).

@@ -83,7 +83,9 @@ fn may_begin_an_rtu_write(start: &[u8]) -> bool {
         WRITE_REGISTERS => bytes == 2 * quantity || bytes == 4 * quantity,
         MASK_WRITE_REGISTER => true,
         WRITE_READ_REGISTERS => match *start {
-            [_, _, _, _, _, _, _, _, high, low, bytes, ..] => high == 0 && bytes / 2 == low,
+            [_, _, _, _, _, _, _, _, high, low, bytes, ..] => {
+                high == 0 && low > 0 && bytes / 2 == low
+            }
             _ => true,
         },
         _ => false,
@@ -128,6 +130,15 @@ mod tests {
         let read = [1, 3, 0, 0, 0, 2, 0xc4, 11];
         assert_eq!(Framing::choose(&read, true), Ok(Some(Framing::Rtu)));
         assert_eq!(Framing::choose(&read, false), Err(BadFraming::UnexpectedRtu));
+    }
+
+    #[test]
+    fn no_transaction_id_makes_a_first_read_of_address_0_wait_for_more() {
+        for transaction in 0..=u16::MAX {
+            let mut bytes = Vec::new();
+            Frame { transaction, unit: 1, pdu: &[3, 0, 0, 0, 1] }.encode(&mut bytes);
+            assert_ne!(detect(&bytes), None, "{bytes:02x?}");
+        }
     }
 
     #[test]
