@@ -14,5 +14,11 @@ summary from an upgraded one, and takes anything that it can't parse for damage.
 The columns needed no change. The three new kinds are rare and are stored whole. A new write starts a flow like an old one, since the fields
 that differ between the formats are part of the flow's key.
 
-The log's checkpoint is the exception: it always has version 2. A released node that met a new record in its own folder would cut its
+The list of drop reasons also travels in each node's report, where the released `status` demands exactly seven. A trial upgrade showed every
+upgraded node as unreachable to it. The same rule fixed that: the list is only as long as its counts need.
+
+That trial upgraded three nodes one at a time under load, wiped released nodes that then copied from upgraded ones, and took one node back to the
+release on an empty folder. All 36 copies were intact, and the chain changed format once, when the last node came back.
+
+The node's own files are the exception. The tail has a version of its own (see disk-path.md), and as for the log's checkpoint, it always has version 2. A released node that met a new record in its own folder would cut its
 history back to before it. Refusing the folder is safer, and going back then costs one recovery from an empty folder.

@@ -15,6 +15,8 @@ The disk topped out near 23,000 flushes a second. On twelve one-core machines an
 whole deadline, and files must be filled beforehand.
 
 ## Direct writes: built, measured, dropped
+They came back later for the sake of bytes, and the memo's mutex went: see disk-path.md.
+
 The table favours direct writes a little, so commit 910ac1d has them. The `load` example, 42 cells at
 16,600 writes a second, three alternating runs of 8 s on a machine and disk busy with other work:
 
