@@ -36,7 +36,7 @@ One station's 8,514 writes in ten minutes of a hall's 43 cells, which hold 3.2 m
 We had guessed that SHA-256 would dominate. It was 13%. Decoding was 42%, because outcomes and retries each parsed three blocks for every page.
 
 The same question over 380 cells on 27 running nodes finds 75,240 writes. It costs the nodes 7 to 11 CPU seconds together, which is 0.3 to 0.4 s each on two threads, and the command about 1.1 s.
-It took 2.4 to 13 s on that machine, where searches at nice 19 got little of any core. We have no time from a quiet one.
+It took 2.4 to 13 s on that machine, where searches at nice 19 got little of any core. On a quiet machine of the same size it takes 0.71 to 1.28 s, with a median of 0.81 s in 15 searches (`crates/audit/examples/plant-search.sh`).
 
 Then we timed one cell at 10 and at 100 million writes, on eight threads:
 
