@@ -68,7 +68,7 @@ So a history that has failed once stays failed, and a round checks every cell be
 We expected parsing to be the cost. `strace` showed one rename of 9 ms for each cell. A tail that ends in unflushed signatures was written afresh at each start,
 and the old file's block was discarded on the spot. Those bytes are now written again in place, which is all that a failed flush calls for.
 
-With 420 cells under load, a node was up 0.8-1.2 s after its start, against 2.1-5.4 s. Opening the store takes 0.2-0.4 s of that. Most of the rest comes before it, in loading the plant file and keys.
+With 420 cells under load, a node was up 0.8-1.2 s after its start, against 1.5-8.7 s, in six restarts each. Opening the store takes 0.2-0.4 s of that. Most of the rest comes before it, in loading the plant file and keys.
 
 ## Catch-up
 For 20 million writes, hashing was only 15% of the fetching threads' time, and the profile was flat. Each block had a new thread, which faulted in fresh memory.
