@@ -58,9 +58,9 @@ Three campaigns of 77 faults each, at scans of 10, 50 and 100 ms with every allo
 available to polls, broke no promise and gave no wrong answer.
 
 ## What is left
-All writes share one connection. The campaign at 100 ms had six writers in each cell, and lost 47% of
-its writes. A shorter one with a single writer and 16 faults lost 18%, so much of that is writes waiting for
-each other, for which `status` advises `deadline_ms`.
+All writes share one connection. The campaign at 100 ms also had five writing clients in each cell, and
+lost 47% of its writes. One without them, and with 16 milder faults, lost 18%. We suspect writes
+waiting for each other, but didn't separate that from the faults' own cost.
 
 On one connection a write still waits out the poll in flight. With the default deadline that loses about
 a tenth of the writes at a scan of 50 ms, and half at 100 ms. Nothing but a second connection or a
