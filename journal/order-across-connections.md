@@ -41,5 +41,6 @@ A cut costs less than a power cut because the leader comes back and says what be
   four writes were overtaken. It now tells them at the write's deadline.
 - **Who appended a record** isn't in memory after a restart, since the term's first record is sealed. A node remembers instead which peer it saw lead each of the last eight terms.
 - **A record stays in memory until it has an outcome.** Otherwise a write that a device sat on for a second was sealed and freed, and the successor didn't know which controller to hold.
-- **Polls go on.** They wait only until the write has expired, as before. So a poll can pass its own connection's write that lies in a stall (2 of 2,000 seeds). Making it wait
-  needs the relay to name each connection's open writes in every poll. The station hasn't been answered, so it can't assume that the write has happened, and we left it.
+- **Polls go on**, with one exception that we first got wrong. The simulator showed a poll passing its own connection's write that lay in a stall, in 2 of 2,000 seeds. We reasoned that the station hadn't
+  been answered and so could assume nothing, and had the checker excuse it. An independent check then saw 47 such polls in 12 stalls, and pointed out what we had missed: the write is *confirmed* afterwards, so the
+  station holds a confirmed write and a later read without it. Now the relay flags a poll that reads what an unresolved write of its connection changes, and that poll waits for the hold.

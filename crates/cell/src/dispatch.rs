@@ -193,3 +193,10 @@ impl Poll {
         &self.pdu
     }
 }
+
+/// Whether a poll of these registers of a unit may show the effect of a write to a unit.
+pub(crate) fn may_show((polled, read): (u8, Option<Span>), (written, pdu): (u8, &[u8])) -> bool {
+    // Unit 0 may be a broadcast.
+    (written == polled || written == 0)
+        && Span::changed_by(pdu).is_none_or(|changed| read.is_some_and(|it| it.overlaps(&changed)))
+}

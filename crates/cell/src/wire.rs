@@ -134,6 +134,8 @@ pub(crate) enum Message<'a> {
     Candidacy { address: IpAddr, candidacy: Candidacy },
     /// A station's connection to the sender's floating address has opened or closed.
     Station { address: IpAddr, station: SocketAddr, is_open: bool },
+    /// Like `Poll`, for one that reads what an unresolved write of its connection changes.
+    PollBehindWrite(#[serde(borrow)] RelayedPoll<'a>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,8 +231,11 @@ impl Message<'_> {
             | Self::Unreported(_)
             | Self::Unanswered(_)
             | Self::Load(_)
-            | Self::Members { .. } => 2,
-            Self::ProposeFloating { .. } | Self::Candidacy { .. } | Self::Station { .. } => 2,
+            | Self::Members { .. }
+            | Self::ProposeFloating { .. }
+            | Self::Candidacy { .. }
+            | Self::Station { .. }
+            | Self::PollBehindWrite(_) => 2,
             _ => 1,
         }
     }
@@ -238,7 +243,9 @@ impl Message<'_> {
     /// Refuses a PDU that no frame could hold, and a poll that would be an unlogged write.
     fn check(&self) -> Result<(), PacketError> {
         let pdu = match *self {
-            Self::Poll(poll) if Dialect::Enron.classify(poll.pdu) != Ok(Access::Read) => {
+            Self::Poll(poll) | Self::PollBehindWrite(poll)
+                if Dialect::Enron.classify(poll.pdu) != Ok(Access::Read) =>
+            {
                 return Err(PacketError::Misbehaved("a relayed poll isn't a read"));
             }
             Self::PollReply { answer: Some(pdu), .. }

@@ -122,7 +122,10 @@ impl Gate {
                     floating.handle_station(peer, station, is_open);
                 }
             }
-            Message::Poll(poll) => self.handle_relayed_poll(host, consensus, from, poll),
+            Message::Poll(poll) => self.handle_relayed_poll(host, consensus, from, poll, false),
+            Message::PollBehindWrite(poll) => {
+                self.handle_relayed_poll(host, consensus, from, poll, true)
+            }
             Message::WriteReply { sequence, write, outcome } => {
                 // Kept in case the sender dies before the outcome is committed.
                 if let Some(write) = write {

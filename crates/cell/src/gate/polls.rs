@@ -42,6 +42,7 @@ impl Gate {
         consensus: &Consensus,
         peer: PeerId,
         poll: RelayedPoll<'_>,
+        is_behind_write: bool,
     ) {
         let RelayedPoll { term, sequence, connection, neighbour, controller, unit, pdu } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
@@ -52,7 +53,7 @@ impl Gate {
             None => self.reply_to_poll(host, requester, term, None),
             Some(slot) => {
                 let poll = self.poll(slot, unit, pdu.into(), requester, term);
-                self.queue_on_leader(host, consensus, poll, neighbour);
+                self.queue_on_leader(host, consensus, poll, neighbour, is_behind_write);
             }
         }
     }
@@ -64,18 +65,20 @@ impl Gate {
         consensus: &Consensus,
         route: Route,
         requester: Requester,
-        Outgoing { payload, neighbour, neighbour_over_at, .. }: Outgoing,
+        Outgoing { payload, neighbour, neighbour_over_at, is_behind_write, .. }: Outgoing,
     ) {
         let Payload::Poll { slot, unit, pdu } = payload else { return };
         match route {
             Route::Leader { term, .. } if consensus.is_open_in(term) => {
                 let poll = self.poll(slot, unit, pdu, requester, term);
-                self.queue_on_leader(host, consensus, poll, neighbour);
+                self.queue_on_leader(host, consensus, poll, neighbour, is_behind_write);
             }
             // Nothing commits, so only the time keeps the order.
             Route::Direct if self.controllers[slot].config.polls_without_leader => {
+                let transit =
+                    self.controllers[slot].config.transit_max * u32::from(is_behind_write);
                 let barrier = matches!(neighbour, Neighbour::None | Neighbour::WriteBefore)
-                    .then_some(PollBarrier::Until(neighbour_over_at));
+                    .then_some(PollBarrier::Until(neighbour_over_at + transit));
                 let poll = self.poll(slot, unit, pdu, requester, 0);
                 self.queue_poll(host, poll, barrier, Earlier::default());
             }
@@ -112,16 +115,17 @@ impl Gate {
         consensus: &Consensus,
         poll: Poll,
         neighbour: Neighbour,
+        is_behind_write: bool,
     ) {
         let barrier = match neighbour {
             Neighbour::None => Some(PollBarrier::None),
             Neighbour::Overtaken => None,
             Neighbour::WriteAfter if consensus.has_logged(poll.requester.origin) => None,
+            _ if is_behind_write => Some(PollBarrier::Holds),
             Neighbour::WriteBefore | Neighbour::WriteAfter => Some(PollBarrier::InheritedWrites),
         };
         let mut committed = self.awaited_by(poll.requester);
-        if let (Some(PollBarrier::InheritedWrites), Some(first)) = (barrier, consensus.term_start())
-        {
+        if let Some(first) = consensus.term_start().filter(|_| neighbour != Neighbour::None) {
             // Until this term commits, a write that its log lacks may yet go out from another node.
             committed = committed.max(first + 1);
         }

@@ -114,7 +114,11 @@ impl Gate {
                         unit,
                         pdu,
                     };
-                    leader.put(out, self.cell, &Message::Poll(poll));
+                    let message = match outgoing.is_behind_write && leader.version > 1 {
+                        true => Message::PollBehindWrite(poll),
+                        false => Message::Poll(poll),
+                    };
+                    leader.put(out, self.cell, &message);
                 }
             }
         }

@@ -49,6 +49,7 @@ impl Gate {
             timing: config.timing(),
             committed: log.committed().len(),
             is_held: queue.first_write().is_some_and(|write| holds.holds_back(write)),
+            has_holds: !holds.is_empty(),
             is_contested: holds.is_contested(now, config),
         };
         while let Some(poll) = self.controllers[slot].queue.pop_obstructing_poll(readiness, accepts)

@@ -65,7 +65,18 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
                         .then_some(it)
                 },
             ),
-            false => for_polls.filter(|&(before, _)| before > effect).map(|(_, it)| it),
+            // A write in a stall holds up only the polls of its registers, while its station waits.
+            false => {
+                for_polls.filter(|&(before, _)| before > effect).map(|(_, it)| it).or_else(|| {
+                    let later = earlier.iter().rev().take_while(|&&(_, _, latest)| latest > effect);
+                    later.filter(|&&(at, ..)| at > effect).map(|&(_, it, _)| it).find(|&it| {
+                        let write: &Request = &history.requests[it];
+                        write.is_write
+                            && write.answer().is_some()
+                            && may_show(&request.pdu, &write.pdu)
+                    })
+                })
+            }
         };
         ensure!(passed.is_none(), "request {number} took effect before request {passed:?}");
         let latest = earlier.last().map_or(effect, |&(_, _, latest)| effect.max(latest));

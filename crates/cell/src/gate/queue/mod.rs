@@ -16,13 +16,12 @@ mod tests;
 use std::collections::VecDeque;
 
 use qgate_chain::{DropReason, WriteRef};
-use qgate_modbus::Span;
 
 use self::in_flight::{InFlight, RequestId, Sent};
 use self::polls::Returning;
 use self::service_time::ServiceTime;
 use crate::config::ControllerId;
-use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Requester};
+use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Requester, may_show};
 use crate::time::Instant;
 use crate::timing::Timing;
 
@@ -89,6 +88,8 @@ pub(super) enum PollBarrier {
     None,
     /// The expiry of the writes that hold this controller.
     InheritedWrites,
+    /// The end of those holds, since the poll must show what such a write has changed.
+    Holds,
     Until(Instant),
 }
 
@@ -101,6 +102,8 @@ pub(super) struct Readiness {
     pub(super) committed: u64,
     /// Whether an unresolved write on another connection holds back the first in the queue.
     pub(super) is_held: bool,
+    /// Whether any write to this controller is unresolved.
+    pub(super) has_holds: bool,
     /// Whether another node may still send a write to this controller.
     pub(super) is_contested: bool,
 }
@@ -225,12 +228,7 @@ impl Queue {
             return None;
         }
         let (turn, write) = self.writes.front()?;
-        let changed = Span::changed_by(&write.pdu);
-        let conflicts = |poll: &Poll| {
-            // Unit 0 may be a broadcast.
-            (write.unit == poll.unit || write.unit == 0)
-                && changed.is_none_or(|changed| poll.span.is_some_and(|it| it.overlaps(&changed)))
-        };
+        let conflicts = |poll: &Poll| may_show((poll.unit, poll.span), (write.unit, &write.pdu));
         let place =
             own_polls(&self.polls, *turn, write).find(|&it| conflicts(&self.polls[it].queued.poll));
         match place {

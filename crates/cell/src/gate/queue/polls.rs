@@ -113,6 +113,7 @@ impl Queue {
             && match queued.barrier {
                 PollBarrier::None => true,
                 PollBarrier::InheritedWrites => !at.is_contested,
+                PollBarrier::Holds => !at.has_holds,
                 PollBarrier::Until(time) => time <= at.now,
             }
             && self.in_flight.admits(requester, connection)

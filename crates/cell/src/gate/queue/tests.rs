@@ -70,8 +70,14 @@ impl Rig {
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
         let (now, timing) = (self.now, Timing::new(50 * MS));
-        let at =
-            Readiness { now, timing, committed: u64::MAX, is_held: false, is_contested: false };
+        let at = Readiness {
+            now,
+            timing,
+            committed: u64::MAX,
+            is_held: false,
+            has_holds: false,
+            is_contested: false,
+        };
         assert!(self.queue.pop_expired_write(now).is_none(), "a write has expired");
         while let Some(poll) = self.queue.pop_obstructing_poll(at, accepts) {
             self.given_up.push(poll.requester.origin.sequence);

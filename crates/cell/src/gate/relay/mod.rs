@@ -19,6 +19,7 @@ use std::time::Duration;
 use qgate_chain::{
     DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, WallTime, Write, WriteVersion,
 };
+use qgate_modbus::Span;
 
 use self::admission::{ForbiddenQuota, LoadShedder, Refusals};
 use self::neighbours::LastWrites;
@@ -26,6 +27,7 @@ pub(super) use self::pending::Payload;
 use self::pending::{Awaits, Deadline, Pending};
 use self::reported::Reported;
 use crate::config::{CellId, ControllerConfig, PeerIndex};
+use crate::dispatch::may_show;
 use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, Reply, Request, Ticket};
@@ -80,6 +82,8 @@ pub(super) struct Outgoing {
     pub(super) neighbour: Neighbour,
     /// When the neighbouring write is over.
     pub(super) neighbour_over_at: Instant,
+    /// It's a poll that reads what an earlier, unresolved write of its connection changes.
+    pub(super) is_behind_write: bool,
     pub(super) payload: Payload,
 }
 
@@ -270,7 +274,28 @@ impl Relay {
             _ => (Neighbour::None, Instant::default()),
         };
         let payload = pending.payload.clone();
-        Some(Outgoing { sequence, connection, neighbour, neighbour_over_at, payload })
+        let is_behind_write = matches!(&payload, Payload::Poll { unit, pdu, .. }
+            if neighbour != Neighbour::None && self.is_behind_write(sequence, connection, *unit, pdu));
+        Some(Outgoing {
+            sequence,
+            connection,
+            neighbour,
+            neighbour_over_at,
+            is_behind_write,
+            payload,
+        })
+    }
+
+    fn is_behind_write(&self, sequence: u64, connection: u64, unit: u8, poll: &[u8]) -> bool {
+        let earlier = self.pending.range(self.reported.below().min(sequence)..sequence);
+        let mut own = earlier.map(|(_, it)| it).filter(|it| it.connection == connection);
+        own.any(|it| match (&it.awaits, &it.payload, it.ticket.and(it.sent_in)) {
+            (Awaits::Outcome { .. }, Payload::Record { body, .. }, Some(_)) => {
+                matches!(Record::decode(body), Ok(Record::Write(write))
+                    if may_show((unit, Span::read_by(poll)), (write.unit, write.pdu)))
+            }
+            _ => false,
+        })
     }
 
     /// Notes that the record at `index` is committed, in case it's one of this node's.

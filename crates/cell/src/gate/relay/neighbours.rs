@@ -36,8 +36,9 @@ impl LastWrites {
         }
     }
 
-    /// Forgets the writes that are over, unless a request from `oldest` on came before them.
+    /// Forgets the writes that are over, unless a station still waits for them or for a request
+    /// before them. `oldest` is the first that one waits for.
     pub(super) fn sweep(&mut self, now: Instant, oldest: u64) {
-        self.0.retain(|_, last| last.over_at > now || last.sequence > oldest);
+        self.0.retain(|_, last| last.over_at > now || last.sequence >= oldest);
     }
 }
