@@ -94,8 +94,8 @@ pub enum Event {
         /// Connections to its former holders, to be reset once this node holds it.
         stations: Vec<SocketAddr>,
     },
-    /// Reset the connections to a controller's floating address, and from now on serve new ones in
-    /// `epoch` or refuse them. They are refused until the first such event.
+    /// Read no more from the connections to a controller's floating address, and close each once it
+    /// has its replies. From now on serve new ones in `epoch`, or refuse them, as at first.
     Serve {
         /// Whose address it is.
         controller: ControllerId,

@@ -1,4 +1,4 @@
-//! The machine itself: its scheduler, its limits, its ports and the fence.
+//! The machine itself: its scheduler, its limits, its ports, its addresses and the fence.
 
 use std::io::ErrorKind;
 use std::net::TcpListener;
@@ -16,15 +16,37 @@ use crate::network::is_running;
 const FILES_PER_CONTROLLER: u64 = 16;
 const FILES_BESIDES: u64 = 768;
 
-pub(crate) fn examine(plant: &Plant, node: &Node) -> [Finding; 4] {
+pub(crate) fn examine(plant: &Plant, node: &Node) -> Vec<Finding> {
     let controllers: Vec<_> =
         plant.cells_of(&node.name).flat_map(|cell| &cell.controllers).collect();
-    [
+    let mut findings = vec![
         scheduler(plant.deadline),
         open_files(controllers.len() as u64),
         ports(node, &controllers),
-        fence(plant, node),
-    ]
+    ];
+    // This comes first, since it adds the routes to controllers that share a floating address.
+    findings.extend(addresses(plant, node));
+    findings.push(fence(plant, node));
+    findings
+}
+
+/// Nothing, if the node's cells have no addresses of their own.
+fn addresses(plant: &Plant, node: &Node) -> Option<Finding> {
+    let finding = |verdict, detail: String| Some(Finding::new(verdict, "addresses", detail));
+    let states = match qgate_address::check(plant, &node.name) {
+        Ok(states) if states.is_empty() => return None,
+        Ok(states) => states,
+        Err(error) => return finding(Verdict::Fail, error.to_string()),
+    };
+    let mut troubles = states.iter().filter_map(|(address, it)| Some((address, it.trouble.as_ref()?)));
+    let Some((address, trouble)) = troubles.next() else {
+        return finding(Verdict::Pass, format!("this node could hold all {}", states.len()));
+    };
+    let others = match troubles.count() {
+        0 => String::new(),
+        count => format!(". {count} more can't be held either"),
+    };
+    finding(Verdict::Fail, format!("{address} {trouble}{others}"))
 }
 
 /// A busy or throttled machine wakes a sleeper late, and does the same to a node.
@@ -75,7 +97,7 @@ fn fence(plant: &Plant, node: &Node) -> Finding {
         Err(error) => return Finding::new(Verdict::Fail, "fence", error),
         Ok(fence) => match fence.mode() {
             Mode::On => (Verdict::Pass, "it is up on the way to the controllers"),
-            Mode::Loopback => (Verdict::Pass, "not needed, as every controller is on this machine"),
+            Mode::Loopback => (Verdict::Pass, "every controller is on this machine, so the node may run without it; with CAP_BPF and CAP_NET_ADMIN it would be up"),
             Mode::Off => (Verdict::Warn, "the plant file turns it off; remove that setting"),
             Mode::Broken => (Verdict::Fail, "it was raised and then broke; see the lines above"),
         },

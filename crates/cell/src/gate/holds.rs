@@ -88,7 +88,12 @@ impl Holds {
 
     /// Whether another node may still send a write, or its bytes be on a healthy wire.
     pub(super) fn is_contested(&self, now: Instant, config: &ControllerConfig) -> bool {
-        self.holds.iter().any(|hold| now < hold.expires + config.timing().wire_margin())
+        now < self.contested_until(config)
+    }
+
+    pub(super) fn contested_until(&self, config: &ControllerConfig) -> Instant {
+        let ends = self.holds.iter().map(|hold| hold.expires + config.timing().wire_margin());
+        ends.max().unwrap_or_default()
     }
 
     pub(super) fn add(&mut self, hold: Hold) {

@@ -11,7 +11,7 @@ use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
 use qgate_config::Grant;
 
-use super::{Connection, Port, PortPlan, SLOT_BITS, Stations, floating};
+use super::{Connection, Port, PortPlan, SLOT_BITS, Stations};
 use crate::source::Source;
 use crate::{clock, crowd};
 
@@ -47,6 +47,9 @@ impl Stations {
         for plan in plans {
             let socket = plan.listener.socket.as_raw_fd();
             let slot = self.ports.insert(Port::new(plan));
+            if !self.ports[slot].is_listening() {
+                self.ports[slot].serve(None);
+            }
             let token = Source::Port(slot).into();
             self.registry.register(&mut SourceFd(&socket), token, Interest::READABLE)?;
             self.to_accept.push_back(slot);
@@ -68,6 +71,9 @@ impl Stations {
         for _ in 0..ACCEPTS_MAX {
             let Some(port) = self.ports.get_mut(slot) else { return };
             let Some(empty_at) = port.waiting_since else { return };
+            if !port.is_listening() {
+                return port.waiting_since = None;
+            }
             let accepted = port.plan.listener.socket.accept();
             match accepted.and_then(|accepted| self.admit(slot, accepted, empty_at)) {
                 Ok(()) => {}
@@ -93,10 +99,6 @@ impl Stations {
         (socket, station): (std::net::TcpStream, SocketAddr),
         empty_at: Now,
     ) -> io::Result<()> {
-        if self.ports[port].plan.listener.is_floating && self.ports[port].epoch.is_none() {
-            floating::refuse(socket);
-            return Ok(());
-        }
         self.make_room(port, empty_at.instant);
         socket.set_nonblocking(true)?;
         let mut socket = TcpStream::from_std(socket);

@@ -1,12 +1,12 @@
 //! Ports on floating addresses, which serve stations only while this node holds the address.
 
-use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::net::{Shutdown, SocketAddr};
 
 use qgate_cell::ControllerId;
 use socket2::SockRef;
 
 use super::Stations;
+use super::port::{BACKLOG, Port};
 
 /// A connection to a floating address has opened or closed.
 pub(crate) struct StationChange {
@@ -23,15 +23,11 @@ impl Stations {
         else {
             return;
         };
-        port.epoch = epoch;
-        // Connections that are waiting to be accepted were made in the former epoch too.
-        while let Ok((socket, _)) = port.plan.listener.socket.accept() {
-            refuse(socket);
-        }
-        let stranded = self.connections.iter().filter(|(_, each)| each.port == slot);
-        for stranded in Vec::from_iter(stranded.map(|(slot, _)| slot)) {
-            self.connections[stranded].reset_on_close();
-            self.close(stranded);
+        port.serve(epoch);
+        let former = self.connections.iter().filter(|(_, each)| each.port == slot);
+        for former in Vec::from_iter(former.map(|(slot, _)| slot)) {
+            self.connections[former].end_input();
+            self.schedule(former);
         }
     }
 
@@ -48,8 +44,20 @@ impl Stations {
     }
 }
 
-/// Resets a new connection, so that its station tries again at once and finds the holder.
-pub(super) fn refuse(socket: TcpStream) {
-    // If this fails, the station sees an ordinary close.
-    _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+impl Port {
+    /// Listens only in an epoch. The kernel then refuses a station at its first packet, which
+    /// clients take much better than a connection that breaks under a request.
+    pub(super) fn serve(&mut self, epoch: Option<u64>) {
+        let socket = SockRef::from(&self.plan.listener.socket);
+        // This resets the connections that wait to be accepted, and fails only if it's a repeat.
+        _ = socket.shutdown(Shutdown::Read);
+        self.epoch = epoch.filter(|_| {
+            let listening = socket.listen(BACKLOG);
+            listening.inspect_err(|error| tracing::error!("can't listen on a floating address: {error}")).is_ok()
+        });
+    }
+
+    pub(super) fn is_listening(&self) -> bool {
+        self.epoch.is_some() || !self.plan.listener.is_floating
+    }
 }

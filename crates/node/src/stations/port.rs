@@ -14,7 +14,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::throttle::Throttle;
 
-const BACKLOG: i32 = 1024;
+pub(super) const BACKLOG: i32 = 1024;
 
 /// Opens a socket for stations. Their connections inherit its options.
 ///

@@ -17,7 +17,8 @@ use super::{Assignment, Peers, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure};
 use crate::config::{CellId, ControllerId, PEERS, PeerIndex};
 use crate::consensus::Consensus;
-use crate::gate::Route;
+use crate::gate::controllers::Controller;
+use crate::gate::{Controllers, Route};
 use crate::host::Host;
 use crate::link::Link;
 use crate::request::Event;
@@ -138,7 +139,7 @@ impl Floating {
     }
 
     /// On the leader, the move that is due.
-    pub(super) fn decide(&mut self, host: &mut Host, consensus: &Consensus) -> Option<Assignment> {
+    pub(super) fn decide(&mut self, host: &mut Host, consensus: &Consensus, controllers: &Controllers) -> Option<Assignment> {
         let holder = consensus.tip()?.holder(self.address).map(|holder| holder.node.as_str());
         let (name, candidacy) = self.best_candidate(host, consensus)?;
         let name = name.to_owned();
@@ -153,6 +154,10 @@ impl Floating {
             self.unfit_since = None;
             return None;
         }
+        // A station's first write would otherwise spend its deadline behind the old leader's last,
+        // and be dropped in silence. Refused for a moment longer, it just connects again.
+        let Controller { holds, config, .. } = &controllers[self.slot];
+        let due_at = due_at.max(holds.contested_until(config) - config.deadline / 2);
         host.has_come(due_at).then(|| {
             self.unfit_since = None;
             Assignment { address: self.address, holder: name }
@@ -173,6 +178,7 @@ impl Floating {
         };
         let epoch = holder.map_or(UNASSIGNED, |holder| holder.since);
         let serves = match new_claim {
+            _ if !matches!(departure, Departure::Staying) => false,
             Claim::Holder { .. } => self.standing.tenure != Tenure::Outranked,
             Claim::StandIn { .. } => self.standing.tenure == Tenure::Held,
             Claim::None => holder.is_none(),
