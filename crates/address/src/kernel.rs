@@ -48,17 +48,24 @@ impl Setting {
         })
     }
 
-    /// Adds the setting unless it's there.
-    pub(crate) fn ensure(&self, netlink: &Netlink) -> io::Result<()> {
-        let [add, _] = self.messages();
-        tolerate(libc::EEXIST, netlink.request(add, NLM_F_CREATE | NLM_F_EXCL))?;
-        if let Self::Own(address) = self {
-            // The kernel adds this along with the address, and it would make it answer ARP.
-            let mut local = route(*address, LOCAL_TABLE, RouteType::Local, Some(LOOPBACK_INDEX));
-            local.header.protocol = RouteProtocol::Kernel;
-            tolerate(libc::ESRCH, netlink.request(Message::DelRoute(local), 0))?;
+    /// Adds the setting unless it's there. It `is_new` if this process hasn't added it before.
+    pub(crate) fn ensure(&self, netlink: &Netlink, is_new: bool) -> io::Result<()> {
+        let add =
+            |message| tolerate(libc::EEXIST, netlink.request(message, NLM_F_CREATE | NLM_F_EXCL));
+        let delete = |route| tolerate(libc::ESRCH, netlink.request(Message::DelRoute(route), 0));
+        let [addition, _] = self.messages();
+        let &Self::Own(address) = self else { return add(addition) };
+
+        // The kernel adds a local route along with the address, and answers ARP until that has been
+        // deleted. A route that stands before it hides it meanwhile.
+        let screen = route(address, LOCAL_TABLE, RouteType::Throw, None);
+        let mut local = route(address, LOCAL_TABLE, RouteType::Local, Some(LOOPBACK_INDEX));
+        local.header.protocol = RouteProtocol::Kernel;
+        if is_new {
+            add(Message::NewRoute(screen.clone()))?;
         }
-        Ok(())
+        let added = add(addition).and_then(|()| delete(local));
+        added.and(delete(screen))
     }
 
     /// Takes the setting away if it's there.

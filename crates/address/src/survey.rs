@@ -110,7 +110,7 @@ impl Surveyor {
         done: &mut BTreeSet<Setting>,
     ) -> Result<Port, Trouble> {
         let mut ensure = |setting: Setting| match done.insert(setting.clone()) {
-            true => setting.ensure(&self.netlink),
+            true => setting.ensure(&self.netlink, !self.settings.contains(&setting)),
             false => Ok(()),
         };
         let mut neighbours = Vec::new();

@@ -1,7 +1,7 @@
 //! Addresses in real kernels, on a switch between network namespaces.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -51,6 +51,23 @@ fn a_dead_holder_refuses_its_stations_and_answers_no_arp() {
     station.sh("ip neigh flush all");
     assert_ne!(attempt(), ErrorKind::ConnectionRefused);
     assert!(!station.sh("ip neigh").contains("lladdr"));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_node_that_starts_answers_no_arp_even_for_a_moment() {
+    let (host, station) = Host::pair();
+    let node = Node::start(host, &Plant::default());
+    let asker = station.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    let setting = "net.ipv4.neigh.wire";
+    station.sh(&format!("sysctl -w {setting}.retrans_time_ms=1 {setting}.mcast_solicit=100000"));
+    asker.send_to(&[], (FLOATING, 9)).unwrap();
+    let (start, plant) = (Instant::now(), plant(FLOATING, None));
+    while start.elapsed() < Duration::from_secs(3) {
+        node.addresses.set_plant(&plant, "a");
+        node.addresses.clear();
+    }
+    assert!(station.sh("ip neigh").contains("INCOMPLETE"));
 }
 
 #[test]

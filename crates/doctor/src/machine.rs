@@ -38,7 +38,8 @@ fn addresses(plant: &Plant, node: &Node) -> Option<Finding> {
         Ok(states) => states,
         Err(error) => return finding(Verdict::Fail, error.to_string()),
     };
-    let mut troubles = states.iter().filter_map(|(address, it)| Some((address, it.trouble.as_ref()?)));
+    let mut troubles =
+        states.iter().filter_map(|(address, it)| Some((address, it.trouble.as_ref()?)));
     let Some((address, trouble)) = troubles.next() else {
         return finding(Verdict::Pass, format!("this node could hold all {}", states.len()));
     };
@@ -97,7 +98,10 @@ fn fence(plant: &Plant, node: &Node) -> Finding {
         Err(error) => return Finding::new(Verdict::Fail, "fence", error),
         Ok(fence) => match fence.mode() {
             Mode::On => (Verdict::Pass, "it is up on the way to the controllers"),
-            Mode::Loopback => (Verdict::Pass, "every controller is on this machine, so the node may run without it; with CAP_BPF and CAP_NET_ADMIN it would be up"),
+            Mode::Loopback => (
+                Verdict::Pass,
+                "every controller is on this machine, so the node may run without it; with CAP_BPF and CAP_NET_ADMIN it would be up",
+            ),
             Mode::Off => (Verdict::Warn, "the plant file turns it off; remove that setting"),
             Mode::Broken => (Verdict::Fail, "it was raised and then broke; see the lines above"),
         },

@@ -53,7 +53,9 @@ impl Port {
         _ = socket.shutdown(Shutdown::Read);
         self.epoch = epoch.filter(|_| {
             let listening = socket.listen(BACKLOG);
-            listening.inspect_err(|error| tracing::error!("can't listen on a floating address: {error}")).is_ok()
+            listening
+                .inspect_err(|error| tracing::error!("can't listen on a floating address: {error}"))
+                .is_ok()
         });
     }
 

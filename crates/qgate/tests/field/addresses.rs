@@ -231,6 +231,10 @@ fn suffer_each_fault(rig: &mut Rig, address: IpAddr, stations: &[(&str, &Station
                 "holder {fault}, {name}: out for {median:.0?} at the median, {worst:.0?} at worst"
             );
         }
+        let writes = rig.writes(0).into_iter();
+        let reasons =
+            Vec::from_iter(writes.filter_map(|it| Some(it["reason"].as_str()?.to_owned())));
+        println!("dropped so far: {reasons:?}");
     }
 }
 

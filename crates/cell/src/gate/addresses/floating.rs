@@ -139,7 +139,12 @@ impl Floating {
     }
 
     /// On the leader, the move that is due.
-    pub(super) fn decide(&mut self, host: &mut Host, consensus: &Consensus, controllers: &Controllers) -> Option<Assignment> {
+    pub(super) fn decide(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        controllers: &Controllers,
+    ) -> Option<Assignment> {
         let holder = consensus.tip()?.holder(self.address).map(|holder| holder.node.as_str());
         let (name, candidacy) = self.best_candidate(host, consensus)?;
         let name = name.to_owned();

@@ -88,7 +88,10 @@ impl Gate {
     pub(crate) fn advance_addresses(&mut self, host: &mut Host, consensus: &mut Consensus) {
         let decides = consensus.is_open_in(consensus.term()) && consensus.version(host) > 1;
         if decides {
-            let moves = self.floating.iter_mut().filter_map(|it| it.decide(host, consensus, &self.controllers));
+            let moves = self
+                .floating
+                .iter_mut()
+                .filter_map(|it| it.decide(host, consensus, &self.controllers));
             let mut due = Vec::from_iter(moves);
             due.extend(self.source.decide(host, consensus, &self.controllers));
             for Assignment { address, holder } in due {
