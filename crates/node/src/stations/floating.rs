@@ -49,8 +49,11 @@ impl Port {
     /// clients take much better than a connection that breaks under a request.
     pub(super) fn serve(&mut self, epoch: Option<u64>) {
         let socket = SockRef::from(&self.plan.listener.socket);
-        // This resets the connections that wait to be accepted, and fails only if it's a repeat.
-        _ = socket.shutdown(Shutdown::Read);
+        // This resets the connections that wait to be accepted. On a socket that isn't listening it
+        // would leave a flag that all later connections inherit.
+        if socket.is_listener().unwrap_or(false) {
+            _ = socket.shutdown(Shutdown::Read);
+        }
         self.epoch = epoch.filter(|_| {
             let listening = socket.listen(BACKLOG);
             listening
