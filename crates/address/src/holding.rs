@@ -25,6 +25,8 @@ pub(crate) struct Holding {
     /// Requests are answered only after all that came with them has been heard.
     requests: Vec<Arp>,
     introductions: BTreeMap<Ipv4Addr, Introduction>,
+    /// Repeating the introductions doesn't undo this, or the leader would drop its connections.
+    pub(crate) is_introduced: bool,
 }
 
 impl Holding {
@@ -49,6 +51,7 @@ impl Holding {
             silent_until: now,
             requests: Vec::new(),
             introductions,
+            is_introduced: false,
         }
     }
 
@@ -97,16 +100,13 @@ impl Holding {
             }
         }
         self.introductions.values_mut().for_each(|it| it.advance(now, outbox));
+        self.is_introduced |= self.introductions.values().all(Introduction::is_settled);
     }
 
     /// Says everything again, after a former holder has spoken.
     pub(crate) fn repeat(&mut self, now: Instant) {
         self.announce_at = now;
         self.introductions.values_mut().for_each(|it| it.restart(now));
-    }
-
-    pub(crate) fn is_introduced(&self) -> bool {
-        self.introductions.values().all(Introduction::is_settled)
     }
 
     pub(crate) fn wake_at(&self) -> Instant {

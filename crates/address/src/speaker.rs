@@ -187,7 +187,7 @@ impl Speaker {
 
     pub(crate) fn state(&self) -> State {
         let tenure = match &self.holding {
-            Some(holding) if !holding.is_introduced() => Tenure::Announced,
+            Some(holding) if !holding.is_introduced => Tenure::Announced,
             Some(_) => Tenure::Held,
             None if self.is_outranked() => Tenure::Outranked,
             None if self.site.is_assigned => Tenure::Held,

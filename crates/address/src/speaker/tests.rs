@@ -86,6 +86,23 @@ fn a_former_holder_yields_to_its_successor_without_being_told() {
 }
 
 #[test]
+fn a_former_holder_that_lets_go_late_does_not_unsettle_its_successor() {
+    let mut network = Network::new();
+    network.nodes[1].site.port.as_mut().unwrap().neighbours.push(STATION);
+    network.claim(0, Claim::Holder { epoch: 7 });
+    network.run(500);
+    network.paused[0] = true;
+    network.claim(1, Claim::Holder { epoch: 8 });
+    network.run(5000);
+    network.speakers();
+
+    network.paused[0] = false;
+    network.claim(0, Claim::None);
+    network.run(1);
+    assert_eq!((network.holders(), network.speakers()), (vec![1], vec![1]));
+}
+
+#[test]
 fn a_holder_that_missed_its_successor_asks_before_it_answers() {
     let mut network = Network::new();
     network.claim(0, Claim::Holder { epoch: 7 });

@@ -3,6 +3,7 @@
 //! `FAULTS=50 cargo test --release --test field addresses -- --ignored --nocapture` repeats each
 //! fault, and prints the outages.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::process::{Command, Stdio};
@@ -231,9 +232,10 @@ fn suffer_each_fault(rig: &mut Rig, address: IpAddr, stations: &[(&str, &Station
                 "holder {fault}, {name}: out for {median:.0?} at the median, {worst:.0?} at worst"
             );
         }
-        let writes = rig.writes(0).into_iter();
-        let reasons =
-            Vec::from_iter(writes.filter_map(|it| Some(it["reason"].as_str()?.to_owned())));
+        let mut reasons = BTreeMap::<String, usize>::new();
+        for write in rig.writes(0) {
+            write["reason"].as_str().inspect(|&why| *reasons.entry(why.into()).or_default() += 1);
+        }
         println!("dropped so far: {reasons:?}");
     }
 }
