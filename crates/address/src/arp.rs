@@ -7,7 +7,9 @@
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use etherparse::{ArpEthIpv4Packet, ArpOperation, ArpPacket, EtherType, PacketBuilder};
+use etherparse::{ArpEthIpv4Packet, ArpOperation, ArpPacket, EtherType};
+
+use crate::tickle;
 
 const TAG: u64 = 0xb6 << EPOCH_BITS;
 const EPOCH_BITS: u32 = 40;
@@ -37,8 +39,7 @@ pub(crate) enum Operation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Packet {
     Arp(Arp),
-    /// An acknowledgement outside any window. A station answers it with the numbers of its
-    /// connection, and the new holder's kernel, which has no such connection, resets it.
+    /// Has a station reset its connection to the former holder.
     Tickle {
         from: SocketAddrV4,
         to: SocketAddrV4,
@@ -97,16 +98,9 @@ impl Arp {
 
 impl Packet {
     pub(crate) fn encode(&self) -> (EtherType, Vec<u8>) {
-        const TIME_TO_LIVE: u8 = 64;
         match self {
             Self::Arp(arp) => (EtherType::ARP, arp.encode()),
-            Self::Tickle { from, to } => {
-                let mut bytes = Vec::new();
-                let ip = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), TIME_TO_LIVE);
-                let segment = ip.tcp(from.port(), to.port(), 0, u16::MAX).ack(0);
-                segment.write(&mut bytes, &[]).expect("an empty segment fits in a packet");
-                (EtherType::IPV4, bytes)
-            }
+            Self::Tickle { from, to } => (EtherType::IPV4, tickle::packet(*from, *to)),
         }
     }
 }

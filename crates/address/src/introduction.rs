@@ -13,8 +13,8 @@ use crate::arp::{Mac, Operation, Outbox, Packet};
 /// The pauses between requests to a silent neighbour. One that is still silent after them is down
 /// or cut off, and asks for the address itself when its entry proves stale.
 const REQUEST_GAPS_MS: [u64; 10] = [5, 10, 20, 40, 80, 160, 320, 640, 1000, 1000];
-/// The pauses between tickles. Linux answers at most one in half a second.
-const TICKLE_GAPS_MS: [u64; 3] = [20, 600, 1000];
+/// The pauses between tickles, in case one is lost.
+const TICKLE_GAPS_MS: [u64; 2] = [20, 200];
 
 pub(crate) struct Introduction {
     neighbour: Ipv4Addr,

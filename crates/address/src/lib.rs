@@ -18,8 +18,10 @@ mod responder;
 mod service;
 mod speaker;
 mod survey;
+mod tickle;
 mod trouble;
 
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;
+pub use tickle::tickle;
 pub use trouble::Trouble;

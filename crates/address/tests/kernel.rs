@@ -9,7 +9,7 @@ use qgate_address::{Addresses, State, Trouble, Watch, check};
 use qgate_cell::{Claim, Readiness, Tenure};
 use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_netlab::{Host, Switch};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 100));
@@ -27,7 +27,12 @@ fn a_move_resets_the_stations_of_the_former_holder() {
 
     old.hold(FLOATING, 1, Vec::new());
     let mut connection = station.run(|| connect(FLOATING)).unwrap();
-    let _served = old_port.accept().unwrap();
+    let served = old_port.accept().unwrap().0;
+    // A keepalive probe uses up the station's one answer to an empty segment.
+    SockRef::from(&served)
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(1)))
+        .unwrap();
+    sleep(Duration::from_millis(1100));
     new.hold(FLOATING, 2, vec![connection.local_addr().unwrap()]);
     assert_eq!(connection.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
     old.await_state(FLOATING, |state| state.standing.tenure == Tenure::Outranked);

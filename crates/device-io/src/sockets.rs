@@ -1,6 +1,7 @@
 //! Non-blocking TCP sockets to one controller.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,11 +34,14 @@ pub struct TcpSockets {
     timeout: Duration,
     /// By their ids.
     open: Vec<Option<Open>>,
+    /// The last handshake from the cell's source address has had no answer.
+    is_shared_unanswered: bool,
 }
 
 struct Open {
     stream: Stream,
     route: Route,
+    is_shared: bool,
     is_established: bool,
 }
 
@@ -50,7 +54,7 @@ impl TcpSockets {
     ) -> Self {
         let (token_of, resolver) = (Box::new(token_of), Resolver::new(fence));
         let (senders, timeout, open) = Default::default();
-        Self { registry, token_of, resolver, senders, timeout, open }
+        Self { registry, token_of, resolver, senders, timeout, open, is_shared_unanswered: false }
     }
 
     /// Lets `senders` make the sends that the fence guards. The others must follow their look at
@@ -105,12 +109,21 @@ impl TcpSockets {
         if source == address {
             return Err(DialError::Failed(io::ErrorKind::ConnectionRefused.into()));
         }
+        // The controller may hold an earlier leader's connection, and have no answer left for a SYN.
+        if dial.is_shared
+            && std::mem::replace(&mut self.is_shared_unanswered, true)
+            && let (SocketAddr::V4(from), SocketAddr::V4(to)) = (source, address)
+        {
+            // Without this the handshake only takes longer.
+            _ = qgate_address::tickle(from, to);
+        }
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut stream, (self.token_of)(id), interest)?;
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
         let senders = if guard == Guard::Fence { self.senders.clone() } else { Arc::default() };
         let stream = Stream::new(stream, senders);
-        self.open[id.0] = Some(Open { stream, route, is_established: false });
+        self.open[id.0] =
+            Some(Open { stream, route, is_shared: dial.is_shared, is_established: false });
         Ok(Path { source, guard, retransmit_after })
     }
 
@@ -152,7 +165,11 @@ impl Sockets for TcpSockets {
     fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
         let open = self.get_mut(id);
         open.is_established = open.stream.socket().peer_addr().is_ok();
-        open.stream.socket().take_error()?.map_or(Ok(open.is_established), Err)
+        let (is_established, error) = (open.is_established, open.stream.socket().take_error()?);
+        if open.is_shared && (is_established || error.is_some()) {
+            self.is_shared_unanswered = false;
+        }
+        error.map_or(Ok(is_established), Err)
     }
 
     fn is_current(&self, id: SocketId) -> bool {

@@ -16,8 +16,8 @@ const STRIKES_MAX: u8 = 3;
 pub(super) struct Refusal {
     /// When the node's own address last connected, unless that has been counted.
     own_reached_at: Option<Instant>,
-    /// Whether the source address is connected or failing, and since when.
-    shared: Option<(bool, Instant)>,
+    /// Since when the source address has failed to connect.
+    failing_since: Option<Instant>,
     strikes: u8,
     struck_at: Instant,
     tries_own_until: Option<Instant>,
@@ -31,9 +31,10 @@ impl Refusal {
             self.tries_own_until.take_if(|_| is_reached);
             return;
         }
-        self.shared = Some((is_reached, now));
-        if !is_reached && self.own_reached_at.take().is_some_and(|at| now.since(at) < 2 * RETRY_GAP)
-        {
+        self.failing_since = (!is_reached).then_some(now);
+        if is_reached {
+            self.strikes = 0;
+        } else if self.own_reached_at.take().is_some_and(|at| now.since(at) < 2 * RETRY_GAP) {
             let earlier = if now.since(self.struck_at) < 10 * RETRY_GAP { self.strikes } else { 0 };
             (self.strikes, self.struck_at) = (earlier + 1, now);
         }
@@ -41,15 +42,13 @@ impl Refusal {
 
     /// Lets time pass on a node that `holds` the source address, or doesn't.
     pub(super) fn advance(&mut self, now: Instant, holds: bool) {
-        self.shared.take_if(|_| !holds);
-        match (self.shared, self.tries_own_until) {
+        self.failing_since.take_if(|_| !holds);
+        match (self.failing_since, self.tries_own_until) {
             (_, Some(until)) if now >= until || !holds => {
-                (self.shared, self.tries_own_until) = (holds.then_some((false, now)), None);
+                (self.failing_since, self.tries_own_until) = (holds.then_some(now), None);
             }
-            // A list of allowed hosts may accept a connection, and then close it.
-            (Some((true, since)), _) if now.since(since) >= 2 * PATIENCE => self.strikes = 0,
-            (Some((false, since)), None) if now.since(since) >= RETRY_GAP => {
-                (self.shared, self.tries_own_until) = (None, Some(now + 2 * PATIENCE));
+            (Some(since), None) if now.since(since) >= RETRY_GAP => {
+                (self.failing_since, self.tries_own_until) = (None, Some(now + 2 * PATIENCE));
             }
             _ => {}
         }

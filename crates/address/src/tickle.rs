@@ -1,0 +1,30 @@
+//! The segment that makes a host reveal a connection whose other end has gone.
+//!
+//! A host answers a segment outside its window with the numbers that it expects. If the machine
+//! that gets this answer has no such connection, its kernel resets it. Linux gives only one such
+//! answer in half a second to empty segments and SYNs, and a keepalive probe or a reordered packet
+//! uses that up. A FIN is exempt, and can't be taken for a command even if its numbers happen to fit.
+
+use std::io;
+use std::net::SocketAddrV4;
+
+use etherparse::PacketBuilder;
+use socket2::{Domain, Protocol, Socket, Type};
+
+const TIME_TO_LIVE: u8 = 64;
+
+/// Sends `to` a tickle for its connection with `from`. This needs `CAP_NET_RAW`, and doesn't block.
+pub fn tickle(from: SocketAddrV4, to: SocketAddrV4) -> io::Result<()> {
+    let protocol = Protocol::from(libc::IPPROTO_RAW);
+    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
+    socket.send_to(&packet(from, to), &SocketAddrV4::new(*to.ip(), 0).into()).map(drop)
+}
+
+/// A tickle, with its IP header.
+pub(crate) fn packet(from: SocketAddrV4, to: SocketAddrV4) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let ip = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), TIME_TO_LIVE);
+    let segment = ip.tcp(from.port(), to.port(), 0, u16::MAX).ack(0).fin();
+    segment.write(&mut bytes, &[]).expect("an empty segment fits in a packet");
+    bytes
+}
