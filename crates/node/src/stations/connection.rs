@@ -338,7 +338,7 @@ impl Connection {
         Ok(stream)
     }
 
-    pub(super) fn end_input(&mut self) {
+    fn end_input(&mut self) {
         self.input = Input::Ended;
         self.partial = Vec::new();
     }

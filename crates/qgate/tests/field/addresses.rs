@@ -1,7 +1,7 @@
 //! Cells with addresses of their own: stations that know one address, and controllers that see one.
 //!
-//! `FAULTS=50 cargo test --release --test field addresses -- --ignored --nocapture` repeats each
-//! fault, and prints the outages.
+//! With `--ignored --nocapture`, the first two tests print each station's outages. `FAULTS=50`
+//! repeats each fault, and `LIBRARIES=1` leaves out the two clients that are slow to recover.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
@@ -43,7 +43,7 @@ fn four_clients_that_know_one_address_outlast_each_loss_of_its_holder() {
     let _server = lan.floor.run(|| pymodbus_server(device, Protocol::Tcp));
     let mut rig = addressed(lan, device);
     rig.plant.deadline = Plant::default().deadline;
-    let programs = [python("pymodbus_station.py"), libmodbus_station(&rig), node_station()];
+    let programs = [libmodbus_station(&rig), node_station(), python("pymodbus_station.py")];
     rig.start_all();
 
     let stations = rig.lan().floor.run(|| {
@@ -51,10 +51,10 @@ fn four_clients_that_know_one_address_outlast_each_loss_of_its_holder() {
             program.env("LIBRARY_DEFAULTS", "1");
             Station::program(program, GATE, register)
         };
-        let libraries = programs.into_iter().zip(1..).map(start);
+        let libraries = programs.into_iter().take(setting("LIBRARIES", 3)).zip(1..).map(start);
         Vec::from_iter([Station::reconnecting(GATE, 0)].into_iter().chain(libraries))
     });
-    let names = ["plain", "pymodbus", "libmodbus", "modbus-serial"];
+    let names = ["plain", "libmodbus", "modbus-serial", "pymodbus"];
     suffer_each_fault(&mut rig, FLOATING, &Vec::from_iter(names.into_iter().zip(&stations)));
 
     let confirmed = Vec::from_iter(stations.into_iter().map(|it| (it.register, it.finish())));
@@ -207,7 +207,7 @@ fn addressed(lan: Lan, device: SocketAddr) -> Rig {
 
 /// Inflicts each fault on the holder of `address`, and prints each station's outages.
 fn suffer_each_fault(rig: &mut Rig, address: IpAddr, stations: &[(&str, &Station)]) {
-    let rounds = std::env::var("FAULTS").map_or(1, |count| count.parse().unwrap());
+    let rounds = setting("FAULTS", 1);
     let all_work = || stations.iter().for_each(|(_, station)| station.wait_until_working());
     for (fault, inflict, mend) in FAULTS {
         let mut outages = vec![Vec::new(); stations.len()];
@@ -238,6 +238,10 @@ fn suffer_each_fault(rig: &mut Rig, address: IpAddr, stations: &[(&str, &Station
         }
         println!("dropped so far: {reasons:?}");
     }
+}
+
+fn setting(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |number| number.parse().unwrap())
 }
 
 fn pause(rig: &mut Rig, node: usize) {
