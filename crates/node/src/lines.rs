@@ -139,12 +139,13 @@ impl Lines {
         {
             let entry = &mut self.lines[slot];
             entry.queued = false;
+            crate::pace::st(12, 1);
             entry.line.set_write_source(engine.write_source(entry.controller));
             entry.line.drive(now, &mut entry.sockets, engine);
             self.timers_from = self.timers_from.min(entry.line.wake_at());
             let backlog = engine.backlog(entry.controller);
             let waiting = (backlog.writes + backlog.polls) as u32;
-            if waiting > 1 {
+            if waiting > crate::pace::K[2] {
                 // By way of another thread, the answer would miss the next turn.
                 entry.sockets.flush();
             }
@@ -156,13 +157,13 @@ impl Lines {
         waiting_max
     }
 
-    /// Whether a line is waiting to be driven, so that the loop must not sleep.
-    pub(crate) fn has_work(&self) -> bool {
-        !(self.ready.is_empty() && self.to_drive.is_empty())
+    /// Whether the last turn's budget left lines undriven.
+    pub(crate) fn is_behind(&self) -> bool {
+        !self.to_drive.is_empty()
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        self.timers_from
+        if self.ready.is_empty() { self.timers_from } else { Instant::default() }
     }
 
     pub(crate) fn report(&self, controller: ControllerId) -> Report {

@@ -15,6 +15,22 @@ pub(crate) fn knob(name: &str, otherwise: u32) -> u32 {
     std::env::var(name).map_or(otherwise, |it| it.parse().unwrap())
 }
 
+pub(crate) static K: std::sync::LazyLock<[u32; 7]> = std::sync::LazyLock::new(|| {
+    [
+        knob("B", 1000),
+        knob("D", 1),
+        knob("W", 2),
+        knob("L", 0),
+        knob("TF", 3),
+        knob("G", 1),
+        knob("M", 200),
+    ]
+});
+pub(crate) static ST: [std::sync::atomic::AtomicU64; 16] =
+    [const { std::sync::atomic::AtomicU64::new(0) }; 16];
+pub(crate) fn st(i: usize, n: u64) {
+    ST[i].fetch_add(n, std::sync::atomic::Ordering::Relaxed);
+}
 /// Something whose cost a batch shares.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Overhead {
@@ -34,10 +50,15 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub(crate) fn new(deadline: Duration) -> Self {
-        let knobs = [("T", 8, 2000), ("P", 16, 2000), ("F", 4, 3000)].map(|(n, k, max)| {
+        let knobs = [("T", 8, 1000), ("P", 16, 2000), ("F", 4, 3000)].map(|(n, k, max)| {
             (knob(&format!("{n}K"), k), knob(&format!("{n}MIN"), 0), knob(&format!("{n}MAX"), max))
         });
-        Self { deadline, costs: Default::default(), batches_until: Instant::default(), knobs }
+        Self {
+            deadline,
+            costs: [Duration::from_micros(50); 3],
+            batches_until: Instant::default(),
+            knobs,
+        }
     }
 
     /// Notes that a request came while another was under way.
@@ -60,6 +81,11 @@ impl Pace {
         }
         let (k, min, max) = self.knobs[overhead as usize];
         let us = |us: u32| Duration::from_micros(us.into());
-        (self.costs[overhead as usize] * k).min(us(max)).max(us(min))
+        let floor = if matches!(overhead, Overhead::Flush) {
+            Duration::ZERO
+        } else {
+            self.gap(now, Overhead::Flush) / K[4]
+        };
+        (self.costs[overhead as usize] * k).max(floor).min(us(max)).max(us(min))
     }
 }

@@ -17,22 +17,38 @@ use crate::source::Source;
 impl EventLoop {
     /// Returns once there is something to do, having told each ready socket's owner.
     pub(super) fn wait(&mut self) -> io::Result<()> {
-        let has_work =
-            self.lines.has_work() || self.stations.has_input() && self.leave_by.is_none();
-        if has_work {
-            return self.poll_sockets().map(drop);
+        if self.stations.is_overloaded() {
+            // On a shared core, the cell's other nodes and the flush need their turns soon.
+            std::thread::yield_now();
         }
-        // Whoever sends to a resting loop doesn't pay for waking it.
+        let reads = self.leave_by.is_none();
+        if !(self.lines.is_behind() || reads && self.stations.is_behind()) {
+            self.rest()?;
+            if !(self.has_events || reads && self.stations.has_input()) {
+                self.sleep_until(self.wake_at())?;
+            }
+        }
+        self.poll_sockets()?;
+        self.has_events = false;
+        Ok(())
+    }
+
+    /// Ignores the sockets until the next turn is due. Whoever sends to a resting loop doesn't pay
+    /// for waking it.
+    fn rest(&mut self) -> io::Result<()> {
+        let step = Duration::from_micros(crate::pace::K[6].into());
+        while self.is_pressed && self.rests_until.since(clock::instant()) > step * 3 / 2 {
+            std::thread::sleep(step);
+            self.poll_sockets()?;
+            self.serve_controllers();
+            self.senders.hand_over();
+        }
         let rest = self.rests_until.since(clock::instant());
         if !rest.is_zero() {
             std::thread::sleep(rest);
             self.pace.handle_cost(Overhead::WakeUp, clock::instant().since(self.rests_until));
-            if self.poll_sockets()? > 0 {
-                return Ok(());
-            }
         }
-        self.sleep_until(self.wake_at())?;
-        self.poll_sockets().map(drop)
+        Ok(())
     }
 
     fn wake_at(&self) -> Instant {
@@ -62,17 +78,16 @@ impl EventLoop {
         }
     }
 
-    /// Hands out all the events that `epoll` has, and counts them.
-    fn poll_sockets(&mut self) -> io::Result<usize> {
-        let mut total = 0;
+    /// Hands out all the events that `epoll` has.
+    pub(super) fn poll_sockets(&mut self) -> io::Result<()> {
         loop {
             let now = clock::now();
             self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
             let count = self.note_readiness();
-            total += count;
+            self.has_events |= count > 0;
             if count < EVENTS_MAX {
                 self.quiet_at = now;
-                return Ok(total);
+                return Ok(());
             }
         }
     }

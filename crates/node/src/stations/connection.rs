@@ -15,6 +15,7 @@ use qgate_senders::{Senders, Stream};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing};
+use super::overload::Shedding;
 use crate::{clock, sys};
 
 /// A connection isn't read while this many of its requests are open.
@@ -51,6 +52,7 @@ pub(super) struct Connection {
     pub(super) queued_to_read: bool,
     /// It has a place in the queue of sockets to write.
     pub(super) queued_to_write: bool,
+    pub(super) shedding: Shedding,
     stream: Stream,
     input: Input,
     /// The station has sent a FIN or a reset, perhaps behind bytes that are still to be read.
@@ -145,6 +147,7 @@ impl Connection {
             outstanding: 0,
             queued_to_read: false,
             queued_to_write: false,
+            shedding: Shedding::default(),
             stream: Stream::new(socket, senders),
             input: Input::Readable,
             hung_up: false,
@@ -166,6 +169,17 @@ impl Connection {
             self.input = Input::Readable;
             self.empty_at = clock::later(self.empty_at, quiet_at);
         }
+    }
+
+    /// The longest that its input can have waited.
+    pub(super) fn waited(&self, now: Instant) -> Duration {
+        now.since(self.empty_at.instant)
+    }
+
+    /// Has the kernel send the acknowledgement that it's delaying.
+    pub(super) fn acknowledge(&self) {
+        // If the connection has broken, the next read says so.
+        _ = socket2::SockRef::from(&*self.stream.socket()).set_tcp_quickack(true);
     }
 
     /// Offers the socket what it had no room for.
@@ -297,7 +311,7 @@ impl Connection {
         if !rest.is_empty() {
             self.partial_since = self.partial_since.min(now.instant);
             // Nagle's algorithm may be holding the rest back until this part is acknowledged.
-            socket2::SockRef::from(&*self.stream.socket()).set_tcp_quickack(true)?;
+            self.acknowledge();
         }
         Ok(())
     }
@@ -338,7 +352,7 @@ impl Connection {
         Ok(stream)
     }
 
-    fn end_input(&mut self) {
+    pub(super) fn end_input(&mut self) {
         self.input = Input::Ended;
         self.partial = Vec::new();
     }

@@ -30,7 +30,7 @@ use slab::Slab;
 use self::connection::{Connection, Reader};
 use self::fair_queue::{Queue, RoundRobin};
 pub(crate) use self::floating::StationChange;
-use self::overload::Overload;
+use self::overload::Streak;
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
 use crate::clock;
@@ -52,10 +52,17 @@ pub(crate) struct Stations {
     /// The slots of the ports where stations wait to be accepted.
     to_accept: VecDeque<usize>,
     /// The ids of the connections with input, by host and then by port.
-    to_read: RoundRobin<IpAddr, RoundRobin<usize, VecDeque<u64>>>,
+    to_read: ReadQueue,
+    /// Those that an overloaded node has set aside.
+    to_discard: ReadQueue,
     /// How many requests await their end.
     outstanding: usize,
-    overload: Overload,
+    /// Turns that have left connections unread.
+    behind: Streak,
+    is_behind: bool,
+    is_standing: bool,
+    deadline: Duration,
+    knobs: (u32, u32),
     per_turn: usize,
     to_write: Vec<u64>,
     unsent_bytes: usize,
@@ -65,6 +72,8 @@ pub(crate) struct Stations {
     crowding_log: Throttle,
     reset_log: Throttle,
 }
+
+type ReadQueue = RoundRobin<IpAddr, RoundRobin<usize, VecDeque<u64>>>;
 
 /// What the stations of one controller have done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,8 +102,13 @@ impl Stations {
             to_accept: VecDeque::new(),
             to_read: RoundRobin::default(),
             outstanding: 0,
-            overload: Overload::new(deadline),
-            per_turn: crate::pace::knob("N", 32) as usize,
+            to_discard: ReadQueue::default(),
+            behind: Streak::default(),
+            is_behind: false,
+            is_standing: false,
+            deadline,
+            knobs: (crate::pace::knob("OP", 12), crate::pace::knob("OW", 3)),
+            per_turn: crate::pace::knob("N", 48) as usize,
             to_write: Vec::new(),
             unsent_bytes: 0,
             changes: VecDeque::new(),
@@ -177,6 +191,7 @@ impl Stations {
         }
         ended.into_iter().for_each(|slot| self.schedule(slot));
         self.to_read.shrink();
+        self.to_discard.shrink();
         let waiting = self.ports.iter().filter(|(_, port)| port.waiting_since.is_some());
         self.to_accept = waiting.map(|(slot, _)| slot).collect();
     }

@@ -1,90 +1,111 @@
-//! Refuses requests where that is cheapest: as they are read.
+//! Refuses requests where that is cheapest: before they are read, or as they are.
 //!
 //! Each turn takes in only as many requests as it can finish, so a node that falls behind does so
-//! in its stations' sockets, and there the age of a request is the age of the whole backlog. A burst
-//! or a pause leaves a backlog too, but one that drains. If it stands for a whole deadline, the
-//! node refuses the polls that have waited, and then the writes that have waited longer, until it
-//! has had nothing to refuse for a while.
+//! in its stations' sockets. The time that a connection waits to be read is then the age of the
+//! node's whole backlog. A burst or a pause leaves a backlog too, but one that drains, so nothing is
+//! refused until it has stood for a deadline, and then only on connections that keep waiting.
+//!
+//! Those lose their polls first. If that isn't enough, some of them are set aside unread, and
+//! emptied in one go later. Reading every connection often enough to keep its writes fresh would
+//! itself take all the time there is.
 
 use std::time::Duration;
 
 use qgate_cell::Instant;
-use qgate_modbus::Access;
 
-#[derive(Debug)]
-pub(super) struct Overload {
-    deadline: Duration,
-    /// Since when every turn has left sockets unread.
-    behind_since: Instant,
-    sheds_until: Instant,
-    knobs: (u32, u32),
+/// What to do with a connection whose turn has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    Everything,
+    OnlyWrites,
+    Nothing,
 }
 
-impl Overload {
-    pub(super) fn new(deadline: Duration) -> Self {
-        let knobs = (crate::pace::knob("OP", 12), crate::pace::knob("OW", 5));
-        Self { deadline, behind_since: Instant::NEVER, sheds_until: Instant::default(), knobs }
+/// Since when a condition has held each time that it was looked at.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Streak(Option<Instant>);
+
+/// One connection's part in an overload.
+#[derive(Debug, Default)]
+pub(super) struct Shedding {
+    late: Streak,
+    until: Instant,
+}
+
+impl Streak {
+    /// Notes whether the condition holds, and says for how long it has.
+    pub(super) fn update(&mut self, since: Instant, now: Instant, holds: bool) -> Duration {
+        self.0 = self.0.or(Some(since)).filter(|_| holds);
+        self.0.map_or(Duration::ZERO, |since| now.since(since))
+    }
+}
+
+impl Shedding {
+    /// Judges a connection that has `waited` to be read, on a node whose backlog may be standing.
+    pub(super) fn judge(
+        &mut self,
+        now: Instant,
+        waited: Duration,
+        deadline: Duration,
+        is_standing: bool,
+        knobs: (u32, u32),
+    ) -> Admission {
+        let is_late = waited > deadline / knobs.0;
+        let has_been_late = self.late.update(now - waited, now, is_late) >= deadline;
+        // Refusing is what keeps the backlog short, so it goes on for as long as it's needed.
+        if is_late && (now < self.until || is_standing && has_been_late) {
+            self.prolong(now, deadline);
+            return if waited > deadline / knobs.1 {
+                Admission::Nothing
+            } else {
+                Admission::OnlyWrites
+            };
+        }
+        Admission::Everything
     }
 
-    /// Notes whether a turn has left sockets unread.
-    pub(super) fn handle_turn(&mut self, now: Instant, is_behind: bool) {
-        self.behind_since = if is_behind { self.behind_since.min(now) } else { Instant::NEVER };
-        if now.since(self.behind_since) >= self.deadline {
-            self.prolong(now);
-        }
+    /// Whether it has had requests refused of late.
+    pub(super) fn is_on(&self, now: Instant) -> bool {
+        now < self.until
     }
 
-    /// Says whether to refuse a request that arrived at `arrival`.
-    pub(super) fn refuses(&mut self, now: Instant, access: Access, arrival: Instant) -> bool {
-        if now >= self.sheds_until {
-            return false;
-        }
-        let age_max = match access {
-            Access::Read => self.deadline / self.knobs.0,
-            Access::Write => self.deadline / self.knobs.1,
-        };
-        let refuses = now.since(arrival) > age_max;
-        if refuses {
-            self.prolong(now);
-        }
-        refuses
-    }
-
-    fn prolong(&mut self, now: Instant) {
-        self.sheds_until = now + self.deadline;
+    /// Notes that requests have been refused.
+    pub(super) fn prolong(&mut self, now: Instant, deadline: Duration) {
+        self.until = now + 4 * deadline;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Admission::*;
     use super::*;
 
-    fn at(ms: u64) -> Instant {
-        Instant(ms * 1_000_000)
-    }
-
-    fn refused(overload: &mut Overload, ms: u64, age_ms: u64) -> [bool; 2] {
-        [Access::Read, Access::Write].map(|it| overload.refuses(at(ms), it, at(ms - age_ms)))
+    fn judge(shedding: &mut Shedding, at_ms: u64, waited_ms: u64, is_standing: bool) -> Admission {
+        let ms = Duration::from_millis;
+        shedding.judge(Instant(0) + ms(at_ms), ms(waited_ms), ms(50), is_standing, (12, 4))
     }
 
     #[test]
     fn a_backlog_that_drains_costs_nothing_however_old() {
-        let mut overload = Overload::new(Duration::from_millis(50));
-        for ms in 1000..2000 {
-            overload.handle_turn(at(ms), ms % 40 != 0);
-            assert_eq!(refused(&mut overload, ms, 300), [false, false]);
+        assert_eq!(judge(&mut Shedding::default(), 1000, 300, false), Everything);
+    }
+
+    #[test]
+    fn a_stall_during_anothers_flood_costs_a_prompt_connection_nothing() {
+        let mut shedding = Shedding::default();
+        for at_ms in (1000..2000).step_by(40) {
+            assert_eq!(judge(&mut shedding, at_ms, 30, true), Everything);
+            assert_eq!(judge(&mut shedding, at_ms + 5, 1, true), Everything);
         }
     }
 
     #[test]
-    fn a_standing_backlog_costs_old_polls_first_and_ends_when_nothing_is_old() {
-        let mut overload = Overload::new(Duration::from_millis(50));
-        (1000..=1050).for_each(|ms| overload.handle_turn(at(ms), true));
-        let by_age = [1, 7, 20].map(|age_ms| refused(&mut overload, 1050, age_ms));
-        assert_eq!(by_age, [[false, false], [true, false], [true, true]]);
-
-        overload.handle_turn(at(1051), false);
-        assert_eq!(refused(&mut overload, 1090, 20), [true, true], "refusing is what caught up");
-        assert_eq!(refused(&mut overload, 1140, 20), [false, false]);
+    fn a_standing_backlog_costs_polls_first_and_ends_once_nothing_waits() {
+        let mut shedding = Shedding::default();
+        assert_eq!(judge(&mut shedding, 1000, 7, true), Everything);
+        assert_eq!(judge(&mut shedding, 1050, 7, true), OnlyWrites);
+        let by_wait = [1, 7, 20].map(|waited_ms| judge(&mut shedding, 1100, waited_ms, false));
+        assert_eq!(by_wait, [Everything, OnlyWrites, Nothing]);
+        assert_eq!(judge(&mut shedding, 1300, 20, false), Everything);
     }
 }

@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
-use qgate_cell::{Now, Request, Ticket};
+use qgate_cell::{Instant, Now, Request, Ticket};
 use qgate_config::{OnDrop, Protocol};
-use qgate_modbus::{Access, Exception, Frame};
+use qgate_modbus::{Exception, Frame};
 
 use super::Stations;
 use super::connection::{Arrived, ReadError};
 use super::fair_queue::Queue;
 use super::framing::BadFraming;
+use super::overload::Admission;
 use super::port::{Advice, RequestKind};
 use crate::{Engine, clock};
 
@@ -20,7 +21,15 @@ use crate::{Engine, clock};
 /// controller's queue holds more.
 const PORT_OUTSTANDING_MAX: usize = 1024;
 
+/// Enough to empty a connection that was set aside for a second, at 1,000 requests a second.
+const DISCARDING_READS_MAX: usize = 8;
+
 impl Stations {
+    /// Whether the last turn's budget left connections unread.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
     /// Whether input is waiting, so that the loop must not sleep.
     pub(crate) fn has_input(&self) -> bool {
         !(self.to_read.is_empty() && self.to_accept.is_empty())
@@ -32,7 +41,13 @@ impl Stations {
     }
 
     /// Accepts and reads for no longer than `budget`. `epoll` was last asked at `polled_at`.
-    pub(crate) fn read(&mut self, engine: &mut Engine, polled_at: Now, budget: Duration) {
+    pub(crate) fn read(
+        &mut self,
+        engine: &mut Engine,
+        polled_at: Now,
+        budget: Duration,
+        is_full: bool,
+    ) {
         let mut now = clock::now();
         let stop_at = now.instant + budget;
         self.reader.polled_at = polled_at.wall;
@@ -42,21 +57,79 @@ impl Stations {
             now = clock::now();
         }
         let (stop_at, mut admitted) = (now.instant + budget, 0);
-        while admitted < self.per_turn
+        while admitted < if is_full { self.per_turn / 4 } else { self.per_turn }
             && now.instant < stop_at
-            && let Some((_, (_, id))) = self.to_read.pop()
+            && let Some(entry @ (_, (_, id))) = self.to_read.pop()
         {
-            admitted += self.read_connection(engine, id, now);
+            match self.judge(id, now.instant) {
+                Admission::Nothing => self.to_discard.push(entry),
+                admission => {
+                    admitted += self.read_connection(engine, id, now, admission).min(8);
+                    self.requeue(id);
+                }
+            }
             now = clock::now();
         }
-        self.overload.handle_turn(now.instant, !self.to_read.is_empty());
+        let is_behind = !self.to_read.is_empty();
+        self.is_behind = is_behind;
+        self.is_standing = self.behind.update(now.instant, now.instant, is_behind) >= self.deadline;
+        // An emptied connection competes again, so they come back as fast as there is room.
+        for _ in 0..if is_behind { 1 } else { crate::pace::K[1] } {
+            let Some((_, (_, id))) = self.to_discard.pop() else { break };
+            self.discard(engine, id);
+        }
+    }
+
+    /// Whether connections have been set aside.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        !self.to_discard.is_empty()
+    }
+
+    /// Refuses all that a connection holds.
+    fn discard(&mut self, engine: &mut Engine, id: u64) {
+        for _ in 0..DISCARDING_READS_MAX {
+            let Some(slot) = self.slot_of(id) else { return };
+            let (connection, now) = (&mut self.connections[slot], clock::now());
+            connection.shedding.prolong(now.instant, self.deadline);
+            if !connection.wants_read() {
+                break;
+            }
+            self.read_connection(engine, id, now, Admission::Nothing);
+        }
+        self.requeue(id);
+    }
+
+    /// Has a connection that was taken from a queue wait for its next turn, if it needs one.
+    fn requeue(&mut self, id: u64) {
+        if let Some(slot) = self.slot_of(id) {
+            self.connections[slot].queued_to_read = false;
+            self.schedule(slot);
+        }
+    }
+
+    fn judge(&mut self, id: u64, now: Instant) -> Admission {
+        let Some(slot) = self.slot_of(id) else { return Admission::Everything };
+        let connection = &mut self.connections[slot];
+        let waited = connection.waited(now);
+        let is_losing_writes = !self.to_discard.is_empty();
+        match connection.shedding.judge(now, waited, self.deadline, self.is_standing, self.knobs) {
+            Admission::Everything if is_losing_writes && connection.shedding.is_on(now) => {
+                Admission::OnlyWrites
+            }
+            admission => admission,
+        }
     }
 
     /// Reads once, and says how many requests the engine was given.
-    fn read_connection(&mut self, engine: &mut Engine, id: u64, now: Now) -> usize {
+    fn read_connection(
+        &mut self,
+        engine: &mut Engine,
+        id: u64,
+        now: Now,
+        admission: Admission,
+    ) -> usize {
         let Some(slot) = self.slot_of(id) else { return 0 };
         let connection = &mut self.connections[slot];
-        connection.queued_to_read = false;
         if !connection.is_local {
             self.reach.handle_heard(now.instant);
         }
@@ -87,9 +160,8 @@ impl Stations {
             let now = clock::later(now, at);
             let is_crowded =
                 port.outstanding >= PORT_OUTSTANDING_MAX && was_outstanding + admitted > 0;
-            let mut sheds = |access| self.overload.refuses(now.instant, access, at.instant);
             let refusal = match port.judge(now.instant, station, &grant, frame) {
-                Ok(RequestKind::Poll) if is_crowded || sheds(Access::Read) => {
+                Ok(RequestKind::Poll) if is_crowded || admission != Admission::Everything => {
                     shed_polls += 1;
                     return false;
                 }
@@ -97,7 +169,7 @@ impl Stations {
                     has_backlog = true;
                     return false;
                 }
-                Ok(RequestKind::Write) if sheds(Access::Write) => {
+                Ok(RequestKind::Write) if admission == Admission::Nothing => {
                     shed_writes += 1;
                     Exception::GATEWAY_NO_PATH
                 }
@@ -117,8 +189,17 @@ impl Stations {
 
         connection.grant = Some(grant);
         self.outstanding += admitted;
+        for (i, n) in
+            [1, admitted as u64, shed_writes, shed_polls, (admission == Admission::Nothing) as u64]
+                .into_iter()
+                .enumerate()
+        {
+            crate::pace::st(7 + i, n);
+        }
         if shed_writes + shed_polls > 0 {
             engine.handle_overload(now, controller, shed_writes, shed_polls);
+            // No reply will carry the acknowledgement, and the station may be waiting for one.
+            connection.acknowledge();
         }
         for (Ticket { transaction, unit, .. }, pdu) in refusals {
             let frame = Frame { transaction, unit, pdu: &pdu };
