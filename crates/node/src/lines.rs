@@ -23,6 +23,9 @@ use slab::Slab;
 use crate::source::Source;
 use crate::{Engine, clock};
 
+/// A controller is busy with this many requests waiting. One may be a write that awaits its commit.
+const BUSY_BACKLOG: usize = 2;
+
 /// The node's connections to controllers.
 pub(crate) struct Lines {
     registry: Arc<Registry>,
@@ -125,10 +128,9 @@ impl Lines {
 
     /// Drives the lines that have something to do, for no longer than `budget`.
     ///
-    /// Returns the most requests that still wait at any controller that has just answered. Such a
-    /// controller needs a turn for each of them.
-    pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> u32 {
-        let (mut now, mut waiting_max) = (clock::now(), 0);
+    /// Says whether any controller that has just answered has a queue left.
+    pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> bool {
+        let (mut now, mut any_is_busy) = (clock::now(), false);
         for slot in self.ready.drain(..) {
             let due_at = engine.serve_by(now, self.lines[slot].controller);
             self.to_drive.push(Reverse((due_at, slot)));
@@ -139,22 +141,19 @@ impl Lines {
         {
             let entry = &mut self.lines[slot];
             entry.queued = false;
-            crate::pace::st(12, 1);
             entry.line.set_write_source(engine.write_source(entry.controller));
             entry.line.drive(now, &mut entry.sockets, engine);
             self.timers_from = self.timers_from.min(entry.line.wake_at());
             let backlog = engine.backlog(entry.controller);
-            let waiting = (backlog.writes + backlog.polls) as u32;
-            if waiting > crate::pace::K[2] {
-                // By way of another thread, the answer would miss the next turn.
+            let is_busy = backlog.writes + backlog.polls >= BUSY_BACKLOG;
+            if is_busy {
+                // By way of another thread, the answer would come too late for the next look.
                 entry.sockets.flush();
             }
-            if std::mem::take(&mut entry.has_input) {
-                waiting_max = waiting_max.max(waiting);
-            }
+            any_is_busy |= std::mem::take(&mut entry.has_input) && is_busy;
             now = clock::now();
         }
-        waiting_max
+        any_is_busy
     }
 
     /// Whether the last turn's budget left lines undriven.

@@ -1,42 +1,41 @@
 //! The one rule by which a node batches its work.
 //!
 //! Three things cost about the same however much work they carry: waking up, a packet to a peer,
-//! and a flush. The node times each of them, and leaves a gap of a fixed multiple of that time
-//! before the next. Batches therefore grow just where the machine is short of CPU, packets or
-//! flushes. No gap is longer than a twenty-fifth of the deadline.
+//! and a flush. The node times each of them, and spaces it so that it takes up a fixed share of the
+//! time. Batches therefore grow just where the machine is short of CPU, packets or flushes.
 //!
-//! A gap pays only if something else may join the batch, so there are none until requests overlap.
+//! A write waits for at most five wake-ups, which carry its packets, and for one flush. Their gaps
+//! are capped, so that batching takes at most a sixth of the deadline. A gap pays only if something
+//! may join the batch, so there are none until requests overlap.
 
 use std::time::Duration;
 
 use qgate_cell::Instant;
 
-pub(crate) fn knob(name: &str, otherwise: u32) -> u32 {
-    std::env::var(name).map_or(otherwise, |it| it.parse().unwrap())
-}
+/// The flush gap spans at most this many turns. More would only wait for the same flush.
+const TURNS_PER_FLUSH: u32 = 3;
+/// A turn's gap is at most this fraction of the deadline.
+const TURNS_PER_DEADLINE: u32 = 50;
 
-pub(crate) static K: std::sync::LazyLock<[u32; 7]> = std::sync::LazyLock::new(|| {
-    [
-        knob("B", 1000),
-        knob("D", 1),
-        knob("W", 2),
-        knob("L", 0),
-        knob("TF", 3),
-        knob("G", 1),
-        knob("M", 200),
-    ]
-});
-pub(crate) static ST: [std::sync::atomic::AtomicU64; 16] =
-    [const { std::sync::atomic::AtomicU64::new(0) }; 16];
-pub(crate) fn st(i: usize, n: u64) {
-    ST[i].fetch_add(n, std::sync::atomic::Ordering::Relaxed);
-}
 /// Something whose cost a batch shares.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Overhead {
+    /// Its cost is how late a sleep ends, which includes any wait for a core.
     WakeUp,
     Packet,
     Flush,
+}
+
+impl Overhead {
+    /// The gap between two, as a multiple of the cost of one. Wake-ups get an eighth of the loop's
+    /// time, and so do the packets to two peers. The disk may be busy for a quarter of the time.
+    fn spacing(self) -> u32 {
+        match self {
+            Self::WakeUp => 8,
+            Self::Packet => 16,
+            Self::Flush => 4,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -45,33 +44,26 @@ pub(crate) struct Pace {
     /// A moving average for each [`Overhead`].
     costs: [Duration; 3],
     batches_until: Instant,
-    knobs: [(u32, u32, u32); 3],
 }
 
 impl Pace {
     pub(crate) fn new(deadline: Duration) -> Self {
-        let knobs = [("T", 8, 1000), ("P", 16, 2000), ("F", 4, 3000)].map(|(n, k, max)| {
-            (knob(&format!("{n}K"), k), knob(&format!("{n}MIN"), 0), knob(&format!("{n}MAX"), max))
-        });
-        Self {
-            deadline,
-            costs: [Duration::from_micros(50); 3],
-            batches_until: Instant::default(),
-            knobs,
-        }
+        // Waking is timed only after a gap, so the first guess mustn't be zero.
+        let costs = [Duration::from_micros(50); 3];
+        Self { deadline, costs, batches_until: Instant::default() }
     }
 
-    /// Notes that a request came while another was under way.
+    /// Notes that several requests are under way at once.
     pub(crate) fn handle_overlap(&mut self, now: Instant) {
         self.batches_until = now + self.deadline;
     }
 
     /// Notes how long one wake-up, packet or flush took.
     pub(crate) fn handle_cost(&mut self, overhead: Overhead, took: Duration) {
-        let max = Duration::from_micros(self.knobs[overhead as usize].2.into());
-        let cost = &mut self.costs[overhead as usize];
         // One stall says little about the next call.
-        *cost = (*cost * 15 + took.min(max)) / 16;
+        let took = took.min(self.gap_max(overhead));
+        let cost = &mut self.costs[overhead as usize];
+        *cost = (*cost * 15 + took) / 16;
     }
 
     /// The least time from one wake-up, packet or flush to the next.
@@ -79,13 +71,55 @@ impl Pace {
         if now >= self.batches_until {
             return Duration::ZERO;
         }
-        let (k, min, max) = self.knobs[overhead as usize];
-        let us = |us: u32| Duration::from_micros(us.into());
-        let floor = if matches!(overhead, Overhead::Flush) {
-            Duration::ZERO
-        } else {
-            self.gap(now, Overhead::Flush) / K[4]
+        let own = self.costs[overhead as usize] * overhead.spacing();
+        let least = match overhead {
+            Overhead::WakeUp => self.gap(now, Overhead::Flush) / TURNS_PER_FLUSH,
+            Overhead::Packet | Overhead::Flush => Duration::ZERO,
         };
-        (self.costs[overhead as usize] * k).max(floor).min(us(max)).max(us(min))
+        own.max(least).min(self.gap_max(overhead))
+    }
+
+    fn gap_max(&self, overhead: Overhead) -> Duration {
+        let turn = self.deadline / TURNS_PER_DEADLINE;
+        match overhead {
+            Overhead::WakeUp | Overhead::Packet => turn,
+            Overhead::Flush => turn * TURNS_PER_FLUSH,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Overhead::*;
+    use super::*;
+
+    const NOW: Instant = Instant(1_000_000_000);
+
+    /// The gaps in tenths of a millisecond, where the three take this many microseconds.
+    fn gaps(costs_us: [u64; 3], overlap_ms_ago: u64) -> [u128; 3] {
+        let mut pace = Pace::new(Duration::from_millis(50));
+        pace.handle_overlap(NOW - Duration::from_millis(overlap_ms_ago));
+        for (overhead, us) in [WakeUp, Packet, Flush].into_iter().zip(costs_us) {
+            (0..500).for_each(|_| pace.handle_cost(overhead, Duration::from_micros(us)));
+        }
+        [WakeUp, Packet, Flush].map(|overhead| (pace.gap(NOW, overhead).as_micros() + 50) / 100)
+    }
+
+    #[test]
+    fn a_lone_request_waits_for_nothing() {
+        assert_eq!(gaps([50, 20, 200], 60), [0, 0, 0]);
+    }
+
+    #[test]
+    fn gaps_grow_with_what_the_machine_is_short_of() {
+        assert_eq!(gaps([50, 20, 200], 0), [4, 3, 8]);
+        assert_eq!(gaps([100, 20, 200], 0), [8, 3, 8]);
+        assert_eq!(gaps([50, 50, 200], 0), [4, 8, 8]);
+        assert_eq!(gaps([50, 20, 600], 0), [8, 3, 24]);
+    }
+
+    #[test]
+    fn no_machine_is_so_slow_that_the_gaps_pass_their_caps() {
+        assert_eq!(gaps([90_000; 3], 0), [10, 10, 30]);
     }
 }

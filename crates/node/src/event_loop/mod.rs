@@ -68,10 +68,9 @@ pub(crate) struct EventLoop {
     /// The next turn starts no earlier, unless this one leaves work undone.
     rests_until: Instant,
     /// A controller that has just answered has more requests waiting.
-    is_pressed: bool,
+    has_busy_controller: bool,
     /// Events have been taken from `epoll` that only the next turn will act on.
     has_events: bool,
-    knobs: (u32, u32, u32),
     sweep_at: Instant,
 
     engine: Engine,
@@ -122,13 +121,8 @@ impl EventLoop {
             pace: Pace::new(timing.deadline),
             quiet_at: now,
             rests_until: now.instant,
-            is_pressed: false,
+            has_busy_controller: false,
             has_events: false,
-            knobs: (
-                crate::pace::knob("S", 99),
-                crate::pace::knob("H", 1),
-                crate::pace::knob("Y", 1),
-            ),
             sweep_at: now.instant,
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
             stations: Stations::new(
@@ -174,22 +168,14 @@ impl EventLoop {
     /// Everything in, then time, then everything out. All that a turn takes in shares one flush,
     /// one packet to each peer, and one send to each controller and each station.
     fn turn(&mut self) -> Result<(), Error> {
-        let mut t = clock::instant();
-        let mut lap = |i| {
-            let n = clock::instant();
-            crate::pace::st(i, n.since(t).as_micros() as u64);
-            t = n;
-        };
         self.wait()?;
-        lap(1);
-        crate::pace::st(0, 1);
         let began = self.quiet_at.instant;
-        let was_pressed = std::mem::take(&mut self.is_pressed);
-        if was_pressed {
+        // A busy controller would otherwise stand idle from its answer until the next turn.
+        let has_busy_controller = std::mem::take(&mut self.has_busy_controller);
+        if has_busy_controller {
             self.serve_controllers();
         }
         self.take_input()?;
-        lap(2);
 
         let now = clock::now();
         let gap = |overhead| self.pace.gap(now.instant, overhead);
@@ -200,17 +186,13 @@ impl EventLoop {
             self.engine.journal().flush();
         }
         self.handle_events();
-        lap(3);
-        if was_pressed {
+        if has_busy_controller {
             self.poll_sockets()?;
         }
         self.serve_controllers();
-        lap(4);
         self.peers.write(&mut self.engine, clock::now(), &mut self.pace);
         self.handle_events();
-        lap(5);
         self.send_replies();
-        lap(6);
 
         self.rests_until = began + self.pace.gap(now.instant, Overhead::WakeUp);
         self.keep_house(now.instant);
@@ -218,10 +200,8 @@ impl EventLoop {
     }
 
     fn serve_controllers(&mut self) {
-        let waiting =
-            self.lines.drive(&mut self.engine, Duration::from_micros(crate::pace::K[0].into()));
-        self.is_pressed |= waiting > crate::pace::K[5];
-        if self.is_pressed && self.knobs.1 == 1 {
+        self.has_busy_controller |= self.lines.drive(&mut self.engine, TIME_BUDGET);
+        if self.has_busy_controller {
             self.senders.hand_over();
         }
     }
@@ -239,12 +219,7 @@ impl EventLoop {
         }
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
-            self.stations.read(
-                &mut self.engine,
-                self.quiet_at,
-                Duration::from_micros(crate::pace::K[0].into()),
-                self.lines.is_behind() && crate::pace::K[3] == 1,
-            );
+            self.stations.read(&mut self.engine, self.quiet_at, TIME_BUDGET);
         }
         let now = clock::now();
         if self.stations.has_overlap() {
@@ -283,13 +258,7 @@ impl EventLoop {
         if now >= self.counted_at + HEADCOUNT_GAP {
             let now = clock::instant();
             let elapsed = now.since(std::mem::replace(&mut self.counted_at, now));
-            let count = self.headcount.update(elapsed, self.senders.cpu_time());
-            crate::pace::st(13, count as u64);
-            self.senders.use_threads(if self.knobs.0 == 99 {
-                count
-            } else {
-                self.knobs.0 as usize
-            });
+            self.senders.use_threads(self.headcount.update(elapsed, self.senders.cpu_time()));
         }
         if now >= self.sweep_at {
             self.sweep(now);
@@ -344,39 +313,6 @@ impl EventLoop {
     fn sweep(&mut self, now: Instant) {
         self.sweep_at = now + SWEEP_GAP;
         self.stations.sweep(now);
-        if std::env::var("ST").is_ok() {
-            let v =
-                crate::pace::ST.each_ref().map(|x| x.swap(0, std::sync::atomic::Ordering::Relaxed));
-            let mut d = [0u64; 9];
-            let mut terms = 0;
-            for &id in self.cells.keys() {
-                let s = self.engine.cell_status(id).unwrap();
-                terms += s.term;
-                for i in 0..7 {
-                    d[i] += s.counters.dropped[i];
-                }
-            }
-            eprintln!(
-                "ST turns {} ms wait {} in {} time {} lines {} peers {} repl {} | reads {} adm {} shedw {} shedp {} disc {} drives {} thr {} gaps {:?} terms {terms} drops {:?}",
-                v[0],
-                v[1] / 1000,
-                v[2] / 1000,
-                v[3] / 1000,
-                v[4] / 1000,
-                v[5] / 1000,
-                v[6] / 1000,
-                v[7],
-                v[8],
-                v[9],
-                v[10],
-                v[11],
-                v[12],
-                v[13],
-                [Overhead::WakeUp, Overhead::Packet, Overhead::Flush]
-                    .map(|o| self.pace.gap(now, o).as_micros()),
-                &d[..7]
-            );
-        }
         self.probes.forget_before(now - SWEEP_GAP);
         // Changes are logged here and not as they happen, when a failover is racing the deadline.
         for (&id, guarded) in self.cells.iter_mut().filter(|(_, guarded)| guarded.changed) {

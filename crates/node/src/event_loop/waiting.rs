@@ -14,6 +14,9 @@ use crate::pace::Overhead;
 use crate::probes::Probe;
 use crate::source::Source;
 
+/// A rest is broken this often for a controller with a queue. Most take one request at a time.
+const REST_STEP: Duration = Duration::from_micros(200);
+
 impl EventLoop {
     /// Returns once there is something to do, having told each ready socket's owner.
     pub(super) fn wait(&mut self) -> io::Result<()> {
@@ -36,12 +39,12 @@ impl EventLoop {
     /// Ignores the sockets until the next turn is due. Whoever sends to a resting loop doesn't pay
     /// for waking it.
     fn rest(&mut self) -> io::Result<()> {
-        let step = Duration::from_micros(crate::pace::K[6].into());
-        while self.is_pressed && self.rests_until.since(clock::instant()) > step * 3 / 2 {
-            std::thread::sleep(step);
+        while self.has_busy_controller
+            && self.rests_until.since(clock::instant()) > REST_STEP * 3 / 2
+        {
+            std::thread::sleep(REST_STEP);
             self.poll_sockets()?;
             self.serve_controllers();
-            self.senders.hand_over();
         }
         let rest = self.rests_until.since(clock::instant());
         if !rest.is_zero() {

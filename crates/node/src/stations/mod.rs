@@ -30,7 +30,7 @@ use slab::Slab;
 use self::connection::{Connection, Reader};
 use self::fair_queue::{Queue, RoundRobin};
 pub(crate) use self::floating::StationChange;
-use self::overload::Streak;
+use self::overload::{Streak, Unread};
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
 use crate::clock;
@@ -59,11 +59,8 @@ pub(crate) struct Stations {
     outstanding: usize,
     /// Turns that have left connections unread.
     behind: Streak,
-    is_behind: bool,
-    is_standing: bool,
+    unread: Unread,
     deadline: Duration,
-    knobs: (u32, u32),
-    per_turn: usize,
     to_write: Vec<u64>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
@@ -104,11 +101,8 @@ impl Stations {
             outstanding: 0,
             to_discard: ReadQueue::default(),
             behind: Streak::default(),
-            is_behind: false,
-            is_standing: false,
+            unread: Unread::default(),
             deadline,
-            knobs: (crate::pace::knob("OP", 12), crate::pace::knob("OW", 3)),
-            per_turn: crate::pace::knob("N", 48) as usize,
             to_write: Vec::new(),
             unsent_bytes: 0,
             changes: VecDeque::new(),

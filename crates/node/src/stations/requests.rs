@@ -13,7 +13,7 @@ use super::Stations;
 use super::connection::{Arrived, ReadError};
 use super::fair_queue::Queue;
 use super::framing::BadFraming;
-use super::overload::Admission;
+use super::overload::{Admission, Unread};
 use super::port::{Advice, RequestKind};
 use crate::{Engine, clock};
 
@@ -21,13 +21,17 @@ use crate::{Engine, clock};
 /// controller's queue holds more.
 const PORT_OUTSTANDING_MAX: usize = 1024;
 
+/// What one turn admits. A node that is behind then queues in its sockets, where refusing is cheap.
+const ADMITTED_PER_TURN: usize = 48;
+/// One read counts as no more than this, so that a pipeline can't use up others' share.
+const COUNTED_PER_READ: usize = 8;
 /// Enough to empty a connection that was set aside for a second, at 1,000 requests a second.
 const DISCARDING_READS_MAX: usize = 8;
 
 impl Stations {
     /// Whether the last turn's budget left connections unread.
     pub(crate) fn is_behind(&self) -> bool {
-        self.is_behind
+        self.behind.holds()
     }
 
     /// Whether input is waiting, so that the loop must not sleep.
@@ -41,13 +45,7 @@ impl Stations {
     }
 
     /// Accepts and reads for no longer than `budget`. `epoll` was last asked at `polled_at`.
-    pub(crate) fn read(
-        &mut self,
-        engine: &mut Engine,
-        polled_at: Now,
-        budget: Duration,
-        is_full: bool,
-    ) {
+    pub(crate) fn read(&mut self, engine: &mut Engine, polled_at: Now, budget: Duration) {
         let mut now = clock::now();
         let stop_at = now.instant + budget;
         self.reader.polled_at = polled_at.wall;
@@ -57,27 +55,31 @@ impl Stations {
             now = clock::now();
         }
         let (stop_at, mut admitted) = (now.instant + budget, 0);
-        while admitted < if is_full { self.per_turn / 4 } else { self.per_turn }
+        while admitted < ADMITTED_PER_TURN
             && now.instant < stop_at
             && let Some(entry @ (_, (_, id))) = self.to_read.pop()
         {
             match self.judge(id, now.instant) {
                 Admission::Nothing => self.to_discard.push(entry),
                 admission => {
-                    admitted += self.read_connection(engine, id, now, admission).min(8);
+                    admitted +=
+                        self.read_connection(engine, id, now, admission).min(COUNTED_PER_READ);
                     self.requeue(id);
                 }
             }
             now = clock::now();
         }
-        let is_behind = !self.to_read.is_empty();
-        self.is_behind = is_behind;
-        self.is_standing = self.behind.update(now.instant, now.instant, is_behind) >= self.deadline;
-        // An emptied connection competes again, so they come back as fast as there is room.
-        for _ in 0..if is_behind { 1 } else { crate::pace::K[1] } {
-            let Some((_, (_, id))) = self.to_discard.pop() else { break };
+        let behind_for = self.behind.update(now.instant, now.instant, !self.to_read.is_empty());
+        if let Some((_, (_, id))) = self.to_discard.pop() {
             self.discard(engine, id);
         }
+        self.unread = if behind_for >= self.deadline {
+            Unread::StandingBacklog
+        } else if self.is_behind() || self.is_overloaded() {
+            Unread::Something
+        } else {
+            Unread::Nothing
+        };
     }
 
     /// Whether connections have been set aside.
@@ -111,13 +113,7 @@ impl Stations {
         let Some(slot) = self.slot_of(id) else { return Admission::Everything };
         let connection = &mut self.connections[slot];
         let waited = connection.waited(now);
-        let is_losing_writes = !self.to_discard.is_empty();
-        match connection.shedding.judge(now, waited, self.deadline, self.is_standing, self.knobs) {
-            Admission::Everything if is_losing_writes && connection.shedding.is_on(now) => {
-                Admission::OnlyWrites
-            }
-            admission => admission,
-        }
+        connection.shedding.judge(now, waited, self.deadline, self.unread)
     }
 
     /// Reads once, and says how many requests the engine was given.
@@ -189,13 +185,6 @@ impl Stations {
 
         connection.grant = Some(grant);
         self.outstanding += admitted;
-        for (i, n) in
-            [1, admitted as u64, shed_writes, shed_polls, (admission == Admission::Nothing) as u64]
-                .into_iter()
-                .enumerate()
-        {
-            crate::pace::st(7 + i, n);
-        }
         if shed_writes + shed_polls > 0 {
             engine.handle_overload(now, controller, shed_writes, shed_polls);
             // No reply will carry the acknowledgement, and the station may be waiting for one.
