@@ -3,13 +3,13 @@
 //! ```text
 //!  stations ──►┌────────────────────┐──► lines ──► controllers
 //!              │ event loop: Engine │
-//!     peers ◄─►└────────────────────┘◄─► flush thread (one for all loops)
+//!     peers ◄─►└────────────────────┘◄─► flush thread · sending threads
 //!                        ▲ commands
 //!       supervisor · admin port · peer port · dialers
 //! ```
 //!
-//! Each event loop owns its cells' sockets, and never waits for a disk, a name server or a
-//! handshake. Other threads do the waiting, and reach a loop only through its handle.
+//! The one event loop owns the engine and its sockets, and never waits for a disk, a name server or a
+//! handshake. Other threads do the waiting, and reach the loop only through its handle.
 //!
 //! To follow one write, start at `EventLoop::turn`.
 

@@ -38,9 +38,7 @@ use crate::{Engine, Error};
 const EVENTS_MAX: usize = 1024;
 /// How long one turn may read stations, and how long it may serve controllers. It bounds what
 /// heartbeats and commits wait for.
-const TIME_BUDGET: Duration = Duration::from_millis(1);
-/// How often the number of sending threads is fitted to the load.
-const HEADCOUNT_GAP: Duration = Duration::from_millis(5);
+const TIME_BUDGET: Duration = Duration::from_micros(500);
 /// How often the loop looks for what has no timer of its own.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
 
@@ -201,9 +199,6 @@ impl EventLoop {
 
     fn serve_controllers(&mut self) {
         self.has_busy_controller |= self.lines.drive(&mut self.engine, TIME_BUDGET);
-        if self.has_busy_controller {
-            self.senders.hand_over();
-        }
     }
 
     /// Commits come first, and new requests last.
@@ -255,7 +250,7 @@ impl EventLoop {
         if let Some(stations) = self.stations.poll_probes(now) {
             self.peers.probe_all(&mut self.probes, now, &stations);
         }
-        if now >= self.counted_at + HEADCOUNT_GAP {
+        if now >= self.counted_at + Headcount::INTERVAL {
             let now = clock::instant();
             let elapsed = now.since(std::mem::replace(&mut self.counted_at, now));
             self.senders.use_threads(self.headcount.update(elapsed, self.senders.cpu_time()));
