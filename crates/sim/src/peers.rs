@@ -13,14 +13,16 @@ use crate::process::Engine;
 pub(crate) struct Peers(Vec<(Name, PeerId)>);
 
 impl Peers {
-    /// Connects to those of a cell's members that it has no link to.
-    pub(crate) fn follow(&mut self, engine: &mut Engine, cell: CellId, own: Name) {
+    /// Connects to those of a cell's members that it has no link to, and returns them.
+    pub(crate) fn follow(&mut self, engine: &mut Engine, cell: CellId, own: Name) -> Vec<Name> {
+        let known = self.0.len();
         let members = engine.members(cell).expect("it guards the cell");
         for name in members.nodes.each_ref().map(|name| Name::parse(name)).into_iter().flatten() {
             if name != own && self.id_of(name).is_none() {
                 self.0.push((name, engine.add_peer(name.as_str())));
             }
         }
+        self.0[known..].iter().map(|link| link.0).collect()
     }
 
     pub(crate) fn len(&self) -> usize {

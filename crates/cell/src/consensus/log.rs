@@ -27,7 +27,7 @@ pub(crate) struct Log {
 
 impl Log {
     /// An empty log on top of sealed history, whose writes can't be sent after `expires`.
-    pub(super) fn new(base: Summary, expires: Instant) -> Self {
+    pub(crate) fn new(base: Summary, expires: Instant) -> Self {
         Self {
             base: base.len(),
             base_hash: base.head(),

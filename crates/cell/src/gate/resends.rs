@@ -251,10 +251,14 @@ impl Resends {
     fn settle(&mut self, log: &Log, index: u64, outcome: Option<Outcome<&[u8]>>) {
         let at_index = WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX };
         for (&write, known) in self.unreported.range_mut(at_index) {
+            // A peer's word can be about a record that another has since replaced.
+            let chain = log.committed();
+            let is_in_chain =
+                log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write);
             let answer = match outcome {
                 _ if known.state == State::Closed => continue,
-                // A peer's word can be about a record that another has since replaced.
-                _ if !log.contains(write) && index >= log.base() => None,
+                _ if !is_in_chain && index < log.base() && known.state != State::Open => continue,
+                _ if !is_in_chain => None,
                 Some(Outcome::Forwarded { answer, .. }) => answer.pdu(known.record().pdu),
                 _ => None,
             };
@@ -310,4 +314,39 @@ fn repeats(request: &Request<'_>, controller: &str, write: &Write<'_>) -> bool {
     let (station, ticket) = (request.station, request.ticket);
     (station.ip(), controller, ticket.unit, ticket.transaction, request.pdu)
         == (write.station.ip(), write.controller, write.unit, write.transaction, write.pdu)
+}
+
+#[cfg(test)]
+mod tests {
+    use qgate_chain::{Answer, Hash, Summary, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_write_does_not_get_the_answer_of_a_sealed_one_at_its_index() {
+        let write = Record::Write(Write {
+            origin: Origin { incarnation: 1, sequence: 1 },
+            time: WallTime(0),
+            version: WriteVersion::V2 { resendable: true, early_ms: 0 },
+            station: ([10, 0, 0, 1], 1).into(),
+            controller: "oven",
+            unit: 1,
+            transaction: 2,
+            pdu: &[WRITE_REGISTER, 0, 0, 0, 1],
+        });
+        let (body, mut sealed) = (&write.to_body(), Summary::default());
+        sealed.apply(&write, Hash::ZERO.link(body));
+        let (log, tag) = (Log::new(sealed.clone(), Instant(0)), sealed.head().tag());
+        for (tag, is_answered) in [(tag, true), (!tag, false)] {
+            let (mut resends, write) = (Resends::default(), WriteRef { index: 0, tag });
+            let told = UnreportedWrite { write, body, answer: None, remaining_us: 1_000 };
+            resends.handle_unreported(Instant(0), told).unwrap();
+            resends.settle(
+                &log,
+                0,
+                Some(Outcome::Forwarded { waited_us: 0, answer: Answer::Echo }),
+            );
+            assert_eq!(resends.unreported(Instant(0)).any(|it| it.answer.is_some()), is_answered);
+        }
+    }
 }

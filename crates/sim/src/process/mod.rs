@@ -14,7 +14,7 @@ pub(crate) use self::input::Input;
 use crate::clock::{Time, ms, us};
 use crate::disk::Journal;
 use crate::env::{Action, Env, trace};
-use crate::fault::{Interruption, Moment, Trap};
+use crate::fault::{Fault, Interruption, Moment, Trap};
 use crate::field::Caller;
 use crate::history::{Commit, History};
 use crate::line::{Line, Step};
@@ -273,7 +273,11 @@ impl Process {
             }
             Some(Event::Changed(cell)) => {
                 trace!(env, "{}", self.describe(env, cell));
-                self.peers.follow(&mut self.engine, cell, self.caller.name);
+                for new in self.peers.follow(&mut self.engine, cell, self.caller.name) {
+                    // The node that was replaced has fallen silent to this one.
+                    let fault = Fault::CutLink(self.caller.node, new.node);
+                    env.history.faults.push((fault, env.now..env.now));
+                }
                 env.changed = Some(self.caller.node);
             }
             Some(Event::Halted { cell, .. }) => {
