@@ -50,3 +50,25 @@ setting `raw_clock` keeps both cases, and one test shows that the old clock make
   are now held on arrival too.
 - A paused process can't watch its cable. If a cut of under 3 s falls inside a pause, nothing shows
   it. The checker demands the 300 ms limit only of a running process, and the 3 s limit of all.
+- The first checker for late writes demanded a `late` record for every stalled write that missed its
+  deadline, and 46 of 8,000 seeds failed. A short stall looks exactly like a delayed acknowledgement,
+  so the line has no evidence. The checker now demands the mark only past TCP's longest delay, and a
+  scripted test demands it at 80 ms for a device that has been measured.
+- The first excuse for disorder was too wide. It covered any stall of the path during which the leader
+  was silent at some time. The real plant then found a write overtaken in just that way, which the
+  simulator had let pass. The excuse now needs a silence that begins by the write's deadline, or a crash.
+
+## What the seeds found in the new engine
+
+| rate | fault | cure |
+| --- | --- | --- |
+| 1 in 200,000 | A machine was replaced in the last steps of its own recovery, while a peer recovered too. The peer took the old machine, and the third node the new one, so two quorums forked the chain. The released engine has the same rule. | A recovering node asks the third node about any peer that is past its first round, and not only about a full member. |
+| 1 in 50,000 | A restarted node gave an unreported write the answer of the sealed record that had replaced it. A resend was confirmed from the wrong record. | The write must be in the log, or open in the chain's summary. |
+| 5 in 150,000 | A doubt that committed three terms after it was logged wasn't counted. | A process remembers each term that it led until that term is committed. |
+
+## Tests that were replaced
+
+A leader that loses power or its cable now shuts each controller with a write in flight for
+`transit_max`. In a simulated hall's flood, a 300 ms fault then lost 657 and 187 writes of the other
+nodes' stations, where the limit was 36. Both tests keep that limit on loopback, where nothing lies
+in transit. With the default `transit_max` they keep it for all other controllers.

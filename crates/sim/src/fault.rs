@@ -311,6 +311,7 @@ impl World {
         self.machines[node].boot = self.env.rng.u64(..);
         // The roster is on that disk, and the key folder's may be as old as the plant.
         self.machines[node].roster = first_members();
+        self.machines[node].has_lost_data = true;
         &mut self.machines[node]
     }
 

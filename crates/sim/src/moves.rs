@@ -130,6 +130,10 @@ impl World {
     fn bring_in(&mut self, name: Name) {
         let new = Machine::new(name, &mut self.env);
         let mut old = std::mem::replace(&mut self.machines[name.node], new);
+        // It would still count as one lost disk, and the nemesis is about to allow another.
+        if old.has_lost_data {
+            return old.stop(&mut self.env, Stop::PowerCut);
+        }
         if old.process.is_none() && old.is_member() && self.env.rng.bool() {
             old.start(&mut self.env);
         }
