@@ -109,6 +109,12 @@ impl Log {
         self.terms.iter().rfind(|&&(from, _)| from <= index).map(|&(_, term)| term)
     }
 
+    /// Whether the committed chain has no use for any further outcome of `write`.
+    pub(crate) fn has_final_outcome(&self, write: WriteRef) -> bool {
+        let chain = &self.committed;
+        write.index < chain.len() && !chain.is_open(write) && !chain.is_in_doubt(write)
+    }
+
     /// Whether the committed chain may yet need this outcome of `write`.
     pub(crate) fn lacks<B: AsRef<[u8]>>(&self, write: WriteRef, outcome: &Outcome<B>) -> bool {
         write.index >= self.committed.len()

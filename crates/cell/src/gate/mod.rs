@@ -35,7 +35,7 @@ use crate::consensus::{Consensus, Log};
 use crate::host::{Host, Priority};
 use crate::report::Counters;
 use crate::time::Instant;
-use crate::wire::{Message, PacketError};
+use crate::wire::{Message, PacketError, UnansweredWrite};
 
 pub(crate) struct Gate {
     cell: CellId,
@@ -145,7 +145,7 @@ impl Gate {
                 self.resends.handle_reported(peer, Origin { incarnation, sequence });
             }
             Message::Unreported(write) => self.resends.handle_unreported(host.instant(), write)?,
-            Message::Unanswered(write) => self.controllers.handle_unanswered(host, write),
+            Message::Unanswered(told) => self.handle_unanswered(host, consensus.log(), told),
             _ => {}
         }
         Ok(())
@@ -294,6 +294,15 @@ impl Gate {
     /// Whether it knows an outcome that the leader's log may lack.
     pub(crate) fn has_untold_outcomes(&self) -> bool {
         self.outcomes.has_untold()
+    }
+
+    /// A peer's word can be older than the write's outcome, and nothing would end that hold.
+    fn handle_unanswered(&mut self, host: &mut Host, log: &Log, told: UnansweredWrite<'_>) {
+        let is_settled = log.has_final_outcome(told.write)
+            || self.outcomes.get(told.write).is_some_and(|outcome| outcome.is_final());
+        if !is_settled || told.in_transit_us == 0 {
+            self.controllers.handle_unanswered(host, told);
+        }
     }
 
     fn count(&mut self, record: &Record<'_>) {

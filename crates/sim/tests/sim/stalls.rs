@@ -1,9 +1,10 @@
 //! Writes that left in time, and then lay in a link or a device.
 
-use qgate_chain::Record;
-use qgate_sim::{Fault, Moment, World, ms};
+use qgate_cell::Reply;
+use qgate_chain::{DropReason, Record};
+use qgate_sim::{Fault, Load, Moment, Settings, World, ms};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, records, write};
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, plant, records, write};
 
 /// Has `A` send a write into a link that stalls at that very moment.
 pub(crate) fn write_into(world: &mut World, stall: Fault, span_ms: u64) -> usize {
@@ -67,6 +68,26 @@ fn leader_that_stops_after_its_path_has_stalled_is_not_overtaken() {
             let received = history.deliveries.iter().filter(|got| got.controller == 0);
             assert!(received.filter_map(|got| got.write).is_sorted(), "{after_ms}");
         });
+    }
+}
+
+#[test]
+fn no_controller_stays_held_once_a_stall_is_over_and_its_writes_are_answered() {
+    for seed in 0..200 {
+        let usual = Settings::default();
+        let load = Load { gap: ms(10), ..usual.load };
+        let mut world = plant(Settings { load, service_time: ms(1), ..usual }, seed);
+        world.set_loaded(true);
+        world.run_for(ms(100));
+        world.inject(Fault::StallCable(A), ms(120));
+        world.run_for(ms(30));
+        world.inject(Fault::HoldLink(B, C), ms(seed % 4 * 40));
+        world.run_for(ms(270));
+        let first = world.history().requests.len();
+        world.run_for(ms(200));
+        let history = passes(world);
+        let mut replies = history.requests[first..].iter().flat_map(|request| &request.replies);
+        assert!(!replies.any(|(_, it)| *it == Reply::Dropped(DropReason::Held)), "seed {seed}");
     }
 }
 
