@@ -23,6 +23,10 @@ const LOOK_GAP: Duration = Duration::from_millis(40);
 /// How often routes are looked at, and settings that other software has removed are put back.
 const SURVEY_GAP: Duration = Duration::from_secs(2);
 
+/// How long a stopping node's kernel goes on refusing stations that have yet to hear of its
+/// successor. One that met silence instead would try again only after a second.
+const LINGER: Duration = Duration::from_millis(250);
+
 /// A node's addresses. Dropping the last handle stops it speaking for them.
 #[derive(Clone)]
 pub struct Addresses(Arc<Shared>);
@@ -70,8 +74,11 @@ impl Addresses {
         self.0.set_plan(Plan::of(plant, node));
     }
 
-    /// Gives up every address, and takes them out of the kernel.
+    /// Gives up every address, and takes them out of the kernel. This blocks for a moment.
     pub fn clear(&self) {
+        if self.0.surveyor.lock().has_addresses() {
+            thread::sleep(LINGER);
+        }
         self.0.set_plan(Plan::default());
     }
 

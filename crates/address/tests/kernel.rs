@@ -70,7 +70,7 @@ fn a_node_that_starts_answers_no_arp_even_for_a_moment() {
     let (start, plant) = (Instant::now(), plant(FLOATING, None));
     while start.elapsed() < Duration::from_secs(3) {
         node.addresses.set_plant(&plant, "a");
-        node.addresses.clear();
+        node.addresses.set_plant(&Plant::default(), "a");
     }
     assert!(station.sh("ip neigh").contains("INCOMPLETE"));
 }

@@ -26,8 +26,8 @@ impl Stations {
         port.serve(epoch);
         let former = self.connections.iter().filter(|(_, each)| each.port == slot);
         for former in Vec::from_iter(former.map(|(slot, _)| slot)) {
-            self.connections[former].reset_on_close();
-            self.close(former);
+            self.connections[former].end_input();
+            self.schedule(former);
         }
     }
 
