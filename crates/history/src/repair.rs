@@ -6,7 +6,7 @@ use crate::block::Block;
 use crate::error::{Damage, Error, Flaw};
 use crate::heads_file::HeadsFile;
 use crate::segment::{Index, read_frame, read_start};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, segments_on};
 use crate::storage::{FileName, Folder, Storage};
 use crate::tail::Tail;
 use crate::writer::History;
@@ -86,7 +86,7 @@ impl History {
         Ok(Some(damage))
     }
 
-    /// Opens a folder without a readable tail: a new one, or one to rebuild from its last segment.
+    /// Opens a folder without a usable tail: a new one, or one to rebuild from its last segment.
     pub(crate) fn salvage(folder: Folder) -> Result<(Self, Option<Damage>), Error> {
         let mut names = folder.list()?;
         names.sort_unstable();
@@ -112,6 +112,13 @@ impl History {
         let damage = Flaw::Corrupt("tail").at(history.summary().len());
         Ok((history, (!names.is_empty()).then_some(damage)))
     }
+}
+
+/// Whether the folder's segments hold more than `tail` accounts for.
+pub(crate) fn segments_reach_beyond(folder: &Folder, tail: &Tail) -> Result<bool, Error> {
+    let Some(&last) = segments_on(folder)?.last() else { return Ok(false) };
+    let size = folder.open(FileName::Segment(last))?.map_or(0, |blob| blob.size());
+    Ok((last, size) > (segment_of(tail.start.len()), tail.index.end()))
 }
 
 pub(crate) fn follows(prev: Hash, head: Hash, index: u64) -> Result<(), Damage> {

@@ -215,7 +215,7 @@ impl Snapshot {
     }
 }
 
-fn segments_on(storage: &dyn Storage) -> Result<BTreeSet<u64>, Error> {
+pub(crate) fn segments_on(storage: &dyn Storage) -> Result<BTreeSet<u64>, Error> {
     let firsts = storage.list()?.into_iter().filter_map(|name| match name {
         FileName::Segment(first) if first < 1 << 62 => Some(first),
         _ => None,

@@ -14,6 +14,7 @@ use crate::error::{Damage, Error, Flaw, at};
 use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
 use crate::records::Records;
+use crate::repair::segments_reach_beyond;
 use crate::storage::{FileName, Folder, Storage};
 use crate::tail::{Tail, synced_mark};
 use crate::{BLOCK_RECORDS, block_of, segment_of};
@@ -49,6 +50,10 @@ impl History {
         folder.remove_drafts(Duration::ZERO)?;
         let file = folder.read(FileName::Tail)?.unwrap_or_default();
         let Some(parsed) = Tail::parse(&file) else { return Self::salvage(folder) };
+        // Damage hides the checkpoints behind it, and the next append would cut off their blocks.
+        if parsed.damage.is_some() && segments_reach_beyond(&folder, &parsed.tail)? {
+            return Self::salvage(folder);
+        }
         let mut history = Self::new(folder, parsed.tail);
         history.fold(&parsed.records);
         if parsed.damage.is_some() {

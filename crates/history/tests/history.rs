@@ -90,18 +90,21 @@ fn a_crash_before_the_sync_keeps_what_was_synced() {
 fn records_whose_flush_may_have_failed_are_written_again() {
     let bodies = bodies(8, 3);
     let (folder, history) = filled(&bodies[..10]);
-    let tail = fs::File::open(path(&folder, FileName::Tail)).unwrap();
-    let is_rewritten_by = |reopen: &dyn Fn()| {
+    let tail_len = || fs::metadata(path(&folder, FileName::Tail)).unwrap().len();
+    let bytes_rewritten_by = |reopen: &dyn Fn()| {
         // The mark that follows a flush is left out, so that only a rewrite counts.
-        let (before, len) = (bytes_written(), tail.metadata().unwrap().len());
+        let (before, len) = (bytes_written(), tail_len());
         reopen();
-        bytes_written() - before > tail.metadata().unwrap().len() - len
+        bytes_written() - before - (tail_len() - len)
     };
     drop(history);
-    assert!(!is_rewritten_by(&|| drop(reopen(folder.path()))));
+    assert_eq!(bytes_rewritten_by(&|| drop(reopen(folder.path()))), 0);
 
+    let synced = tail_len();
     reopen(folder.path()).append(&bodies[10..]).unwrap();
-    assert!(is_rewritten_by(&|| assert_eq!(*reopen(folder.path()).summary(), fold(&bodies))));
+    let unsynced = tail_len() - synced;
+    let check = || assert_eq!(*reopen(folder.path()).summary(), fold(&bodies));
+    assert!(unsynced > 0 && bytes_rewritten_by(&check) >= unsynced);
 }
 
 #[test]
@@ -174,6 +177,30 @@ fn a_damaged_tail_is_mended_from_memory_or_salvaged_from_the_segment() {
     let (history, damage) = History::open(folder.path()).unwrap();
     assert!(damage.is_some());
     assert_eq!(*history.summary(), fold(&bodies[..2 * BLOCK_RECORDS as usize]));
+}
+
+#[test]
+fn damage_to_the_tail_costs_no_whole_block() {
+    let bodies = bodies(7_000, 4);
+    for tenths in 0..10 {
+        let (folder, mut history) = empty();
+        for run in bodies.chunks(3_000) {
+            history.append(run).unwrap();
+            history.sync().unwrap();
+        }
+        let tail = path(&folder, FileName::Tail);
+        flip(&tail, fs::read(&tail).unwrap().len() * tenths / 10);
+
+        let (mut history, damage) = History::open(folder.path()).unwrap();
+        let kept = history.summary().len();
+        assert!(
+            damage.is_some() && kept >= 3 * BLOCK_RECORDS,
+            "{tenths} tenths in, {kept} are left"
+        );
+        history.append(&bodies[kept as usize..]).unwrap();
+        history.sync().unwrap();
+        assert_eq!(read(folder.path()), bodies);
+    }
 }
 
 #[test]
