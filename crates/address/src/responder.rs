@@ -135,7 +135,7 @@ impl Responder {
             let said = speaker.advance(now);
             packets.extend(speaker.port().map(|port| (port.interface, said)));
         }
-        // The event loops must know that an address is held before its first station connects.
+        // The event loop must know that an address is held before its first station connects.
         self.board.publish(self.speakers.iter().map(|(&address, it)| (address, it.state())));
         let Some(Ok(socket)) = &self.socket else { return };
         for (interface, said) in packets {

@@ -67,17 +67,17 @@ async fn authorise(
         .and_then(|(_, key)| shared.identity().access.role_of(key.trim()));
     let unauthorised = |reason: &str| Refusal(StatusCode::UNAUTHORIZED, reason.into());
     let granted = match (channel, presented) {
-        (Channel::Plain, _) => return Err(unauthorised("this needs https:// and a key")),
+        (Channel::Plain, _) => return Err(unauthorised("this needs https:// and a token")),
         (Channel::Node, _) => Role::Read,
-        (_, None) => return Err(unauthorised("this needs the plant's key, from read.token")),
+        (_, None) => return Err(unauthorised("this needs the token from read.token")),
         // Refused even for reading, so that nobody gets used to putting it in a browser.
         (Channel::Web, Some(Role::Admin)) => {
-            return Err(unauthorised("the admin key is only for qgate's commands; use read.token"));
+            return Err(unauthorised("admin.token is only for qgate's commands; use read.token"));
         }
         (_, Some(role)) => role,
     };
     if granted < needed {
-        return Err(Refusal(StatusCode::FORBIDDEN, "this needs the admin key".into()));
+        return Err(Refusal(StatusCode::FORBIDDEN, "this needs admin.token".into()));
     }
     Ok(next.run(request).await)
 }

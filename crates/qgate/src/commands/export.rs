@@ -20,7 +20,7 @@ pub(crate) struct Args {
     /// The plant file. Only its public keys are needed
     #[arg(required_unless_present = "check")]
     plant: Option<PathBuf>,
-    /// A node's data folder, or an archive. Without one, a node is asked, with the read-only key
+    /// A node's data folder, or an archive. Without one, a node is asked, with read.token
     #[arg(value_name = "DIR")]
     place: Option<Location>,
     /// Where the folder's released segments are

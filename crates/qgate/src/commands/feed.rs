@@ -16,7 +16,7 @@ const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
 /// Pass every write and event of the plant on to a SIEM, with no gap and with repeats marked
 ///
-/// It asks the nodes with the read-only key, and goes on where its state file says it stopped.
+/// It asks the nodes with read.token, and goes on where its state file says it stopped.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file. Changes to it are taken up as they are made

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use qgate_config::{Plant, Role, keys};
 
-/// Make or replace a node's key, or replace a key to the admin port
+/// Make or replace a node's key, or replace a token for the admin port
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(subcommand)]
@@ -20,9 +20,9 @@ enum Action {
     Replace(NodeArgs),
     /// Stop accepting a node's older keys from peers. They still verify old history
     Retire(NodeArgs),
-    /// Make a new admin key, which ends the old one
+    /// Make a new admin.token, which ends the old one
     ReplaceAdmin(PlantArgs),
-    /// Make a new read-only key, which ends the old one
+    /// Make a new read.token, which ends the old one
     ReplaceRead(PlantArgs),
 }
 

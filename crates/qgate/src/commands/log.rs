@@ -25,8 +25,8 @@ pub(crate) struct Args {
     /// Where the folder's released segments are
     #[arg(long, value_name = "PLACE", requires = "place")]
     archive: Option<Location>,
-    /// The plant file, which names stations and tags. Without DIR, its nodes are asked, with the
-    /// read-only key
+    /// The plant file, which names stations and tags. Without DIR, its nodes are asked, with
+    /// read.token
     #[arg(long, value_name = "FILE")]
     plant: Option<PathBuf>,
     /// The one node to ask; by default, each cell is searched on any node with a current copy

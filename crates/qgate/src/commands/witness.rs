@@ -15,7 +15,7 @@ use qgate_config::Plant;
 /// With --once it exits with 0 if all is well, 1 on an alarm, and 2 if it could not see some cell.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The plant file. Its public keys and the read-only key are needed
+    /// The plant file. Its public keys and read.token are needed
     plant: PathBuf,
     /// Where the heads are kept, for `qgate verify --witness`
     file: PathBuf,

@@ -40,7 +40,7 @@ export async function browse(steps) {
  * @param {string} key
  */
 export async function signIn(page, key) {
-  await page.getByLabel("Read-only key").fill(key);
+  await page.getByLabel("Read token").fill(key);
   await page.keyboard.press("Enter");
 }
 
