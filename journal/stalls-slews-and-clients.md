@@ -87,8 +87,9 @@ lead sits. Other tests cover those. It now checks safety and the length of outag
 
 Its limit of 100 ms on an outage stays for pauses, kills and restarts. A leader that is cut off or loses power
 may have a write in the network, and its successor must then wait for `transit_max_ms`. The limit rises by just
-that, only for those faults, and only for a controller for which that node appended a write within 100 ms of
-the fault.
+that, only for those faults, and only for a controller with a write of that node whose answer its peers can't
+have heard. The first version took any write within 100 ms of the fault. A second reader pointed out that this
+was every controller, and so no limit at all.
 
 Its check of a connection's order said that a poll never sees a later write. A write may now pass its own
 connection's poll of other registers, where it used to cost that poll its answer, and the check failed 741 times

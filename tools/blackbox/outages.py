@@ -15,6 +15,8 @@ LONGEST_OUTAGE = 0.1
 EARLY = 0.5
 # After these, nobody can tell at once whether a write of the failed node still lies in the network.
 SILENCING = ("cut-all", "cut-peers", "cut-floor", "cut-outbound", "cut-inbound", "power")
+# A leader tells its peers of an answer within two of its beats.
+TOLD_WITHIN = 0.01
 
 
 @dataclass(frozen=True)
@@ -29,7 +31,7 @@ def outages(trace: Trace) -> Iterator[Outage]:
     """Times each fault for the other stations together, by node, and by node and controller.
 
     Both ends of a cut link are still sound nodes, so their stations count too. A controller that
-    the failed node was writing to may wait `transit_max_ms` longer, and is then timed alone.
+    has an unresolved write of the failed node may wait `transit_max_ms` longer, and is then timed alone.
     """
     record = trace.record
     writes = [r for r in record.requests if r.kind == "write" and r.sent]
@@ -65,15 +67,20 @@ def single_faults(schedule: list[Fault]) -> Iterator[Fault]:
 
 
 def held_controllers(trace: Trace, fault: Fault, writes: list[Request]) -> set[str]:
-    """Those for which the failed node appended a write just before it fell silent."""
+    """Those with a write that the failed node appended, and whose answer its peers can't know."""
     if not fault.kind.startswith(SILENCING):
         return set()
     sent = {id(write) for write in writes}
     failed_at = min((w.time for w in writes if not arrived_in_time(trace, w)), default=inf)
+
+    def is_resolved(write: Request) -> bool:
+        is_known = write.node not in fault.nodes or write.answered < failed_at - TOLD_WITHIN
+        return answered_in_time(trace, write) and is_known
+
     return {
         request.controller
         for journey in trace.journeys
-        if (request := journey.request) and id(request) in sent
+        if (request := journey.request) and id(request) in sent and not is_resolved(request)
         if abs(request.time - failed_at) < MARGIN and trace.leader_of(journey.logged) in fault.nodes
     }
 

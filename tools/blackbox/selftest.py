@@ -81,6 +81,13 @@ def outage(record: Record, kind: str, node: str, seconds: float) -> None:
     drop(record, 25, round(seconds * 50))
 
 
+def outage_with_nothing_in_flight(record: Record) -> None:
+    """The leader is cut off once all its writes are answered, and its successor drops the next."""
+    outage(record, "cut-all", "a", 0.2)
+    term = {"index": record.log[24].index, "kind": "term", "body": b"b".hex()}
+    record.raw["a"].append(json.dumps(term))
+
+
 def poll(record: Record, answer: bytes | None) -> None:
     pdu, when = wire.poll(2, 0), START + 3.5
     record.requests.append(
@@ -150,6 +157,7 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.the_others_write_on, [lambda r: outage(r, "kill", "a", 0.2)]),
     (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "b", 0.2)]),
     (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "a", 1.2)]),
+    (checks.the_others_write_on, [outage_with_nothing_in_flight]),
     (checks.the_plant_ends_healthy, [lambda r: drop(r, 40, 110)]),
 ]
 
