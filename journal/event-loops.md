@@ -1,5 +1,7 @@
 # Two loops, on a tick
 
+This design has been replaced by [one loop](one-loop.md).
+
 ## Problem
 The first node had one event loop that woke for every socket. It could not carry a hall's flood: each
 loop sat at 100% and three quarters of the writes were lost. Two thirds of the time was in the kernel,

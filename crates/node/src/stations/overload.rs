@@ -26,7 +26,10 @@ const MEMORY_DEADLINES: u32 = 4;
 pub(super) enum Admission {
     Everything,
     OnlyWrites,
+    /// Read it, and refuse all that it holds.
     Nothing,
+    /// Set it aside unread.
+    Later,
 }
 
 /// What the node's last turn left unread.
@@ -48,6 +51,7 @@ pub(super) struct Streak(Option<Instant>);
 pub(super) struct Shedding {
     late: Streak,
     until: Instant,
+    was_emptied: bool,
 }
 
 impl Streak {
@@ -73,6 +77,12 @@ impl Shedding {
     ) -> Admission {
         let is_late = waited > deadline / LATE_DIVISOR;
         let has_been_late = self.late.update(now - waited, now, is_late) >= deadline;
+        let is_hopeless = waited > deadline / HOPELESS_DIVISOR;
+        // Its station may have held requests back for want of an acknowledgement. Emptying the
+        // connection set those free, and they look fresh.
+        if std::mem::take(&mut self.was_emptied) && !is_hopeless {
+            return Admission::Nothing;
+        }
         let begins = unread == Unread::StandingBacklog && has_been_late;
         if unread == Unread::Nothing || now >= self.until && !begins {
             return Admission::Everything;
@@ -80,22 +90,23 @@ impl Shedding {
         if is_late {
             self.prolong(now, deadline);
         }
-        if waited > deadline / HOPELESS_DIVISOR {
-            Admission::Nothing
-        } else {
-            Admission::OnlyWrites
-        }
+        if is_hopeless { Admission::Later } else { Admission::OnlyWrites }
     }
 
-    /// Notes that the connection is still part of the backlog.
-    pub(super) fn prolong(&mut self, now: Instant, deadline: Duration) {
+    /// Notes that the connection has been emptied after it was set aside.
+    pub(super) fn handle_emptied(&mut self, now: Instant, deadline: Duration) {
+        self.was_emptied = true;
+        self.prolong(now, deadline);
+    }
+
+    fn prolong(&mut self, now: Instant, deadline: Duration) {
         self.until = now + deadline * MEMORY_DEADLINES;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Admission::{Everything, Nothing, OnlyWrites};
+    use super::Admission::{Everything, Later, Nothing, OnlyWrites};
     use super::*;
 
     fn judge(shedding: &mut Shedding, at_ms: u64, waited_ms: u64, unread: Unread) -> Admission {
@@ -122,7 +133,9 @@ mod tests {
         let mut shedding = Shedding::default();
         assert_eq!(judge(&mut shedding, 1000, 7, Unread::StandingBacklog), Everything);
         assert_eq!(judge(&mut shedding, 1050, 7, Unread::StandingBacklog), OnlyWrites);
-        assert_eq!(judge(&mut shedding, 1060, 20, Unread::Something), Nothing);
+        assert_eq!(judge(&mut shedding, 1060, 20, Unread::Something), Later);
+        shedding.handle_emptied(Instant(1_060_000_000), Duration::from_millis(50));
+        assert_eq!(judge(&mut shedding, 1061, 1, Unread::Nothing), Nothing);
         assert_eq!(judge(&mut shedding, 1070, 20, Unread::Nothing), Everything);
         assert_eq!(judge(&mut shedding, 1080, 1, Unread::Something), OnlyWrites);
         assert_eq!(judge(&mut shedding, 1300, 1, Unread::Something), Everything);

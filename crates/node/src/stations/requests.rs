@@ -60,7 +60,7 @@ impl Stations {
             && let Some(entry @ (_, (_, id))) = self.to_read.pop()
         {
             match self.judge(id, now.instant) {
-                Admission::Nothing => self.to_discard.push(entry),
+                Admission::Later => self.to_discard.push(entry),
                 admission => {
                     admitted +=
                         self.read_connection(engine, id, now, admission).min(COUNTED_PER_READ);
@@ -92,7 +92,7 @@ impl Stations {
         for _ in 0..DISCARDING_READS_MAX {
             let Some(slot) = self.slot_of(id) else { return };
             let (connection, now) = (&mut self.connections[slot], clock::now());
-            connection.shedding.prolong(now.instant, self.deadline);
+            connection.shedding.handle_emptied(now.instant, self.deadline);
             if !connection.wants_read() {
                 break;
             }
