@@ -8,5 +8,6 @@ mod lengths;
 mod quirks;
 mod rig;
 mod rtu;
+mod senders;
 mod slow;
 mod stalls;

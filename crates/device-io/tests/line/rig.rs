@@ -12,6 +12,7 @@ use qgate_config::Controller;
 use qgate_device::{Line, Queue, Report, Request, SocketId};
 use qgate_device_io::TcpSockets;
 use qgate_fence::{Fence, Policy, now_ns};
+use qgate_senders::Senders;
 
 use crate::device::answer_to;
 
@@ -26,6 +27,8 @@ pub(crate) struct Rig {
     pub(crate) queue: Script,
     settings: Controller,
     sockets: TcpSockets,
+    /// None of its threads is in use until a test says so.
+    pub(crate) senders: Arc<Senders>,
     poll: Poll,
     /// Each request has an address of its own, so its answer is unlike any other.
     last_address: u16,
@@ -38,6 +41,8 @@ pub(crate) struct Script {
     pub(crate) reached: Option<bool>,
     pub(crate) handshakes: Vec<Supersedes>,
     pub(crate) late: HashMap<Order, Duration>,
+    /// When the latest write that was answered had left.
+    pub(crate) sent_at: Instant,
     last_unit: Option<u8>,
     /// Stands in for a pause of the process just after it has taken a write from the queue.
     pub(crate) pause_on_write: Duration,
@@ -82,9 +87,11 @@ impl Rig {
         let queue = Script { wanted: true, ..Script::default() };
         let poll = Poll::new().unwrap();
         let registry = Arc::new(poll.registry().try_clone().unwrap());
-        let mut sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket));
+        let senders = Arc::new(Senders::start(2).unwrap());
+        let mut sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket))
+            .with_senders(senders.clone());
         let line = Line::new((), settings.clone(), &mut sockets);
-        Self { line, queue, settings, sockets, poll, last_address: 100 }
+        Self { line, queue, settings, sockets, senders, poll, last_address: 100 }
     }
 
     pub(crate) fn queue_write(&mut self, unit: u8, within: Duration) -> Order {
@@ -174,6 +181,7 @@ impl Rig {
         let mut events = Events::with_capacity(4);
         self.drive();
         while !done(self) {
+            self.senders.hand_over();
             let pause = self.line.wake_at().min(end).since(now().instant);
             self.poll.poll(&mut events, Some(pause)).unwrap();
             for event in &events {
@@ -253,7 +261,10 @@ impl Queue for Script {
 
     fn handle_write_result(&mut self, _: Now, Permit(order, _): Permit, result: WriteResult<'_>) {
         let fate = match result {
-            WriteResult::Answered { pdu, .. } => Fate::AnsweredWith(pdu.to_vec()),
+            WriteResult::Answered { sent_at, pdu } => {
+                self.sent_at = sent_at;
+                Fate::AnsweredWith(pdu.to_vec())
+            }
             WriteResult::Delivered { .. } => Fate::Delivered,
             WriteResult::NotSent(reason) => Fate::NotSent(reason),
             WriteResult::Unknown => Fate::Unknown,

@@ -31,7 +31,10 @@ impl<Q: Queue> Connection<Q> {
     pub(crate) fn receive(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
         let socket = self.stream.socket;
         while self.is_readable {
-            match step.sockets.receive(socket, &mut self.input) {
+            let received = step.sockets.receive(socket, &mut self.input);
+            // An answer can come before another thread has returned from sending its request.
+            self.date_requests(step.sockets);
+            match received {
                 Ok(0) => return self.take_short_reply(step).and(Err(Trouble::Closed)),
                 // A short read has drained the socket, which saves the call that would say so.
                 Ok(_) => {
