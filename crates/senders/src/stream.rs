@@ -67,10 +67,11 @@ impl Stream {
         MutexGuard::map(self.flushed(), |state| state.socket.as_mut().expect("it's not dropped"))
     }
 
-    /// Offers the kernel the bytes that were taken, and says how many it still hasn't accepted.
+    /// Offers the kernel the bytes that were taken, and says how many it may yet accept.
     /// Call it when the socket has become writable.
     pub fn flush(&self) -> usize {
-        self.flushed().unsent.len()
+        let state = self.flushed();
+        if state.error.is_some() { 0 } else { state.unsent.len() }
     }
 
     /// Adds the bytes that the kernel hasn't accepted to some `count` of those that it has.
@@ -176,6 +177,16 @@ mod tests {
         }
         assert!(stream.sent_at_ns().is_some());
         far.read_exact(&mut [0; 5]).unwrap();
+    }
+
+    #[test]
+    fn a_broken_connection_has_nothing_left_to_wait_for() {
+        let senders = Arc::new(Senders::start(2).unwrap());
+        senders.use_threads(1);
+        let (stream, _) = pair(&senders);
+        while stream.send(b"reply").is_ok() {
+            assert_eq!(stream.flush(), 0);
+        }
     }
 
     #[test]
