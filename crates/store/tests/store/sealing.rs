@@ -26,6 +26,8 @@ fn a_cell_that_left_the_plant_outlasts_the_reuse_of_files() {
 
     let mut node = machine.start();
     let first_file = machine.log_file();
+    // Without spare files the first would just grow, and a fast disk is done before they are ready.
+    eventually(|| files_in(&machine.data().join("log")).len() > 3);
     node.restore("busy");
     for len in (1000..=busy.len()).step_by(1000) {
         node.commit("busy", &busy[..len], len - 1000);
@@ -71,6 +73,11 @@ fn cells_share_the_log_while_a_reader_raises_no_false_alarm() {
         assert!(result.is_ok());
     });
     for (cell, chain) in CELLS.iter().zip(&chains) {
+        let is_own = |id| (id == CellId::of(cell)).then_some(());
+        node.wait_for(|notice| match *notice {
+            Notice::Sealed { cell, .. } => is_own(cell),
+            _ => None,
+        });
         assert!(audit(&machine.data(), cell, 0) == hashes(chain));
     }
 }
