@@ -35,6 +35,12 @@ pub(crate) fn retransmit_after(socket: impl AsFd, least: Duration) -> bool {
 
 /// The shortest round trip that TCP has seen of late, starting with its handshake.
 pub(crate) fn least_round_trip(socket: impl AsFd) -> Duration {
+    // Without a measurement, the kernel gives the largest number.
+    Duration::from_micros(tcp_info(socket).tcpi_min_rtt.into())
+}
+
+/// The kernel's account of a TCP connection.
+pub fn tcp_info(socket: impl AsFd) -> libc::tcp_info {
     // SAFETY: the struct holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut len = size_of_val(&info) as libc::socklen_t;
@@ -49,8 +55,7 @@ pub(crate) fn least_round_trip(socket: impl AsFd) -> Duration {
         )
     };
     assert_eq!(result, 0, "every TCP socket has this option");
-    // Without a measurement, the kernel gives the largest number.
-    Duration::from_micros(info.tcpi_min_rtt.into())
+    info
 }
 
 fn count(socket: impl AsFd, request: libc::Ioctl) -> u64 {

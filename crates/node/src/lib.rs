@@ -38,7 +38,6 @@ mod signals;
 mod source;
 mod stations;
 mod supervisor;
-mod sys;
 mod throttle;
 mod transport;
 

@@ -10,13 +10,14 @@ use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
 use qgate_chain::WallTime;
 use qgate_config::Grant;
+use qgate_device_io::tcp_info;
 use qgate_modbus::{FRAME_LEN_MAX, Frame};
 use qgate_senders::{Senders, Stream};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing};
 use super::overload::Shedding;
-use crate::{clock, sys};
+use crate::clock;
 
 /// A connection isn't read while this many of its requests are open.
 const OUTSTANDING_MAX: usize = 256;
@@ -129,7 +130,7 @@ impl Connection {
         senders: Arc<Senders>,
         empty_at: Now,
     ) -> io::Result<Self> {
-        let (info, now) = (sys::tcp_info(&socket), clock::instant());
+        let (info, now) = (tcp_info(&socket), clock::instant());
         if info.tcpi_total_retrans > 0 {
             reset_on_close(&socket);
             return Err(io::ErrorKind::ConnectionAborted.into());
@@ -220,7 +221,7 @@ impl Connection {
     /// Whether the station's machine has missed its keepalive probes.
     pub(super) fn is_out_of_reach(&mut self, now: Instant) -> bool {
         if now.since(self.heard_at) >= STATION_SILENCE_MAX {
-            let info = sys::tcp_info(&*self.stream.socket());
+            let info = tcp_info(&*self.stream.socket());
             let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
             self.heard_at = now - Duration::from_millis(silence_ms.into());
         }
@@ -358,6 +359,13 @@ impl Connection {
     }
 }
 
+impl Drop for Connection {
+    /// Makes the send that was left to another thread, which would find the socket closed.
+    fn drop(&mut self) {
+        self.stream.flush();
+    }
+}
+
 fn reset_on_close(socket: &TcpStream) {
     let linger = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
     linger.expect("every TCP socket has this option");
@@ -365,7 +373,7 @@ fn reset_on_close(socket: &TcpStream) {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::thread::sleep;
 
     use super::*;
@@ -396,5 +404,21 @@ mod tests {
         };
         node.read(clock::now(), &mut reader, check).unwrap();
         assert_eq!(node.outstanding, 3);
+    }
+
+    #[test]
+    fn a_reply_that_waits_for_a_sending_thread_leaves_before_the_connection_closes() {
+        let senders = Arc::new(Senders::start(2).unwrap());
+        senders.use_threads(1);
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, address) = listener.accept().unwrap();
+        let accepted = (TcpStream::from_std(socket), address);
+        let mut node = Connection::new(0, 0, accepted, senders, clock::now()).unwrap();
+        node.framing = Some(Framing::Mbap);
+        let len = node.push_reply(Frame { transaction: 1, unit: 1, pdu: &[6, 0, 0, 0, 1] });
+        node.write().unwrap();
+        drop(node);
+        assert_eq!(station.read_to_end(&mut Vec::new()).unwrap(), len);
     }
 }
