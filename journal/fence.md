@@ -101,3 +101,37 @@ assumed that the first node listed leads, and so failed with the old code and th
 
 A failed test used to be repeated for each controller on the interface, every second. Each of those
 broadcasts gets out, onto the network of the devices least able to take them. There is now one a survey.
+
+## A clock that a time daemon can bend
+
+chrony slews `CLOCK_MONOTONIC` by up to 8.3%, and nodes allow each other 1%. After a slew of 2 s, six
+of six writes were forwarded 506 ms late. Deadlines therefore moved to `CLOCK_MONOTONIC_RAW`, which
+no eBPF helper can read. These ways to get a deadline to the filter were weighed:
+
+| way | verdict |
+| --- | --- |
+| Keep the offset between the clocks in a map | The filter would have state, and a paused node would leave it stale. |
+| Ask `adjtimex` for the present rate | It can change a moment later, and the service may not call it. |
+| Convert when marking, assuming the worst slew | Chosen. |
+
+The worst slew was first taken to be the tick's 10%. The kernel's phase-locked loop can add 12.5%
+to that, so a mark expires after three quarters of the time left. That costs the last 11 ms of a
+45 ms window for retransmissions, unless the line marks the socket again. The slewed clock is read
+first, so a pause between the two readings only makes a mark earlier.
+
+## Tunnels
+
+Behind VXLAN, four of five writes arrived 1-2 s late: the outer packet waited for ARP after the fence
+had passed the inner one. Refusing every tunnel would have been simplest, but a rented network is
+often a tunnel. The kernel's IP tunnels keep the packet's mark, so a second copy of the filter on
+the interface underneath stops it. Which interface that is can change at any time, so behind a tunnel
+all are fenced. The second copy can't tell a wrapped reset from a wrapped write, so the first now
+clears the mark of a bare segment. Tunnels that queue packets or replace the mark are refused. A TUN
+or TAP device can't be told from a virtual cable, and counts as network.
+
+## Loopback
+
+`auto` used to skip loopback, since nothing is retransmitted there. That forgot the other reason for
+the fence: ten of ten pauses aimed between the clock check and the `send` made a write late. A node now
+fences loopback if it can load the filter. The cost is that tests run as root leave the filter on
+`lo`, so CI gives them a network namespace of their own.

@@ -1,4 +1,6 @@
-# Moving a floating address
+# Moving a floating address with keepalived
+
+This was the first design, and [addresses.md](addresses.md) replaced it. Its code is in 36dc325.
 
 ## The problem
 Most stations know one address. A health check that reads a register is no use for moving it: a node that is cut
