@@ -49,6 +49,9 @@ that state, so the exception went.
 
 ## What I got wrong
 
+- **The lead left the stations just after they had arrived.** The load that draws it is measured once a
+  second, so the first node in succession took the lead back and then returned it. Each of those two
+  handovers was another takeover that could drop a write. A leader that holds a floating address now stays.
 - **A bare ACK is not a reliable tickle.** Linux answers one empty out-of-window segment per socket in
   500 ms, SYNs included. I knew that, and assumed that ours would be the first. A capture showed an ACK
   that had been overtaken by data on a veth using the answer up, 40 ms before the takeover. The nodes'

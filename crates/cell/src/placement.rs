@@ -15,6 +15,8 @@ const LOAD_MIN: u32 = 20;
 pub(crate) struct Situation {
     pub(crate) leader: Health,
     pub(crate) is_leaving: bool,
+    /// The leader holds a floating address, so its stations are there before its load shows it.
+    pub(crate) holds_an_address: bool,
     /// The peers that could take over at once.
     pub(crate) followers: [Option<Follower>; 2],
     pub(crate) load: Load,
@@ -81,7 +83,11 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         Some(Reason::HasABetterDisk)
     } else if is_steady && cell.load.draws_the_lead_to(peer) {
         Some(Reason::HasTheStations)
-    } else if is_steady && theirs.rank == 0 && ours.rank != 0 && !cell.load.keeps_the_lead() {
+    } else if is_steady
+        && theirs.rank == 0
+        && ours.rank != 0
+        && !(cell.holds_an_address || cell.load.keeps_the_lead())
+    {
         Some(Reason::IsFirst)
     } else {
         None
@@ -128,6 +134,7 @@ mod tests {
         Situation {
             leader: healthy(leader),
             is_leaving: false,
+            holds_an_address: false,
             followers,
             load: Load { own, peers },
         }

@@ -283,6 +283,7 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             is_leaving: host.is_leaving || self.consensus.is_leaving(),
+            holds_an_address: self.gate.holds_floating_address(),
             followers: PEERS.map(follower),
             load: self.load,
         };

@@ -86,6 +86,7 @@ fn a_station_with_one_address_is_served_again_within_two_deadlines() {
             world.run_for(ms(90));
             assert!(is_served(&mut world), "{fault:?}");
             world.run_for(ms(2_000));
+            assert_eq!(world.leader(0), world.floating_holder(0), "{fault:?}");
             assert_eq!(moves(&passes(world)), 1, "{fault:?}");
         });
     }

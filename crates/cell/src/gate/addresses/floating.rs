@@ -208,9 +208,13 @@ impl Floating {
         }
     }
 
+    pub(super) fn is_claimed(&self) -> bool {
+        matches!(self.claim, Claim::Holder { .. })
+    }
+
     pub(super) fn could_be_handed_over(&self, host: &Host, consensus: &Consensus) -> bool {
         let is_fit = |peer: PeerIndex| self.peers[peer].candidacy.is_some_and(Candidacy::is_fit);
-        matches!(self.claim, Claim::Holder { .. })
+        self.is_claimed()
             && self.standing.readiness != Readiness::Assigned
             && consensus.present(host).any(|(peer, _)| is_fit(peer))
     }

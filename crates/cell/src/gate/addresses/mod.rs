@@ -125,6 +125,10 @@ impl Gate {
         self.controllers.wants_line(slot) && !self.source.is_being_taken()
     }
 
+    pub(crate) fn holds_floating_address(&self) -> bool {
+        self.floating.iter().any(Floating::is_claimed)
+    }
+
     /// Whether a floating address is here that a peer could take.
     pub(crate) fn has_address_to_hand_over(&self, host: &Host, consensus: &Consensus) -> bool {
         self.floating.iter().any(|it| it.could_be_handed_over(host, consensus))
