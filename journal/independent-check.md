@@ -5,7 +5,7 @@ from the customer's brief, the interface and the manual, without reading the sou
 Each check was made by a separate model, which is the "I" of its section. The first ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
 [The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
-[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) has the latest results.
+[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) was the last on the first release. [The eleventh](#the-eleventh-check) has the latest results.
 
 ## The promises that a black box can test
 
@@ -711,3 +711,57 @@ Between faults, 94 pipelined writes were lost, all on connections that had died 
 | Still there: the longer hold follows a pause of 40 ms | Outages of 161 to 190 ms in two cells of `many-machines`, each with 11 to 27 `held` drops, when the leader was paused or killed 2 and 10 s later. The others lost 5 to 20 writes | Yes, up to 250 ms |
 
 I read the change after the runs had begun, and found no way for it to fake an answer. Times of arrival from two nodes' clocks can add a link, but only to a write with no outcome yet, which is never answered from the log.
+
+## The eleventh check
+
+This section is model-written. On 3b6ed7a, through 247 faults and 341,402 writes, P1 to P5 held. **The check found two faults, which were fixed,
+and leaves three findings open.** I wrote new stations, controllers and a judge from the brief and the manual, and used neither `qgate plant` nor
+`tools/blackbox`. They are not in the repository. I read the source only to explain a finding, and to review the tests below.
+
+Each of 15 schedules ran in network namespaces, with two cells of three controllers and about 500 writes a second. The faults were pauses, kills,
+planned stops, wiped folders, frozen disks, hung controllers, unplugging, cuts, lost quorums, stalls of 60 ms to 2.5 s, a move and an upgrade from 36dc325.
+Six schedules had a source address, and five of those had floating addresses. Stations pipelined, resent, repeated on purpose, closed and half-closed.
+A packet socket on each node's interface timed every write as it came and left.
+
+The machine was starved, with a load average of 70 to 95 on 32 cores, and a quarter of the writes were dropped. So the run is evidence of safety, and says little about cost.
+
+| promise | evidence on 3b6ed7a |
+| --- | --- |
+| P1 | All 252,106 writes that controllers received are in the log. None arrived while two disks were frozen, in four such faults. |
+| P2 | Of 252,703 packets with a write, the slowest left 44.96 ms after it arrived. None of 81,629 dropped writes left a node, and every forwarded one was received. No abandoned command ran after a long cut. |
+| P3 | The links of 557,532 records recompute. All copies agree, each wiped copy is a prefix of the final chain, and `verify` exited with 0 each time. |
+| P4 | No write was out of the chain's or its connection's order, and no record arrived twice. None of 143,229 answered polls was stale. Each answer to one of 5,704 deliberate repeats had a receipt of its own. |
+| P5 | No write arrived in 14 spells without a quorum, and polls went on. |
+| Station rules | None of 5,608 forbidden writes arrived. |
+
+Of 121 writes that a stall made late, 29 have no mark. Each was under 120 ms old, or its sender was paused or killed, or all three cables had stalled.
+
+| finding | evidence | state |
+| --- | --- | --- |
+| A poll was answered without its own connection's earlier write of the same registers, and that write was then carried out and confirmed. | 47 polls in 12 stalls on 707e1e6. The simulator excused it, and the manual did not. | Fixed in 8be9186. None since. |
+| A controller was held for all of `transit_max_ms`, although every write to it had been answered. | 12 holds in 40 uneven stalls of all three cables on 1357c5c. I found it through a fault in my own relay, which paused once a second. Even stalls never showed it. | Fixed in 65ac2d2. None in the same 40. |
+| A station that retries several times through a pause can have an answered write carried out again. | 2 of 4,720 resent writes. In one, the first resend went to the paused node and used up the one answer. In the other, the original was still in doubt at the first resend. | Open |
+| In a half-upgraded cell, a resend can be carried out again. | 3 cases in 4 upgrades. | Open |
+| With a source address, a stall sometimes costs far more than the usual 60 to 200 ms. | One controller was held for 1,064 ms after a stall of 200 ms. Earlier commits gave 688 and 747 ms. I did not find the cause, and starvation may be part of it. | Open |
+
+The judge has 34 checks. I planted a fault for 33 of them in a run's records, and it noticed each. The other is the one that found the needless hold.
+In the records of a badly starved run it missed two of the 33, those for an outage and for a resend.
+On 36dc325 it reports 18 writes out of chain order, 20 late writes with no mark and 1,176 abandoned commands that ran.
+
+Three of my checks were wrong at first:
+
+- Timing a write from station to controller blamed the gate for my relay's delays. The packet sockets replaced that.
+- One write seemed to leave 96 ms after it arrived. It had waited in TCP behind a lost segment, after a cut of 150 ms. A write now arrives
+  when the earlier ones of its connection have, and I judged the same records again.
+- I expected a resend to be recognised when the original was the first request on its connection, which the promise leaves out.
+
+### The replaced fault tests
+
+| test | as strict as its promise? |
+| --- | --- |
+| The cut and power-cut tests in `failover.rs` | Yes. The old limit still applies on loopback and to every controller that isn't held, and `stalls.rs` bounds the hold. |
+| The simulator's excuse for disorder, `defeats_order` | No. It excused an appender that stopped at any time in a stall, where the assumption says within the same deadline. It also took a silencing fault on any node. |
+| The simulator's `connection_order` | Not until 8be9186. It hid the first finding above. |
+| The black box's rule that a write may pass a poll of other registers | Yes. A passed poll of the same registers still fails. |
+| The black box's outage limit | For pauses and kills, yes. After a cut it excuses each controller with a write within 100 ms of the fault, which at its load is nearly all of them. |
+| The admin port's test of unreachable controllers | It has seven cases for one, but no longer asserted that the problem is critical. |
