@@ -12,7 +12,7 @@ use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGI
 
 use super::relay::Route;
 use super::stations::Access;
-use crate::config::{ControllerConfig, PeerIndex};
+use crate::config::{ControllerConfig, PEERS, PeerIndex};
 use crate::consensus::Log;
 use crate::host::Host;
 use crate::request::Request;
@@ -29,6 +29,8 @@ const WAITING_MAX: usize = 1024;
 pub(super) struct Resends {
     /// The first write of each peer whose reply may not have been handed over.
     marks: [Option<Origin>; 2],
+    /// Whether each mark's process has been lost since. Its restart is then no second loss.
+    is_lost: [bool; 2],
     /// The marks of the lost nodes, each with when its writes can no longer be resent.
     losses: Vec<(Origin, Instant)>,
     unreported: BTreeMap<WriteRef, Unreported>,
@@ -70,13 +72,15 @@ pub(super) enum Screening {
 impl Resends {
     pub(super) fn handle_reported(&mut self, peer: PeerIndex, mark: Origin) {
         self.marks[peer] = Some(mark);
+        self.is_lost[peer] = false;
     }
 
     /// Finds the unreported writes of a peer's process that has been lost.
     pub(super) fn handle_lost(&mut self, now: Instant, log: &Log, peer: PeerIndex, process: u64) {
-        let Some(mark) = self.marks[peer].filter(|mark| mark.incarnation == process) else {
+        let Some(mark) = self.running_mark(peer).filter(|mark| mark.incarnation == process) else {
             return;
         };
+        self.is_lost[peer] = true;
         self.losses.push((mark, now + RESEND_WINDOW));
         self.searched = self.searched.min(first_beyond(log, mark));
         self.follow_log(log);
@@ -142,6 +146,9 @@ impl Resends {
     /// its later writes itself.
     pub(super) fn sweep(&mut self, now: Instant, is_running: impl Fn(u64) -> bool) {
         self.losses.retain(|&(mark, until)| now < until && !is_running(mark.incarnation));
+        for (is_lost, mark) in self.is_lost.iter_mut().zip(self.marks) {
+            *is_lost &= !mark.is_some_and(|mark| is_running(mark.incarnation));
+        }
         // Those further on in the log were mostly found later.
         while let Some(first) = self.unreported.first_entry().filter(|it| it.get().until <= now) {
             first.remove();
@@ -226,13 +233,16 @@ impl Resends {
 
     /// Whether it would be a resend, if a peer that seems well had in fact been lost.
     fn repeats_beyond_a_mark(&self, log: &Log, controller: &str, request: &Request<'_>) -> bool {
-        let is_lost = |mark: &Origin| self.losses.iter().any(|(lost, _)| lost == mark);
-        self.marks.into_iter().flatten().filter(|mark| !is_lost(mark)).any(|mark| {
+        PEERS.into_iter().filter_map(|peer| self.running_mark(peer)).any(|mark| {
             log.since(first_beyond(log, mark)).any(|entry| {
                 matches!(entry.record(), Record::Write(write)
                     if is_resendable(&write, mark) && repeats(request, controller, &write))
             })
         })
+    }
+
+    fn running_mark(&self, peer: PeerIndex) -> Option<Origin> {
+        self.marks[peer].filter(|_| !self.is_lost[peer])
     }
 
     fn resendable_until(&self, write: &Write<'_>) -> Option<Instant> {

@@ -154,3 +154,25 @@ fn repeat_behind_a_new_request_is_a_new_command() {
         assert!(logged(&passes(world), again).is_some());
     });
 }
+
+#[test]
+fn restart_of_a_node_that_was_lost_long_ago_makes_no_repeat_a_resend() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(11_000));
+        world.run_for(ms(12_000));
+        assert_eq!(runs_after_resend(world, first), 2);
+    });
+}
+
+#[test]
+fn node_that_is_back_from_a_long_pause_has_its_next_loss_noticed() {
+    on_one_cell(|mut world| {
+        write_in_flight(&mut world);
+        world.inject(Fault::Pause(B, Moment::Now), ms(11_000));
+        world.run_for(ms(12_000));
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        assert_eq!(runs_after_resend(world, first), 1);
+    });
+}
