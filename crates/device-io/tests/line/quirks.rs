@@ -1,8 +1,8 @@
 //! What Modbus TCP devices in the field are reported to do.
 
 use std::net::Shutdown;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -241,8 +241,36 @@ fn a_broadcast_is_sent_once_and_its_silence_is_no_fault() {
 }
 
 #[test]
+fn a_late_answer_that_comes_on_the_next_connection_is_known_by_its_id() {
+    let owed = Mutex::new(Vec::new());
+    let gateway = Device::on_request(move |peer, request| {
+        let mut owed = owed.lock().unwrap();
+        owed.push(request);
+        if peer.number > 0 {
+            owed.drain(..).for_each(|request| peer.answer(&request));
+        }
+    });
+    let mut rig = Rig::new(gateway.address, |_| {});
+    assert_eq!([1, 1, 1].map(|unit| rig.read(unit)), [const { Fate::Silence }; 3]);
+    assert_eq!([rig.read(1), rig.write(1)], [Fate::Answered, Fate::Answered]);
+}
+
+#[test]
+fn a_device_that_closes_after_each_answer_loses_no_write_that_comes_after_the_close() {
+    let device = Device::on_request(|peer, request| {
+        peer.answer(&request);
+        _ = peer.stream.shutdown(Shutdown::Both);
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    for round in 1..=5 {
+        rig.run_until(|rig| rig.report().connects >= round);
+        assert_eq!(rig.write(1), Fate::Answered);
+    }
+}
+
+#[test]
 fn a_dead_unit_is_backed_off_from_while_its_neighbours_work_and_is_tried_again() {
-    for gateway_replies in [false, true] {
+    for (gateway_replies, follows_advice) in [(false, false), (false, true), (true, false)] {
         let is_revived = Arc::new(AtomicBool::new(false));
         let revived = is_revived.clone();
         let device = Device::on_request(move |peer, request| {
@@ -263,11 +291,12 @@ fn a_dead_unit_is_backed_off_from_while_its_neighbours_work_and_is_tried_again()
         assert_ne!(rig.fate(&write), Fate::Answered);
         assert_eq!(device.receipts(&write).len(), 1, "missed polls cost no write");
         assert_eq!(rig.write(2), Fate::NotSent(DropReason::ControllerDown));
+        rig.assert_advice("unit 2");
         is_revived.store(true, SeqCst);
-        if gateway_replies {
-            rig.run_for(8 * TIMEOUT);
-        } else {
+        if follows_advice {
             rig.follow_advice("back_off_dead_units");
+        } else {
+            rig.run_for(8 * TIMEOUT);
         }
         assert_eq!((rig.write(2), rig.read(2)), (Fate::Answered, Fate::Answered));
     }

@@ -42,7 +42,6 @@ pub(crate) struct Connection<Q: Queue> {
     flights: VecDeque<Flight<Q>>,
     /// The end in the stream of the requests whose time of sending is final.
     dated: u64,
-    last_transaction: u16,
     /// What was last sent.
     output: Vec<u8>,
     input: Vec<u8>,
@@ -88,7 +87,6 @@ impl<Q: Queue> Connection<Q> {
             codec: device.codec(),
             flights: VecDeque::new(),
             dated: 0,
-            last_transaction: 0,
             output: Vec::new(),
             input: Vec::with_capacity(2 * FRAME_LEN_MAX),
             is_readable: true,
@@ -214,8 +212,8 @@ impl<Q: Queue> Connection<Q> {
     }
 
     fn stage(&mut self, job: Job<Q>, sent_at: Instant, device: &mut Device) {
-        let transaction = self.codec.next_transaction(self.last_transaction);
-        self.last_transaction = transaction;
+        let transaction = self.codec.next_transaction(device.last_transaction);
+        device.last_transaction = transaction;
         let start = self.stream.written + self.output.len() as u64;
         let frame = Frame { transaction, unit: job.unit(), pdu: job.pdu() };
         self.codec.encode(frame, &mut self.output);

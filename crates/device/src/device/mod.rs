@@ -24,6 +24,8 @@ pub(crate) struct Device {
     pub(crate) reuse: Reuse,
     pub(crate) speed: Speed,
     pub(crate) units: Units,
+    /// Ids go on across connections, since a device may deliver a late reply on the next one.
+    pub(crate) last_transaction: u16,
     /// Whether its serial adapter sends each request back before the reply.
     pub(crate) echoes: bool,
     /// Nothing is sent before this: the device needs a pause, or its serial line is busy.
