@@ -95,6 +95,23 @@ fn leader_that_has_just_lost_its_quorum_tells_its_station_of_a_drop() {
 }
 
 #[test]
+fn first_write_on_a_connection_is_dropped_for_lack_of_a_quorum_like_any_other() {
+    on_one_cell(|mut world| {
+        for node in [A, B] {
+            world.inject(Fault::Kill(node, Moment::Now), ms(500));
+        }
+        world.run_for(ms(100));
+        for _ in 0..2 {
+            let request = world.write(C, 0).unwrap();
+            world.run_for(ms(100));
+            let replies = &world.history().requests[request].replies;
+            assert_eq!(replies[0].1, Reply::Dropped(DropReason::NoQuorum));
+        }
+        passes(world);
+    });
+}
+
+#[test]
 fn long_outage_is_counted_in_bounded_memory() {
     let usual = Settings::default();
     let load = Load { gap: us(600), polls: 0.0, ..usual.load };

@@ -194,7 +194,9 @@ impl Relay {
             };
             return self.push(None, Awaits::Commit, payload);
         }
-        let reason = if cutoff <= now { DropReason::Late } else { DropReason::NoQuorum };
+        // Without a leader, a write that may be a resend has waited for one until now.
+        let came_late = cutoff <= now && has_leader;
+        let reason = if came_late { DropReason::Late } else { DropReason::NoQuorum };
         let awaits = Awaits::Outcome { slot, over_at: cutoff + timing.wire_margin() };
         let payload =
             Payload::Record { deadline: Deadline { cutoff, reason }, body, epoch: request.epoch };
@@ -287,8 +289,8 @@ impl Relay {
     }
 
     fn is_behind_write(&self, sequence: u64, connection: u64, unit: u8, poll: &[u8]) -> bool {
-        let earlier = self.pending.range(self.reported.below().min(sequence)..sequence);
-        let mut own = earlier.map(|(_, it)| it).filter(|it| it.connection == connection);
+        let earlier = self.last_writes.awaited_before(connection, sequence);
+        let mut own = earlier.filter_map(|write| self.pending.get(&write));
         own.any(|it| match (&it.awaits, &it.payload, it.ticket.and(it.sent_in)) {
             (Awaits::Outcome { .. }, Payload::Record { body, .. }, Some(_)) => {
                 matches!(Record::decode(body), Ok(Record::Write(write))
@@ -334,6 +336,7 @@ impl Relay {
     pub(super) fn end_write(&mut self, host: &mut Host, sequence: u64, outcome: Outcome<&[u8]>) {
         let Some(Pending {
             ticket,
+            connection,
             awaits: Awaits::Outcome { slot, .. },
             payload: Payload::Record { body, .. },
             ..
@@ -341,6 +344,7 @@ impl Relay {
         else {
             return;
         };
+        self.last_writes.handle_ended(connection, sequence);
         let (reply, waited) = match (outcome, Record::decode(&body)) {
             (Outcome::Forwarded { answer, waited_us }, Ok(Record::Write(write))) => {
                 let answer = answer.pdu(write.pdu).map(|pdu| Reply::Answer(pdu.into()));

@@ -19,10 +19,6 @@ impl Reported {
         Self { cell, below: first_sequence, told: [0; 2], is_listed: false }
     }
 
-    pub(super) fn below(&self) -> u64 {
-        self.below
-    }
-
     /// Has the mark worked out again when the node next sends its replies.
     pub(in crate::gate) fn invalidate(&mut self, host: &mut Host) {
         if !std::mem::replace(&mut self.is_listed, true) {
