@@ -16,6 +16,7 @@ mod reach;
 mod relay;
 mod resends;
 mod stations;
+mod unresolved;
 mod writes;
 
 use std::collections::VecDeque;

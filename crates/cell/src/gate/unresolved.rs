@@ -1,0 +1,154 @@
+//! The writes whose fate this process doesn't know: those that it inherits, and those that stall.
+//!
+//! Such a write is never sent again. It [holds](super::holds) its controller until it's known to
+//! be over, and is called in doubt if no outcome turns up.
+
+use std::time::Duration;
+
+use qgate_chain::{DropReason, Outcome, Record, WriteRef};
+
+use super::Gate;
+use super::addresses::Source;
+use super::controllers::Controller;
+use super::holds::{Cause, Hold};
+use crate::config::PEERS;
+use crate::consensus::{Consensus, Log};
+use crate::dispatch::{Permit, Supersedes};
+use crate::host::Host;
+use crate::journal::Progress;
+use crate::time::{Instant, micros};
+
+impl Gate {
+    /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
+    pub(crate) fn handle_unacknowledged(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        permit: &Permit,
+    ) {
+        let Permit { controller, write, deadline, unit, .. } = *permit;
+        if self.controllers.slots().contains(&controller.slot) {
+            let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
+            holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
+            host.advance_at(host.instant());
+            PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+        }
+    }
+
+    pub(crate) fn handle_handshake(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+        began_at: Instant,
+        proof: Supersedes,
+    ) {
+        let (log, holds) = (consensus.log(), &mut self.controllers[slot].holds);
+        let shared_since = Source::in_use_since(consensus.tip().unwrap_or(log.committed()));
+        let ended = match (proof, shared_since) {
+            (Supersedes::OwnConnections, _) => holds.end_own(),
+            (Supersedes::AllConnections, None) => return,
+            // Only a leader's log shows whether a peer has stopped using the source address.
+            (_, Some(since)) => holds.end_shared(began_at, since, consensus.is_leader()),
+        };
+        self.doubt_ended_holds(host, log, slot, ended);
+    }
+
+    /// Has the chain say that a write reached its controller after its deadline.
+    pub(crate) fn handle_late(
+        &mut self,
+        host: &Host,
+        consensus: &Consensus,
+        write: WriteRef,
+        late_by: Duration,
+    ) {
+        self.counters.late += 1;
+        let (time, of, late_us) = (host.now.wall, write.index, micros(late_by));
+        if consensus.version(host) > 1 {
+            // Only the leader can tell whether it was overtaken.
+            let late = |origin| Record::Late { origin, time, of, late_us, overtaken: false };
+            self.relay.push_record(host, late);
+        }
+    }
+
+    /// Learns what an earlier process of this node knew when it died.
+    pub(crate) fn recall(&mut self, host: &Host, log: &Log, notes: &[(WriteRef, Progress)]) {
+        let all_expired_at = host.instant() + self.controllers.deadline_max(host);
+        for &(write, ref progress) in notes {
+            match progress {
+                Progress::Queued => {
+                    self.learn(log, write, Outcome::Dropped(DropReason::LeaderLost), true)
+                }
+                // That process is dead, and word of it travels behind whatever it had sent.
+                Progress::Sending => self.outcomes.doubt_from(all_expired_at, write),
+                Progress::Settled(outcome) => self.learn(log, write, outcome.borrowed(), true),
+            }
+        }
+    }
+
+    /// Holds back each controller that an earlier leader may have sent to.
+    pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
+        let (log, Some(tip)) = (consensus.log(), consensus.tip()) else { return };
+        self.terms_led.retain(|&term| term >= log.committed().term());
+        self.terms_led.push(consensus.term());
+        self.controllers.iter_mut().for_each(|controller| controller.holds.handle_elected());
+        for write in tip.open() {
+            if let Some(outcome) = self.outcomes.get(write) {
+                self.controllers.resolve(log, write.index, &outcome);
+                continue;
+            }
+            let (record, expires) = (log.write_at(write.index), log.expires_at(write.index));
+            let cause = Cause::Inherited { appender: consensus.appender_of(write.index) };
+            let mut over_at = expires;
+            for Controller { config, holds, .. } in self.controllers.iter_mut() {
+                if record.is_none_or(|(_, record)| record.controller == config.name) {
+                    let hold =
+                        Hold::new(write, record.map(|(_, it)| it.unit), expires, cause, config);
+                    over_at = over_at.max(hold.over_at);
+                    holds.add(hold);
+                }
+            }
+            self.outcomes.doubt_from(over_at + host.timing.doubt_delay(), write);
+        }
+        host.advance_at(host.instant());
+    }
+
+    /// Calls in doubt the writes whose holds have ended with no outcome known.
+    pub(super) fn doubt_ended_holds(
+        &mut self,
+        host: &Host,
+        log: &Log,
+        slot: usize,
+        ended: Vec<Hold>,
+    ) {
+        for Hold { write, expires, cause, .. } in ended {
+            self.controllers[slot].queue.wake();
+            match cause {
+                Cause::StalledHere => {
+                    self.outcomes.learn(log, write, Outcome::InDoubt, true);
+                }
+                // Without its record, the write holds other controllers too.
+                _ if log.write_at(write.index).is_none() => {}
+                _ => self.outcomes.doubt_from(expires + host.timing.doubt_delay(), write),
+            }
+        }
+    }
+
+    /// Whether a later leader has forwarded a write to the controller of the one at `index`.
+    pub(super) fn was_overtaken(&self, log: &Log, index: u64) -> bool {
+        let Some((_, late)) = log.write_at(index) else { return true };
+        let is_rival = |other: u64| {
+            log.term_at(other) > log.term_at(index)
+                && log.write_at(other).is_some_and(|(_, it)| it.controller == late.controller)
+        };
+        let was_sent = |outcome: Outcome<&[u8]>| !matches!(outcome, Outcome::Dropped(_));
+        (index..).zip(log.since(index)).any(|(at, entry)| match entry.record() {
+            Record::Outcomes(mut list) => list.any(|(of, it)| was_sent(it) && is_rival(of)),
+            Record::Write(_) => {
+                let known = self.outcomes.get(WriteRef { index: at, tag: entry.hash.tag() });
+                known.is_some_and(was_sent) && is_rival(at)
+            }
+            _ => false,
+        })
+    }
+}
