@@ -59,6 +59,7 @@ enum State {
 /// A request that is kept back until it's known whether it, or one before it, is a resend.
 pub(super) struct Waiting {
     pub(super) access: Access,
+    pub(super) since: Instant,
     request: Request<'static>,
     pdu: Box<[u8]>,
 }
@@ -165,9 +166,9 @@ impl Resends {
             || self.waiting.iter().any(|it| it.request.ticket.connection == connection)
     }
 
-    pub(super) fn wait(&mut self, access: Access, request: &Request<'_>) {
+    pub(super) fn wait(&mut self, now: Instant, access: Access, request: &Request<'_>) {
         let (pdu, request) = (request.pdu.into(), Request { pdu: &[], ..*request });
-        self.waiting.push(Waiting { access, request, pdu });
+        self.waiting.push(Waiting { access, since: now, request, pdu });
     }
 
     pub(super) fn wait_again(&mut self, waiting: Waiting) {

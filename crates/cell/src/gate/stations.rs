@@ -10,6 +10,7 @@ use crate::dispatch::Requester;
 use crate::host::Host;
 use crate::link::Link;
 use crate::request::Request;
+use crate::time::Instant;
 use crate::wire::{self, Message, Proposal, RelayedPoll};
 
 /// A note's text is cut to this length.
@@ -32,10 +33,11 @@ impl Gate {
         access: Access,
         request: &Request<'_>,
     ) {
+        let now = host.instant();
         if self.resends.must_screen(access, request) {
-            self.resends.wait(access, request);
+            self.resends.wait(now, access, request);
         } else {
-            self.admit(host, consensus, access, request);
+            self.admit(host, consensus, access, request, now);
         }
     }
 
@@ -130,6 +132,7 @@ impl Gate {
         consensus: &Consensus,
         access: Access,
         request: &Request<'_>,
+        taken_at: Instant,
     ) {
         let controller = &self.controllers[request.controller.slot].config;
         let forbidden = match access {
@@ -138,7 +141,7 @@ impl Gate {
             Access::Forbidden(reason) => Some(reason),
         };
         let version = consensus.version(host);
-        self.relay.push_write(host, request, controller, forbidden, version);
+        self.relay.push_write(host, request, taken_at, controller, forbidden, version);
     }
 
     fn screen_waiting(&mut self, host: &mut Host, consensus: &Consensus) {
@@ -159,7 +162,7 @@ impl Gate {
                 )
             };
             match screening {
-                Screening::New => self.admit(host, consensus, access, &request),
+                Screening::New => self.admit(host, consensus, access, &request, waiting.since),
                 Screening::Resend { of, answer } => {
                     self.relay.push_resend(host, &request, controller, of, answer);
                 }

@@ -158,6 +158,7 @@ impl Relay {
         &mut self,
         host: &mut Host,
         request: &Request<'_>,
+        taken_at: Instant,
         controller: &ControllerConfig,
         forbidden: Option<DropReason>,
         version: u16,
@@ -194,8 +195,8 @@ impl Relay {
             };
             return self.push(None, Awaits::Commit, payload);
         }
-        // Without a leader, a write that may be a resend has waited for one until now.
-        let came_late = cutoff <= now && has_leader;
+        // A write that may be a resend waits for a leader after the gate has taken it.
+        let came_late = cutoff <= if has_leader { now } else { taken_at };
         let reason = if came_late { DropReason::Late } else { DropReason::NoQuorum };
         let awaits = Awaits::Outcome { slot, over_at: cutoff + timing.wire_margin() };
         let payload =
