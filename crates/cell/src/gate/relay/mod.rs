@@ -3,22 +3,17 @@
 //! A write is kept until it's known to be in the committed chain, and is proposed again, in order
 //! and under the same id, to each new leader. That holds after its deadline too, which is how
 //! writes refused for lack of a quorum come to be logged as dropped.
-//!
-//! Each request ends here exactly once, so this is also where its end is counted.
 
 mod admission;
+mod endings;
 mod neighbours;
 mod pending;
 mod reported;
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use qgate_chain::{
-    DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, WallTime, Write, WriteVersion,
-};
+use qgate_chain::{DropReason, Origin, PDU_BYTES_MAX, Record, WallTime, Write, WriteVersion};
 use qgate_modbus::Span;
 
 use self::admission::{ForbiddenQuota, LoadShedder, Refusals};
@@ -32,15 +27,12 @@ use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, Reply, Request, Ticket};
 use crate::time::Instant;
-use crate::timing::MEMORY;
 use crate::wire::Neighbour;
 
 /// Requests of one cell that a node keeps at a time. Half the room is for writes alone.
 const PENDING_MAX: usize = 1 << 14;
 /// Expired writes of one cell that a node keeps for a quorum to return. It only counts the rest.
 const EXPIRED_MAX: usize = 1024;
-/// A long backlog is swept less often, so that sweeping takes little of a core.
-const SWEEP_GAP_PER_REQUEST: Duration = Duration::from_micros(10);
 
 /// Where requests go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -301,144 +293,6 @@ impl Relay {
         })
     }
 
-    /// Notes that the record at `index` is committed, in case it's one of this node's.
-    pub(super) fn handle_committed(&mut self, host: &mut Host, index: u64, record: &Record<'_>) {
-        let own = record.origin().filter(|it| it.incarnation == host.identity.incarnation);
-        let Some(Origin { sequence, .. }) = own else { return };
-        match self.pending.get(&sequence).map(|pending| &pending.awaits) {
-            Some(Awaits::Outcome { .. }) => self.committed.push_back((index, sequence)),
-            Some(Awaits::Resend(_) | Awaits::Commit) => {
-                self.counters.resends += u64::from(matches!(record, Record::Resend { .. }));
-                if let Some(Pending {
-                    ticket: Some(ticket), awaits: Awaits::Resend(answer), ..
-                }) = self.pending.remove(&sequence)
-                {
-                    self.reply_to_write(host, ticket, Reply::Answer(answer));
-                }
-            }
-            Some(Awaits::PollReply) | None => {}
-        }
-    }
-
-    /// Takes a write's final outcome from the chain. The leader's reply may have been lost.
-    pub(super) fn handle_committed_outcome(
-        &mut self,
-        host: &mut Host,
-        index: u64,
-        outcome: Outcome<&[u8]>,
-    ) {
-        if let Ok(place) = self.committed.binary_search_by_key(&index, |&(index, _)| index) {
-            let (_, sequence) = self.committed.remove(place).expect("it was just found");
-            self.end_write(host, sequence, outcome);
-        }
-    }
-
-    /// Ends a write whose record is committed. Does nothing if it has ended already.
-    pub(super) fn end_write(&mut self, host: &mut Host, sequence: u64, outcome: Outcome<&[u8]>) {
-        let Some(Pending {
-            ticket,
-            connection,
-            awaits: Awaits::Outcome { slot, .. },
-            payload: Payload::Record { body, .. },
-            ..
-        }) = self.take_if(sequence, |it| matches!(it.awaits, Awaits::Outcome { .. }))
-        else {
-            return;
-        };
-        self.last_writes.handle_ended(connection, sequence);
-        let (reply, waited) = match (outcome, Record::decode(&body)) {
-            (Outcome::Forwarded { answer, waited_us }, Ok(Record::Write(write))) => {
-                let answer = answer.pdu(write.pdu).map(|pdu| Reply::Answer(pdu.into()));
-                (answer.unwrap_or(Reply::Silence), Some(Duration::from_micros(waited_us.into())))
-            }
-            (Outcome::Dropped(reason), _) => {
-                self.counters.dropped[reason as usize] += 1;
-                (Reply::Dropped(reason), None)
-            }
-            _ => (Reply::Silence, None),
-        };
-        if let Some(ticket) = ticket {
-            self.shedder(slot).ended(host.instant(), sequence, waited);
-            self.reply_to_write(host, ticket, reply);
-        }
-    }
-
-    /// Notes that this node, as the leader, has dropped a write whose record isn't committed. If no
-    /// other node has it by its deadline, its station needn't wait for a quorum to hear so.
-    pub(super) fn withdraw(&mut self, sequence: u64) {
-        if let Some(pending) = self.pending.get_mut(&sequence).filter(|pending| !pending.has_left) {
-            pending.sent_in = None;
-        }
-    }
-
-    /// Ends a poll, unless it has gone to another leader since `term`.
-    pub(super) fn end_poll(
-        &mut self,
-        host: &mut Host,
-        term: u64,
-        sequence: u64,
-        answer: Option<&[u8]>,
-    ) {
-        let is_it =
-            |it: &Pending| matches!(it.awaits, Awaits::PollReply) && it.sent_in == Some(term);
-        if let Some(Pending { ticket: Some(ticket), .. }) = self.take_if(sequence, is_it) {
-            self.counters.polls_unanswered += u64::from(answer.is_none());
-            let reply = answer.map_or(Reply::Silence, |pdu| Reply::Answer(pdu.into()));
-            host.events.push_back(Event::Reply { ticket, reply });
-        }
-    }
-
-    /// Gives up on overdue requests, and forgets finished ones.
-    pub(super) fn sweep(&mut self, host: &mut Host, chain: &Summary) {
-        let now = host.instant();
-        if now < self.sweep_at {
-            return;
-        }
-        self.sweep_at = now + SWEEP_GAP_PER_REQUEST * self.pending.len() as u32;
-        let (counters, mut replies) = (&mut self.counters, Vec::new());
-        self.expired = 0;
-        self.pending.retain(|&sequence, pending| {
-            let is_overdue = pending.reply_by <= now;
-            let Payload::Record { deadline, .. } = pending.payload else {
-                let ticket = pending.ticket.filter(|_| is_overdue);
-                host.events
-                    .extend(ticket.map(|it| Event::Reply { ticket: it, reply: Reply::Silence }));
-                counters.polls_unanswered += u64::from(is_overdue);
-                return !is_overdue;
-            };
-            let awaits_outcome = matches!(pending.awaits, Awaits::Outcome { .. });
-            if let (true, None, Err(reason)) = (awaits_outcome, pending.sent_in, deadline.at(now)) {
-                counters.dropped[reason as usize] += 1;
-                pending.awaits = Awaits::Commit;
-                replies.extend(pending.ticket.take().map(|it| (it, Reply::Dropped(reason))));
-            } else if is_overdue {
-                replies.extend(pending.ticket.take().map(|it| (it, Reply::Silence)));
-            }
-            let is_logged = chain.has_reached(host.origin(sequence));
-            self.expired += usize::from(deadline.cutoff <= now && !is_logged);
-            // A write whose station has given up is kept a while, so that its end is still counted.
-            let may_end = awaits_outcome && now < pending.reply_by + MEMORY;
-            pending.ticket.is_some() || !is_logged || may_end
-        });
-        replies.into_iter().for_each(|(ticket, reply)| self.reply_to_write(host, ticket, reply));
-
-        let oldest = self.pending.iter().find(|(_, pending)| pending.ticket.is_some());
-        let oldest = oldest.map_or(u64::MAX, |(&sequence, _)| sequence);
-        self.last_writes.sweep(now, oldest);
-        self.committed.retain(|(_, sequence)| self.pending.contains_key(sequence));
-        if let Some(refusals) = self.refusals.take_if(|_| self.expired < EXPIRED_MAX) {
-            self.push_record(host, |origin| refusals.record(origin));
-        }
-    }
-
-    /// The sequence below which every write has had its reply.
-    pub(super) fn mark_replies(&mut self) -> u64 {
-        let from = self.reported.begin_update();
-        let is_owed = |it: &Pending| it.ticket.is_some() && !matches!(it.awaits, Awaits::PollReply);
-        let first = self.pending.range(from..).find(|(_, pending)| is_owed(pending));
-        first.map_or(self.next_sequence, |(&sequence, _)| sequence)
-    }
-
     fn has_room_for_write(&self) -> bool {
         // The backlog of an outage must not crowd out the first writes after it.
         let expired_max = if self.route.has_leader() { 2 * EXPIRED_MAX } else { EXPIRED_MAX };
@@ -450,11 +304,6 @@ impl Relay {
             self.shedders.resize_with(slot + 1, LoadShedder::default);
         }
         &mut self.shedders[slot]
-    }
-
-    fn reply_to_write(&mut self, host: &mut Host, ticket: Ticket, reply: Reply) {
-        host.events.push_back(Event::Reply { ticket, reply });
-        self.reported.invalidate(host);
     }
 
     fn push(
@@ -475,13 +324,6 @@ impl Relay {
         };
         self.pending.insert(self.next_sequence, pending);
         self.next_sequence += 1;
-    }
-
-    fn take_if(&mut self, sequence: u64, is_it: impl FnOnce(&Pending) -> bool) -> Option<Pending> {
-        match self.pending.entry(sequence) {
-            Entry::Occupied(it) if is_it(it.get()) => Some(it.remove()),
-            _ => None,
-        }
     }
 
     fn encode(&mut self, record: &Record<'_>) -> Arc<[u8]> {
