@@ -129,3 +129,38 @@ sends just that, and the bytes can't show which write the exception was for. The
 
 ## Following one write
 Every function that the architecture page names is where it says, and the steps read in order from `EventLoop::turn`. The clone detector finds one pair in the changes, of shape alone.
+
+# A review of the engine and the line
+
+A model that had written neither read `cell` and `device`, for wrong answers under default settings. It looked hardest where the seeded runs don't go: long
+outages, devices' habits, reloads, peers of protocol 1, and the cost of each request under a backlog.
+
+## Bugs found and fixed
+The first three have a test that was seen to fail first.
+
+| what was wrong | how it showed | fix |
+| --- | --- | --- |
+| A lost node's restart counted as a second loss | A repeat of its last write, 12 s after the kill, got the old answer and wasn't carried out. In a quiet cell that held for any length of outage | A process is lost once, until it runs again. A dead peer's mark is then also left out of the search that each connection's first write makes |
+| Each connection to a controller began with the same transaction ids | A device that delivered its late replies on the next connection had one poll answered with another's registers. The release does this too | Ids go on across connections |
+| Without a quorum, a connection's first write was dropped as `late` | It had waited for a leader, in case it was a resend | Without a leader, lateness is judged by when the gate took the write |
+| Each poll behind a write searched all of its cell's pending requests | Relaying 1,024 and 4,096 requests of 64 connections at once took 2.7 and 20.6 ms | Open writes are indexed by connection: 0.8 and 3.1 ms |
+
+The times are the best of five, with the engine alone on a busy machine. The first attempt at the third fix called every drop without a leader `no_quorum`, and
+failed the test of a write that waits out a pause in its socket. The test was right.
+
+## The line's replaced tests
+The tests of the probe, the broadcast and RTU are as strict as before, and so is `connection_order` for requests that overlap. The chaos test lost a case
+because the behaviour changed on purpose, and a test of its own now covers that. Two replacements had lost a case, and both cases are back and pass:
+
+- A silent unit is named in the diagnosis, and is tried again without a change of settings.
+- A device that closes after each answer loses no write that comes after the close.
+
+## Left
+These were found by reading, and have no test.
+
+- A node takes a peer that it has never heard for one of protocol 2. If it accepts a denied or oversized write and then hears that the peer speaks protocol 1, that write
+  is neither forwarded nor logged. If it leads in that state, the old peer can't follow until it's upgraded.
+- Two nodes' lines use the same sequence of ids, so a late reply to one could pass on the other's connection if both had sent equally many requests.
+- Each poll still passes over its controller's queued writes once. The limits of each port and the shedding of load bound that.
+
+The clone detector lists nothing in the two crates but fields and arguments. The writes that stall or are inherited, and the ends of relayed requests, now have files of their own.
