@@ -45,6 +45,7 @@ that state, so the exception went.
 | Tickle with a FIN, not a bare ACK, and tickle a controller that ignores a SYN (9941967) | In a hall of 42 cells the worst outage was 273 ms for a pause and 381 ms for an unplugging, over 5 of each. The controllers' kernel skipped 15% of its challenge ACKs. | 94 and 91 ms, over 4 of each |
 | Hide an address from ARP while it is being added (b2ce729) | A starting node's kernel answered a peer's probe, and the address was reported as taken. | A test that asks every millisecond gets no answer. It fails without the change. |
 | A stopping node's kernel goes on refusing for 250 ms (179aa9e) | In 1 of 50 stops a SYN met silence, and cost 1 s. | See the manual's figures. |
+| A leader that holds a floating address keeps the lead (f5a922c) | A dropped write cost a station its 3 s timeout in 1 to 4 of 200 faults, in each of three runs. | None of 200. The machine was also less busy, so this is not its gain alone. |
 | After a kill, move only when the old leader's last write has at most half a deadline left (9645f57) | Not measured alone. A station's first write waited about 45 of its 45 ms. | It has at least 20 ms to spare. |
 
 ## What I got wrong
