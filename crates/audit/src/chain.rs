@@ -213,7 +213,9 @@ impl Chain {
         };
         let first: Option<Result<_, Error>> = runs.iter().find_map(|run| end(run, <[_]>::first));
         let last = runs.iter().rev().find_map(|run| end(run, <[_]>::last));
-        Ok(first.transpose()?.zip(last.transpose()?))
+        // Records enter the chain a moment after their times, and not always in that order.
+        let ends = first.transpose()?.zip(last.transpose()?);
+        Ok(ends.map(|(first, last)| (first, last.max(first))))
     }
 
     /// The stored heads that end in the segment that starts at `first`, shortest first.

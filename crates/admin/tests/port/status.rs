@@ -215,6 +215,8 @@ fn a_controller_that_writes_cannot_reach_is_named_with_the_cause() {
         assert!(titles.iter().all(|found| found.contains(title)), "{titles:?}");
         assert_eq!(overview.cells[0].writable, is_writable, "{title}");
         assert_eq!(overview.delivers_all(), is_writable && line == Up, "{title}");
+        let is_critical = overview.problems.iter().any(|it| it.severity == Health::Critical);
+        assert_eq!(is_critical, !overview.delivers_all(), "{title}");
     }
     let firewalled = overview_after(&plant, |node| {
         let oven = &mut node.cells[0].controllers[0];

@@ -98,12 +98,15 @@ impl<'a> Evidence<'a> {
         }
         let mut faults = history.faults_in(got.sent..got.arrived).map(|(fault, _)| fault);
         let is_appender = |node| Some(node) == logged.appender;
-        let was_stopped = faults.clone().any(|fault| fault.stops().is_some_and(is_appender));
+        let until_told = got.sent..expired + history.deadline / 5;
+        let was_stopped = history
+            .faults_in(until_told.clone())
+            .any(|(it, _)| it.stops().is_some_and(is_appender));
         let is_probed =
             |&(node, at): &_| is_appender(node) && (got.sent..got.arrived).contains(&at);
         // An appender that is heard after the write's deadline tells its peers of the stall.
-        let seemed_stopped = history.may_have_silence(got.sent..expired + history.deadline / 5)
-            && history.probes.iter().any(is_probed);
+        let seemed_stopped =
+            history.may_have_silence(until_told) && history.probes.iter().any(is_probed);
         faults.any(|fault| matches!(fault, Fault::StallPath(_))) && (was_stopped || seemed_stopped)
     }
 
