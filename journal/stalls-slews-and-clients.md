@@ -80,6 +80,19 @@ acknowledgement, so the rule now counts 70 ms from when the write left. Nor can 
 the whole stall tell it from a slow device, so `stall-and-pause` demands no mark. A third unmarked write, 422 ms
 late, was a real fault: one answered ping hid the rest of the stall.
 
+## What only a hall showed
+
+Some 1,500 faults on three cells missed these three.
+
+- A hall's flood on an idle 32-core machine, in three alternating runs, ran held-up writes after an unplug of
+  300 ms in two runs of 1f7b690: 916 and 1,322 of them, against about 10,000 on 36dc325. A node that was behind
+  took reading old requests for hearing somebody.
+- In the same runs, the worst of five pauses cost the other nodes' stations 68 to 120 ms of their writes. On
+  36dc325 it cost 10, 11 and 169 ms. On a shared machine we had put that down to noise for an hour, because
+  both commits scattered between 6 and 260 ms there.
+- With 168 source-address connections, some takeovers took 300 to 500 ms. The controllers' kernel had skipped
+  15 to 28% of its challenge ACKs (`TCPACKSkippedChallenge`), which Linux limits to one in 500 ms a socket.
+
 ## The black-box check
 
 `tools/blackbox` had grown to 2,300 lines, much of it about resend labels, `status`, witnesses and where the
