@@ -19,8 +19,9 @@ use super::framing::{BadFraming, Framing};
 use super::overload::Shedding;
 use crate::clock;
 
-/// A connection isn't read while this many of its requests are open.
-const OUTSTANDING_MAX: usize = 256;
+/// A connection isn't read while this many of its requests are open, and its writes then age.
+/// So where several share a controller that is full, the port's limit must refuse polls first.
+const OUTSTANDING_MAX: usize = 768;
 /// What one connection may hand in before the next has its turn.
 const READ_BYTES_MAX: usize = 2048;
 /// How long the rest of a frame may take to follow its start.
