@@ -2,8 +2,8 @@
 //!
 //! Writes leave in chain order, once committed, and never after their deadline. They go ahead of
 //! other stations' polls. One station's requests take effect in the order in which they came, so a
-//! write waits for its own station's earlier polls, but not at the cost of a deadline. Then it
-//! passes those that read other registers, and the rest are given up.
+//! write waits for its own station's earlier polls, but not for long. After a tenth of its time it
+//! passes those that read other registers. The rest are given up if its deadline is at stake.
 //!
 //! A *station* here is one station's connection to a node.
 
@@ -245,7 +245,9 @@ impl Queue {
         accepts: Accepts,
     ) -> Option<Dispatch> {
         let is_write_next = self.is_write_ready(at, accepts)
-            && (!self.has_own_polls() || self.has_come(at.now, self.pressed_at(at, accepts)));
+            && (!self.has_own_polls()
+                || self.may_pass_own_polls(at)
+                || self.has_come(at.now, self.pressed_at(at, accepts)));
         let dispatch = match self.choose_poll(at, accepts, is_write_next) {
             Some(place) => Dispatch::Poll(self.take_poll(place, at, accepts.connection())),
             None if is_write_next => Dispatch::Write(self.take_write(controller, at.now)?),
@@ -311,6 +313,18 @@ impl Queue {
             own_polls(&self.polls, *turn, write).next().is_some()
                 || !self.in_flight.admits(write.requester, 0)
         })
+    }
+
+    /// Whether the first write has waited long enough for earlier polls that can't show its effect.
+    fn may_pass_own_polls(&self, at: Readiness) -> bool {
+        let Some((turn, write)) = self.writes.front() else { return false };
+        let conflicts = |place: usize| {
+            let poll = &self.polls[place].queued.poll;
+            may_show((poll.unit, poll.span), (write.unit, &write.pdu))
+        };
+        at.now >= write.deadline - at.timing.cutoff() * 9 / 10
+            && self.in_flight.admits(write.requester, 0)
+            && !own_polls(&self.polls, *turn, write).any(conflicts)
     }
 
     /// The first poll that keeps the first write waiting, if it may go on `connection`.
