@@ -59,7 +59,7 @@ impl Reach {
 
     /// Notes a packet from a station on another machine, or an answer to a probe.
     pub fn handle_heard(&mut self, now: Instant) {
-        (self.quiet_since, self.unanswered_probes) = (now, 0);
+        (self.quiet_since, self.unanswered_probes) = (self.quiet_since.max(now), 0);
     }
 
     /// Notes a packet from a peer. If this returns true, reset every connection that

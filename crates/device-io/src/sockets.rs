@@ -63,11 +63,6 @@ impl TcpSockets {
         Self { senders, ..self }
     }
 
-    /// Makes the sends that were left to another thread now.
-    pub fn flush(&self) {
-        self.open.iter().flatten().for_each(|open| _ = open.stream.flush());
-    }
-
     fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
         let (address, route) = self.resolver.target()?;
         let guard = match &route {

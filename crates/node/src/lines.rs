@@ -146,10 +146,6 @@ impl Lines {
             self.timers_from = self.timers_from.min(entry.line.wake_at());
             let backlog = engine.backlog(entry.controller);
             let is_busy = backlog.writes + backlog.polls >= BUSY_BACKLOG;
-            if is_busy {
-                // By way of another thread, the answer would come too late for the next look.
-                entry.sockets.flush();
-            }
             any_is_busy |= std::mem::take(&mut entry.has_input) && is_busy;
             now = clock::now();
         }

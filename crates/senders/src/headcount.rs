@@ -5,10 +5,10 @@ use std::time::Duration;
 /// A thread is added when the threads so far are fuller than this, in cores each.
 const LOAD_MAX: f64 = 0.8;
 /// One is sent away when the others would be no fuller than this.
-const LOAD_MIN: f64 = 0.6;
-/// A flood must find its first thread before it has built a backlog.
+const LOAD_MIN: f64 = 0.7;
+/// A flood or a failover must find its threads before it has built a backlog.
 const SHORT_MEMORY: Duration = Duration::from_millis(4);
-/// All other changes follow the load over about this long, so that a stall changes nothing.
+/// They go by the load over about this long, so that a stall changes nothing.
 const LONG_MEMORY: Duration = Duration::from_millis(200);
 
 /// Follows the CPU time that the event loop and its sending threads use. Time spent waiting for a
@@ -36,7 +36,7 @@ impl Headcount {
         };
         follow(&mut self.short_load, SHORT_MEMORY);
         follow(&mut self.long_load, LONG_MEMORY);
-        if self.threads == 0 && self.short_load > LOAD_MAX {
+        if self.short_load > LOAD_MAX * (self.threads + 1) as f64 {
             self.long_load = self.short_load;
         }
         let needed = |load_each: f64| (self.long_load / load_each) as usize;
@@ -52,7 +52,7 @@ mod tests {
     #[test]
     fn threads_follow_a_flood_at_once_and_outlast_a_stall() {
         let (mut headcount, mut cpu_time) = (Headcount::default(), Duration::ZERO);
-        let steps = [(200, 0.3), (2, 1.0), (4, 1.0), (20, 0.0), (200, 1.7), (200, 1.3), (200, 0.5)];
+        let steps = [(200, 0.3), (2, 1.0), (4, 1.0), (20, 0.0), (200, 1.7), (200, 1.5), (200, 0.5)];
         let threads = steps.map(|(ms, load)| {
             cpu_time += Duration::from_millis(ms).mul_f64(load);
             headcount.update(Duration::from_millis(ms), cpu_time)

@@ -199,6 +199,9 @@ impl EventLoop {
 
     fn serve_controllers(&mut self) {
         self.has_busy_controller |= self.lines.drive(&mut self.engine, TIME_BUDGET);
+        if self.has_busy_controller {
+            self.senders.hand_over();
+        }
     }
 
     /// Commits come first, and new requests last.

@@ -45,7 +45,6 @@ impl EventLoop {
             std::thread::sleep(REST_STEP);
             self.poll_sockets()?;
             self.serve_controllers();
-            self.senders.hand_over();
         }
         let rest = self.rests_until.since(clock::instant());
         if !rest.is_zero() {

@@ -117,6 +117,10 @@ impl Stations {
     pub(crate) fn handle_event(&mut self, slot: usize, event: &Event, quiet_at: Now) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         let hung_up = event.is_read_closed() || event.is_error();
+        // A read would be no evidence: a node that is behind reads what came long ago.
+        if event.is_readable() && !event.is_error() && !connection.is_local {
+            self.reach.handle_heard(quiet_at.instant);
+        }
         if event.is_writable() {
             connection.handle_writable();
         }

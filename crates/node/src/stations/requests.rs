@@ -126,9 +126,6 @@ impl Stations {
     ) -> usize {
         let Some(slot) = self.slot_of(id) else { return 0 };
         let connection = &mut self.connections[slot];
-        if !connection.is_local {
-            self.reach.handle_heard(now.instant);
-        }
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
         let grant = connection.grant.take().unwrap_or_else(|| port.grant(station));
