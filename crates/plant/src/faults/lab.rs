@@ -95,6 +95,23 @@ impl Lab {
         Ok(())
     }
 
+    /// Waits until the plant is whole, and then for `calm`.
+    ///
+    /// A node that ran out of space can take a while to exit, so each victim of a full disk is
+    /// started once more if it turns out to be gone.
+    pub(super) fn settle(&mut self, strike: &Strike, calm: Duration) -> Result<()> {
+        let mut may_end = strike.victims.clone();
+        may_end.retain(|_| strike.kind == Kind::FullDisk);
+        loop {
+            let settled = self.cluster.wait_until_ready().and_then(|()| clock::sleep(calm));
+            let nodes = &mut self.cluster.nodes;
+            let Some(ended) = may_end.iter().position(|&node| !nodes[node].is_running()) else {
+                return settled;
+            };
+            nodes[may_end.swap_remove(ended)].start()?;
+        }
+    }
+
     fn network(&self) -> &Network {
         self.cluster.network.as_ref().expect("a lab is in namespaces")
     }

@@ -200,9 +200,8 @@ impl Campaign {
     fn strike(&self, lab: &mut Lab, strike: &Strike, load: &mut RunningLoad) -> Result<()> {
         let nodes = strike.victims.iter().map(|&node| lab.cluster.nodes[node].name.clone());
         let mut fault = Fault::begin(strike.kind, nodes.collect());
-        let result = (lab.strike(strike, &mut fault))
-            .and_then(|()| lab.cluster.wait_until_ready())
-            .and_then(|()| clock::sleep(Duration::from_millis(self.calm_ms.into())));
+        let calm = Duration::from_millis(self.calm_ms.into());
+        let result = lab.strike(strike, &mut fault).and_then(|()| lab.settle(strike, calm));
         fault.end = to_seconds(now_ns());
         // Each write counts against one fault. Those still under way count against the new one.
         if let Some(previous) = load.faults.last_mut() {
