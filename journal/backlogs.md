@@ -26,5 +26,10 @@ Only the first chosen row and the last were built. The others were ruled out by 
 - A cut can fall inside a handshake, after the station thinks that it is connected. Its backlog then opens the connection.
   The node resets a new connection whose SYN-ACK it had to repeat, and dates the others from the start of their handshake.
 
+## What failed
+Reading a station's request counted as hearing it. In a flood, a node that was behind went on reading old requests after its cable was
+pulled, and missed a cut of 300 ms: about 1,000 held-up writes ran, in two runs of three. Only a new event from `epoll` counts now.
+Nine such cuts in a flood were then clean. The verdict needs 220 of the 300 ms, so a loop that stalls for over 80 ms can still miss it.
+
 ## Left
 A cut of less than 3 s is missed if it spares the path to the peers, or if the node is paused for all of it.

@@ -76,7 +76,7 @@ Emptying a connection acknowledges, which frees what its station had held back. 
 their controller over 50 ms after they were sent. The first read afterwards is now refused too. On four machines that left 0 to 3, and the
 writes forwarded at 80,000 went from 2,500-7,000 to 1,900-9,600.
 
-## Where it stands
+## Against HAProxy
 Commit 7ebf014 and HAProxy in turn, three runs of 4 s each. The host was crowded during the third.
 
 | load | cores | HAProxy's | writes lost | p99.9, ms |
@@ -90,8 +90,25 @@ On 12 two-core machines, with 22 cells in a full flood and three connections of 
 under 2 polls in 10,000, with no election. Its p99.9 was 47-50 ms to HAProxy's 26-28, and its machines were 1.4 times as busy. With one connection the busiest
 controller is full, since a round trip takes 3.8 ms there, and it lost 2,200 writes.
 
-One loop carries about 80,000 writes a second, which is less than two did. The tail of a hall's flood is worse too, and we haven't found
-why. The first suspect is the scheduler putting the loop and its sending thread on one core.
+## What the fault runs then showed
+Healthy runs had hidden three faults. All were changed together, so their gains can't be told apart. Each figure is three runs.
+
+- The loop sent to busy controllers itself, to save them a hop. A failover makes every controller busy, so the loop did all the sending just when it had least time.
+- A write waited 18 ms for its own station's polls of other registers. It now waits a tenth of its time.
+- A station with 256 polls queued at a full controller wasn't read, so its writes aged. That lost 475 of 1,106 writes in a small run, and is the likely cause of the 2,200 above.
+  The limit is now 768, so that the port's limit refuses polls first. Neither run was repeated.
+
+| a hall's flood | 36dc325 | before | after (6073cda) |
+| --- | --- | --- | --- |
+| A paused leader: writes that other nodes' stations lose, median | 14-17 | 276-352 | 42-51, and 14-54 ms of them at worst |
+| A killed leader | 8-11 | 90-216 | 17-46, and 7-8 ms at worst |
+| Cores, healthy | 4.6-4.8 | 4.0-4.2 | 4.6 |
+| p99.9 in runs of 4 s, ms | 8-23 | 21-27 | 18-19 |
+| Forwarded of 100,000 writes a second | not run | 83,000, once | 95,700-99,700 |
+
+So the gain in a flood's CPU was given back, since a second sending thread now stays in use. We took the polls for the cause of the tail, and
+were mostly wrong. In runs of 12 s, with two constants slightly changed, the slowest write took 20-30 ms in the first second and usually 6-12 ms in the others.
+Their p99.9 was 12-16 ms, against 6.5-19 for 36dc325. Why a sudden flood starts so slowly is unknown.
 
 ## What we got wrong
 - The cost of waking is timed after a rest, and its first guess was zero. So the first version never rested, and two rounds of measurements were of no tick at all.
