@@ -217,7 +217,7 @@ impl EventLoop {
         }
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
-            self.stations.read(&mut self.engine, self.quiet_at, TIME_BUDGET);
+            self.stations.read(&mut self.engine, TIME_BUDGET);
         }
         let now = clock::now();
         if self.stations.has_overlap() {

@@ -32,13 +32,12 @@ pub(super) struct Receipt {
     pub(super) time: WallTime,
 }
 
-/// Reads from a socket that was empty at `empty_at`, and had had no FIN by `open_at`.
+/// Reads from a socket that was empty at `empty_at`.
 pub(super) fn receive(
     stamps: &mut Stamps,
     mut socket: &TcpStream,
     buffer: &mut [u8],
     empty_at: Now,
-    open_at: Option<WallTime>,
     now: Now,
 ) -> io::Result<Receipt> {
     if now.instant.since(empty_at.instant) <= TIGHT {
@@ -52,7 +51,7 @@ pub(super) fn receive(
     let after = clock::now();
     let placed =
         stamp.and_then(|stamp| stamps.place(stamp, empty_at.instant, after, wall_offset()));
-    let exact = placed.filter(|_| len < buffer.len() && (stamp < open_at || is_open(socket)));
+    let exact = placed.filter(|_| len < buffer.len() && is_open(socket));
     Ok(Receipt {
         len,
         last_byte: exact.unwrap_or(empty_at.instant),
@@ -155,7 +154,7 @@ mod tests {
 
     fn last_byte(node: &TcpStream, empty_at: Now) -> Instant {
         let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
-        receive(&mut stamps, node, &mut [0; 64], empty_at, None, clock::now()).unwrap().last_byte
+        receive(&mut stamps, node, &mut [0; 64], empty_at, clock::now()).unwrap().last_byte
     }
 
     #[test]

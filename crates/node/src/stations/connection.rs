@@ -8,7 +8,6 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
-use qgate_chain::WallTime;
 use qgate_config::Grant;
 use qgate_device_io::tcp_info;
 use qgate_modbus::{FRAME_LEN_MAX, Frame};
@@ -84,15 +83,13 @@ enum Input {
 /// What all connections share for reading.
 pub(super) struct Reader {
     pub(super) stamps: Stamps,
-    /// `epoll` has reported every FIN that came before this.
-    pub(super) polled_at: WallTime,
     scratch: Box<[u8]>,
 }
 
 impl Default for Reader {
     fn default() -> Self {
         let scratch = vec![0; FRAME_LEN_MAX + READ_BYTES_MAX].into();
-        Self { stamps: Stamps::default(), polled_at: WallTime(0), scratch }
+        Self { stamps: Stamps::default(), scratch }
     }
 }
 
@@ -274,12 +271,11 @@ impl Connection {
         reader: &mut Reader,
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
-        let Reader { stamps, polled_at, scratch } = reader;
+        let Reader { stamps, scratch } = reader;
         let (kept, room) = scratch.split_at_mut(self.partial.len());
         kept.copy_from_slice(&self.partial);
         let empty_at = self.empty_at;
-        let open_at = (!self.hung_up).then_some(*polled_at);
-        let receive = |socket: &_| arrival::receive(stamps, socket, room, empty_at, open_at, now);
+        let receive = |socket: &_| arrival::receive(stamps, socket, room, empty_at, now);
         let receipt = match self.stream.receive(receive) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 (self.input, self.empty_at) = (Input::Empty, now);

@@ -44,11 +44,10 @@ impl Stations {
         self.outstanding > 1
     }
 
-    /// Accepts and reads for no longer than `budget`. `epoll` was last asked at `polled_at`.
-    pub(crate) fn read(&mut self, engine: &mut Engine, polled_at: Now, budget: Duration) {
+    /// Accepts and reads for no longer than `budget`.
+    pub(crate) fn read(&mut self, engine: &mut Engine, budget: Duration) {
         let mut now = clock::now();
         let stop_at = now.instant + budget;
-        self.reader.polled_at = polled_at.wall;
         for _ in 0..self.to_accept.len() {
             let Some(slot) = self.to_accept.pop_front_if(|_| now.instant < stop_at) else { break };
             self.accept(slot, now);
