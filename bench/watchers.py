@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 #: Each node gets all of these every second.
-PATHS = ["metrics", "api/plant", "api/cell/{cell}", "api/cell/{cell}/log?last=100"]
+PATHS = ["metrics", "api/plant", "api/cell/{cell}", "api/log?cell={cell}&last=100"]
 ANSWERS_MIN = 3
 
 
