@@ -64,6 +64,11 @@ The node now counts back only, and stretches the stamp's age by a third, which c
 A step shows exactly in the offset between the wall clock and `CLOCK_MONOTONIC`, since those two are slewed alike. No
 stamp is used across one. A request that waited 3 ms in its socket loses 1 ms of its deadline.
 
+## A shortcut that broke the deadline
+To save the peek, the rebuilt loop trusted a stamp that was older than its last call of `epoll`, if that call had reported no FIN. But a connection that is accepted after a pause
+wasn't in that call. A station connected to a paused node, wrote, and closed 200 ms later, and its write was forwarded with the FIN's time, 220 ms old. The independent check
+saw that twice in one run, and had missed it before. We removed the shortcut (c01cbd0) and did not give it an exception, so every dated read peeks again.
+
 ## The time in the record
 Three writes sent to a paused node 2 s apart were all logged with the last one's time, so a search missed two. We hoped
 to read them one by one and get a stamp for each. With three segments 0.5 s apart, all three reads gave 1.004 s: the kernel

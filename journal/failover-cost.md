@@ -26,7 +26,7 @@ The worst of three faults of each kind, in the cells that the node led, on 24 co
 
 A cut link, which puts nearly every cell on one node, still cost up to 218. The saturated node's own writes entered the chain 10-20 ms
 old, and expired behind younger ones. Giving stations their third, and ranking a controller by its oldest write in place of its
-first, brought five such cuts to 0, 0, 0, 0 and 4. [performance.md](../docs/performance.md#faults) has the final figures.
+first, brought five such cuts to 0, 0, 0, 0 and 4. [The figures of 0.1.0](figures-of-0.1.0.md#faults) have the final ones.
 
 ## Choice
 All three fixes, and still two loops. A third costs 0.9 cores in a healthy flood, and a changed default would stop old and new nodes from linking.

@@ -765,3 +765,19 @@ Three of my checks were wrong at first:
 | The black box's rule that a write may pass a poll of other registers | Yes. A passed poll of the same registers still fails. |
 | The black box's outage limit | For pauses and kills, yes. After a cut it excuses each controller with a write within 100 ms of the fault, which at its load is nearly all of them. |
 | The admin port's test of unreachable controllers | It has seven cases for one, but no longer asserted that the problem is critical. |
+
+## The twelfth check
+
+This section is model-written. The eleventh check's stations, controllers and judge were run again, unchanged, by the author of the last fixes.
+**On 7ec1128 they found a broken deadline.** Two writes left a node 220 and 231 ms after they had arrived. [arrival-time.md](arrival-time.md#a-shortcut-that-broke-the-deadline) has the cause and the fix.
+That run, on a busy machine, also had one outage of 436 ms against the judge's limit of 400, and one resend carried out twice in a half-upgraded cell, which the manual allows.
+
+At the same time the suite's own test of resends failed, for [another cause](resends.md#choice). After both fixes, on a7cb4e8:
+
+| where | faults | writes | result |
+| --- | --- | --- | --- |
+| Namespaces, all 15 schedules | 247 | 417,306 | Every check held. The slowest write left 44.6 ms after it arrived. |
+| Six two-core machines | 12 | 109,265 | Every check held, with 50 ms allowed for the tunnels. There was no packet capture. |
+
+On the separate machines, 3 of 162 resent writes were carried out again, one each after a pause, a kill and a power cut. The judge counted none of them as one that had to be recognised, and we didn't trace them.
+The two findings that the eleventh check left open about resends still stand, and so does its unexplained hold.

@@ -2,7 +2,7 @@
 
 ## The problem
 The plant has 380 cells, and had to run on at least 300 small machines. That many are costly and hard to get,
-so two rehearsals on 15 came first, and then [three runs on 305](#three-runs-of-the-whole-plant).
+so two rehearsals on 15 came first, and then [three runs on 305](#three-runs-of-the-whole-plant). [The real flood](#the-real-flood), with its polls, came last.
 
 ## The first rehearsal
 Commit 86c6907, before the loops were paced. 12 cells on 9 two-core machines, as dense as the full plant would be, with
@@ -68,7 +68,7 @@ On 551772f, [a black-box check](independent-check.md#the-fourth-check) put about
 with default gaps and loops. It saturated them, and 0.45% of writes were dropped between faults. So the whole plant did need that lighter layout.
 
 ## Three runs of the whole plant
-All had that layout. [performance.md](../docs/performance.md#on-many-machines) has the method, and the third in full. Each figure is one run, and times are p50 and p99.9 in ms.
+All had that layout. [The figures of 0.1.0](figures-of-0.1.0.md#on-many-machines) have the method, and the third in full. Each figure is one run, and times are p50 and p99.9 in ms.
 
 | | 6cd0203 | d13e8dd | 27f0bb6 |
 | --- | --- | --- | --- |
@@ -90,6 +90,36 @@ All had that layout. [performance.md](../docs/performance.md#on-many-machines) h
 With default gaps, the second run's flood took 5.7 and 22.3 ms outside its faults, at 8.4 packets a write, with the median machine 89% busy and the busiest 99%.
 The longer gaps added over a millisecond to that median, and in the third run gave 6.3 packets and 79%. We kept the defaults, since the longer gaps only pay on machines that are this short of packets.
 
-## Left
-The plant wasn't run again after 27f0bb6. The later changes decide only which repeats get `retry_of`, and its stations never resend.
-No run had the real plant's four polls for each write, which would need several times the packets.
+## The real flood
+No run above had the plant's four polls for each write. These have: 150,000 writes and 600,000 polls a second, on two-core machines with default settings, apart from
+how many requests a controller takes at once. Zipf 0.3, controllers at 50-150 µs, flush p50 0.15 ms. Each row is one run, and "late" means received over 50 ms after the send.
+[performance.md](../docs/performance.md#on-many-machines) has the last runs in full, and [plant-reports/](plant-reports) their merged reports.
+
+| machines | commit | controllers take | seconds | writes lost | polls lost | p50, ms | median cell's p99.9 | late | cores busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 305 | HAProxy | 8 on each connection | 30 | 0 | 0 | 3.2 | 24.1 | 3,182 | 0.81 |
+| 305 | 6d1d7d8 | 8 on each of 3 connections | 30 | 1.5% | 0.40% | 12.7 | 39.7 | 7,183 | 1.10 |
+| 508 | 6d1d7d8 | the same | 20 | 0.25% | 0.027% | 10.3 | 33.5 | 2,811 | not kept |
+| 508 | 6d1d7d8 | 32 on one connection | 20 | 0.20% | 0.024% | 9.8 | 25.2 | 2,317 | 0.90 |
+| 508 | 4b9293e | the same | 20 | 0.26% | 0.028% | 10.0 | 26.6 | 1,947 | 0.90 |
+| 508 | 7ec1128 | the same | 20 | 0.13% | 0.012% | 9.5 | 25.3 | 614 | 0.88 |
+| 508 | 7ec1128 | the same | 180 | 0.40% | 0.049% | 9.3 | 28.5 | 21,176 | 0.88 |
+
+- **The loss is in few cells.** In the long flood, 16 cells had 64% of it and 149 had none. On 305 machines the worst cells were on machines that had over a core stolen by their host.
+  HAProxy loses nothing there because it has no deadline, and delivers late instead.
+- **Halving the density didn't meet the target.** Going from five or six cells on a machine to three cut the loss sixfold, and it was still 25 times the target.
+- **One deep connection beat three shallow ones**, probably because it needs fewer packets.
+- **Stalls still set off elections**: 1,615 in the long flood, and 231 in 30 s of normal load. We didn't find out how much of the loss they cause.
+
+### Stopping sooner
+The gate had held the median late write for 30 ms or more, so a longer margin for the wire looked like the cure. Commit 7ec1128 leaves four of the path's shortest round trips in place of one.
+Its first short run had a third of the late writes, and we would have believed that. But the long run had 2,350 in each 20 s, as before, and a tenth of the late writes had still been held for over 40 ms.
+So the shortest round trip says little about a path's stalls, and on many of these paths it must have been too short for the rule to apply. A tenth of the late writes were held for under 10 ms, which no margin would catch.
+
+The rule also cost something. In the simulator's seed 1971, with a wire of 4 ms, writes took 4 s to be served again. We took it out. A margin that follows the measured spread of acknowledgements might do better, and wasn't built.
+
+Its first build crashed every node, because the round trip of an unmeasured path is `Duration::MAX`. That cost one run of the whole plant, for want of a two-second run on one machine first.
+
+### Left
+- Two machines were destroyed late in the flood with faults. The one replacement came up after the load had ended, and the reports of their six cells weren't finished. So replacing a machine wasn't shown at this size.
+- The last runs predate the two fixes in [the twelfth check](independent-check.md#the-twelfth-check).

@@ -44,6 +44,11 @@ passes that write or the node is lost. That is the same rule, asked a moment ear
 **False alarms fill the list.** We had assumed a handful of unreported writes, and kept them in a list that each outcome searched. On an overloaded machine a peer that is only
 slow counts as lost, with 1,024 writes in flight, and that search took 40% of the CPU. The list is now a map by index.
 
+**The list could arrive too late.** In about a third of the runs of 20 kills on a busy machine, a restarted node carried a resend out again. We guessed that it had linked before it
+loaded its cells, built a fix for that, and the failures went on. A trace showed the list arriving 0.4 ms after the decision. A link sends its outbox in pieces of 32 KiB, and each packet
+also carried the cells' newest status, so the name of the leader overtook any list that needed a second piece. The simulator's lists were never that long. A session now sends no
+status until its outbox has been empty once (e20dd6c), and 40 such runs were clean. The list of writes that hold a controller travels the same way.
+
 ## What it can't know
 If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
 on disk would cost a flush for each batch of replies, so the manual states it as an assumption.
