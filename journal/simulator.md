@@ -69,3 +69,10 @@ found or to widen the faults. After three more changes to the engine, 200,000 fu
 With altered packets, 50,000 seeds at 742ada1 and 3,000 at eae674c caused no panic.
 
 On the engine of 6ed61fb, seeds 2,000,000 to 2,999,999 had no failure.
+
+## Two open seeds on a7cb4e8
+A sweep of the 100,000 seeds from 500,000 failed two. Neither is fixed, and the checkers were left as they are.
+
+- **Seed 534837 has a write out of order**, in a cell without a source address. The leader's path to the controllers stalled, and the leader was stopped by plan 9 ms after it had sent a write.
+  The manual's sixth assumption covers a stall in the same deadline as a stop, but the checker didn't excuse this one. We didn't trace why. A node that stops by plan could wait out that deadline and tell its peers.
+- **Seed 511246 answers two retries from one write.** They waited on two nodes at once, and each node gave the first answer before it saw the other's `resend` record. The write ran once, but the manual says that only one resend gets the answer.
