@@ -1,35 +1,36 @@
 //! The node's side: a first-come queue, and an event loop for one line.
 
 use std::collections::{HashMap, VecDeque};
-use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use mio::{Events, Poll, Token};
 use qgate_cell::{Accepts, Backlog, Dispatch, Instant, Now, Supersedes, Timing, WriteResult};
 use qgate_chain::DropReason;
 use qgate_config::Controller;
-use qgate_device::{Line, Queue, Report, Request, SocketId};
-use qgate_device_io::TcpSockets;
-use qgate_fence::{Fence, Policy, now_ns};
-use qgate_senders::Senders;
+use qgate_device::{Line, Queue, Report, Request, SocketId, Sockets};
 
-use crate::device::answer_to;
+use crate::requests::answer_to;
 
 pub(crate) const MS: Duration = Duration::from_millis(1);
-/// Short enough to wait for, and long enough for a busy machine to answer in.
-pub(crate) const TIMEOUT: Duration = Duration::from_millis(400);
 /// Stands for "never" in a test that is not about time.
 pub(crate) const AMPLE: Duration = Duration::from_secs(15);
 
-pub(crate) struct Rig {
+/// A line's sockets, with their clock and their events.
+pub(crate) trait Network {
+    type Sockets: Sockets;
+
+    fn now() -> Instant;
+
+    fn sockets(&mut self) -> &mut Self::Sockets;
+
+    /// Waits for sockets that have news, and says of each whether it is ending.
+    fn wait(&mut self, until: Instant) -> Vec<(SocketId, bool)>;
+}
+
+pub(crate) struct Rig<N> {
     pub(crate) line: Line<Script>,
     pub(crate) queue: Script,
+    pub(crate) network: N,
     settings: Controller,
-    sockets: TcpSockets,
-    /// None of its threads is in use until a test says so.
-    pub(crate) senders: Arc<Senders>,
-    poll: Poll,
     /// Each request has an address of its own, so its answer is unlike any other.
     last_address: u16,
 }
@@ -45,7 +46,7 @@ pub(crate) struct Script {
     pub(crate) sent_at: Instant,
     last_unit: Option<u8>,
     /// Stands in for a pause of the process just after it has taken a write from the queue.
-    pub(crate) pause_on_write: Duration,
+    pub(crate) pause_on_write: Option<fn()>,
     fates: HashMap<Order, Fate>,
 }
 
@@ -70,35 +71,16 @@ pub(crate) enum Fate {
     Silence,
 }
 
-impl Rig {
-    pub(crate) fn new(address: SocketAddr, adjust: impl FnOnce(&mut Controller)) -> Self {
-        Self::fenced(Policy::Auto, address, adjust)
-    }
-
-    pub(crate) fn fenced(
-        policy: Policy,
-        address: SocketAddr,
-        adjust: impl FnOnce(&mut Controller),
-    ) -> Self {
-        let mut settings =
-            Controller { address: address.into(), timeout: TIMEOUT, ..Controller::default() };
-        adjust(&mut settings);
-        let fence = Fence::raise(policy, [address.ip()]).unwrap();
+impl<N: Network> Rig<N> {
+    pub(crate) fn on(mut network: N, settings: Controller) -> Self {
         let queue = Script { wanted: true, ..Script::default() };
-        let poll = Poll::new().unwrap();
-        let registry = Arc::new(poll.registry().try_clone().unwrap());
-        let senders = Arc::new(Senders::start(2).unwrap());
-        let mut sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket))
-            .with_senders(senders.clone());
-        let line = Line::new((), settings.clone(), &mut sockets);
-        Self { line, queue, settings, sockets, senders, poll, last_address: 100 }
+        let line = Line::new((), settings.clone(), network.sockets());
+        Self { line, queue, network, settings, last_address: 100 }
     }
 
     pub(crate) fn queue_write(&mut self, unit: u8, within: Duration) -> Order {
         let order = self.order(unit, 6, 7);
-        self.queue
-            .waiting
-            .push_back(Dispatch::Write(Permit(order.clone(), now().instant + within)));
+        self.queue.waiting.push_back(Dispatch::Write(Permit(order.clone(), N::now() + within)));
         order
     }
 
@@ -116,7 +98,7 @@ impl Rig {
 
     pub(crate) fn queue_pdu(&mut self, unit: u8, pdu: &[u8]) -> Order {
         let order = Order { unit, pdu: pdu.to_vec() };
-        self.queue.waiting.push_back(Dispatch::Write(Permit(order.clone(), now().instant + AMPLE)));
+        self.queue.waiting.push_back(Dispatch::Write(Permit(order.clone(), N::now() + AMPLE)));
         order
     }
 
@@ -164,36 +146,35 @@ impl Rig {
     }
 
     pub(crate) fn report(&self) -> Report {
-        self.line.report(now().instant)
+        self.line.report(N::now())
     }
 
     pub(crate) fn drive(&mut self) {
-        self.line.drive(now(), &mut self.sockets, &mut self.queue);
+        self.line.drive(Self::now(), self.network.sockets(), &mut self.queue);
     }
 
     pub(crate) fn close(&mut self) {
-        self.line.close(now(), &mut self.sockets, &mut self.queue);
+        self.line.close(Self::now(), self.network.sockets(), &mut self.queue);
     }
 
     /// Drives the line only when it asks, so that a forgotten timer shows as a hang.
     fn run(&mut self, span: Duration, done: impl Fn(&Self) -> bool) -> bool {
-        let end = now().instant + span;
-        let mut events = Events::with_capacity(4);
+        let end = N::now() + span;
         self.drive();
         while !done(self) {
-            self.senders.hand_over();
-            let pause = self.line.wake_at().min(end).since(now().instant);
-            self.poll.poll(&mut events, Some(pause)).unwrap();
-            for event in &events {
-                let is_ending = event.is_read_closed() || event.is_error();
-                self.line.handle_ready(SocketId(event.token().0), is_ending);
+            for (socket, is_ending) in self.network.wait(self.line.wake_at().min(end)) {
+                self.line.handle_ready(socket, is_ending);
             }
-            if now().instant >= end {
+            if N::now() >= end {
                 return false;
             }
             self.drive();
         }
         true
+    }
+
+    fn now() -> Now {
+        Now { instant: N::now(), ..Now::default() }
     }
 
     fn order(&mut self, unit: u8, function: u8, last_byte: u8) -> Order {
@@ -243,8 +224,8 @@ impl Queue for Script {
             Dispatch::Probe { .. } | Dispatch::Reconnect => true,
         };
         let dispatch = self.waiting.remove(self.waiting.iter().position(allowed)?)?;
-        if matches!(dispatch, Dispatch::Write(_)) {
-            std::thread::sleep(self.pause_on_write);
+        if let (Dispatch::Write(_), Some(pause)) = (&dispatch, self.pause_on_write) {
+            pause();
         }
         Some(dispatch)
     }
@@ -307,8 +288,4 @@ impl Request for Permit {
     fn deadline(&self) -> Instant {
         self.1
     }
-}
-
-pub(crate) fn now() -> Now {
-    Now { instant: Instant(now_ns()), ..Now::default() }
 }

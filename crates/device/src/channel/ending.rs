@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 
 use qgate_cell::Supersedes;
 
-use super::{Channel, has_worked};
+use super::{Channel, has_worked, is_on_trial};
 use crate::connection::Connection;
 use crate::health::Trouble;
 use crate::queue::Queue;
@@ -89,9 +89,11 @@ fn explain_close<Q: Queue>(
     let idle = now.since(connection.active_at);
     let newest_at = step.device.connected_at;
     let makes_room = connection.opened_at < newest_at && now < newest_at + ACK_DELAY_USUAL;
+    // A close that comes with the answer leaves no time for the trial, and settles it.
+    let is_spent = step.device.is_single_use() && !is_on_trial(connection, now, step.device);
     Ending::Failed(match connection.first_answer_at {
         None if !has_worked(connection, now) => Trouble::TurnedAway,
-        Some(_) if step.device.is_single_use() && connection.is_idle() => return Ending::Spent,
+        Some(_) if is_spent && connection.is_idle() => return Ending::Spent,
         _ if makes_room && !step.device.is_single_use() => {
             step.device.has_evicted = true;
             return Ending::Spent;

@@ -210,9 +210,11 @@ impl<Q: Queue> Connection<Q> {
                 took,
                 flight.is_crowded || device.is_crowded(self.stream.socket),
             );
-            device
-                .speed
-                .note_answer(took, (job.pdu().len() + pdu.len() + 2 * rtu::OVERHEAD) as u32);
+            device.speed.note_answer(
+                now,
+                took,
+                (job.pdu().len() + pdu.len() + 2 * rtu::OVERHEAD) as u32,
+            );
             device
                 .speed
                 .note_acknowledgement(flight.was_ack_delayed.then_some(took), job.is_write());

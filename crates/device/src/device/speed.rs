@@ -21,12 +21,16 @@ const BAUD_MIN: u32 = 1_200;
 pub(crate) struct Speed {
     /// The longest that it has lately kept back its acknowledgement of a read, and of a write.
     ack_delays: [Option<Duration>; 2],
-    /// The last two answers' times.
+    /// The times of the last two answers that didn't overlap, and when the second came. One stall
+    /// of the device or of this node can't have slowed both.
     latest: [Duration; 2],
+    latest_at: Instant,
     answers: u64,
     slowness: Slowness,
-    /// The slowest recent answer while no other connection was busy.
+    /// The slowest of the recent answers while no other connection was busy. Each counts for no
+    /// more than the one before it, since a baseline that is too high would never be measured again.
     slowest_alone: Duration,
+    last_alone: Duration,
     answers_alone: u64,
     /// The last answers' times while others were, and when the latest came.
     crowded: [Duration; 8],
@@ -50,9 +54,11 @@ impl Default for Slowness {
 
 impl Speed {
     /// Notes an exchange of `bytes` in both directions together.
-    pub(crate) fn note_answer(&mut self, took: Duration, bytes: u32) {
+    pub(crate) fn note_answer(&mut self, now: Instant, took: Duration, bytes: u32) {
         self.answers += 1;
-        self.latest = [took, self.latest[0]];
+        if now - took >= self.latest_at {
+            (self.latest, self.latest_at) = ([took, self.latest[0]], now);
+        }
         self.byte_time_max = Some(self.byte_time_max.unwrap_or(took).min(took / bytes));
 
         let steps = (1..=SLOWNESS_STEP_MAX).take_while(|&steps| took >= SLOW_ANSWER * steps).last();
@@ -76,14 +82,16 @@ impl Speed {
             self.crowded.rotate_right(1);
             (self.crowded[0], self.crowded_at) = (took, now);
         } else {
-            self.slowest_alone = took.max(fade(self.slowest_alone));
+            let twice = took.min(std::mem::replace(&mut self.last_alone, took));
+            self.slowest_alone = twice.max(fade(self.slowest_alone));
             self.answers_alone += 1;
         }
     }
 
-    /// Whether it's known how long a lone request takes. The first may have come just before a scan.
+    /// Whether it's known how long a lone request takes. The first may have come just before a
+    /// scan, and any one may have met a stall.
     pub(crate) fn has_baseline(&self) -> bool {
-        self.answers_alone >= 2
+        self.answers_alone >= 3
     }
 
     /// Whether its connections take turns, as those of a gateway to one serial line do. A request

@@ -1,11 +1,12 @@
 //! Replies whose header, byte count or function code is wrong reach the station whole.
 
-use std::thread::sleep;
-
 use qgate_config::MatchReplies;
 
-use crate::device::Device;
-use crate::rig::{AMPLE, Fate, MS, Rig};
+use super::Rig;
+use super::clock::sleep;
+use super::device::Device;
+use crate::requests::answer_to;
+use crate::rig::{AMPLE, Fate, MS};
 
 /// A request, the length that the reply's header states, and the reply's PDU.
 const CASES: [(&[u8], u16, &[u8]); 11] = [
@@ -23,7 +24,7 @@ const CASES: [(&[u8], u16, &[u8]); 11] = [
 ];
 
 fn device(piece_len: usize) -> Device {
-    Device::on_request(move |peer, request| {
+    Device::on_request(async move |peer, request| {
         let Some(&(_, stated, pdu)) = CASES.iter().find(|case| case.0 == request.pdu) else {
             return peer.answer(&request);
         };
@@ -32,7 +33,7 @@ fn device(piece_len: usize) -> Device {
         // Eight bytes are what an exception under a length of 2 claims to have.
         for piece in frame.chunks(piece_len) {
             peer.send(piece);
-            sleep(MS);
+            sleep(MS).await;
         }
     })
 }
@@ -47,7 +48,7 @@ fn a_reply_is_sized_by_what_fits_its_request() {
             Rig::new(device.address, |it| (it.match_replies, it.timeout) = (matching, AMPLE));
         for (request, _, reply) in CASES {
             let fate = rig.write_pdu(request);
-            let is_usual = fate == Fate::Answered && reply == crate::device::answer_to(request);
+            let is_usual = fate == Fate::Answered && reply == answer_to(request);
             assert!(
                 is_usual || fate == Fate::AnsweredWith(reply.to_vec()),
                 "{request:?}: {fate:?}"
@@ -60,10 +61,10 @@ fn a_reply_is_sized_by_what_fits_its_request() {
 
 #[test]
 fn padding_that_the_header_counts_may_come_late() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         // Each reply's two bytes of padding come only with the next.
         let padding: &[u8] = if request.unit == 1 { &[] } else { &[0, 0] };
-        let mut frame = peer.frame(&request, &crate::device::answer_to(&request.pdu));
+        let mut frame = peer.frame(&request, &answer_to(&request.pdu));
         frame[5] += 2;
         peer.send(&[padding, &frame].concat());
     });
@@ -75,14 +76,16 @@ fn padding_that_the_header_counts_may_come_late() {
 #[test]
 fn a_reply_with_another_function_code_is_passed_on_by_its_id() {
     for reply in [&[4, 2, 0, 9][..], &[0x80, 1], &[0x90, 2]] {
-        let device = Device::on_request(move |peer, request| peer.answer_with(&request, reply));
+        let device =
+            Device::on_request(async move |peer, request| peer.answer_with(&request, reply));
         assert_eq!(Rig::new(device.address, |_| {}).read(1), Fate::AnsweredWith(reply.to_vec()));
     }
 }
 
 #[test]
 fn part_of_the_data_that_was_asked_for_is_no_answer() {
-    let device = Device::on_request(|peer, request| peer.answer_with(&request, &[3, 4, 0, 1]));
+    let device =
+        Device::on_request(async |peer, request| peer.answer_with(&request, &[3, 4, 0, 1]));
     let mut rig = Rig::new(device.address, |_| {});
     let poll = rig.queue_poll(1, 2);
     assert_eq!(rig.fate(&poll), Fate::Silence);
@@ -90,7 +93,7 @@ fn part_of_the_data_that_was_asked_for_is_no_answer() {
 
 #[test]
 fn long_frames_pass_in_both_directions() {
-    let device = Device::on_request(|peer, request| match request.pdu[0] {
+    let device = Device::on_request(async |peer, request| match request.pdu[0] {
         90 => peer.answer_with(&request, &[&request.pdu[..], &[7; 500]].concat()),
         _ => peer.answer(&request),
     });

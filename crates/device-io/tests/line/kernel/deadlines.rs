@@ -8,23 +8,14 @@ use qgate_config::Controller;
 use qgate_fence::Policy;
 use qgate_netlab::Host;
 
-use crate::device::{Device, PROBE, Peer};
-use crate::rig::{AMPLE, Fate, MS, Order, Rig, now};
+use super::device::{Device, Peer, SLOW_UNIT};
+use super::{Rig, now};
+use crate::requests::PROBE;
+use crate::rig::{AMPLE, Fate, MS, Order};
 
 const DEADLINE: Duration = Duration::from_millis(45);
 /// Longer than TCP's first two retransmissions take.
 const AFTERMATH: Duration = Duration::from_millis(900);
-
-#[test]
-fn a_write_that_expires_on_its_way_from_the_queue_is_not_sent() {
-    let device = Device::on_request(|peer, request| peer.answer(&request));
-    let mut rig = Rig::new(device.address, |_| {});
-    assert_eq!(rig.read(1), Fate::Answered);
-    rig.queue.pause_on_write = DEADLINE;
-    let write = rig.queue_write(1, DEADLINE);
-    assert_eq!(rig.fate(&write), Fate::NotSent(DropReason::Late));
-    assert_eq!((rig.read(1), device.log().len()), (Fate::Answered, 2));
-}
 
 #[test]
 #[ignore = "needs root and ip"]
@@ -32,27 +23,15 @@ fn a_write_that_could_not_reach_a_distant_device_in_time_is_not_sent() {
     let host = Host::new();
     host.add_long_way(15 * MS);
     host.run(|| {
-        let device = Device::on_connection("10.9.0.1:0", Peer::behave);
+        let device = Device::at("10.9.0.1:0", Peer::behave);
         let far_away = ([10, 9, 0, 2], device.address.port()).into();
-        let mut rig = Rig::new(far_away, |it| it.timeout = AMPLE);
+        let mut rig = Rig::new(far_away, |_| {});
         assert_eq!(rig.read(1), Fate::Answered);
         // It would arrive 12 ms after its cutoff, and the wire's margin is 5.
         let write = rig.queue_write(1, 3 * MS);
         assert_eq!(rig.fate(&write), Fate::NotSent(DropReason::Late));
-        assert_eq!((rig.write(1), device.log().len()), (Fate::Answered, 2));
+        assert_eq!((rig.write(1), device.log.all().len()), (Fate::Answered, 2));
     });
-}
-
-#[test]
-fn a_slow_answer_comes_back_without_the_fence() {
-    let device = Device::on_request(|peer, request| {
-        sleep(300 * MS);
-        peer.answer(&request);
-    });
-    let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
-    assert_eq!(rig.read(1), Fate::Answered);
-    let write = rig.queue_write(1, DEADLINE);
-    assert_eq!(rig.fate(&write), Fate::Answered);
 }
 
 #[test]
@@ -81,8 +60,10 @@ fn a_cut_write_is_in_doubt_and_never_arrives_with_or_without_the_fence() {
             assert_eq!(rig.fate(&write), Fate::Unknown, "a successful send proves nothing");
             rig.run_for(AFTERMATH);
             assert_eq!(rig.write(1), Fate::Answered);
-            assert!(network.device.receipts(&write).is_empty());
-            assert!(network.device.log().iter().any(|it| it.connection == 1 && it.pdu == PROBE));
+            assert!(network.device.log.receipts(&write).is_empty());
+            assert!(
+                network.device.log.all().iter().any(|it| it.connection == 1 && it.pdu == PROBE)
+            );
         });
     }
 }
@@ -96,7 +77,7 @@ fn only_the_fence_stops_the_write_of_a_node_that_is_cut_and_paused() {
             sleep(2 * DEADLINE);
             network.controller.heal();
             sleep(2 * AFTERMATH);
-            assert_eq!(network.device.receipts(&write).len(), late_receipts);
+            assert_eq!(network.device.log.receipts(&write).len(), late_receipts);
         });
     }
 }
@@ -113,7 +94,7 @@ fn later_requests_do_not_revive_an_expired_write() {
         let after = rig.queue_write(1, AMPLE);
         assert_eq!(rig.fate(&after), Fate::Answered);
         assert_ne!(rig.fate(&before), Fate::Answered);
-        assert!(network.device.receipts(&expired).is_empty());
+        assert!(network.device.log.receipts(&expired).is_empty());
     });
 }
 
@@ -126,7 +107,7 @@ fn a_write_that_never_left_the_machine_is_dropped_not_in_doubt() {
         assert!(matches!(rig.fate(&write), Fate::NotSent(_)));
         node.sh("nft delete table inet t");
         assert_eq!(rig.write(1), Fate::Answered);
-        assert!(device.receipts(&write).is_empty());
+        assert!(device.log.receipts(&write).is_empty());
     });
 }
 
@@ -162,13 +143,10 @@ fn a_pulled_cable_is_noticed_and_mended_without_waiting_for_tcp() {
         rig.run_until(|rig| rig.line.wake_at() == qgate_cell::Instant::NEVER);
         rig.close();
         assert_eq!(rig.read(1), Fate::Answered);
-        let connection = device.log().last().unwrap().connection;
+        let connection = device.log.all().last().unwrap().connection;
         assert_eq!(connection, 2, "freeing the old connection's slot is no connection");
     });
 }
-
-/// Answers after 300 ms.
-const SLOW_UNIT: u8 = 30;
 
 struct Network<'a> {
     node: &'a Host,
@@ -180,9 +158,9 @@ impl Network<'_> {
     /// Cuts the cable, and sends a write into it.
     fn cut_write(&self, rig: &mut Rig) -> Order {
         self.controller.lose("iif wire");
-        let (write, deadline) = (rig.queue_write(1, DEADLINE), now().instant + DEADLINE);
+        let (write, deadline) = (rig.queue_write(1, DEADLINE), now() + DEADLINE);
         rig.drive();
-        assert!(now().instant < deadline, "this machine is too busy to send a write in time");
+        assert!(now() < deadline, "this machine is too busy to send a write in time");
         write
     }
 }
@@ -190,14 +168,7 @@ impl Network<'_> {
 /// Runs `test` on a node that is connected to a healthy device on another host.
 fn on_a_network(policy: Policy, max_in_flight: usize, test: impl Fn(&mut Rig, &Network) + Sync) {
     let (node, controller) = Host::pair();
-    let device = controller.run(|| {
-        Device::on_connection("10.0.0.2:502", |mut peer| {
-            while let Some(request) = peer.request() {
-                sleep(if request.unit == SLOW_UNIT { 300 * MS } else { Duration::ZERO });
-                peer.answer(&request);
-            }
-        })
-    });
+    let device = controller.run(|| Device::at("10.0.0.2:502", Peer::behave));
     node.run(|| {
         let mut rig = Rig::fenced(policy, device.address, |it| {
             (it.max_in_flight, it.timeout) = (max_in_flight, Controller::default().timeout);

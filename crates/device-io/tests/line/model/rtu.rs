@@ -1,12 +1,14 @@
 //! Serial gateways that carry RTU frames over TCP.
 
-use std::sync::Mutex;
-use std::thread::sleep;
+use std::cell::Cell;
 
 use qgate_config::Protocol::RtuOverTcp;
 
-use crate::device::{Device, PROBE, Received, answer_to};
-use crate::rig::{AMPLE, Fate, MS, Rig};
+use super::Rig;
+use super::clock::{now, sleep};
+use super::device::Device;
+use crate::requests::{PROBE, answer_to};
+use crate::rig::{AMPLE, Fate, MS};
 
 fn rig_for(gateway: &Device) -> Rig {
     Rig::new(gateway.address, |it| (it.protocol, it.broadcast_unit_0) = (RtuOverTcp, true))
@@ -14,10 +16,10 @@ fn rig_for(gateway: &Device) -> Rig {
 
 #[test]
 fn answers_are_found_among_noise_and_in_pieces() {
-    let gateway = Device::speaking(RtuOverTcp, |peer, request| {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
         let frame = peer.frame(&request, &answer_to(&request.pdu));
         peer.send(&[&[0, request.unit, 0xff], &frame[..3]].concat());
-        sleep(5 * MS);
+        sleep(5 * MS).await;
         peer.send(&frame[3..]);
     });
     let mut rig = rig_for(&gateway);
@@ -28,7 +30,7 @@ fn answers_are_found_among_noise_and_in_pieces() {
 
 #[test]
 fn a_damaged_answer_is_never_relayed() {
-    let gateway = Device::speaking(RtuOverTcp, |peer, request| {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
         let mut frame = peer.frame(&request, &answer_to(&request.pdu));
         frame[3] ^= u8::from(peer.number == 0 && request.pdu != PROBE);
         peer.send(&frame);
@@ -40,15 +42,14 @@ fn a_damaged_answer_is_never_relayed() {
 
 #[test]
 fn a_late_answer_that_comes_on_the_next_connection_reaches_nobody() {
-    let owed: Mutex<Option<Received>> = Mutex::default();
-    let gateway = Device::speaking(RtuOverTcp, move |peer, request| {
-        let late = owed.lock().unwrap().take();
-        if let Some(late) = late {
+    let owed = Cell::new(None);
+    let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+        if let Some(late) = owed.take() {
             peer.answer(&late);
-            sleep(20 * MS);
+            sleep(20 * MS).await;
         }
         match peer.number {
-            0 if request.pdu != PROBE => *owed.lock().unwrap() = Some(request),
+            0 if request.pdu != PROBE => owed.set(Some(request)),
             _ => peer.answer(&request),
         }
     });
@@ -58,7 +59,7 @@ fn a_late_answer_that_comes_on_the_next_connection_reaches_nobody() {
 
 #[test]
 fn the_turnaround_starts_when_the_serial_line_has_carried_the_broadcast() {
-    let gateway = Device::speaking(RtuOverTcp, |peer, request| {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
         if request.unit != 0 {
             peer.answer(&request);
         }
@@ -70,10 +71,10 @@ fn the_turnaround_starts_when_the_serial_line_has_carried_the_broadcast() {
             (it.protocol, it.broadcast_unit_0, it.baud) = (RtuOverTcp, true, baud);
         });
         assert_eq!(rig.read(1), Fate::Answered);
-        let start = crate::rig::now().instant;
+        let start = now();
         let (broadcast, next) = (rig.queue_pdu(0, &long_write), rig.queue_write(1, AMPLE));
         assert_eq!((rig.fate(&broadcast), rig.fate(&next)), (Fate::Delivered, Fate::Answered));
-        assert!(gateway.receipts(&next).last().unwrap().at >= start + on_the_line + 100 * MS);
+        assert!(gateway.log.receipts(&next).last().unwrap().at >= start + on_the_line + 100 * MS);
     }
 }
 
@@ -82,11 +83,11 @@ fn an_adapter_s_echo_is_never_taken_for_a_confirmation() {
     const REFUSES: u8 = 7;
     const DEAD: u8 = 8;
     for in_pieces in [false, true] {
-        let gateway = Device::speaking(RtuOverTcp, move |peer, request| {
+        let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
             let echo = peer.frame(&request, &request.pdu);
             for piece in echo.chunks(if in_pieces { 1 } else { echo.len() }) {
                 peer.send(piece);
-                sleep(MS);
+                sleep(MS).await;
             }
             match request.unit {
                 REFUSES => peer.answer_with(&request, &[request.pdu[0] | 0x80, 2]),
@@ -104,7 +105,7 @@ fn an_adapter_s_echo_is_never_taken_for_a_confirmation() {
 
 #[test]
 fn a_gateway_taken_for_modbus_tcp_is_diagnosed() {
-    let gateway = Device::on_request(|peer, _| peer.send(&[1, 0x83, 1, 0x80, 0xf0]));
+    let gateway = Device::on_request(async |peer, _| peer.send(&[1, 0x83, 1, 0x80, 0xf0]));
     let mut rig = Rig::new(gateway.address, |_| {});
     assert_eq!(rig.read(1), Fate::Silence);
     rig.assert_advice("rtu-over-tcp");

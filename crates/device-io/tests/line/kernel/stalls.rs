@@ -1,16 +1,12 @@
 //! A write that lies in a stalled link, and one that is lost in a cut one.
 
-use std::thread::sleep;
-use std::time::Duration;
-
 use qgate_cell::Supersedes;
 use qgate_fence::Policy;
 use qgate_netlab::{Paths, Switch};
 
-use crate::device::Device;
-use crate::rig::{AMPLE, Fate, MS, Rig};
-
-const SLOW_UNIT: u8 = 2;
+use super::Rig;
+use super::device::{Device, Peer, SLOW_UNIT};
+use crate::rig::{AMPLE, Fate, MS};
 
 #[test]
 #[ignore = "needs root, ip and nft"]
@@ -48,31 +44,12 @@ fn a_lost_write_s_connection_is_proved_dead_whether_or_not_another_is_wanted() {
     }
 }
 
-#[test]
-fn a_device_that_is_slow_for_once_is_neither_late_nor_out_of_reach() {
-    let device = Device::on_request(|peer, request| {
-        sleep(if request.unit == SLOW_UNIT { 300 * MS } else { MS });
-        peer.answer(&request);
-    });
-    let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
-    assert!((0..20).all(|_| rig.read(1) == Fate::Answered));
-    assert_eq!((rig.write(SLOW_UNIT), rig.queue.reached), (Fate::Answered, Some(true)));
-    assert!(rig.queue.late.is_empty());
-}
-
 /// Runs `test` on a node with a healthy device, and gives it the paths there and back.
 fn on_a_switch(test: impl Fn(&mut Rig, &Switch, &[Paths; 2]) + Sync) {
     let mut switch = Switch::new("10.0.0.250/24").unwrap();
     let (node, near) = switch.add_host("10.0.0.1/24").unwrap();
     let (controller, far) = switch.add_host("10.0.0.2/24").unwrap();
-    let device = controller.run(|| {
-        Device::on_connection("10.0.0.2:502", |mut peer| {
-            while let Some(request) = peer.request() {
-                sleep(if request.unit == SLOW_UNIT { 400 * MS } else { Duration::ZERO });
-                peer.answer(&request);
-            }
-        })
-    });
+    let device = controller.run(|| Device::at("10.0.0.2:502", Peer::behave));
     node.run(|| {
         let mut rig = Rig::fenced(Policy::Auto, device.address, |it| it.timeout = 2 * AMPLE);
         assert_eq!(rig.read(1), Fate::Answered);

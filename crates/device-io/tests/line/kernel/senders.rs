@@ -4,15 +4,16 @@ use std::thread::sleep;
 
 use qgate_netlab::Host;
 
-use crate::device::Device;
-use crate::rig::{AMPLE, Fate, MS, Rig, now};
+use super::device::{Device, Peer};
+use super::{Rig, now};
+use crate::rig::{AMPLE, Fate, MS};
 
 fn with_a_sending_thread(test: impl FnOnce(Rig, &Device) + Send) {
     Host::new().run(|| {
-        let device = Device::on_request(|peer, request| peer.answer(&request));
-        let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
+        let device = Device::at("127.0.0.1:0", Peer::behave);
+        let mut rig = Rig::new(device.address, |_| {});
         assert_eq!(rig.read(1), Fate::Answered);
-        rig.senders.use_threads(1);
+        rig.network.senders.use_threads(1);
         test(rig, &device);
     });
 }
@@ -24,10 +25,10 @@ fn a_write_that_its_thread_gets_to_after_the_deadline_is_not_sent() {
         let write = rig.queue_write(1, 45 * MS);
         rig.drive();
         sleep(60 * MS);
-        rig.senders.hand_over();
+        rig.network.senders.hand_over();
         sleep(20 * MS);
         assert!(matches!(rig.fate(&write), Fate::NotSent(_)));
-        assert_eq!((rig.read(1), device.log().len()), (Fate::Answered, 2));
+        assert_eq!((rig.read(1), device.log.all().len()), (Fate::Answered, 2));
     });
 }
 
@@ -38,10 +39,10 @@ fn a_write_that_waits_for_its_thread_when_the_line_closes_is_dropped_only_if_it_
         let write = rig.queue_write(1, AMPLE);
         rig.drive();
         rig.close();
-        rig.senders.hand_over();
+        rig.network.senders.hand_over();
         sleep(50 * MS);
         let is_dropped = matches!(rig.fate(&write), Fate::NotSent(_));
-        assert!(!is_dropped || device.log().len() == 1);
+        assert!(!is_dropped || device.log.all().len() == 1);
     });
 }
 
@@ -53,8 +54,8 @@ fn the_wait_for_a_thread_counts_towards_the_time_of_sending() {
         for _ in 0..2_000 {
             let write = rig.queue_write(1, AMPLE);
             rig.drive();
-            let handed_over_at = now().instant;
-            rig.senders.hand_over();
+            let handed_over_at = now();
+            rig.network.senders.hand_over();
             assert_eq!(rig.fate(&write), Fate::Answered);
             assert!(rig.queue.sent_at >= handed_over_at);
         }

@@ -1,47 +1,37 @@
 //! What Modbus TCP devices in the field are reported to do.
 
-use std::net::Shutdown;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
-use std::thread::sleep;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use qgate_chain::DropReason;
 use qgate_config::MatchReplies;
 use qgate_device::LineState;
 
-use crate::device::{Device, PROBE, Peer, Received, answer_to};
-use crate::rig::{AMPLE, Fate, MS, Rig, TIMEOUT, now};
+use super::clock::{now, sleep};
+use super::device::Device;
+use super::{Rig, TIMEOUT};
+use crate::requests::{PROBE, Received, answer_to};
+use crate::rig::{AMPLE, Fate, MS};
 
 #[test]
 fn a_healthy_device_gets_one_connection_and_only_what_was_queued() {
-    let device = Device::on_request(|peer, request| peer.answer(&request));
+    let device = Device::on_request(async |peer, request| peer.answer(&request));
     let mut rig = Rig::new(device.address, |_| {});
     rig.run_until(|rig| rig.queue.reached == Some(true));
     for unit in [0, 1, 255] {
         assert_eq!((rig.write(unit), rig.read(unit)), (Fate::Answered, Fate::Answered));
     }
-    let seen: Vec<_> = device.log().iter().map(|it| (it.connection, it.unit)).collect();
+    let seen: Vec<_> = device.log.all().iter().map(|it| (it.connection, it.unit)).collect();
     assert_eq!(seen, [(0, 0), (0, 0), (0, 1), (0, 1), (0, 255), (0, 255)]);
     assert_eq!(rig.report().diagnosis, None);
 }
 
 #[test]
-fn a_host_name_is_resolved_and_a_bad_one_is_diagnosed() {
-    let device = Device::on_request(|peer, request| peer.answer(&request));
-    let mut rig = Rig::new(device.address, |it| it.address.host = "localhost".into());
-    assert_eq!(rig.write(1), Fate::Answered);
-    // The resolver refuses this name without asking anyone.
-    let mut rig = Rig::new(device.address, |it| it.address.host = "a\0b".into());
-    rig.run_until(|rig| rig.queue.reached == Some(false));
-    rig.assert_advice("doesn't resolve");
-}
-
-#[test]
 fn a_device_that_is_deaf_at_first_needs_settle_ms() {
-    let device = Device::on_connection("127.0.0.1:0", |mut peer| {
-        let opened = now().instant;
-        while let Some(request) = peer.request() {
+    let device = Device::on_connection(async |mut peer| {
+        let opened = now();
+        while let Some(request) = peer.request().await {
             if request.at > opened + 200 * MS {
                 peer.answer(&request);
             }
@@ -57,11 +47,11 @@ fn a_device_that_is_deaf_at_first_needs_settle_ms() {
 
 #[test]
 fn a_device_that_needs_a_pause_needs_gap_ms() {
-    let device = Device::on_connection("127.0.0.1:0", |mut peer| {
+    let device = Device::on_connection(async |mut peer| {
         let mut ready_at = Default::default();
-        while let Some(request) = peer.request() {
+        while let Some(request) = peer.request().await {
             if request.at >= ready_at {
-                ready_at = now().instant + 200 * MS;
+                ready_at = now() + 200 * MS;
                 peer.answer(&request);
             }
         }
@@ -81,9 +71,9 @@ fn a_device_that_needs_a_pause_needs_gap_ms() {
 
 #[test]
 fn an_idle_close_is_mended_ahead_of_demand_and_keep_alive_prevents_it() {
-    let device = Device::on_connection("127.0.0.1:0", |peer| {
-        peer.stream.set_read_timeout(Some(400 * MS)).unwrap();
-        peer.behave();
+    let device = Device::on_connection(async |mut peer| {
+        peer.patience = 400 * MS;
+        peer.behave().await;
     });
     let mut rig = Rig::new(device.address, |_| {});
     rig.run_until(|rig| rig.report().connects == 2);
@@ -96,28 +86,28 @@ fn an_idle_close_is_mended_ahead_of_demand_and_keep_alive_prevents_it() {
         Rig::new(device.address, |it| (it.keep_alive, it.probe_unit) = (50 * MS, Some(9)));
     rig.run_for(1000 * MS);
     assert_eq!(rig.report().connects, 1);
-    assert!(device.log().iter().filter(|it| it.unit == 9 && it.pdu == PROBE).count() > 2);
+    assert!(device.log.all().iter().filter(|it| it.unit == 9 && it.pdu == PROBE).count() > 2);
 }
 
 #[test]
 fn a_late_answer_is_discarded_and_the_write_is_not_sent_again() {
-    let device = Device::on_connection("127.0.0.1:0", |mut peer| {
-        let (first, second) = (peer.request().unwrap(), peer.request().unwrap());
+    let device = Device::on_connection(async |mut peer| {
+        let (first, second) = (peer.request().await.unwrap(), peer.request().await.unwrap());
         peer.answer(&first);
         peer.answer(&second);
-        peer.behave();
+        peer.behave().await;
     });
     let mut rig = Rig::new(device.address, |_| {});
     assert_eq!((rig.write(1), rig.write(1)), (Fate::Delivered, Fate::Answered));
     rig.assert_advice("timeout_ms = ");
     let report = rig.report();
     assert_eq!((report.connects, report.timeouts, report.bad_answers), (1, 1, 1));
-    assert_eq!(device.log().len(), 2);
+    assert_eq!(device.log.all().len(), 2);
 }
 
 #[test]
 fn a_device_that_answers_with_the_next_id_needs_match_replies() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         peer.answer(&Received { transaction: request.transaction.wrapping_add(1), ..request });
     });
     let mut rig = Rig::new(device.address, |it| it.max_in_flight = 2);
@@ -129,9 +119,9 @@ fn a_device_that_answers_with_the_next_id_needs_match_replies() {
 
 #[test]
 fn a_device_that_takes_only_id_0_needs_fixed_transaction_and_reconnects_after_a_timeout() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         if request.unit == 2 {
-            sleep(TIMEOUT + 100 * MS);
+            sleep(TIMEOUT + 100 * MS).await;
         }
         if request.transaction == 0 {
             peer.answer(&request);
@@ -147,7 +137,7 @@ fn a_device_that_takes_only_id_0_needs_fixed_transaction_and_reconnects_after_a_
 
 #[test]
 fn a_device_that_takes_one_frame_a_segment_gets_them_singly_by_default() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         peer.unread.clear();
         peer.answer(&request);
     });
@@ -165,20 +155,23 @@ fn a_device_that_takes_one_frame_a_segment_gets_them_singly_by_default() {
 
 #[test]
 fn pipelined_answers_may_come_in_any_order() {
-    let device = Device::on_connection("127.0.0.1:0", |mut peer| {
-        let requests: Vec<_> = (0..16).map(|_| peer.request().unwrap()).collect();
+    let device = Device::on_connection(async |mut peer| {
+        let mut requests = Vec::new();
+        for _ in 0..16 {
+            requests.push(peer.request().await.unwrap());
+        }
         requests.iter().rev().for_each(|request| peer.answer(request));
-        peer.behave();
+        peer.behave().await;
     });
     let mut rig = Rig::new(device.address, |it| it.max_in_flight = 16);
     let polls: Vec<_> = (0..40).map(|_| rig.queue_poll(1, 125)).collect();
     assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
-    assert!(device.log().iter().map(|it| &it.pdu).eq(polls.iter().map(|poll| &poll.pdu)));
+    assert!(device.log.all().iter().map(|it| &it.pdu).eq(polls.iter().map(|poll| &poll.pdu)));
 }
 
 #[test]
 fn an_answer_may_come_in_pieces_or_with_padding_or_under_another_unit() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         let frame =
             peer.frame(&Received { unit: 255, ..request.clone() }, &answer_to(&request.pdu));
         if request.unit == 2 {
@@ -186,7 +179,7 @@ fn an_answer_may_come_in_pieces_or_with_padding_or_under_another_unit() {
         }
         for byte in frame {
             peer.send(&[byte]);
-            sleep(MS);
+            sleep(MS).await;
         }
     });
     let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
@@ -196,7 +189,7 @@ fn an_answer_may_come_in_pieces_or_with_padding_or_under_another_unit() {
 
 #[test]
 fn an_answer_that_stops_halfway_costs_its_connection_and_nothing_more() {
-    let device = Device::on_request(|peer, request| match peer.number {
+    let device = Device::on_request(async |peer, request| match peer.number {
         0 => peer.send(&peer.frame(&request, &answer_to(&request.pdu))[..9]),
         _ => peer.answer(&request),
     });
@@ -207,13 +200,11 @@ fn an_answer_that_stops_halfway_costs_its_connection_and_nothing_more() {
 
 #[test]
 fn a_cut_answer_is_not_completed_with_the_bytes_of_the_next() {
-    let device = Device::on_connection("127.0.0.1:0", |mut peer| {
-        let frames = [(); 2].map(|()| {
-            let request = peer.request().unwrap();
-            peer.frame(&request, &answer_to(&request.pdu))
-        });
+    let device = Device::on_connection(async |mut peer| {
+        let requests = [peer.request().await.unwrap(), peer.request().await.unwrap()];
+        let frames = requests.map(|request| peer.frame(&request, &answer_to(&request.pdu)));
         peer.send(&[&frames[0][..12], &frames[1]].concat());
-        peer.behave();
+        peer.behave().await;
     });
     let mut rig = Rig::new(device.address, |it| it.max_in_flight = 2);
     let (first, second) = (rig.queue_poll(1, 8), rig.queue_poll(1, 8));
@@ -222,7 +213,7 @@ fn a_cut_answer_is_not_completed_with_the_bytes_of_the_next() {
 
 #[test]
 fn a_broadcast_is_sent_once_and_its_silence_is_no_fault() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         if request.unit != 0 {
             peer.answer(&request);
         }
@@ -237,14 +228,14 @@ fn a_broadcast_is_sent_once_and_its_silence_is_no_fault() {
     assert_eq!(fates, [Delivered, Answered, Delivered, Silence, Answered]);
     let report = rig.report();
     assert_eq!((report.connects, report.timeouts, report.diagnosis), (1, 0, None));
-    assert_eq!(device.log().len(), 1 + 4);
+    assert_eq!(device.log.all().len(), 1 + 4);
 }
 
 #[test]
 fn a_late_answer_that_comes_on_the_next_connection_is_known_by_its_id() {
-    let owed = Mutex::new(Vec::new());
-    let gateway = Device::on_request(move |peer, request| {
-        let mut owed = owed.lock().unwrap();
+    let owed = RefCell::new(Vec::new());
+    let gateway = Device::on_request(async move |peer, request| {
+        let mut owed = owed.borrow_mut();
         owed.push(request);
         if peer.number > 0 {
             owed.drain(..).for_each(|request| peer.answer(&request));
@@ -257,9 +248,9 @@ fn a_late_answer_that_comes_on_the_next_connection_is_known_by_its_id() {
 
 #[test]
 fn a_device_that_closes_after_each_answer_loses_no_write_that_comes_after_the_close() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         peer.answer(&request);
-        _ = peer.stream.shutdown(Shutdown::Both);
+        peer.stream.hang_up();
     });
     let mut rig = Rig::new(device.address, |_| {});
     for round in 1..=5 {
@@ -271,13 +262,13 @@ fn a_device_that_closes_after_each_answer_loses_no_write_that_comes_after_the_cl
 #[test]
 fn a_dead_unit_is_backed_off_from_while_its_neighbours_work_and_is_tried_again() {
     for (gateway_replies, follows_advice) in [(false, false), (false, true), (true, false)] {
-        let is_revived = Arc::new(AtomicBool::new(false));
+        let is_revived = Rc::new(Cell::new(false));
         let revived = is_revived.clone();
-        let device = Device::on_request(move |peer, request| {
-            if request.unit == 1 || revived.load(SeqCst) {
+        let device = Device::on_request(async move |peer, request| {
+            if request.unit == 1 || revived.get() {
                 peer.answer(&request);
             } else if gateway_replies {
-                sleep(TIMEOUT / 2);
+                sleep(TIMEOUT / 2).await;
                 peer.answer_with(&request, &[request.pdu[0] | 0x80, 0x0b]);
             }
         });
@@ -286,13 +277,13 @@ fn a_dead_unit_is_backed_off_from_while_its_neighbours_work_and_is_tried_again()
             assert_ne!(rig.read(2), Fate::Answered);
             assert_eq!(rig.write(1), Fate::Answered);
         }
-        assert_eq!(device.log().iter().filter(|it| it.unit == 2).count(), 2);
+        assert_eq!(device.log.all().iter().filter(|it| it.unit == 2).count(), 2);
         let write = rig.queue_write(2, AMPLE);
         assert_ne!(rig.fate(&write), Fate::Answered);
-        assert_eq!(device.receipts(&write).len(), 1, "missed polls cost no write");
+        assert_eq!(device.log.receipts(&write).len(), 1, "missed polls cost no write");
         assert_eq!(rig.write(2), Fate::NotSent(DropReason::ControllerDown));
         rig.assert_advice("unit 2");
-        is_revived.store(true, SeqCst);
+        is_revived.set(true);
         if follows_advice {
             rig.follow_advice("back_off_dead_units");
         } else {
@@ -310,7 +301,7 @@ fn wide_registers_vendor_codes_and_exceptions_pass_unchanged() {
         (&[90, 0, 2], &[90, 0, 254, 9, 9]),
         (&[65], &[193, 6]),
     ];
-    let device = Device::on_request(move |peer, request| {
+    let device = Device::on_request(async move |peer, request| {
         peer.answer_with(&request, exchanges.iter().find(|it| it.0 == request.pdu).unwrap().1);
     });
     for matching in [MatchReplies::Id, MatchReplies::Order] {
@@ -323,7 +314,7 @@ fn wide_registers_vendor_codes_and_exceptions_pass_unchanged() {
 
 #[test]
 fn a_hung_connection_is_replaced_after_three_silent_requests() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         if peer.number > 0 {
             peer.answer(&request);
         }
@@ -336,9 +327,9 @@ fn a_hung_connection_is_replaced_after_three_silent_requests() {
 #[test]
 fn a_device_that_serves_one_request_a_connection_costs_one_write_and_with_the_advice_none() {
     for closes_after in [Duration::ZERO, 2 * MS, 20 * MS, AMPLE] {
-        let device = Device::on_connection("127.0.0.1:0", move |mut peer| {
-            peer.request().inspect(|request| peer.answer(request));
-            sleep(closes_after);
+        let device = Device::on_connection(async move |mut peer| {
+            peer.request().await.inspect(|request| peer.answer(request));
+            sleep(closes_after).await;
         });
         let mut rig = Rig::new(device.address, |_| {});
         let lost = (0..30).filter(|_| rig.write(1) != Fate::Answered).count();
@@ -355,10 +346,10 @@ fn a_device_that_serves_one_request_a_connection_costs_one_write_and_with_the_ad
 
 #[test]
 fn one_early_close_does_not_cost_a_connection_a_request_for_long() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         peer.answer(&request);
         if peer.number == 0 {
-            _ = peer.stream.shutdown(Shutdown::Both);
+            peer.stream.hang_up();
         }
     });
     let mut rig = Rig::new(device.address, |_| {});
@@ -370,7 +361,7 @@ fn one_early_close_does_not_cost_a_connection_a_request_for_long() {
 
 #[test]
 fn an_idle_connection_is_released_and_the_next_request_opens_another() {
-    let device = Device::refusing_a_second_client("127.0.0.1:0");
+    let device = Device::refusing_a_second_client();
     let mut rig = Rig::new(device.address, |it| it.idle_close = 100 * MS);
     for round in 1..=2 {
         assert_eq!((rig.write(1), rig.report().connects), (Fate::Answered, round));
@@ -383,7 +374,7 @@ fn an_idle_connection_is_released_and_the_next_request_opens_another() {
 
 #[test]
 fn a_hung_device_is_reported_as_silent() {
-    let device = Device::on_request(|peer, request| {
+    let device = Device::on_request(async |peer, request| {
         if request.unit == 1 {
             peer.answer(&request);
         }
@@ -396,11 +387,11 @@ fn a_hung_device_is_reported_as_silent() {
 
 #[test]
 fn a_device_that_babbles_is_cut_off_and_diagnosed() {
-    let device = Device::on_connection("127.0.0.1:0", |mut peer: Peer| {
+    let device = Device::on_connection(async |peer| {
         if peer.number == 0 {
             peer.send(&b"220 this is not Modbus\r\n".repeat(100_000));
         }
-        peer.behave();
+        peer.behave().await;
     });
     let mut rig = Rig::new(device.address, |_| {});
     rig.run_until(|rig| rig.report().connects == 2);

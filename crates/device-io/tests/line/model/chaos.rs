@@ -1,20 +1,22 @@
 //! A device that misbehaves at random. No request may get another's answer or a false fate.
 
-use std::net::Shutdown;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::thread::{self, sleep};
+use std::cell::Cell;
+use std::rc::Rc;
+use std::thread;
 
 use fastrand::Rng;
 use qgate_config::{MatchReplies, Protocol};
 
-use crate::device::{Device, Peer, Received, answer_to};
-use crate::rig::{AMPLE, Fate, MS, Order, Rig};
+use super::Rig;
+use super::clock::sleep;
+use super::device::{Device, Peer};
+use crate::requests::{Received, answer_to};
+use crate::rig::{AMPLE, Fate, MS, Order};
 
 /// Set `CHAOS_SEEDS` for a longer run.
 #[test]
 fn whatever_a_device_does_answers_are_right_fates_are_true_and_the_line_heals() {
-    let seeds = std::env::var("CHAOS_SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("CHAOS_SEEDS").map_or(256, |seeds| seeds.parse().unwrap());
     for seeds in Vec::from_iter(0..seeds).chunks(16) {
         thread::scope(|scope| seeds.iter().for_each(|&seed| _ = scope.spawn(move || run(seed))));
     }
@@ -27,14 +29,14 @@ fn run(seed: u64) {
         2 => (Protocol::Tcp, MatchReplies::Order, 1),
         _ => (Protocol::RtuOverTcp, MatchReplies::Order, 1),
     };
-    let cured = Arc::new(AtomicBool::new(false));
+    let cured = Rc::new(Cell::new(false));
     let is_cured = cured.clone();
-    let device = Device::speaking(protocol, move |peer, request| {
+    let device = Device::speaking(protocol, async move |peer, request| {
         let key = [request.pdu[1], request.pdu[2], peer.number as u8, 0];
         let mut rng = Rng::with_seed(seed << 32 | u64::from(u32::from_be_bytes(key)));
-        match is_cured.load(SeqCst) || rng.u8(..4) > 0 {
+        match is_cured.get() || rng.u8(..4) > 0 {
             true => peer.answer(&request),
-            false => misbehave(peer, &request, matching == MatchReplies::Id, &mut rng),
+            false => misbehave(peer, &request, matching == MatchReplies::Id, &mut rng).await,
         }
     });
     let mut rig = Rig::new(device.address, |it| {
@@ -49,7 +51,7 @@ fn run(seed: u64) {
     };
     let orders: Vec<Order> = (0..200).map(&mut queue).collect();
     let fates: Vec<Fate> = orders.iter().map(|order| rig.fate(order)).collect();
-    cured.store(true, SeqCst);
+    cured.set(true);
     assert!((0..50).any(|_| rig.read(1) == Fate::Answered), "seed {seed}: the line never healed");
     rig.run_for(4 * TIMEOUT_MS * MS);
 
@@ -61,7 +63,7 @@ fn run(seed: u64) {
             // A device that hangs up has acknowledged bytes that it will never read.
             Fate::Delivered | Fate::Unknown | Fate::Silence => 0..=1,
         };
-        let receipts = device.receipts(order).len();
+        let receipts = device.log.receipts(order).len();
         assert!(allowed_receipts.contains(&receipts), "seed {seed}: {order:?} is not {fate:?}");
     }
     let answered = fates.iter().filter(|&fate| *fate == Fate::Answered).count();
@@ -70,7 +72,7 @@ fn run(seed: u64) {
 
 const TIMEOUT_MS: u32 = 60;
 
-fn misbehave(peer: &mut Peer, request: &Received, has_ids: bool, rng: &mut Rng) {
+async fn misbehave(peer: &mut Peer, request: &Received, has_ids: bool, rng: &mut Rng) {
     let answer = answer_to(&request.pdu);
     let frame = peer.frame(request, &answer);
     let cut = rng.usize(1..frame.len());
@@ -78,20 +80,20 @@ fn misbehave(peer: &mut Peer, request: &Received, has_ids: bool, rng: &mut Rng) 
     match rng.u8(..11) {
         0 => {}
         1 => {
-            sleep(rng.u32(..2 * TIMEOUT_MS) * MS);
+            sleep(rng.u32(..2 * TIMEOUT_MS) * MS).await;
             peer.send(&frame);
         }
         2 => {
             peer.send(&frame[..cut]);
-            sleep(rng.u32(..2 * TIMEOUT_MS) * MS);
+            sleep(rng.u32(..2 * TIMEOUT_MS) * MS).await;
             peer.send(&frame[cut..]);
         }
         3 => {
             peer.send(&frame[..cut]);
-            _ = peer.stream.shutdown(Shutdown::Write);
-            while peer.request().is_some() {}
+            peer.stream.half_close();
+            while peer.request().await.is_some() {}
         }
-        4 => _ = peer.stream.shutdown(Shutdown::Both),
+        4 => peer.stream.hang_up(),
         5 => peer.send(&[frame, noise].concat()),
         6 => peer.send(&[noise, frame].concat()),
         7 => peer.send(&frame.repeat(2)),

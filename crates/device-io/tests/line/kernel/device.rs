@@ -1,0 +1,92 @@
+//! The controller's side: a server with a thread for each connection.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use qgate_config::Protocol;
+use socket2::SockRef;
+
+use super::now;
+use crate::requests::{Log, Received, answer_to};
+use crate::rig::MS;
+
+/// [`Peer::behave`] takes [`SLOW_ANSWER`] over each request to this unit.
+pub(super) const SLOW_UNIT: u8 = 30;
+const SLOW_ANSWER: Duration = Duration::from_millis(400);
+
+pub(super) struct Device {
+    pub(super) address: SocketAddr,
+    pub(super) log: Log,
+}
+
+/// One accepted connection.
+pub(super) struct Peer {
+    pub(super) stream: TcpStream,
+    number: usize,
+    unread: Vec<u8>,
+    log: Log,
+}
+
+impl Device {
+    /// Accepts a second connection, and resets it a moment later.
+    pub(super) fn refusing_a_second_client(at: &str) -> Self {
+        let slot = Mutex::new(());
+        Self::at(at, move |peer| match slot.try_lock() {
+            Ok(_taken) => peer.behave(),
+            Err(_) => {
+                sleep(3 * MS);
+                peer.reset();
+            }
+        })
+    }
+
+    pub(super) fn at(address: &str, script: impl Fn(Peer) + Send + Sync + 'static) -> Self {
+        let listener = TcpListener::bind(address).unwrap();
+        let device = Self { address: listener.local_addr().unwrap(), log: Log::default() };
+        let (script, log) = (Arc::new(script), device.log.clone());
+        thread::spawn(move || {
+            for (number, stream) in listener.incoming().flatten().enumerate() {
+                stream.set_nodelay(true).unwrap();
+                let (script, log) = (script.clone(), log.clone());
+                thread::spawn(move || script(Peer { stream, number, unread: Vec::new(), log }));
+            }
+        });
+        device
+    }
+}
+
+impl Peer {
+    /// Waits for the next request, or the end of the connection.
+    pub(super) fn request(&mut self) -> Option<Received> {
+        loop {
+            let request = self.log.take(&mut self.unread, Protocol::Tcp, self.number, now());
+            if request.is_some() {
+                return request;
+            }
+            let mut buffer = [0; 4096];
+            let length = self.stream.read(&mut buffer).ok().filter(|&length| length > 0)?;
+            self.unread.extend(&buffer[..length]);
+        }
+    }
+
+    /// Answers every request until the connection ends.
+    pub(super) fn behave(mut self) {
+        while let Some(request) = self.request() {
+            sleep(if request.unit == SLOW_UNIT { SLOW_ANSWER } else { Duration::ZERO });
+            self.answer_with(&request, &answer_to(&request.pdu));
+        }
+    }
+
+    /// Answers, if the line is still there.
+    pub(super) fn answer_with(&mut self, request: &Received, pdu: &[u8]) {
+        _ = self.stream.write_all(&request.reply(Protocol::Tcp, pdu));
+    }
+
+    /// Ends the connection with a reset.
+    pub(super) fn reset(self) {
+        SockRef::from(&self.stream).set_linger(Some(Duration::ZERO)).unwrap();
+    }
+}

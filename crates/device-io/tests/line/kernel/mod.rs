@@ -1,0 +1,74 @@
+//! The line on the kernel's sockets.
+
+mod deadlines;
+mod device;
+mod failover;
+mod senders;
+mod sockets;
+mod stalls;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use mio::{Events, Poll, Token};
+use qgate_cell::Instant;
+use qgate_config::Controller;
+use qgate_device::SocketId;
+use qgate_device_io::TcpSockets;
+use qgate_fence::{Fence, Policy, now_ns};
+use qgate_senders::Senders;
+
+use crate::rig::{AMPLE, Network};
+
+type Rig = crate::rig::Rig<Kernel>;
+
+struct Kernel {
+    sockets: TcpSockets,
+    /// None of its threads is in use until a test says so.
+    senders: Arc<Senders>,
+    poll: Poll,
+}
+
+impl Rig {
+    fn new(address: SocketAddr, adjust: impl FnOnce(&mut Controller)) -> Self {
+        Self::fenced(Policy::Auto, address, adjust)
+    }
+
+    fn fenced(policy: Policy, address: SocketAddr, adjust: impl FnOnce(&mut Controller)) -> Self {
+        let mut settings =
+            Controller { address: address.into(), timeout: AMPLE, ..Controller::default() };
+        adjust(&mut settings);
+        let fence = Fence::raise(policy, [address.ip()]).unwrap();
+        let poll = Poll::new().unwrap();
+        let registry = Arc::new(poll.registry().try_clone().unwrap());
+        let senders = Arc::new(Senders::start(2).unwrap());
+        let sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket))
+            .with_senders(senders.clone());
+        Self::on(Kernel { sockets, senders, poll }, settings)
+    }
+}
+
+impl Network for Kernel {
+    type Sockets = TcpSockets;
+
+    fn now() -> Instant {
+        now()
+    }
+
+    fn sockets(&mut self) -> &mut TcpSockets {
+        &mut self.sockets
+    }
+
+    fn wait(&mut self, until: Instant) -> Vec<(SocketId, bool)> {
+        self.senders.hand_over();
+        let mut events = Events::with_capacity(4);
+        self.poll.poll(&mut events, Some(until.since(now()))).unwrap();
+        let news =
+            events.iter().map(|it| (SocketId(it.token().0), it.is_read_closed() || it.is_error()));
+        news.collect()
+    }
+}
+
+fn now() -> Instant {
+    Instant(now_ns())
+}

@@ -1,0 +1,48 @@
+//! No write leaves late, and a slow answer makes none look late.
+
+use std::time::Duration;
+
+use qgate_chain::DropReason;
+
+use super::Rig;
+use super::clock::{sleep, stall};
+use super::device::Device;
+use crate::rig::{AMPLE, Fate, MS};
+
+const DEADLINE: Duration = Duration::from_millis(45);
+const SLOW_UNIT: u8 = 2;
+
+#[test]
+fn a_write_that_expires_on_its_way_from_the_queue_is_not_sent() {
+    let device = Device::on_request(async |peer, request| peer.answer(&request));
+    let mut rig = Rig::new(device.address, |_| {});
+    assert_eq!(rig.read(1), Fate::Answered);
+    rig.queue.pause_on_write = Some(|| stall(DEADLINE));
+    let write = rig.queue_write(1, DEADLINE);
+    assert_eq!(rig.fate(&write), Fate::NotSent(DropReason::Late));
+    assert_eq!((rig.read(1), device.log.all().len()), (Fate::Answered, 2));
+}
+
+#[test]
+fn a_slow_answer_comes_back_without_the_fence() {
+    let device = Device::on_request(async |peer, request| {
+        sleep(300 * MS).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
+    assert_eq!(rig.read(1), Fate::Answered);
+    let write = rig.queue_write(1, DEADLINE);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
+fn a_device_that_is_slow_for_once_is_neither_late_nor_out_of_reach() {
+    let device = Device::on_request(async |peer, request| {
+        sleep(if request.unit == SLOW_UNIT { 300 * MS } else { MS }).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
+    assert!((0..20).all(|_| rig.read(1) == Fate::Answered));
+    assert_eq!((rig.write(SLOW_UNIT), rig.queue.reached), (Fate::Answered, Some(true)));
+    assert!(rig.queue.late.is_empty());
+}

@@ -1,0 +1,148 @@
+//! Controllers that take a whole scan for each request on a connection.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{HashSet, VecDeque};
+
+use super::Rig;
+use super::clock::{now, sleep, stall, until};
+use super::device::{Device, Peer};
+use super::network::Stream;
+use crate::rig::{AMPLE, Fate, MS};
+
+async fn serve_slowly(mut peer: Peer) {
+    while let Some(request) = peer.request().await {
+        sleep(60 * MS).await;
+        peer.answer(&request);
+    }
+}
+
+#[test]
+fn polls_get_connections_of_their_own_and_a_write_waits_for_none_of_them() {
+    const BLOCKED: u8 = 2;
+    // Three polls and a write are answered only once the device has all four at once.
+    let blocked = Cell::new(0);
+    let device = Device::on_request(async move |peer, request| {
+        match request.unit {
+            BLOCKED => {
+                blocked.update(|count| count + 1);
+                until(|| blocked.get() == 4).await;
+            }
+            _ => sleep(20 * MS).await,
+        }
+        peer.answer(&request);
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(4), AMPLE));
+    assert!((0..3).all(|_| rig.read(1) == Fate::Answered));
+    let polls = [(); 3].map(|()| rig.queue_poll(BLOCKED, 1));
+    assert_eq!(rig.write(BLOCKED), Fate::Answered);
+    assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+
+    let polls = [(); 12].map(|()| rig.queue_poll(1, 1));
+    assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+    let connections = |order| device.log.receipts(order)[0].connection;
+    assert_eq!(polls.iter().map(connections).collect::<HashSet<_>>(), [1, 2, 3].into());
+    assert_eq!(rig.report().connects, 4);
+}
+
+#[test]
+fn without_max_connections_there_is_one_connection_and_advice() {
+    let device = Device::on_connection(serve_slowly);
+    let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
+    let polls = [(); 4].map(|()| rig.queue_poll(1, 1));
+    assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+    assert_eq!(rig.report().connects, 1);
+    rig.assert_advice("deadline_ms = ");
+
+    rig.follow_advice("max_connections");
+    assert!((0..4).all(|_| rig.read(1) == Fate::Answered));
+    assert_eq!((rig.report().connects, rig.report().diagnosis), (3, None));
+}
+
+#[test]
+fn a_device_that_serves_fewer_connections_than_it_was_said_to_is_diagnosed() {
+    let open = Cell::new(0);
+    let device = Device::on_connection(async move |peer| {
+        if open.get() == 2 {
+            return peer.stream.reset();
+        }
+        open.update(|count| count + 1);
+        serve_slowly(peer).await;
+        open.update(|count| count - 1);
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(8), AMPLE));
+    while rig.report().diagnosis.is_none_or(|it| !it.contains("no more than")) {
+        let polls = [(); 4].map(|()| rig.queue_poll(1, 1));
+        assert_eq!(rig.write(1), Fate::Answered);
+        assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+    }
+    rig.assert_advice("max_connections = 2");
+}
+
+#[test]
+fn a_device_that_evicts_for_a_further_connection_is_diagnosed_and_left_in_peace() {
+    let served = RefCell::new(VecDeque::new());
+    let device = Device::on_connection(async move |peer| {
+        served.borrow_mut().retain(Stream::is_open);
+        if served.borrow().len() == 2 {
+            served.borrow_mut().pop_front().unwrap().hang_up();
+        }
+        served.borrow_mut().push_back(peer.stream.clone());
+        serve_slowly(peer).await;
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(8), AMPLE));
+    let end = now() + AMPLE;
+    while rig.report().diagnosis.is_none_or(|it| !it.contains("no more than")) {
+        let polls = [(); 4].map(|()| rig.queue_poll(1, 1));
+        polls.iter().for_each(|poll| _ = rig.fate(poll));
+        assert!(now() < end && rig.report().connects < 30, "{:?}", rig.report());
+    }
+    rig.follow_advice("max_connections");
+    let polls = [(); 12].map(|()| rig.queue_poll(1, 1));
+    assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+}
+
+/// A gateway to one serial line, on which each request takes 60 ms.
+fn gateway() -> Device {
+    let free_at = Cell::new(now());
+    Device::on_request(async move |peer, request| {
+        free_at.update(|at| at.max(request.at) + 60 * MS);
+        sleep(free_at.get().since(now())).await;
+        peer.answer(&request);
+    })
+}
+
+/// The node is stalled under any one of the first requests, or under none.
+#[test]
+fn a_gateway_whose_connections_take_turns_gets_only_one() {
+    for stall_at in (0..8).map(|step| Some(step * 50 * MS)).chain([None]) {
+        let device = gateway();
+        let mut rig =
+            Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(5), AMPLE));
+        let polls = [(); 50].map(|()| rig.queue_poll(1, 1));
+        if let Some(stall_at) = stall_at {
+            rig.run_for(stall_at);
+            stall(200 * MS);
+        }
+        assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+        assert!(rig.report().connects > 1);
+        let is_on_the_first = |poll| device.log.receipts(poll)[0].connection == 0;
+        assert!(polls[45..].iter().all(is_on_the_first), "stalled at {stall_at:?}");
+        rig.assert_advice("deadline_ms = ");
+    }
+}
+
+#[test]
+fn one_stall_of_the_node_is_not_blamed_on_a_quick_device() {
+    let device = Device::on_connection(Peer::behave);
+    let mut rig = Rig::new(device.address, |it| it.max_in_flight = 4);
+    for _ in 0..3 {
+        let polls = [(); 4].map(|()| rig.queue_poll(1, 1));
+        rig.drive();
+        stall(200 * MS);
+        assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+        assert_eq!((rig.read(1), rig.report().diagnosis), (Fate::Answered, None));
+    }
+}
