@@ -1,6 +1,6 @@
 //! What stations send, however oddly, and what they get back.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::Shutdown;
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use qgate_config::OnDrop;
 use qgate_modbus::{Span, Table};
 
-use crate::rig::{DEADLINE, Rig, frame, read, write};
+use crate::rig::{DEADLINE, Rig, Station, eventually, frame, read, write};
 
 #[test]
 fn frames_pass_through_every_node_however_they_are_split() {
@@ -32,14 +32,15 @@ fn frames_pass_through_every_node_however_they_are_split() {
 
 #[test]
 fn a_long_pipeline_takes_effect_in_order_even_after_a_half_close() {
-    // Polls give way to writes that are short of time, and to a change of leader.
+    // Polls give way to writes that are short of time, and to a change of leader. A write passes
+    // polls of other registers much sooner, so these read the one that is written.
     let mut rig = Rig::start_with(|plant| {
         plant.deadline = 10 * DEADLINE;
         plant.cells[0].controllers[0].timeout = 10 * DEADLINE;
     });
     let (_, follower) = rig.keep_two_nodes();
     let mut station = rig.station(follower, 0);
-    let requests = Vec::from_iter((0..600).map(|n| if n % 4 == 0 { read(9) } else { write(n) }));
+    let requests = Vec::from_iter((0..600).map(|n| if n % 4 == 0 { read(0) } else { write(n) }));
     let frames = (0..).zip(&requests).flat_map(|(id, pdu)| frame(id, pdu));
     station.socket.write_all(&Vec::from_iter(frames)).unwrap();
     station.socket.shutdown(Shutdown::Write).unwrap();
@@ -140,16 +141,29 @@ fn without_a_quorum_polls_go_on_and_connections_outlast_the_refusals() {
 fn a_station_that_floods_and_never_reads_does_not_starve_another() {
     let rig = Rig::start();
     let node = rig.leader();
-    let (mut flooder, mut modest) = (rig.station(node, 1), rig.station(node, 0));
-    let hang_up = flooder.socket.try_clone().unwrap();
+    let flooded = rig.address(node, rig.plant.cells[0].controllers[1].port);
     let flood =
         [frame(1, &[3, 0, 0, 0, 125]), frame(2, &write(7)), frame(3, &[0])].concat().repeat(999);
-    let flooding = thread::spawn(move || while flooder.socket.write_all(&flood).is_ok() {});
-
-    (0..200).for_each(|value| modest.set(value));
-    assert!(!flooding.is_finished() && !rig.devices[1].values().is_empty());
-    hang_up.shutdown(Shutdown::Both).unwrap();
-    flooding.join().unwrap();
+    let (mut modest, flooded_device) = (rig.station(node, 0), &rig.devices[1]);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            eventually(|| flooded_device.values().first().map(drop).ok_or("no flood yet".into()));
+            (0..200).for_each(|value| modest.set(value));
+        });
+        // A node resets a connection that has been stuck for some seconds, and the flood goes on.
+        while !writer.is_finished() {
+            let mut flooder = Station::connect(flooded).socket;
+            flooder.set_write_timeout(Some(DEADLINE / 10)).unwrap();
+            let mut sent = 0;
+            while !writer.is_finished() {
+                match flooder.write(&flood[sent % flood.len()..]) {
+                    Ok(length) => sent += length,
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                    Err(_) => break,
+                }
+            }
+        }
+    });
     assert_eq!(rig.devices[0].values(), Vec::from_iter(0..200));
 }
 
