@@ -39,7 +39,8 @@ pub enum Progress<B = Box<[u8]>> {
     Queued,
     /// About to be sent, or sent with no result yet.
     Sending,
-    /// Over. A memo short of room may replace a long answer by `Answer::Unknown`.
+    /// Over, or in doubt for want of an acknowledgement. A memo short of room may replace a
+    /// long answer by `Answer::Unknown`.
     Settled(Outcome<B>),
 }
 

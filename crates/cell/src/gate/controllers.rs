@@ -190,6 +190,16 @@ impl Controllers {
         self.slots.iter().all(|it| !it.queue.has_writes() && it.permits_out == 0)
     }
 
+    /// Whether a write that this process sent to any of them may still lie in a stalled path.
+    pub(super) fn have_stalled_write(&self) -> bool {
+        self.slots.iter().any(|it| it.holds.has_own())
+    }
+
+    /// The longest that a packet to any of them can lie in the network.
+    pub(super) fn transit_max(&self) -> Duration {
+        self.slots.iter().map(|it| it.config.transit_max).max().unwrap_or_default()
+    }
+
     /// Whether another node may still send a write to any of them.
     pub(super) fn are_contested(&self, now: Instant) -> bool {
         self.slots.iter().any(|it| it.holds.is_contested(now, &it.config))

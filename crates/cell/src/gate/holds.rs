@@ -82,6 +82,11 @@ impl Holds {
         !self.is_empty() || self.unanswered.is_some()
     }
 
+    /// Whether a write that this process sent may still lie in a stalled path.
+    pub(super) fn has_own(&self) -> bool {
+        self.holds.iter().any(Hold::is_own)
+    }
+
     pub(super) fn holds_back(&self, write: WriteRef) -> bool {
         self.holds.iter().any(|hold| hold.write.index < write.index)
     }

@@ -284,12 +284,14 @@ impl Gate {
         self.relay.is_idle() && !self.resends.has_waiting() && self.controllers.are_idle()
     }
 
-    /// Whether it has no write to send and no reply to give.
+    /// Whether it has no write to send or in transit, and no reply to give.
     pub(crate) fn is_drained(&self) -> bool {
         self.relay.is_idle()
             && !self.resends.has_waiting()
             && self.deferred.is_empty()
             && self.controllers.are_drained()
+            // The peers may not have heard of the stall, and would take an exit for its end.
+            && !self.controllers.have_stalled_write()
     }
 
     /// Whether it knows an outcome that the leader's log may lack.

@@ -30,6 +30,7 @@ impl Gate {
         if self.controllers.slots().contains(&controller.slot) {
             let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
             holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
+            host.journal.note(self.cell, write, Progress::Settled(Outcome::InDoubt));
             host.advance_at(host.instant());
             PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
         }
@@ -81,6 +82,10 @@ impl Gate {
                 }
                 // That process is dead, and word of it travels behind whatever it had sent.
                 Progress::Sending => self.outcomes.doubt_from(all_expired_at, write),
+                // Its path had stalled, and the peers may not have heard so.
+                Progress::Settled(Outcome::InDoubt) => {
+                    self.outcomes.doubt_from(all_expired_at + self.controllers.transit_max(), write)
+                }
                 Progress::Settled(outcome) => self.learn(log, write, outcome.borrowed(), true),
             }
         }

@@ -72,6 +72,34 @@ fn leader_that_stops_after_its_path_has_stalled_is_not_overtaken() {
 }
 
 #[test]
+fn leader_that_restarts_before_its_peers_have_heard_of_its_stall_is_not_overtaken() {
+    for stop in [Fault::Shutdown(A), Fault::Kill(A, Moment::Now)] {
+        on_one_cell(|mut world| {
+            write_into(&mut world, Fault::StallPath(A), 950);
+            world.run_for(ms(10));
+            world.inject(Fault::Unplug(A), ms(800));
+            world.run_for(ms(100));
+            world.inject(stop, ms(5));
+            (0..20).for_each(|_| _ = write(&mut world, C));
+            passes(world);
+        });
+    }
+}
+
+#[test]
+fn node_that_stops_by_plan_waits_until_its_stalled_write_is_out_of_transit() {
+    on_one_cell(|mut world| {
+        write_into(&mut world, Fault::StallPath(A), 3_000);
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(ms(1_000));
+        assert!(world.status(A, 0).is_some());
+        world.run_for(ms(200));
+        assert!(world.status(A, 0).is_none());
+        passes(world);
+    });
+}
+
+#[test]
 fn no_controller_stays_held_once_a_stall_is_over_and_its_writes_are_answered() {
     for seed in 0..200 {
         let usual = Settings::default();
