@@ -136,6 +136,12 @@ pub(crate) enum Message<'a> {
     Station { address: IpAddr, station: SocketAddr, is_open: bool },
     /// Like `Poll`, for one that reads what an unresolved write of its connection changes.
     PollBehindWrite(#[serde(borrow)] RelayedPoll<'a>),
+    /// Like `Propose`, for a write that the sender takes for a resend of the one at index `of`.
+    ProposeResend {
+        #[serde(borrow)]
+        proposal: Proposal<'a>,
+        of: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,7 +213,7 @@ pub(crate) struct UnreportedWrite<'a> {
     pub(crate) write: WriteRef,
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
-    /// The controller's answer, unless the write has no outcome yet.
+    /// The controller's answer, unless the write has no final outcome yet.
     #[serde(borrow, with = "serde_bytes")]
     pub(crate) answer: Option<&'a [u8]>,
     /// How much longer a resend is recognised.
@@ -235,7 +241,8 @@ impl Message<'_> {
             | Self::ProposeFloating { .. }
             | Self::Candidacy { .. }
             | Self::Station { .. }
-            | Self::PollBehindWrite(_) => 2,
+            | Self::PollBehindWrite(_)
+            | Self::ProposeResend { .. } => 2,
             _ => 1,
         }
     }

@@ -55,6 +55,8 @@ pub enum DropReason {
     Denied = 7,
     /// It arrived on a floating address that had moved to another node.
     AddressMoved = 8,
+    /// It resent a write at the same time as another frame, which got that write's answer.
+    Duplicate = 9,
 }
 
 /// The list in an outcomes record: pairs of a write's index and its outcome.
@@ -178,7 +180,7 @@ impl<'a> Answer<&'a [u8]> {
 
 impl DropReason {
     /// Every reason, in the order of its number.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Late,
         Self::NoQuorum,
         Self::Held,
@@ -188,6 +190,7 @@ impl DropReason {
         Self::LeaderLost,
         Self::Denied,
         Self::AddressMoved,
+        Self::Duplicate,
     ];
 
     /// The word in logs and metrics.
@@ -202,12 +205,13 @@ impl DropReason {
             Self::LeaderLost => "leader_lost",
             Self::Denied => "denied",
             Self::AddressMoved => "address_moved",
+            Self::Duplicate => "duplicate",
         }
     }
 
     /// The lowest record format that has this reason.
     pub fn version(self) -> u16 {
-        if matches!(self, Self::Denied | Self::AddressMoved) { 2 } else { 1 }
+        if matches!(self, Self::Denied | Self::AddressMoved | Self::Duplicate) { 2 } else { 1 }
     }
 }
 

@@ -14,6 +14,8 @@ use crate::record::{Origin, Record};
 const ORIGINS_MAX: usize = 64;
 /// Writes in doubt that can still be amended. Beyond this, the oldest stay in doubt for good.
 const DOUBTS_MAX: usize = 4096;
+/// Resent writes that are remembered. A node looks out for resends of no more than this many.
+const RESENT_MAX: usize = 1024;
 
 /// The fold of a chain's first [`len`](Self::len) records. It doesn't grow with history, and is
 /// the same on every node, so it's stored with segments and start-up reads no older record.
@@ -33,6 +35,9 @@ pub struct Summary {
     /// Present from the chain's first record of format 2 on.
     #[serde(skip)]
     assignments: Option<Box<Assignments>>,
+    /// The indexes of the newest writes that have a resend record, in chain order. Format 2 only.
+    #[serde(skip)]
+    resent: VecDeque<u64>,
 }
 
 impl Summary {
@@ -44,6 +49,7 @@ impl Summary {
             Record::Outcomes(outcomes) => {
                 outcomes.for_each(|(index, outcome)| self.settle(index, outcome.is_final()));
             }
+            Record::Resend { of, .. } if self.version() > 1 => self.note_resent(of),
             _ => {}
         }
         if self.assignments.is_some() || record.version() > 1 {
@@ -100,7 +106,7 @@ impl Summary {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let encoded = match &self.assignments {
             None => postcard::to_io(self, out),
-            Some(assignments) => postcard::to_io(&(self, assignments), out),
+            Some(assignments) => postcard::to_io(&(self, assignments, &self.resent), out),
         };
         encoded.expect("a vector takes any summary");
     }
@@ -113,8 +119,8 @@ impl Summary {
         match version {
             1 => {}
             2 => {
-                let (assignments, after) = postcard::take_from_bytes(rest).ok()?;
-                (summary.assignments, rest) = (Some(assignments), after);
+                let ((assignments, resent), after) = postcard::take_from_bytes(rest).ok()?;
+                (summary.assignments, summary.resent, rest) = (Some(assignments), resent, after);
             }
             _ => return None,
         }
@@ -141,6 +147,20 @@ impl Summary {
     /// Whether `write` is in the chain and in doubt.
     pub fn is_in_doubt(&self, write: WriteRef) -> bool {
         self.doubts.binary_search(&write).is_ok()
+    }
+
+    /// Whether a resend has had the answer of the write at `index`.
+    pub fn is_resent(&self, index: u64) -> bool {
+        self.resent.binary_search(&index).is_ok()
+    }
+
+    fn note_resent(&mut self, index: u64) {
+        if let Err(place) = self.resent.binary_search(&index) {
+            self.resent.insert(place, index);
+            if self.resent.len() > RESENT_MAX {
+                self.resent.pop_front();
+            }
+        }
     }
 
     fn settle(&mut self, index: u64, is_final: bool) {

@@ -56,3 +56,19 @@ fn an_incarnation_in_use_outlasts_any_number_of_restarts_of_others() {
     assert!(!summary.has_reached(Origin { incarnation: 0, sequence: 1000 }));
     assert!(!summary.has_reached(Origin { incarnation: 1, sequence: 1 }));
 }
+
+#[test]
+fn the_newest_resent_writes_are_remembered_across_storage() {
+    let summary = &mut Summary::default();
+    let (origin, time) = (Origin { incarnation: 1, sequence: 1 }, WallTime(0));
+    apply(summary, &Record::Members { origin, time, nodes: ["a", "b", "c"] });
+    for of in (0..2_000).rev() {
+        let station = "127.0.0.1:1".parse().unwrap();
+        apply(summary, &Record::Resend { origin, time, station, of: 2 * of });
+    }
+    let mut bytes = Vec::new();
+    summary.encode(&mut bytes);
+    let stored = Summary::decode(summary.version(), &mut &bytes[..]).unwrap();
+    assert_eq!(stored, *summary);
+    assert_eq!([0, 3_997, 3_998].map(|index| stored.is_resent(index)), [false, false, true]);
+}

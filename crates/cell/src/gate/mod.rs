@@ -26,8 +26,8 @@ use qgate_chain::{Origin, Outcome, Record};
 use self::addresses::{Floating, Source};
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;
-use self::relay::Relay;
 pub(crate) use self::relay::Route;
+use self::relay::{Condition, Relay};
 use self::resends::Resends;
 pub(crate) use self::stations::Access;
 use self::writes::DeferredReply;
@@ -106,10 +106,15 @@ impl Gate {
         let from = consensus.peer_id(peer);
         match message {
             Message::Propose(proposal) => {
-                self.log_proposal(host, consensus, Some(from), proposal, None)?
+                self.log_proposal(host, consensus, Some(from), proposal, Condition::None)?
             }
             Message::ProposeFloating { proposal, epoch } => {
-                self.log_proposal(host, consensus, Some(from), proposal, Some(epoch))?
+                let condition = Condition::Floating { epoch };
+                self.log_proposal(host, consensus, Some(from), proposal, condition)?
+            }
+            Message::ProposeResend { proposal, of } => {
+                let condition = Condition::Resend { of };
+                self.log_proposal(host, consensus, Some(from), proposal, condition)?
             }
             Message::Candidacy { address, candidacy } => {
                 let cell = self.cell;
@@ -154,7 +159,7 @@ impl Gate {
 
     /// Acts on the records that have entered the log or been committed since the last call.
     pub(crate) fn follow_log(&mut self, host: &mut Host, log: &Log) {
-        self.resends.follow_log(log);
+        self.resends.follow_log(host.instant(), log);
         let (from, committed) = (self.applied.max(log.base()), log.committed().len());
         if std::mem::replace(&mut self.applied, committed) == committed {
             return;

@@ -3,8 +3,12 @@
 //! On a healthy cell every frame is a new command, and nothing is kept here. A node tells its peers
 //! how far it has handed replies to its stations. When it's lost, its writes beyond that mark are
 //! *unreported*, and only these can be resent.
+//!
+//! Several frames can be resends of one write at once, on different nodes. The leader gives the
+//! answer to the first that it logs, and drops the others.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
@@ -50,9 +54,12 @@ struct Unreported {
 
 #[derive(PartialEq)]
 enum State {
+    /// It has no outcome, or is in doubt.
     Open,
     Answered(Box<[u8]>),
-    /// There is no answer to give, or a resend has had it.
+    /// A resend had the answer at that time. A frame that arrived sooner is a resend too.
+    Resent(Box<[u8]>, Instant),
+    /// There is no answer to give.
     Closed,
 }
 
@@ -84,7 +91,7 @@ impl Resends {
         self.is_lost[peer] = true;
         self.losses.push((mark, now + RESEND_WINDOW));
         self.searched = self.searched.min(first_beyond(log, mark));
-        self.follow_log(log);
+        self.follow_log(now, log);
     }
 
     /// Takes a peer's word of an unreported write, which this node's log may lack.
@@ -111,7 +118,7 @@ impl Resends {
             let answer = match state {
                 State::Open => None,
                 State::Answered(answer) => Some(&**answer),
-                State::Closed => return None,
+                State::Resent(..) | State::Closed => return None,
             };
             let remaining_us = micros(until.since(now));
             Some(UnreportedWrite { write: *write, body, answer, remaining_us })
@@ -119,7 +126,7 @@ impl Resends {
     }
 
     /// Looks through the log's new records, while there is anything to look for.
-    pub(super) fn follow_log(&mut self, log: &Log) {
+    pub(super) fn follow_log(&mut self, now: Instant, log: &Log) {
         let from = std::mem::replace(&mut self.searched, log.len()).max(log.base());
         if self.losses.is_empty() && self.unreported.is_empty() {
             return;
@@ -131,8 +138,10 @@ impl Resends {
                         self.remember(WriteRef { index, tag: entry.hash.tag() }, entry.body, until);
                     }
                 }
-                Record::Outcomes(list) => list.for_each(|(of, it)| self.settle(log, of, Some(it))),
-                Record::Resend { of, .. } => self.settle(log, of, None),
+                Record::Outcomes(list) => list.for_each(|(of, it)| self.settle(log, of, it)),
+                Record::Resend { of, .. } => {
+                    self.unreported.range_mut(at_index(of)).for_each(|(_, it)| it.mark_resent(now));
+                }
                 _ => {}
             }
         }
@@ -198,13 +207,19 @@ impl Resends {
         }
         let wait_until =
             |time| if host.instant() < time { Screening::Wait } else { Screening::New };
-        let is_original = |(_, it): &(_, &mut Unreported)| {
-            it.state != State::Closed
+        let (chain, arrival) = (log.committed(), request.arrival.instant);
+        let is_original = |&(&write, ref it): &(&WriteRef, &mut Unreported)| {
+            let may_answer = match it.state {
+                State::Open => !chain.is_in_doubt(write) && !chain.is_resent(write.index),
+                State::Answered(_) => !chain.is_resent(write.index),
+                State::Resent(_, at) => arrival <= at,
+                State::Closed => false,
+            };
+            may_answer
                 && host.instant() < it.until
                 && repeats(request, &controller.name, &it.record())
         };
         let Some((write, original)) = self.unreported.iter_mut().find(is_original) else {
-            let arrival = request.arrival.instant;
             return if !route.has_leader() {
                 // This node may not have heard of the original yet.
                 wait_until(arrival + controller.timing().cutoff())
@@ -215,11 +230,11 @@ impl Resends {
                 Screening::New
             };
         };
-        let State::Answered(answer) = &mut original.state else {
+        let (State::Answered(answer) | State::Resent(answer, _)) = &original.state else {
             return wait_until(request.reply_by(controller));
         };
-        let answer = std::mem::take(answer);
-        original.state = State::Closed;
+        let answer = answer.clone();
+        original.mark_resent(host.instant());
         *self.resent_on.entry(request.ticket.connection).or_default() += 1;
         Screening::Resend { of: write.index, answer }
     }
@@ -258,20 +273,21 @@ impl Resends {
         self.unreported.entry(write).or_insert_with(anew)
     }
 
-    /// Takes the outcome of the log's write at `index`, or none if it has been resent.
-    fn settle(&mut self, log: &Log, index: u64, outcome: Option<Outcome<&[u8]>>) {
-        let at_index = WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX };
-        for (&write, known) in self.unreported.range_mut(at_index) {
+    /// Takes the outcome of the log's write at `index`.
+    fn settle(&mut self, log: &Log, index: u64, outcome: Outcome<&[u8]>) {
+        for (&write, known) in self.unreported.range_mut(at_index(index)) {
             // A peer's word can be about a record that another has since replaced.
             let chain = log.committed();
             let is_in_chain =
                 log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write);
             let answer = match outcome {
-                _ if known.state == State::Closed => continue,
+                _ if matches!(known.state, State::Resent(..) | State::Closed) => continue,
                 _ if !is_in_chain && index < log.base() && known.state != State::Open => continue,
                 _ if !is_in_chain => None,
-                Some(Outcome::Forwarded { answer, .. }) => answer.pdu(known.record().pdu),
-                _ => None,
+                // It may yet be amended.
+                Outcome::InDoubt => continue,
+                Outcome::Forwarded { answer, .. } => answer.pdu(known.record().pdu),
+                Outcome::Dropped(_) => None,
             };
             known.state = answer.map_or(State::Closed, |answer| State::Answered(answer.into()));
         }
@@ -279,6 +295,14 @@ impl Resends {
 }
 
 impl Unreported {
+    fn mark_resent(&mut self, now: Instant) {
+        self.state = match std::mem::replace(&mut self.state, State::Closed) {
+            State::Answered(answer) => State::Resent(answer, now),
+            State::Open => State::Closed,
+            over => over,
+        };
+    }
+
     fn record(&self) -> Write<'_> {
         let Ok(Record::Write(write)) = Record::decode(&self.body) else {
             unreachable!("only writes are remembered")
@@ -291,6 +315,10 @@ impl Waiting {
     pub(super) fn request(&self) -> Request<'_> {
         Request { pdu: &self.pdu, ..self.request }
     }
+}
+
+fn at_index(index: u64) -> RangeInclusive<WriteRef> {
+    WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX }
 }
 
 /// An index before which the log has nothing of that process from `mark` on.
@@ -352,11 +380,7 @@ mod tests {
             let (mut resends, write) = (Resends::default(), WriteRef { index: 0, tag });
             let told = UnreportedWrite { write, body, answer: None, remaining_us: 1_000 };
             resends.handle_unreported(Instant(0), told).unwrap();
-            resends.settle(
-                &log,
-                0,
-                Some(Outcome::Forwarded { waited_us: 0, answer: Answer::Echo }),
-            );
+            resends.settle(&log, 0, Outcome::Forwarded { waited_us: 0, answer: Answer::Echo });
             assert_eq!(resends.unreported(Instant(0)).any(|it| it.answer.is_some()), is_answered);
         }
     }

@@ -3,7 +3,7 @@
 use qgate_chain::{DropReason, Record, Topic, WallTime};
 
 use super::Gate;
-use super::relay::{Outgoing, Payload, Route};
+use super::relay::{Condition, Outgoing, Payload, Route};
 use super::resends::Screening;
 use crate::consensus::Consensus;
 use crate::dispatch::Requester;
@@ -94,13 +94,16 @@ impl Gate {
         {
             let Outgoing { sequence, connection, neighbour, .. } = outgoing;
             match &outgoing.payload {
-                Payload::Record { deadline, body, epoch } => {
+                Payload::Record { deadline, body, condition } => {
                     let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
                     let proposal = Proposal { term, connection, deadline, body };
                     wire::in_version(leader.version, proposal, |proposal| {
-                        let message = match epoch.filter(|_| leader.version > 1) {
-                            Some(epoch) => Message::ProposeFloating { proposal, epoch },
-                            None => Message::Propose(proposal),
+                        let message = match *condition {
+                            Condition::Floating { epoch } if leader.version > 1 => {
+                                Message::ProposeFloating { proposal, epoch }
+                            }
+                            Condition::Resend { of } => Message::ProposeResend { proposal, of },
+                            _ => Message::Propose(proposal),
                         };
                         leader.put(out, self.cell, &message);
                     });
@@ -184,10 +187,10 @@ impl Gate {
     ) {
         let Outgoing { sequence, connection, .. } = outgoing;
         match (&outgoing.payload, route) {
-            (Payload::Record { deadline, body, epoch }, Route::Leader { term, .. }) => {
+            (Payload::Record { deadline, body, condition }, Route::Leader { term, .. }) => {
                 let deadline = deadline.at(host.instant());
                 let proposal = Proposal { term, connection, deadline, body };
-                self.log_proposal(host, consensus, None, proposal, *epoch)
+                self.log_proposal(host, consensus, None, proposal, *condition)
                     .expect("this node made the record");
             }
             (Payload::Record { .. }, _) => {}

@@ -9,6 +9,7 @@ use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef
 use super::Gate;
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
+use super::relay::Condition;
 use crate::config::{ControllerId, PEERS, PeerId};
 use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
@@ -139,15 +140,14 @@ impl Gate {
         }
     }
 
-    /// Logs a record that `peer` or this node proposed, unless it's in the log already. A write
-    /// that came by a floating address has the `epoch` in which its connection was accepted.
+    /// Logs a record that `peer` or this node proposed, unless it's in the log already.
     pub(super) fn log_proposal(
         &mut self,
         host: &mut Host,
         consensus: &mut Consensus,
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
-        epoch: Option<u64>,
+        condition: Condition,
     ) -> Result<(), PacketError> {
         wire::in_version(consensus.version(host), proposal, |proposal| {
             let Proposal { term, connection, deadline, body } = proposal;
@@ -157,12 +157,22 @@ impl Gate {
                 origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
             match record {
                 _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
+                Record::Write(Write { time, station, .. })
+                    if let Condition::Resend { of } = condition
+                        && consensus.tip().is_some_and(|tip| !tip.is_resent(of)) =>
+                {
+                    consensus.propose_record(host, &Record::Resend { origin, time, station, of });
+                }
                 Record::Write(write) => {
                     let requester = Requester { peer, origin, connection };
                     let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
-                    let deadline = match self.has_moved(consensus, write.controller, node, epoch) {
-                        true => deadline.and(Err(DropReason::AddressMoved)),
-                        false => deadline,
+                    let deadline = match condition {
+                        Condition::Floating { epoch }
+                            if self.has_moved(consensus, write.controller, node, epoch) =>
+                        {
+                            deadline.and(Err(DropReason::AddressMoved))
+                        }
+                        _ => deadline,
                     };
                     self.log_write(host, consensus, (write, body), requester, deadline);
                 }

@@ -105,7 +105,7 @@ fn follows_only_repeats(history: &History, number: usize) -> bool {
 fn was_answered_before(first: &Logged<'_>, again: &Logged<'_>) -> bool {
     let is_answered = matches!(
         first.outcomes[..],
-        [Outcome::Forwarded { answer, .. }] if answer != Answer::Unknown
+        [.., Outcome::Forwarded { answer, .. }] if answer != Answer::Unknown
     );
     is_answered && first.settled_at < Some(again.id.index)
 }

@@ -2,7 +2,9 @@
 
 use qgate_sim::{Fault, Ids, Load, Moment, NODES, Parting, Settings, World, ms, us};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, logged, on_one_cell, passes, plant, write};
+use crate::{
+    A, B, C, FOR_GOOD, deliveries, forwards, logged, on_one_cell, outcomes, passes, plant, write,
+};
 
 fn plant_with(ids: &'static [Ids]) -> World {
     let usual = Settings::default();
@@ -174,5 +176,73 @@ fn node_that_is_back_from_a_long_pause_has_its_next_loss_noticed() {
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
         assert_eq!(runs_after_resend(world, first), 1);
+    });
+}
+
+#[test]
+fn of_two_retries_that_wait_on_two_nodes_one_gets_the_answer_and_neither_runs() {
+    on_one_cell(|mut world| {
+        world.poll(B, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::StallController(0), ms(25));
+        let first = world.write(B, 0).unwrap();
+        world.run_for(ms(5));
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(1));
+        let retries = [A, C].map(|node| world.resend_through(node, first).unwrap());
+        world.run_for(ms(100));
+        let history = passes(world);
+        assert_eq!(retries.iter().filter(|&&it| history.requests[it].heard).count(), 1);
+        assert_eq!(deliveries(&history, first), 1);
+    });
+}
+
+#[test]
+fn retry_on_a_node_that_was_cut_off_gets_no_answer_that_the_sealed_chain_has_given() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(100));
+        world.run_for(ms(1_000));
+        world.inject(Fault::Isolate(C), FOR_GOOD);
+        let [stranded, served] = [C, A].map(|node| world.resend_through(node, first).unwrap());
+        world.run_for(ms(2_000));
+        // The next leader is a new process, which has the other resend only in its history.
+        for node in [A, B] {
+            world.inject(Fault::Kill(node, Moment::Now), ms(10));
+        }
+        world.run_for(ms(1_000));
+        let history = passes(world);
+        assert!(history.requests[served].heard);
+        assert_eq!(outcomes(&history, stranded), ["dropped"]);
+        assert_eq!(deliveries(&history, first), 1);
+    });
+}
+
+#[test]
+fn resend_gets_the_answer_of_a_write_whose_doubt_was_amended() {
+    on_one_cell(|mut world| {
+        world.poll(A, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(900));
+        let first = world.write(A, 0).unwrap();
+        world.run_for(ms(1_500));
+        let again = world.resend_through(C, first).unwrap();
+        world.run_for(ms(100));
+        let history = passes(world);
+        assert_eq!(outcomes(&history, first), ["in_doubt", "forwarded"]);
+        assert!(history.requests[again].heard);
+        assert_eq!(deliveries(&history, first), 1);
+    });
+}
+
+#[test]
+fn repeat_of_a_write_in_doubt_is_a_new_attempt_at_once() {
+    on_one_cell(|mut world| {
+        world.poll(A, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::Pause(A, Moment::AfterWrite), FOR_GOOD);
+        let first = world.write(A, 0).unwrap();
+        world.run_for(ms(1_500));
+        assert_eq!(runs_after_resend(world, first), 2);
     });
 }

@@ -89,5 +89,9 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "Find the station with `qgate log --outcome dropped`, and check its rules.",
         ),
         DropReason::AddressMoved => ("the address had moved to another node", failover),
+        DropReason::Duplicate => (
+            "another resend of the write got its answer",
+            "The write itself was carried out. Give the station a longer timeout.",
+        ),
     }
 }

@@ -150,9 +150,9 @@ impl Gate {
         consensus: &Consensus,
         controller: &str,
         node: &str,
-        epoch: Option<u64>,
+        epoch: u64,
     ) -> bool {
-        let (Some(epoch), Some(tip)) = (epoch, consensus.tip()) else { return false };
+        let Some(tip) = consensus.tip() else { return false };
         let is_its = |it: &&Floating| self.controllers[it.slot].config.name == controller;
         self.floating.iter().find(is_its).is_some_and(|it| it.has_moved(tip, node, epoch))
     }

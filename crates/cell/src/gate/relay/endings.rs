@@ -5,7 +5,7 @@
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use qgate_chain::{Origin, Outcome, Record, Summary};
+use qgate_chain::{DropReason, Origin, Outcome, Record, Summary};
 
 use super::pending::{Awaits, Payload, Pending};
 use super::{EXPIRED_MAX, Relay};
@@ -29,12 +29,19 @@ impl Relay {
         match self.pending.get(&sequence).map(|pending| &pending.awaits) {
             Some(Awaits::Outcome { .. }) => self.committed.push_back((index, sequence)),
             Some(Awaits::Resend(_) | Awaits::Commit) => {
-                self.counters.resends += u64::from(matches!(record, Record::Resend { .. }));
-                if let Some(Pending {
-                    ticket: Some(ticket), awaits: Awaits::Resend(answer), ..
-                }) = self.pending.remove(&sequence)
+                if let Some(Pending { ticket, awaits: Awaits::Resend(answer), .. }) =
+                    self.pending.remove(&sequence)
                 {
-                    self.reply_to_write(host, ticket, Reply::Answer(answer));
+                    let reply = if let Record::Resend { .. } = record {
+                        self.counters.resends += 1;
+                        Reply::Answer(answer)
+                    } else {
+                        self.counters.dropped[DropReason::Duplicate as usize] += 1;
+                        Reply::Dropped(DropReason::Duplicate)
+                    };
+                    if let Some(ticket) = ticket {
+                        self.reply_to_write(host, ticket, reply);
+                    }
                 }
             }
             Some(Awaits::PollReply) | None => {}

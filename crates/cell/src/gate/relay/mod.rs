@@ -18,8 +18,8 @@ use qgate_modbus::Span;
 
 use self::admission::{ForbiddenQuota, LoadShedder, Refusals};
 use self::neighbours::LastWrites;
-pub(super) use self::pending::Payload;
 use self::pending::{Awaits, Deadline, Pending};
+pub(super) use self::pending::{Condition, Payload};
 use self::reported::Reported;
 use crate::config::{CellId, ControllerConfig, PeerIndex};
 use crate::dispatch::may_show;
@@ -183,7 +183,7 @@ impl Relay {
             let payload = Payload::Record {
                 deadline: Deadline { reason, ..Deadline::NONE },
                 body,
-                epoch: None,
+                condition: Condition::None,
             };
             return self.push(None, Awaits::Commit, payload);
         }
@@ -191,8 +191,9 @@ impl Relay {
         let came_late = cutoff <= if has_leader { now } else { taken_at };
         let reason = if came_late { DropReason::Late } else { DropReason::NoQuorum };
         let awaits = Awaits::Outcome { slot, over_at: cutoff + timing.wire_margin() };
-        let payload =
-            Payload::Record { deadline: Deadline { cutoff, reason }, body, epoch: request.epoch };
+        let condition =
+            request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch });
+        let payload = Payload::Record { deadline: Deadline { cutoff, reason }, body, condition };
         self.push(Some((request, controller)), awaits, payload);
     }
 
@@ -216,10 +217,11 @@ impl Relay {
         of: u64,
         answer: Box<[u8]>,
     ) {
-        let (origin, time) = (host.origin(self.next_sequence), request.arrival.wall);
-        let body = self.encode(&Record::Resend { origin, time, station: request.station, of });
+        let body = self.encode(&write_record(host.origin(self.next_sequence), request, controller));
+        let deadline = Deadline { reason: DropReason::Duplicate, ..Deadline::NONE };
+        let payload = Payload::Record { deadline, body, condition: Condition::Resend { of } };
         self.counters.writes += 1;
-        self.push(Some((request, controller)), Awaits::Resend(answer), Payload::note(body));
+        self.push(Some((request, controller)), Awaits::Resend(answer), payload);
     }
 
     /// Keeps a station's poll, or refuses it if there is no room.

@@ -27,7 +27,7 @@ pub(super) enum Awaits {
         slot: usize,
         over_at: Instant,
     },
-    /// The commit of a `Resend` record, upon which the station gets this answer.
+    /// The commit of a resend. If the leader logged it as one, the station gets this answer.
     Resend(Box<[u8]>),
     /// The commit of a record that no station waits for.
     Commit,
@@ -36,16 +36,21 @@ pub(super) enum Awaits {
 
 #[derive(Clone)]
 pub(in crate::gate) enum Payload {
-    /// A write that came by a floating address has an `epoch`.
-    Record {
-        deadline: Deadline,
-        body: Arc<[u8]>,
-        epoch: Option<u64>,
+    Record { deadline: Deadline, body: Arc<[u8]>, condition: Condition },
+    Poll { slot: usize, unit: u8, pdu: Arc<[u8]> },
+}
+
+/// What the leader must look up in its log before it appends a write.
+#[derive(Clone, Copy)]
+pub(in crate::gate) enum Condition {
+    None,
+    /// It came by a floating address in this `epoch`, and is dropped if that has moved since.
+    Floating {
+        epoch: u64,
     },
-    Poll {
-        slot: usize,
-        unit: u8,
-        pdu: Arc<[u8]>,
+    /// It becomes the `Resend` record of the write at index `of`, or is dropped if there is one.
+    Resend {
+        of: u64,
     },
 }
 
@@ -68,6 +73,6 @@ impl Deadline {
 impl Payload {
     /// A record that is only to be logged.
     pub(super) fn note(body: Arc<[u8]>) -> Self {
-        Self::Record { deadline: Deadline::NONE, body, epoch: None }
+        Self::Record { deadline: Deadline::NONE, body, condition: Condition::None }
     }
 }
