@@ -8,7 +8,9 @@ use qgate_device::allows_further_connections;
 
 use super::clients::Clients;
 
-const READS: usize = 3;
+const READS: usize = 4;
+/// A device that serves in turn is slow in every round, and a stall of this machine only in some.
+const ROUNDS: usize = 5;
 /// No more connections are tried. It's enough for the writes and eleven screens.
 const CONNECTIONS_MAX: usize = 12;
 /// Differences below this are put down to this machine.
@@ -34,34 +36,43 @@ pub(super) enum Connections {
 pub(super) fn survey(settings: &Controller, may_crowd: bool) -> io::Result<Survey> {
     let mut clients = Clients::new(settings.clone())?;
     clients.add()?;
-    let mut alone = clients.read(0..1)?;
+    let mut times = vec![clients.read(0..1)?];
     // A device that closes after each answer costs a line one read before the line adapts.
     let mut later: Vec<_> = (0..READS).map(|_| clients.read(0..1)).collect();
     later.remove(later.iter().position(Result::is_err).unwrap_or_default()).ok();
     for time in later {
-        alone = alone.max(time?);
+        times.push(time?);
     }
+    times.sort();
+    // The slowest may have met a stall, and the first may have come just before a scan.
+    let (usual, slowest) = (times[times.len() - 2], times[times.len() - 1]);
     let may_crowd = may_crowd && allows_further_connections(settings) && clients.are_undisturbed();
-    let connections = may_crowd.then(|| count_connections(&mut clients, alone));
-    Ok(Survey { busy: alone + settings.gap, connections })
+    let connections = may_crowd.then(|| count_connections(&mut clients, usual));
+    Ok(Survey { busy: slowest + settings.gap, connections })
 }
 
 fn count_connections(clients: &mut Clients, alone: Duration) -> Connections {
     for count in 2..=CONNECTIONS_MAX {
         // The newcomer reads first, so that the others then show whether it has evicted one.
         let joined = clients.add().and_then(|()| clients.read(count - 1..count));
-        let together =
-            joined.and_then(|_| Ok(clients.read(0..count)?.min(clients.read(0..count)?)));
-        match together {
+        match joined.and_then(|_| take_turns(clients, count, alone)) {
             Ok(_) | Err(_) if !clients.are_undisturbed() => return Connections::Exactly(count - 1),
             Err(_) => return Connections::Exactly(count - 1),
-            Ok(time) if alone > NOISE && time > alone * 3 / 2 + NOISE => {
-                return Connections::InTurn;
-            }
-            Ok(_) => {}
+            Ok(true) => return Connections::InTurn,
+            Ok(false) => {}
         }
     }
     Connections::AtLeast(CONNECTIONS_MAX)
+}
+
+/// Whether the first `count` clients always hold each other up.
+fn take_turns(clients: &mut Clients, count: usize, alone: Duration) -> io::Result<bool> {
+    for _ in 0..ROUNDS {
+        if clients.read(0..count)? <= alone * 3 / 2 + NOISE || alone <= NOISE {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 #[cfg(test)]
@@ -85,13 +96,15 @@ mod tests {
     fn survey_of(crowded: Crowded, serial_line: Option<Duration>) -> Survey {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().into();
-        let bus = Arc::new(Mutex::new(()));
-        let serve = move |mut stream: TcpStream, bus: Arc<Mutex<()>>| {
+        let bus = Arc::new(Mutex::new(0));
+        let serve = move |mut stream: TcpStream, bus: Arc<Mutex<u32>>| {
             let mut request = [0; 12];
             while stream.read_exact(&mut request).is_ok() {
                 if let Some(time) = serial_line {
-                    let _turn = bus.lock().unwrap();
-                    thread::sleep(time);
+                    let mut turn = bus.lock().unwrap();
+                    *turn += 1;
+                    // One answer meets a stall.
+                    thread::sleep(if *turn == 3 { 3 * time } else { time });
                 }
                 _ = stream.write_all(&[request[0], request[1], 0, 0, 0, 5, 1, 3, 2, 0, 0]);
             }
@@ -113,7 +126,8 @@ mod tests {
                 thread::spawn(move || serve(stream, bus));
             }
         });
-        survey(&Controller { address, ..Controller::default() }, true).unwrap()
+        let timeout = Duration::from_secs(2);
+        survey(&Controller { address, timeout, ..Controller::default() }, true).unwrap()
     }
 
     #[test]
@@ -126,8 +140,8 @@ mod tests {
 
     #[test]
     fn a_serial_line_behind_the_connections_is_found() {
-        let survey = survey_of(Crowded::Closes, Some(Duration::from_millis(100)));
+        let survey = survey_of(Crowded::Closes, Some(Duration::from_millis(300)));
         assert_eq!(survey.connections, Some(Connections::InTurn));
-        assert!(survey.busy >= Duration::from_millis(100));
+        assert!(survey.busy >= Duration::from_millis(300));
     }
 }
