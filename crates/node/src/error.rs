@@ -34,7 +34,10 @@ pub enum Error {
          node on the plant file that it last ran"
     )]
     SignerMissing { cell: String, signer: String },
-    #[error("this node still runs at {0}, its former address; stop it there first")]
+    #[error(
+        "this node still runs at {0}, its former address, or something there takes connections \
+         and doesn't answer; stop it there first"
+    )]
     RunsElsewhere(qgate_config::Address),
     #[error("the key folder now belongs to another plant")]
     OtherPlant,

@@ -43,7 +43,9 @@ pub(crate) fn check_former_addresses(setup: &Setup, data: &Path) -> Result<(), E
         return Ok(());
     }
     let mut former = setup.roster.addresses_of(&setup.name).iter().rev().skip(1);
-    match former.find(|address| meet_self(setup, address).is_ok()) {
+    // A node that is paused or busy accepts the connection, and says nothing.
+    let is_silent = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
+    match former.find(|address| meet_self(setup, address).err().is_none_or(is_silent)) {
         Some(address) => Err(Error::RunsElsewhere(address.clone())),
         None => Ok(()),
     }
@@ -51,14 +53,15 @@ pub(crate) fn check_former_addresses(setup: &Setup, data: &Path) -> Result<(), E
 
 /// Succeeds if something at `address` proves that it has this node's key.
 fn meet_self(setup: &Setup, address: &Address) -> io::Result<()> {
-    let mut socket = TcpStream::connect_timeout(&address.resolve()?, STEP_TIME_MAX)?;
-    socket.set_read_timeout(Some(STEP_TIME_MAX))?;
     // The far end will refuse its own key, but only after it has proved it.
     let mut config = Tls::anonymous_client_config(&setup.keys, &setup.name);
     let identity = &setup.tls.client_config(&setup.name).client_auth_cert_resolver;
     config.client_auth_cert_resolver = identity.clone();
-    let name = socket.peer_addr()?.ip().into();
-    let mut tls = ClientConnection::new(config.into(), name).map_err(io::Error::other)?;
+    let address = address.resolve()?;
+    let mut tls =
+        ClientConnection::new(config.into(), address.ip().into()).map_err(io::Error::other)?;
+    let mut socket = TcpStream::connect_timeout(&address, STEP_TIME_MAX)?;
+    socket.set_read_timeout(Some(STEP_TIME_MAX))?;
     while tls.is_handshaking() {
         tls.complete_io(&mut socket)?;
     }

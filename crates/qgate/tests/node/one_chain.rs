@@ -125,6 +125,8 @@ fn a_name_starts_on_a_new_machine_only_once_the_old_one_has_stopped() {
     assert!(qgate("init", &file).output().unwrap().status.success());
     let start = || run(&file, &plant.nodes[0].name, &file.with_file_name("new machine"));
     assert_refused(start(), "still runs at");
+    rig.cluster.nodes[0].pause();
+    assert_refused(start(), "still runs at");
 
     rig.cluster.nodes[0].kill();
     let _running = Running(start().stderr(Stdio::null()).spawn().unwrap());
