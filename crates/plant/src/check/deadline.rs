@@ -1,9 +1,10 @@
 //! P2: whether a write came late, and whether a fault in the network accounts for that.
 
 use super::{Inquiry, Rule, Trace};
-use crate::clock::{MICROSECOND, from_seconds};
+use crate::clock::{MICROSECOND, SECOND, from_seconds};
 use crate::kind::Kind;
 use crate::logs::Outcome;
+use crate::records::Sent;
 use crate::report::Fault;
 
 /// A sender can't tell a shorter stall from a controller that delays its acknowledgement, which
@@ -38,8 +39,12 @@ impl Inquiry<'_> {
             let unmarked = trace.logged.filter(|l| l.outcome == Outcome::Forwarded && !l.is_late);
             let left_us = unmarked.map(|l| sent_us.saturating_add(l.waited_us.unwrap_or(0)));
             // A sender that slept through the stall finds only an answer, as from a slow device.
+            let seen_us = left_us.map(|left_us| {
+                let frozen_us = self.frozen_us(trace.at(left_us), trace.at(arrived_us));
+                arrived_us.saturating_sub(left_us).saturating_sub(frozen_us)
+            });
             if stall.known_kind() != Some(Kind::StallAndPause)
-                && left_us.is_some_and(|us| arrived_us.saturating_sub(us) > NOTICEABLE_STALL_US)
+                && seen_us.is_some_and(|us| us > NOTICEABLE_STALL_US)
             {
                 self.blame(Rule::LateUnmarked, trace);
             }
@@ -47,6 +52,17 @@ impl Inquiry<'_> {
             self.blame(Rule::Late, trace);
             self.explain_late(trace, deadline_us);
         }
+    }
+
+    /// The longest part of this span in which a station was due to send and didn't run. The nodes
+    /// that share its machine have probably stood still too.
+    fn frozen_us(&self, from_ns: u64, until_ns: u64) -> u32 {
+        let due = &self.traces[self.scheduled_between(from_ns.saturating_sub(SECOND), until_ns)];
+        let counts = |it: &&Trace| self.checker.host.is_none() && it.sent.fate != Sent::UNSENT;
+        let frozen_ns = due.iter().filter(counts).map(|it| {
+            it.at(it.sent.send_us).min(until_ns).saturating_sub(it.sent.scheduled_ns.max(from_ns))
+        });
+        u32::try_from(frozen_ns.max().unwrap_or(0) / MICROSECOND).unwrap_or(u32::MAX)
     }
 
     /// What the gate owes, if the fault kept this write from reaching its node.

@@ -30,6 +30,24 @@ fn a_stall_excuses_a_write_that_left_in_time_and_is_not_logged_as_on_time() {
 }
 
 #[test]
+fn a_sender_need_not_notice_the_part_of_a_stall_in_which_its_machine_stood_still() {
+    let lasted = Some([1.65, 1.95]);
+    let stall =
+        [Fault { kind: "stall-path".into(), start: 1.65, lasted, ..fault(&["g1-a"], None) }];
+    // One write is held for 200 ms, and 50 ms into that the next is due.
+    let is_clean = |frozen_us: u32| {
+        let report = check(&stall, false, |e| {
+            e.arrivals[7].at_ns += 200 * MILLISECOND;
+            e.lose(8, Outcome::Dropped);
+            e.sent[8].scheduled_ns -= 50 * MILLISECOND;
+            (e.sent[8].send_us, e.sent[8].sent_us) = (frozen_us, frozen_us);
+        });
+        report.is_clean()
+    };
+    assert_eq!([0, 120_000, 140_000].map(is_clean), [false, false, true]);
+}
+
+#[test]
 fn nothing_else_is_excused() {
     for kind in ["cut-stations", "stall-path"] {
         assert_eq!(rules(kind, "g1-c", 0.2, |write| write.waited_us = Some(51_000)), [Rule::Late]);
