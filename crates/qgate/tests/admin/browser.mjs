@@ -57,13 +57,14 @@ async function findWrites(page) {
   await page.getByLabel("From (UTC)").fill("2020-01-01T00:00");
   const found = page.locator("tbody tr", { has: page.locator("mark", { hasText: /^holding 60000 = 4321$/ }) });
   const signed = found.getByText("signed", { exact: true }).first();
-  // Nodes sign about once a second.
-  let tries = 0;
+  // Nodes sign about once a second. A click starts the search afresh, so each gets more time.
+  let pause = 250;
   do {
-    assert.ok(tries++ < 40);
+    pause *= 2;
+    assert.ok(pause < 60_000, "the write is never shown as signed");
     await page.getByRole("button", { name: "Search" }).click();
     await page.waitForURL(/register=60000/);
-    await page.waitForTimeout(500);
+    await page.waitForTimeout(pause);
   } while (!(await signed.isVisible()));
   assert.equal(await page.locator("tbody tr", { hasNotText: "holding 60000" }).count(), 0);
 

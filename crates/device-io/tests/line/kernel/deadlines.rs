@@ -4,12 +4,11 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use qgate_chain::DropReason;
-use qgate_config::Controller;
 use qgate_fence::Policy;
 use qgate_netlab::Host;
 
 use super::device::{Device, Peer, SLOW_UNIT};
-use super::{Rig, now};
+use super::{Rig, TIMEOUT, now};
 use crate::requests::PROBE;
 use crate::rig::{AMPLE, Fate, MS, Order};
 
@@ -37,9 +36,11 @@ fn a_write_that_could_not_reach_a_distant_device_in_time_is_not_sent() {
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn a_slow_answer_comes_back_when_nothing_acknowledges_the_write_before_it() {
-    on_a_network(Policy::Auto, 1, |rig, Network { node, .. }| {
+    on_a_network(Policy::Auto, 1, |rig, Network { node, device, .. }| {
         node.lose("tcp flags & (psh | syn) == 0");
         let write = rig.queue_write(SLOW_UNIT, DEADLINE);
+        rig.run_for(300 * MS);
+        device.release(&write);
         assert_eq!((rig.fate(&write), rig.read(1)), (Fate::Answered, Fate::Answered));
         assert_eq!(rig.report().connects, 1);
     });
@@ -76,7 +77,10 @@ fn only_the_fence_stops_the_write_of_a_node_that_is_cut_and_paused() {
             let write = network.cut_write(rig);
             sleep(2 * DEADLINE);
             network.controller.heal();
-            sleep(2 * AFTERMATH);
+            match late_receipts {
+                0 => sleep(2 * AFTERMATH),
+                _ => network.device.await_receipt(&write),
+            }
             assert_eq!(network.device.log.receipts(&write).len(), late_receipts);
         });
     }
@@ -114,7 +118,7 @@ fn a_write_that_never_left_the_machine_is_dropped_not_in_doubt() {
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn a_write_s_mark_does_not_stop_the_polls_after_it() {
-    on_a_network(Policy::Auto, 1, |rig, Network { controller, .. }| {
+    on_a_network(Policy::Auto, 1, |rig, Network { controller, device, .. }| {
         for wait in [Duration::ZERO, 2 * DEADLINE] {
             let write = rig.queue_write(1, DEADLINE);
             assert_eq!(rig.fate(&write), Fate::Answered);
@@ -123,6 +127,7 @@ fn a_write_s_mark_does_not_stop_the_polls_after_it() {
             let poll = rig.queue_poll(1, 1);
             rig.run_for(DEADLINE);
             controller.heal();
+            device.await_receipt(&poll);
             assert_eq!(rig.fate(&poll), Fate::Answered);
         }
     });
@@ -171,7 +176,7 @@ fn on_a_network(policy: Policy, max_in_flight: usize, test: impl Fn(&mut Rig, &N
     let device = controller.run(|| Device::at("10.0.0.2:502", Peer::behave));
     node.run(|| {
         let mut rig = Rig::fenced(policy, device.address, |it| {
-            (it.max_in_flight, it.timeout) = (max_in_flight, Controller::default().timeout);
+            (it.max_in_flight, it.timeout) = (max_in_flight, TIMEOUT);
         });
         assert_eq!(rig.read(1), Fate::Answered);
         test(&mut rig, &Network { node: &node, controller: &controller, device: &device });

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Barrier, Mutex};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -11,15 +11,15 @@ use socket2::SockRef;
 
 use super::now;
 use crate::requests::{Log, Received, answer_to};
-use crate::rig::MS;
+use crate::rig::{AMPLE, MS, Order};
 
-/// [`Peer::behave`] takes [`SLOW_ANSWER`] over each request to this unit.
+/// [`Peer::behave`] answers a request to this unit only on [`Device::release`].
 pub(super) const SLOW_UNIT: u8 = 30;
-const SLOW_ANSWER: Duration = Duration::from_millis(400);
 
 pub(super) struct Device {
     pub(super) address: SocketAddr,
     pub(super) log: Log,
+    release: Arc<Barrier>,
 }
 
 /// One accepted connection.
@@ -28,6 +28,7 @@ pub(super) struct Peer {
     number: usize,
     unread: Vec<u8>,
     log: Log,
+    release: Arc<Barrier>,
 }
 
 impl Device {
@@ -45,16 +46,36 @@ impl Device {
 
     pub(super) fn at(address: &str, script: impl Fn(Peer) + Send + Sync + 'static) -> Self {
         let listener = TcpListener::bind(address).unwrap();
-        let device = Self { address: listener.local_addr().unwrap(), log: Log::default() };
-        let (script, log) = (Arc::new(script), device.log.clone());
+        let (script, log, release) = (Arc::new(script), Log::default(), Arc::new(Barrier::new(2)));
+        let address = listener.local_addr().unwrap();
+        let device = Self { address, log: log.clone(), release: release.clone() };
         thread::spawn(move || {
             for (number, stream) in listener.incoming().flatten().enumerate() {
                 stream.set_nodelay(true).unwrap();
-                let (script, log) = (script.clone(), log.clone());
-                thread::spawn(move || script(Peer { stream, number, unread: Vec::new(), log }));
+                let (script, log, release) = (script.clone(), log.clone(), release.clone());
+                let peer = Peer { stream, number, unread: Vec::new(), log, release };
+                thread::spawn(move || script(peer));
             }
         });
         device
+    }
+
+    /// Waits until the device has read `order`. No line runs meanwhile.
+    #[track_caller]
+    pub(super) fn await_receipt(&self, order: &Order) {
+        let end = now() + AMPLE;
+        while self.log.receipts(order).is_empty() {
+            assert!(now() < end, "{order:?} never came");
+            sleep(MS);
+        }
+    }
+
+    /// Returns once the device has answered `order`, which is for [`SLOW_UNIT`].
+    #[track_caller]
+    pub(super) fn release(&self, order: &Order) {
+        self.await_receipt(order);
+        self.release.wait();
+        self.release.wait();
     }
 }
 
@@ -75,8 +96,10 @@ impl Peer {
     /// Answers every request until the connection ends.
     pub(super) fn behave(mut self) {
         while let Some(request) = self.request() {
-            sleep(if request.unit == SLOW_UNIT { SLOW_ANSWER } else { Duration::ZERO });
+            let is_held = request.unit == SLOW_UNIT;
+            is_held.then(|| self.release.wait());
             self.answer_with(&request, &answer_to(&request.pdu));
+            is_held.then(|| self.release.wait());
         }
     }
 

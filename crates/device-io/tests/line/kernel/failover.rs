@@ -2,8 +2,8 @@
 
 use qgate_netlab::Host;
 
-use super::Rig;
 use super::device::Device;
+use super::{Rig, TIMEOUT};
 use crate::rig::{Fate, MS};
 
 fn with_one_connection(device: &Device) -> Rig {
@@ -16,7 +16,7 @@ fn a_node_whose_reset_was_lost_frees_the_slot_for_the_new_leader() {
     let (node, controller) = Host::pair();
     let device = controller.run(|| Device::refusing_a_second_client("10.0.0.2:502"));
     node.run(|| {
-        let mut old = Rig::new(device.address, |_| {});
+        let mut old = Rig::new(device.address, |it| it.timeout = TIMEOUT);
         assert_eq!(old.write(1), Fate::Answered);
         controller.lose("iif wire");
         let poll = old.queue_poll(1, 1);
@@ -54,7 +54,8 @@ fn a_leader_whose_reset_was_lost_frees_the_slot_for_itself() {
     let (node, controller) = Host::pair();
     let device = controller.run(|| Device::refusing_a_second_client("10.0.0.2:502"));
     node.run(|| {
-        let mut rig = with_one_connection(&device);
+        let mut rig =
+            Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(1), TIMEOUT));
         assert_eq!(rig.write(1), Fate::Answered);
         controller.lose("iif wire");
         assert_eq!(rig.read(1), Fate::Silence);

@@ -9,6 +9,7 @@ mod stalls;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::{Events, Poll, Token};
 use qgate_cell::Instant;
@@ -21,6 +22,9 @@ use qgate_senders::Senders;
 use crate::rig::{AMPLE, Network};
 
 type Rig = crate::rig::Rig<Kernel>;
+
+/// For the tests that wait for a request to time out.
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Kernel {
     sockets: TcpSockets,

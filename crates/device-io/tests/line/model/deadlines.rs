@@ -5,7 +5,7 @@ use std::time::Duration;
 use qgate_chain::DropReason;
 
 use super::Rig;
-use super::clock::{sleep, stall};
+use super::clock::{now, sleep, stall};
 use super::device::Device;
 use crate::rig::{AMPLE, Fate, MS};
 
@@ -33,6 +33,19 @@ fn a_slow_answer_comes_back_without_the_fence() {
     assert_eq!(rig.read(1), Fate::Answered);
     let write = rig.queue_write(1, DEADLINE);
     assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
+fn without_the_fence_a_lost_write_s_connection_is_reset_before_tcp_would_repeat_it() {
+    let device = Device::on_request(async |peer, request| {
+        peer.answer(&request);
+        peer.stream.cut();
+    });
+    let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
+    assert_eq!(rig.read(1), Fate::Answered);
+    let (write, repeat_at) = (rig.queue_write(1, DEADLINE), now() + 200 * MS);
+    assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Unknown, 2));
+    assert!(now() < repeat_at);
 }
 
 #[test]

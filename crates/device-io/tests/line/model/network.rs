@@ -1,4 +1,4 @@
-//! TCP in memory. It loses nothing, and it ends connections and delays acknowledgements as Linux does.
+//! TCP in memory. It ends connections and delays acknowledgements as Linux does.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -45,6 +45,7 @@ struct State {
     end: Option<End>,
     /// Whether the device answers further bytes with a reset.
     refuses_bytes: bool,
+    is_cut: bool,
     is_reset: bool,
     is_reset_by_node: bool,
     has_news: bool,
@@ -92,6 +93,11 @@ impl Stream {
     pub(super) fn half_close(&self) {
         self.write(&[]);
         self.0.borrow_mut().end.get_or_insert(End::Fin);
+    }
+
+    /// From now on, what the node sends is lost.
+    pub(super) fn cut(&self) {
+        self.0.borrow_mut().is_cut = true;
     }
 
     pub(super) fn hang_up(&self) {
@@ -190,7 +196,9 @@ impl Sockets for Memory {
             return Err(ErrorKind::BrokenPipe.into());
         }
         let mut due_at = if missing == 0 { now() + ACK_DELAY } else { state.unacknowledged.1 };
-        if state.refuses_bytes {
+        if state.is_cut {
+            due_at = Instant::NEVER;
+        } else if state.refuses_bytes {
             (state.is_reset, state.has_news, due_at) = (true, true, Instant::NEVER);
         } else {
             state.to_device.extend(bytes);
