@@ -146,7 +146,7 @@ impl World {
         let Some(process) = host.process.as_ref().filter(|_| self.env.settings.cells == 1) else {
             return;
         };
-        let members = process.engine.members(self.env.cell_ids[0]).expect("it guards the cell");
+        let Some(members) = process.engine.members(self.env.cell_ids[0]) else { return };
         // With altered packets, an engine can be told any names.
         let is_sound = members
             .nodes

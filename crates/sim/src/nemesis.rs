@@ -27,7 +27,8 @@ pub enum Failure {
 /// Runs the plant and faults that `seed` stands for, and checks every promise.
 pub fn run_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);
-    let settings = Settings { trace, ..Settings::draw(&mut rng) };
+    let cells_added_after = if seed % 8 == 7 { ms(seed % 11) } else { Duration::ZERO };
+    let settings = Settings { trace, cells_added_after, ..Settings::draw(&mut rng) };
     guard(|| Nemesis::run(settings, rng).verdict())?.map_err(Failure::Violation)
 }
 

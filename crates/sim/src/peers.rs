@@ -1,6 +1,7 @@
 //! A process's links to the other nodes.
 
 use qgate_cell::{CellId, Now, PACKET_BYTES_MAX, PeerId};
+use qgate_chain::Members;
 
 use crate::clock::Time;
 use crate::env::Env;
@@ -15,9 +16,19 @@ pub(crate) struct Peers(Vec<(Name, PeerId)>);
 impl Peers {
     /// Connects to those of a cell's members that it has no link to, and returns them.
     pub(crate) fn follow(&mut self, engine: &mut Engine, cell: CellId, own: Name) -> Vec<Name> {
+        let members = engine.members(cell).expect("it guards the cell").clone();
+        self.connect(engine, &members, own)
+    }
+
+    /// The same, for these members.
+    pub(crate) fn connect(
+        &mut self,
+        engine: &mut Engine,
+        members: &Members,
+        own: Name,
+    ) -> Vec<Name> {
         let known = self.0.len();
-        let members = engine.members(cell).expect("it guards the cell");
-        for name in members.nodes.each_ref().map(|name| Name::parse(name)).into_iter().flatten() {
+        for name in members.nodes.iter().filter_map(|name| Name::parse(name)) {
             if name != own && self.id_of(name).is_none() {
                 self.0.push((name, engine.add_peer(name.as_str())));
             }

@@ -59,6 +59,8 @@ pub struct Settings {
     pub source_addresses: bool,
     /// Whether each controller has a floating address, and a station that knows only that.
     pub floating_addresses: bool,
+    /// How long a process talks to its peers before it's given its cells, as by a reload.
+    pub cells_added_after: Duration,
     /// Whether the kernel drops a write's packets after its deadline.
     pub fence: bool,
     /// Whether deadlines are kept on a clock that nothing slews, as the node keeps them.
@@ -121,6 +123,7 @@ impl Default for Settings {
             controller_deadline: None,
             source_addresses: false,
             floating_addresses: false,
+            cells_added_after: Duration::ZERO,
             fence: true,
             raw_clock: true,
             trace: false,

@@ -4,7 +4,8 @@ use qgate_cell::{CellId, Now, Request, Standing};
 use qgate_chain::{Members, Summary};
 use qgate_device::SocketId;
 
-use super::{Process, rank};
+use super::Process;
+use super::cells::rank;
 use crate::address::Shared;
 use crate::env::{Env, trace};
 use crate::name::Name;
@@ -21,6 +22,7 @@ pub(crate) enum Input {
     Line { controller: usize, socket: SocketId, is_ending: bool },
     Standing { address: Shared, standing: Standing },
     Accepted { connection: usize, controller: usize },
+    AddCells,
     Flushed,
     Sealed { cell: CellId, len: u64 },
     Installed { cell: CellId, summary: Summary },
@@ -37,7 +39,13 @@ impl Process {
     pub(super) fn handle(&mut self, env: &mut Env, input: Input) {
         self.idle_turns = 0;
         let (now, name) = (self.now, self.caller.name);
+        if let Some(unadded) = &mut self.unadded
+            && !matches!(input, Input::AddCells | Input::Packet { .. } | Input::LinkDown { .. })
+        {
+            return unadded.inputs.push(input);
+        }
         match input {
+            Input::AddCells => self.add_cells(env),
             Input::Request { number, arrival } => self.take_request(env, number, arrival),
             Input::ProbeAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
             Input::ProbeAnswered(Purpose::SilentPeer { peer, sent_at }) => {

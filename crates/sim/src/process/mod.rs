@@ -1,15 +1,17 @@
 //! A node's process: the loop around a real engine, cut into steps so that a pause or a crash can
 //! fall between any two.
 
+mod cells;
 mod input;
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use qgate_backlog::Reach;
-use qgate_cell::{CellId, Event, Identity, Now, Reply, Restored, Tenure, Ticket};
-use qgate_chain::{Members, Topic, WriteRef};
+use qgate_cell::{CellId, Event, Identity, Now, Reply, Restored, Ticket};
+use qgate_chain::{Members, WriteRef};
 
+use self::cells::Unadded;
 pub(crate) use self::input::Input;
 use crate::clock::{Time, ms, us};
 use crate::disk::Journal;
@@ -20,7 +22,6 @@ use crate::history::{Commit, History};
 use crate::line::{Line, Step};
 use crate::peers::Peers;
 use crate::probe::Purpose;
-use crate::settings::controller_name;
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
 
@@ -32,6 +33,7 @@ const IDLE_TURNS_MAX: u32 = 200;
 pub(crate) struct Process {
     pub(crate) caller: Caller,
     pub(crate) engine: Engine,
+    unadded: Option<Unadded>,
     /// The newest request under each ticket.
     pub(crate) tickets: HashMap<Ticket, usize>,
     /// The batch that is on its way to the disk.
@@ -83,39 +85,13 @@ impl Process {
         roster: &Members,
     ) -> Self {
         let (settings, now) = (&env.settings, caller.clock.read(env.now));
-        let mut engine = Engine::new(now, identity, settings.timing, journal);
-        let mut peers = Peers::default();
-        for (cell, restored) in restored.into_iter().enumerate() {
-            let id = engine.add_cell(now, settings.cell_config(cell, &roster.nodes), restored);
-            engine.set_members(now, id, roster.clone(), rank(caller, cell));
-            peers.follow(&mut engine, id, caller.name);
-            engine.set_addresses(now, id, settings.address_config(cell));
-            let text = format!("process {}", caller.process);
-            engine.handle_note(now, id, Topic::Started, &text);
-        }
-        let (controllers, cells) = (0..settings.controllers(), settings.cells);
-        for address in settings.addresses() {
-            let standing = env.addresses.standing(caller.node, address, Tenure::None);
-            engine.handle_standing(
-                now,
-                env.cell_ids[address.cell(settings)],
-                address.ip(),
-                standing,
-            );
-        }
-        if settings.addresses().next().is_some() {
-            env.at(env.now, Action::Speak { process: caller.process, repeats: true });
-        }
-        let line = |number| {
-            let cell = env.cell_ids[env.settings.cell_of(number)];
-            let id = engine.controller(cell, &controller_name(number)).expect("it was configured");
-            Line::new(env, id, number, caller)
-        };
-        Self {
-            lines: controllers.clone().map(line).collect(),
-            epochs: vec![None; controllers.len()],
-            to_attend: controllers.collect(),
-            committed: vec![0; cells],
+        let mut process = Self {
+            engine: Engine::new(now, identity, settings.timing, journal),
+            unadded: Some(Unadded { restored, roster: roster.clone(), inputs: Vec::new() }),
+            lines: Vec::new(),
+            epochs: vec![None; settings.controllers()],
+            to_attend: Vec::new(),
+            committed: vec![0; settings.cells],
             reach: Reach::new(now.instant),
             tickets: HashMap::new(),
             flushing: None,
@@ -128,11 +104,18 @@ impl Process {
             stage: Stage::Read,
             unread: VecDeque::new(),
             read: VecDeque::new(),
+            peers: Peers::default(),
             caller,
-            engine,
             now,
-            peers,
+        };
+        if settings.cells_added_after.is_zero() {
+            process.add_cells(env);
+        } else {
+            process.peers.connect(&mut process.engine, roster, caller.name);
+            let add = Action::Input { process: caller.process, input: Input::AddCells };
+            env.after(settings.cells_added_after, add);
         }
+        process
     }
 
     pub(crate) fn runs_at(&self) -> Time {
@@ -322,7 +305,7 @@ impl Process {
 
     fn note_commits(&mut self, env: &mut Env) {
         for (cell, known) in self.committed.iter_mut().enumerate() {
-            let summary = self.engine.committed(env.cell_ids[cell]).expect("it guards the cell");
+            let Some(summary) = self.engine.committed(env.cell_ids[cell]) else { return };
             assert!(summary.len() >= *known, "a commit was taken back");
             if std::mem::replace(known, summary.len()) < summary.len() {
                 let last = WriteRef { index: summary.len() - 1, tag: summary.head().tag() };
@@ -339,9 +322,4 @@ impl Process {
             (status.phase, status.term, leader.as_deref().unwrap_or("none"));
         format!("{name} sees cell{cell}: {phase:?}, term {term}, leader {leader}")
     }
-}
-
-/// Cell `n` prefers node `n % 3`, and then the next ones.
-fn rank(caller: Caller, cell: usize) -> u8 {
-    ((caller.node + 3 - cell % 3) % 3) as u8
 }

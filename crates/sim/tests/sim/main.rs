@@ -2,6 +2,7 @@
 
 mod addresses;
 mod backlogs;
+mod briefings;
 mod checkers;
 mod clocks;
 mod failover;
