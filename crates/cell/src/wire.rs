@@ -70,7 +70,7 @@ pub(crate) struct Nonce {
 pub(crate) enum Message<'a> {
     /// Sent whenever it changes. Elections, handovers and recovery consist of nothing else.
     Status(Status),
-    /// The sender no longer guards the cell.
+    /// The sender has forgotten the cell. If it guards it again, it must be told everything anew.
     Gone,
     /// Asks for the receiver's log from index `from` on, for as long as it stays in `term`.
     Fetch { term: u64, from: u64 },

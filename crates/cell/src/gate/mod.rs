@@ -7,6 +7,7 @@
 //! The gate proposes records to [`Consensus`] and reads its log, and changes nothing else of it.
 
 mod addresses;
+mod briefing;
 mod controllers;
 mod holds;
 mod outcomes;
@@ -24,6 +25,7 @@ use std::collections::VecDeque;
 use qgate_chain::{Origin, Outcome, Record};
 
 use self::addresses::{Floating, Source};
+use self::briefing::Briefing;
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;
 pub(crate) use self::relay::Route;
@@ -42,6 +44,7 @@ pub(crate) struct Gate {
     cell: CellId,
     relay: Relay,
     resends: Resends,
+    briefings: [Briefing; 2],
     controllers: Controllers,
     source: Source,
     floating: Vec<Floating>,
@@ -67,6 +70,7 @@ impl Gate {
             cell,
             relay: Relay::new(cell, now, first_sequence),
             resends: Resends::default(),
+            briefings: Default::default(),
             controllers: Controllers::new(cell, controllers),
             source: Source::default(),
             floating: Vec::new(),
@@ -259,7 +263,7 @@ impl Gate {
     /// How soon this node has something of the gate's to tell `peer`.
     pub(crate) fn priority(&self, peer: PeerIndex) -> Option<Priority> {
         let has_news = || self.outcomes.has_untold() || self.relay.has_outgoing();
-        if self.route().term_at(peer).is_some() && has_news() {
+        if self.is_briefing(peer) || self.route().term_at(peer).is_some() && has_news() {
             return Some(Priority::Urgent);
         }
         self.relay.reported.has_news_for(peer).then_some(Priority::Lazy)
@@ -328,15 +332,5 @@ impl Gate {
         self.controllers.clear_polls();
         self.relay.reroute(route);
         self.outcomes.tell_all();
-    }
-
-    /// Tells a peer about the writes that went wrong lately. It may have been away, and may be
-    /// the next to lead or to get a resend.
-    fn brief(&self, host: &mut Host, consensus: &Consensus, peer: PeerIndex) {
-        let now = host.instant();
-        let link = host.link_mut(consensus.peer_id(peer));
-        let unreported = self.resends.unreported(now).map(Message::Unreported);
-        let unanswered = self.controllers.unanswered(now, consensus.log()).map(Message::Unanswered);
-        unreported.chain(unanswered).for_each(|message| link.post(self.cell, &message));
     }
 }

@@ -14,7 +14,6 @@ use std::time::Duration;
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
 use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
 
-use super::relay::Route;
 use super::stations::Access;
 use crate::config::{ControllerConfig, PEERS, PeerIndex};
 use crate::consensus::Log;
@@ -197,7 +196,7 @@ impl Resends {
         &mut self,
         host: &Host,
         log: &Log,
-        route: Route,
+        is_briefed: bool,
         controller: &ControllerConfig,
         access: Access,
         request: &Request<'_>,
@@ -220,7 +219,7 @@ impl Resends {
                 && repeats(request, &controller.name, &it.record())
         };
         let Some((write, original)) = self.unreported.iter_mut().find(is_original) else {
-            return if !route.has_leader() {
+            return if !is_briefed {
                 // This node may not have heard of the original yet.
                 wait_until(arrival + controller.timing().cutoff())
             } else if self.repeats_beyond_a_mark(log, &controller.name, request) {

@@ -148,6 +148,13 @@ impl Gate {
     }
 
     fn screen_waiting(&mut self, host: &mut Host, consensus: &Consensus) {
+        // A leader that has this node's status has briefed it, and one that hasn't may not have.
+        let is_briefed = match self.route() {
+            Route::Leader { peer: Some(peer), .. } => {
+                consensus.member(peer).is_some_and(|status| status.has_yours)
+            }
+            route => route.has_leader(),
+        };
         let mut blocked = Vec::new();
         for waiting in self.resends.take_waiting() {
             let (access, request) = (waiting.access, waiting.request());
@@ -155,14 +162,7 @@ impl Gate {
             let screening = if blocked.contains(&request.ticket.connection) {
                 Screening::Wait
             } else {
-                self.resends.screen(
-                    host,
-                    consensus.log(),
-                    self.route(),
-                    controller,
-                    access,
-                    &request,
-                )
+                self.resends.screen(host, consensus.log(), is_briefed, controller, access, &request)
             };
             match screening {
                 Screening::New => self.admit(host, consensus, access, &request, waiting.since),

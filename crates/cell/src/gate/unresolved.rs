@@ -11,7 +11,6 @@ use super::Gate;
 use super::addresses::Source;
 use super::controllers::Controller;
 use super::holds::{Cause, Hold};
-use crate::config::PEERS;
 use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Permit, Supersedes};
 use crate::host::Host;
@@ -32,7 +31,7 @@ impl Gate {
             holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
             host.journal.note(self.cell, write, Progress::Settled(Outcome::InDoubt));
             host.advance_at(host.instant());
-            PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+            self.announce_unanswered(host, consensus);
         }
     }
 

@@ -10,7 +10,7 @@ use super::Gate;
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
 use super::relay::Condition;
-use crate::config::{ControllerId, PEERS, PeerId};
+use crate::config::{ControllerId, PeerId};
 use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
 use crate::host::Host;
@@ -96,7 +96,7 @@ impl Gate {
             WriteResult::NotSent(reason) => Outcome::Dropped(reason),
             WriteResult::Delivered { sent_at } => {
                 holds.mark_unanswered(write, unit);
-                PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+                self.announce_unanswered(host, consensus);
                 forwarded(sent_at, Answer::Unknown)
             }
             // It's called in doubt only when its hold ends, since that outcome ends others' holds.

@@ -36,9 +36,6 @@ pub(crate) struct Link {
     pub(crate) listed: VecDeque<CellId>,
     /// Messages that can't be derived from a cell's state.
     outbox: VecDeque<Vec<u8>>,
-    /// The outbox hasn't been empty since the session began. It holds the cells' briefings, which
-    /// the peer must have before it learns who leads.
-    is_briefing: bool,
     /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
     urgent: bool,
     sent_at: Instant,
@@ -81,7 +78,6 @@ impl Link {
             probes: Probes::default(),
             listed: VecDeque::new(),
             outbox: VecDeque::new(),
-            is_briefing: false,
             urgent: true,
             sent_at: Instant::default(),
             serial: 0,
@@ -121,7 +117,7 @@ impl Link {
             reception.starts_session = true;
             self.position = 0;
             self.outbox.clear();
-            (self.urgent, self.is_briefing) = (true, true);
+            self.urgent = true;
         }
         // A stray packet from an earlier incarnation makes the peer count from 0 again under the
         // same nonce, so a matching position alone doesn't prove that nothing was lost.
@@ -224,8 +220,7 @@ impl Link {
         self.position += 1;
         self.sent_at = now;
         self.urgent = !self.outbox.is_empty();
-        self.is_briefing &= !self.outbox.is_empty();
-        self.remote.is_some() && !self.is_briefing
+        self.remote.is_some()
     }
 }
 
@@ -241,20 +236,6 @@ mod tests {
 
     fn accepts(to: &mut Link, header: Header) -> bool {
         to.receive(Instant(0), &Timing::new(Duration::from_millis(50)), &header).is_accepted
-    }
-
-    #[test]
-    fn no_status_overtakes_a_briefing_that_fills_several_packets() {
-        let (mut a, mut b) = (Link::new("b", 1), Link::new("a", 2));
-        accepts(&mut a, packet(&mut b));
-        let post_three_pieces = |link: &mut Link| {
-            while link.outbox.len() < 3 {
-                link.post(CellId::of("press"), &Message::Gone);
-            }
-            [(); 3].map(|()| link.start_packet(Instant(0), &mut Vec::new()))
-        };
-        assert_eq!(post_three_pieces(&mut a), [false, false, true]);
-        assert_eq!(post_three_pieces(&mut a), [true; 3], "later replies hold nothing up");
     }
 
     #[test]

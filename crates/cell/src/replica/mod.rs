@@ -29,6 +29,8 @@ pub(crate) struct Replica {
     pub(crate) gate: Gate,
     /// The newest status sent to each peer in this session.
     told: [Option<Status>; 2],
+    /// Whether each peer may have spoken of the cell before this node listened, and must start again.
+    has_missed: [bool; 2],
     /// Whether the cell is on each link's list of those with something to say.
     is_listed: [bool; 2],
     load: Load,
@@ -63,6 +65,7 @@ impl Replica {
             consensus,
             gate,
             told: [None; 2],
+            has_missed: [true; 2],
             is_listed: [false; 2],
             load: Load::default(),
             reported_loads: [0; 2],
@@ -185,7 +188,7 @@ impl Replica {
     /// Forgets all that was said to and by a peer, at the start of a session.
     pub(crate) fn resynchronise(&mut self, host: &mut Host, peer: PeerIndex) {
         self.disturb();
-        self.told[peer] = None;
+        (self.told[peer], self.has_missed[peer]) = (None, false);
         (self.load.peers[peer], self.reported_loads[peer]) = (0, 0);
         self.consensus.resynchronise(peer);
         self.gate.resynchronise(host, &self.consensus, peer);
@@ -220,12 +223,20 @@ impl Replica {
     pub(crate) fn write_to(&mut self, host: &Host, peer: PeerIndex, out: &mut Vec<u8>) {
         let (now, limit) = (host.instant(), out.len() + SHARE_BYTES);
         self.is_listed[peer] = false;
+        let link = host.link(self.consensus.peer_id(peer));
+        if std::mem::take(&mut self.has_missed[peer]) {
+            link.put(out, self.id, &Message::Gone);
+        }
+        self.gate.write_briefing(peer, out);
+        // A peer takes writes once it knows who leads, so its first status ends the briefing.
+        if self.told[peer].is_none() && self.gate.is_briefing(peer) {
+            return;
+        }
         if !self.is_steady
             && let Some(status) = self.untold_status(host, peer)
         {
             self.told[peer] = Some(status);
-            let (link, members) =
-                (host.link(self.consensus.peer_id(peer)), self.consensus.members());
+            let members = self.consensus.members();
             // A peer whose disk is old must not recover from a node that has been replaced.
             if members.since > 0 {
                 link.put(out, self.id, &members_message(members));
@@ -263,9 +274,8 @@ impl Replica {
         }
         host.link_mut(old).listed.retain(|&cell| cell != self.id);
         self.is_listed[peer] = false;
-        // The peer may have spoken of the cell on the new link already.
-        host.link_mut(self.consensus.peer_id(peer)).post(self.id, &Message::Gone);
         self.resynchronise(host, peer);
+        self.has_missed[peer] = true;
     }
 
     fn place_lead(&mut self, host: &mut Host) {
