@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import combinations
@@ -11,6 +10,7 @@ from . import wire
 from .keeper import STOPS
 from .outages import outages
 from .record import Request
+from .stations import RESEND_AFTER
 from .trace import MARGIN, Trace, stretch
 
 # The shortest cuts after which a node must refuse what the stations' TCP then delivers.
@@ -54,10 +54,11 @@ def on_time_or_never(trace: Trace) -> Findings:
         if not (request and receipt):
             continue
         arrival = trace.arrival(logged, request)
-        if receipt.time - arrival > deadline or (logged.waited or 0) > deadline:
+        if receipt.earliest - arrival > deadline or (logged.waited or 0) > deadline:
             left = "unknown" if logged.waited is None else f"{logged.waited * 1e3:.1f} ms"
             yield (
-                f"record {logged.index}, sent at {request.time - trace.record.start:.3f} s through "
+                f"record {logged.index} for {logged.controller}, sent at "
+                f"{request.time - trace.record.start:.3f} s through "
                 f"{request.node}: arrived there after {(arrival - request.time) * 1e3:.1f} ms; "
                 f"from then, left: {left}, received: {(receipt.time - arrival) * 1e3:.1f} ms"
             )
@@ -68,7 +69,7 @@ def no_backlog_runs_after_a_long_cut(trace: Trace) -> Findings:
     for journey in trace.journeys:
         request, receipt = journey.request, journey.receipt
         if request and receipt and (cut := trace.cut_from_stations(request)):
-            age = receipt.time - request.time
+            age = receipt.earliest - request.time
             if cut.seconds >= NOTICED_CUT[cut.kind] and age > trace.record.deadline + MARGIN:
                 yield f"record {journey.logged.index} ran {age:.3f} s after it was sent, in {cut}"
 
@@ -137,9 +138,8 @@ def committed_records_stay(trace: Trace) -> Findings:
 
 @check
 def no_quorum_no_writes(trace: Trace) -> Findings:
-    times = [receipt.time for receipt in trace.record.receipts]
     for absent, begin, end in trace.without_quorum():
-        if count := bisect_left(times, end) - bisect_left(times, begin):
+        if count := sum(begin <= it.earliest and it.time < end for it in trace.record.receipts):
             yield f"{count} writes without {absent}, from {begin}"
 
 
@@ -213,31 +213,43 @@ def a_connection_takes_effect_in_order(trace: Trace) -> Findings:
 
 @check
 def a_healthy_cell_logs_every_frame(trace: Trace) -> Findings:
-    """However much a frame looks like an earlier one, it is a new command."""
+    """However much a frame looks like an earlier one, it is a new command.
+
+    A node that is overloaded only counts some, and the chain then says how many and when.
+    """
+    counted = trace.refusals()
     for key, requests in trace.sent.items():
         records = len(trace.logged.get(key, []))
         if records < len(requests) and all(trace.calm(request.time) for request in requests):
-            yield f"{records} records for {requests}"
+            unanswered = [r for r in requests if r.answer is None or r.refused]
+            excused = sum(any(refusal.take(r) for refusal in counted) for r in unanswered)
+            if records + excused < len(requests):
+                yield f"{records} records for {requests}"
 
 
 @check
 def a_resend_after_a_crash_is_not_carried_out(trace: Trace) -> Findings:
     for first, resend in resends_due_an_answer(trace):
-        if any(receipt.time > resend.time for receipt in trace.received[first.station, first.pdu]):
+        if any(it.earliest > resend.time for it in trace.received[first.station, first.pdu]):
             yield f"{resend} was carried out after {first}"
 
 
 def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
-    """A leader got the controller's answer, and the follower that should pass it on was killed."""
+    """A leader got the controller's answer, and the follower that should pass it on was killed.
+
+    The station was still waiting then. One that has given up may have missed its answer.
+    """
     kills = [e for e in trace.changes if e.get("kind") in STOPS and e["kind"] != "restart"]
     opening = {request.connection: request for request in reversed(trace.record.requests)}
     for key, requests in trace.sent.items():
         if len(requests) != 2 or requests[0].style != "other-node" or key not in trace.logged:
             continue
         (first, resend), logged = requests, trace.logged[key][0].logged
-        killed = {kill["node"] for kill in kills if abs(kill["time"] - first.time) < 1}
+        killed = {it["node"]: it["time"] for it in kills if abs(it["time"] - first.time) < 1}
         if (
-            killed == {first.node} != {trace.leader_of(logged)}
+            set(killed) == {first.node} != {trace.leader_of(logged)}
+            and killed[first.node] < first.time + RESEND_AFTER
+            and first.answer is None
             and logged.port == first.port
             and logged.answer is not None
             and logged.pdu[0] == logged.answer[0] == wire.WRITE_MANY

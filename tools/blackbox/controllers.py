@@ -3,11 +3,20 @@
 import selectors
 import socket
 import time
+from collections import deque
 from contextlib import suppress
-from typing import TextIO
+from typing import NamedTuple, TextIO
 
 from . import wire
 from .layout import Controller
+
+
+class Arrival(NamedTuple):
+    earliest: float
+    latest: float
+    to: Controller
+    sock: socket.socket
+    frame: wire.Frame
 
 
 class Controllers:
@@ -15,6 +24,9 @@ class Controllers:
         self.record = record
         self.selector = selectors.DefaultSelector()
         self.newest: dict[tuple[str, bytes], int] = {}
+        # When the latest rounds of reading began. What came before the oldest has been read, even
+        # on a connection that then had yet to be accepted.
+        self.rounds = deque([time.time()] * 3, maxlen=3)
         for controller in controllers:
             listener = socket.create_server(controller.address)
             listener.setsockopt(socket.SOL_SOCKET, wire.SO_TIMESTAMPNS, 1)
@@ -22,11 +34,12 @@ class Controllers:
 
     def run(self, until: float) -> None:
         while time.time() < until:
-            for when, controller, sock, frame in sorted(self.receive(), key=lambda r: r[0]):
-                self.execute(when, controller, sock, frame)
+            for arrival in sorted(self.receive(), key=lambda arrival: arrival.latest):
+                self.execute(arrival)
 
-    def receive(self) -> list[tuple[float, Controller, socket.socket, wire.Frame]]:
-        requests = []
+    def receive(self) -> list[Arrival]:
+        arrivals = []
+        self.rounds.append(time.time())
         for key, _ in self.selector.select(0.005):
             controller, source = key.data
             if isinstance(source, socket.socket):
@@ -39,16 +52,20 @@ class Controllers:
                 self.selector.unregister(source.sock)
                 source.sock.close()
             else:
-                requests += [(when, controller, source.sock, frame) for frame in frames]
-        return requests
+                for frame in frames:
+                    # TCP merges segments that wait to be read, and keeps only the last one's time.
+                    earliest = when if frame is frames[-1] else min(when, self.rounds[0])
+                    arrivals.append(Arrival(earliest, when, controller, source.sock, frame))
+        return arrivals
 
-    def execute(self, when: float, to: Controller, sock: socket.socket, frame: wire.Frame) -> None:
+    def execute(self, arrival: Arrival) -> None:
+        earliest, latest, to, sock, frame = arrival
         pdu = frame.pdu
         station = (to.name, pdu[1:2])
         if pdu[0] == wire.READ and len(pdu) == 5 and pdu[4] > 0:
             answer = wire.poll_answer(pdu, to.port, self.newest.get(station, 0))
         else:
-            self.record.write(f"{when:.6f} {to.name} {frame.unit} {pdu.hex()}\n")
+            self.record.write(f"{latest:.6f} {to.name} {frame.unit} {pdu.hex()} {earliest:.6f}\n")
             answer = wire.write_answer(pdu)
             if serial := wire.serial_of(pdu):
                 self.newest[station] = serial

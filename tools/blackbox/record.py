@@ -43,6 +43,12 @@ class Receipt:
     controller: str
     unit: int
     pdu: bytes
+    # How much sooner it may have come, if it was read together with a later request.
+    doubt: float = 0
+
+    @property
+    def earliest(self) -> float:
+        return self.time - self.doubt
 
 
 @dataclass(slots=True)
@@ -92,8 +98,9 @@ def load(plant: Plant, cell: str, schedule: list[Fault], out: Path, qgate: Path)
         read_stations(lines, record)
     with gzip.open(out / f"{cell}.controllers.gz", "rt") as lines:
         next(lines)
-        for when, name, unit, pdu in map(str.split, lines):
-            record.receipts.append(Receipt(float(when), name, int(unit), bytes.fromhex(pdu)))
+        for when, name, unit, pdu, earliest in map(str.split, lines):
+            doubt = float(when) - float(earliest)
+            record.receipts.append(Receipt(float(when), name, int(unit), bytes.fromhex(pdu), doubt))
     record.receipts.sort(key=lambda receipt: receipt.time)
     for node in plant.hosts:
         record.events += map(json.loads, (out / f"{node}.events").read_text().splitlines())

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import struct
 import unittest
 from collections.abc import Callable
 from dataclasses import replace
@@ -105,6 +106,14 @@ def passed_poll(record: Record, nonce: int) -> None:
     send(record, replace(last, time=START + 3.6, pdu=wire.tagged_write(2, serial)))
 
 
+def count_unlogged(record: Record, writes: int, count: int, later_by: float) -> None:
+    """Adds writes that get no record, and a record of `count` refusals."""
+    last = record.requests[-1]
+    record.requests += [replace(last, answer=None)] * writes
+    time_us = round((last.time + later_by) * 1e6)
+    append(record, "refused", bytes(17) + struct.pack(">qqQ", time_us, time_us, count))
+
+
 def swap_receipts(record: Record) -> None:
     record.receipts[0], record.receipts[1] = record.receipts[1], record.receipts[0]
 
@@ -122,6 +131,7 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.logged_first_and_forwarded_once, [lambda r: r.receipts.append(r.receipts[0])]),
     (checks.only_what_stations_wrote, [lambda r: r.requests.pop()]),
     (checks.on_time_or_never, [change("receipts", 0, time=START + 0.061)]),
+    (checks.on_time_or_never, [change("receipts", 0, time=START + 0.2, doubt=0.139)]),
     (
         checks.on_time_or_never,
         [lambda r: fail(r, "pause", "c", 2.9, 1), lambda r: delay_last(r, 0.06)],
@@ -145,6 +155,8 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     ),
     (checks.a_connection_takes_effect_in_order, [lambda r: passed_poll(r, 0)]),
     (checks.a_healthy_cell_logs_every_frame, [lambda r: r.requests.append(r.requests[0])]),
+    (checks.a_healthy_cell_logs_every_frame, [lambda r: count_unlogged(r, 3, 2, 0)]),
+    (checks.a_healthy_cell_logs_every_frame, [lambda r: count_unlogged(r, 2, 2, 1.5)]),
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "b")]),
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
     (checks.times_are_those_of_arrival, [lambda r: delay_last(r, 0.2)]),
@@ -188,6 +200,14 @@ class EachCheck(unittest.TestCase):
     def test_a_resend_after_the_leaders_own_crash_may_be_carried_out(self) -> None:
         check = checks.a_resend_after_a_crash_is_not_carried_out
         self.assertEqual(findings(check, lambda r: resend_after_a_kill(r, "a")), [])
+
+    def test_a_write_that_was_read_with_a_later_one_may_have_come_sooner(self) -> None:
+        merged = change("receipts", 0, time=START + 0.2, doubt=0.19)
+        self.assertEqual(findings(checks.on_time_or_never, merged), [])
+
+    def test_a_write_that_the_chain_counts_needs_no_record(self) -> None:
+        check = checks.a_healthy_cell_logs_every_frame
+        self.assertEqual(findings(check, lambda r: count_unlogged(r, 2, 2, 0)), [])
 
     def test_a_write_may_pass_a_poll_of_other_registers(self) -> None:
         check = checks.a_connection_takes_effect_in_order

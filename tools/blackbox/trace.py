@@ -1,6 +1,7 @@
 """Follows each write from its station, through the log, to its controller."""
 
 import json
+import struct
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -29,6 +30,21 @@ class Journey:
     receipt: Receipt | None = None
 
 
+@dataclass(slots=True)
+class Refusal:
+    """Writes that a node only counted, and when it came to the first and the last of them."""
+
+    first: float
+    last: float
+    count: int
+
+    def take(self, request: Request) -> bool:
+        """Uses up one of the count for a request, if it can have been among them."""
+        fits = self.count > 0 and self.first - SCHEDULE_SLACK < request.time < self.last + MARGIN
+        self.count -= fits
+        return fits
+
+
 class Trace:
     def __init__(self, record: Record) -> None:
         self.record = record
@@ -55,6 +71,12 @@ class Trace:
     def leader_of(self, logged: Logged) -> str:
         """The node that appended a record."""
         return max((term for term in self.terms if term[0] < logged.index), default=(0, ""))[1]
+
+    def refusals(self) -> list[Refusal]:
+        lines = (line for line in next(iter(self.record.raw.values())) if '"refused"' in line)
+        bodies = (bytes.fromhex(json.loads(line)["body"]) for line in lines)
+        fields = (struct.unpack(">qqQ", body[-24:]) for body in bodies)
+        return [Refusal(first / 1e6, last / 1e6, count) for first, last, count in fields]
 
     def request_of(self, logged: Logged) -> Request | None:
         wanted = (logged.port, logged.transaction, logged.controller)
