@@ -1,12 +1,14 @@
 //! `qgate init`
 
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::ensure;
-use qgate_admin::{Client, Snapshot};
+use anyhow::{bail, ensure};
+use qgate_admin::{Client, ClientError, Snapshot};
 use qgate_config::keys::{self, Admitted, Roster};
-use qgate_config::{AccessKeys, Plant, PublicKeys};
+use qgate_config::{AccessKeys, Node, Plant, PublicKeys};
 
 /// Check a plant file and make the keys that are missing
 #[derive(clap::Args)]
@@ -82,7 +84,7 @@ fn next_roster(plant: &Plant, forgotten: &[String]) -> anyhow::Result<Roster> {
     if forgotten.is_empty() && passed_on.is_empty() {
         return Ok(roster);
     }
-    for Snapshot { name: node, cells, .. } in running_nodes(plant) {
+    for Snapshot { name: node, cells, .. } in running_nodes(plant)? {
         for cell in cells {
             let name = &cell.name;
             ensure!(!forgotten.contains(name), "{node} runs cell {name}, so it can't be forgotten");
@@ -110,7 +112,7 @@ fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
         let adds_nodes = keyed.nodes.len() < plant.nodes.len();
         ensure!(!adds_nodes, "the file adds nodes and gives {idle} no cell; {CURE}");
     }
-    let running = running_nodes(plant);
+    let running = running_nodes(plant)?;
     let is_running = |cell: &str| running.iter().any(|node| node.cell(cell).is_some());
     let adds_cells = plant.cells.iter().any(|cell| !is_running(&cell.name));
     for Snapshot { name: node, cells, .. } in &running {
@@ -122,16 +124,33 @@ fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// What the nodes that answer say about themselves.
-fn running_nodes(plant: &Plant) -> Vec<Snapshot> {
+/// What the running nodes say about themselves.
+fn running_nodes(plant: &Plant) -> anyhow::Result<Vec<Snapshot>> {
     let plant = with_keyed_nodes(plant);
-    let Ok(client) = Client::new(&plant) else { return Vec::new() };
+    let Ok(client) = Client::new(&plant) else { return Ok(Vec::new()) };
     std::thread::scope(|scope| {
         let client = &client;
-        let ask = |node| scope.spawn(move || client.report(node));
-        let asked: Vec<_> = plant.nodes.iter().map(|node| &*node.name).map(ask).collect();
-        asked.into_iter().filter_map(|asked| Some(asked.join().ok()?.ok()?.snapshot)).collect()
+        let ask = |node| scope.spawn(move || snapshot_if_running(client, node));
+        let asked: Vec<_> = plant.nodes.iter().map(ask).collect();
+        asked
+            .into_iter()
+            .filter_map(|it| it.join().expect("asking doesn't panic").transpose())
+            .collect()
     })
+}
+
+/// A node that is busy or paused still has its cells. Its port then takes connections in silence.
+fn snapshot_if_running(client: &Client, node: &Node) -> anyhow::Result<Option<Snapshot>> {
+    const TRIES: usize = 5;
+    let connect = |address| TcpStream::connect_timeout(&address, Duration::from_secs(1));
+    for _ in 0..TRIES {
+        match client.report(&node.name) {
+            Err(ClientError::Silent)
+                if node.address(node.admin_port).resolve().and_then(connect).is_ok() => {}
+            other => return Ok(other.ok().map(|report| report.snapshot)),
+        }
+    }
+    bail!("{} is running but doesn't say which cells it has; resume it or stop it", node.name)
 }
 
 fn with_keyed_nodes(plant: &Plant) -> Plant {

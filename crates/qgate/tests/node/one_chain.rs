@@ -117,6 +117,16 @@ fn a_device_changes_cells_only_after_its_old_cell_has_let_go() {
 }
 
 #[test]
+fn a_cell_is_not_forgotten_while_its_nodes_are_paused() {
+    let rig = Rig::start();
+    let mut renamed = rig.plant.clone();
+    renamed.cells[0].name = "renamed".into();
+    rig.cluster.nodes.iter().for_each(|node| node.pause());
+    let mut init = qgate("init", &write(&rig, &renamed));
+    assert_refused(init.args(["--forget", &rig.plant.cells[0].name]), "resume it or stop it");
+}
+
+#[test]
 fn a_name_starts_on_a_new_machine_only_once_the_old_one_has_stopped() {
     let mut rig = Rig::start();
     let mut plant = rig.plant.clone();
