@@ -116,22 +116,23 @@ fn each_host_checks_its_own_cells_and_the_reports_merge() {
 
 #[test]
 fn cells_go_on_after_a_leader_is_paused_and_after_one_is_killed() {
-    let mut cluster = Cluster::launch(QGATE, "--seconds 4").unwrap();
+    // At the default deadline, a busy machine would lose as many writes as a cell that is stuck.
+    let mut cluster = Cluster::launch(QGATE, "--seconds 7 --deadline-ms 500").unwrap();
     let load = cluster.start_load().unwrap();
     let until = |ms: u64| load.watch(load.start_ns + ms * 1_000_000, drop).unwrap();
     let leader = cluster.leader(0).unwrap();
     until(500);
     cluster.nodes[leader].pause();
-    until(800);
-    cluster.nodes[leader].resume();
     until(1500);
+    cluster.nodes[leader].resume();
+    until(2500);
     let leader = cluster.leader(0).unwrap();
     cluster.nodes[leader].kill();
 
     let report = cluster.finish(load).unwrap();
-    assert!(report.is_clean(), "{report}");
+    assert!(report.is_clean() && report.counts.leader_changes >= 2, "{report}");
     // Only the third of the stations that use the dead node has no service.
-    let last = report.timeline[3];
+    let last = report.timeline[6];
     assert!(last.lost < last.scheduled / 2, "{report}");
 }
 

@@ -27,7 +27,9 @@ fn two_connections_and_the_oldest_is_evicted() {
 
 /// Pauses a leader, then kills one. The promises must hold, and writes must flow to the end.
 fn fail_over(devices: &str) {
-    let options = format!("--cells 1 --writes 200 --polls 200 --seconds 5 {devices}");
+    // At the default deadline, a busy machine would lose as many writes as a failed takeover.
+    let load = "--writes 200 --polls 200 --seconds 8 --deadline-ms 500";
+    let options = format!("--cells 1 {load} {devices}");
     let mut cluster = Cluster::launch(env!("CARGO_BIN_EXE_qgate"), &options).unwrap();
     let mut load = cluster.start_load().unwrap();
     for kind in ["pause", "kill"] {
@@ -36,7 +38,7 @@ fn fail_over(devices: &str) {
         let (node, start) = (&mut cluster.nodes[leader], now_ns() as f64 / 1e9);
         if kind == "pause" {
             node.pause();
-            sleep(Duration::from_millis(300));
+            sleep(Duration::from_secs(1));
             node.resume();
         } else {
             node.kill();
@@ -53,8 +55,8 @@ fn fail_over(devices: &str) {
     }
     let report = cluster.finish(load).unwrap();
     println!("{report}");
-    assert!(report.is_clean());
+    assert!(report.is_clean() && report.counts.leader_changes >= 2);
     // The killed node's station accounts for a third.
-    let last_second = &report.timeline[4];
+    let last_second = &report.timeline[7];
     assert!(last_second.lost < last_second.scheduled * 2 / 3);
 }

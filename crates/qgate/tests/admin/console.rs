@@ -22,9 +22,7 @@ fn the_console_works_in_a_browser() {
 #[ignore = "needs Chromium, certutil and `npm ci`"]
 fn totals_and_plots_agree_with_the_log_after_a_pause_a_restart_and_a_lost_quorum() {
     const PHASE: Duration = Duration::from_secs(4);
-    // A node logs 1,024 writes that it has refused for lack of a quorum, and only counts the rest.
-    // At this rate, the script may take a minute to give the quorum back.
-    let mut cluster = Cluster::launch(QGATE, "--cells 2 --seconds 180 --writes 30").unwrap();
+    let mut cluster = Cluster::launch(QGATE, "--cells 2 --seconds 180").unwrap();
     let _load = cluster.start_load().unwrap();
     thread::sleep(PHASE);
     let paused = cluster.leader(0).unwrap();
@@ -52,6 +50,8 @@ fn run_script(cluster: &Cluster, script: &str, cell: usize) {
         "home": home,
         "qgate": QGATE,
         "plant": cluster.scenario.plant_file(),
+        "data": cluster.nodes[0].data,
+        "cells": Vec::from_iter(layout.cells.iter().map(|cell| &cell.name)),
         "cell": cell.name,
         "controller": cell.controllers[0].name,
         "gateHost": layout.nodes[cell.nodes[0]].host,

@@ -7,7 +7,7 @@ import { browse, setting, signIn } from "./session.mjs";
 
 /** @import { Page } from "playwright-core" */
 
-const { url, key, qgate, plant, cell, otherPids } = setting;
+const { url, key, qgate, plant, cell, cells, data, otherPids } = setting;
 const SAMPLE_MS = 2000;
 
 await browse(async (page) => {
@@ -19,8 +19,11 @@ await browse(async (page) => {
   otherPids.forEach((pid) => process.kill(pid, "SIGCONT"));
   await page.locator(".figure", { hasText: /Writes forwarded[1-9]/ }).waitFor();
   await page.getByText("left out").waitFor({ state: "detached" });
-  // The writes that waited in the paused nodes are logged by now.
-  await page.waitForTimeout(2 * SAMPLE_MS);
+  // The counts must be from after the writes that waited in the paused nodes were logged.
+  await page.waitForFunction(
+    (since) => Number(document.querySelector("[data-until]")?.getAttribute("data-until")) > since,
+    Date.now() + SAMPLE_MS,
+  );
 
   const { until, plots } = await checkTotals(page, ["--cell", cell]);
   const writes = logged(["--cell", cell], until - 600_000, until);
@@ -101,8 +104,33 @@ function checkPlot({ right, bottom, msPerPixel, perPixel, paths }, tone, counts,
  */
 function logged(scope, from, to) {
   const window = ["--from", new Date(from).toJSON(), "--to", new Date(to).toJSON()];
-  const words = ["log", "--plant", plant, "--format", "jsonl", ...scope, ...window];
-  const text = execFileSync(qgate, words, { encoding: "utf8", maxBuffer: 1 << 28 });
+  const counted = (scope.length ? [scope[1]] : cells).flatMap(onlyCounted);
+  const within = counted.filter((time) => from <= time && time < to);
+  return [
+    ...log(["--plant", plant, "--format", "jsonl", ...scope, ...window]),
+    ...within.map((time) => ({ time: new Date(time).toJSON(), outcome: "dropped" })),
+  ];
+}
+
+/**
+ * A time for each write that a busy node had no room to log. Those of one record are shared out
+ * evenly among the samples that it spans.
+ * @param {string} name
+ */
+function onlyCounted(name) {
+  const records = log([data, "--cell", name, "--format", "raw"]);
+  return records.filter(({ kind }) => kind === "refused").flatMap(({ body }) => {
+    const fields = Buffer.from(body, "hex").subarray(-24);
+    const [start, end, count] = [0, 8, 16].map((at) => Number(fields.readBigInt64BE(at)));
+    const [first, last] = [start, end].map((us) => Math.floor(us / 1000 / SAMPLE_MS));
+    const sampleOf = (/** @type {number} */ n) => Math.ceil(((n + 1) * (last + 1 - first)) / count) - 1;
+    return Array.from({ length: count }, (_, n) => (first + sampleOf(n)) * SAMPLE_MS);
+  });
+}
+
+/** @param {string[]} words */
+function log(words) {
+  const text = execFileSync(qgate, ["log", ...words], { encoding: "utf8", maxBuffer: 1 << 28 });
   return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 }
 

@@ -13,8 +13,8 @@ use qgate_modbus::{Frame, HEADER_LEN};
 use qgate_plant::{Cluster, Signal, Spec};
 
 pub(crate) const QGATE: &str = env!("CARGO_BIN_EXE_qgate");
-/// Long enough that a busy test machine drops nothing.
-pub(crate) const DEADLINE: Duration = Duration::from_secs(1);
+/// Long enough that a busy test machine drops nothing, and takes no node for lost.
+pub(crate) const DEADLINE: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Rig {

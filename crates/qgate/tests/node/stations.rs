@@ -35,8 +35,8 @@ fn a_long_pipeline_takes_effect_in_order_even_after_a_half_close() {
     // Polls give way to writes that are short of time, and to a change of leader. A write passes
     // polls of other registers much sooner, so these read the one that is written.
     let mut rig = Rig::start_with(|plant| {
-        plant.deadline = 10 * DEADLINE;
-        plant.cells[0].controllers[0].timeout = 10 * DEADLINE;
+        plant.deadline = Duration::from_secs(10);
+        plant.cells[0].controllers[0].timeout = plant.deadline;
     });
     let (_, follower) = rig.keep_two_nodes();
     let mut station = rig.station(follower, 0);
