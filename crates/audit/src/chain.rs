@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex};
 
 use qgate_chain::{Hash, WallTime};
 use qgate_history::{
-    BLOCK_RECORDS, Damage, Flaw, Records, SEGMENT_RECORDS, Scope, Segment, SignedHead, Snapshot,
-    block_of, segment_of,
+    BLOCK_RECORDS, Block, Damage, Flaw, Records, SEGMENT_RECORDS, Scope, Segment, SignedHead,
+    Snapshot, block_of, segment_of,
 };
-use qgate_store::CellTail;
+use qgate_store::format::RecordBuffer;
 
 use crate::cache::RunCache;
 use crate::error::Error;
@@ -75,15 +75,13 @@ impl Chain {
     }
 
     /// Adds the records of the write-ahead log that the history doesn't hold yet.
-    pub(crate) fn extend(&mut self, log: &CellTail) {
+    pub(crate) fn extend(&mut self, log: &RecordBuffer) {
         let len = self.range().end;
-        if log.first > len || self.recent.is_empty() {
+        if log.first() > len || self.recent.is_empty() {
             self.damage.get_or_insert(Flaw::Missing.at(len));
         }
-        for (index, (hash, body)) in (log.first..).zip(&log.records) {
-            if index >= len {
-                self.push(index, body, *hash);
-            }
+        for (index, (hash, body)) in (len..).map_while(|index| Some((index, log.get(index)?))) {
+            self.push(index, body, hash);
         }
     }
 
@@ -93,14 +91,12 @@ impl Chain {
         let (run, head) = (last.range(), last.head());
         if index != run.end {
             self.damage = Some(Flaw::Misplaced.at(run.end));
-        } else if head.link(body) != hash {
-            self.damage = Some(Flaw::Changed.at(index));
         } else {
             if index == block_of(index) && !run.is_empty() {
                 self.recent.push(Arc::new(Records::new(index, head)));
             }
             let last = self.recent.last_mut().expect("there is a run");
-            self.damage = Arc::make_mut(last).push(body).err();
+            self.damage = Arc::make_mut(last).push_stored(body, hash).err();
         }
     }
 
@@ -160,6 +156,26 @@ impl Chain {
         }
         let run = self.recent.get(self.recent.partition_point(|run| run.range().end <= index));
         run.cloned().ok_or_else(|| self.damaged(Flaw::Missing.at(index)))
+    }
+
+    /// The same, for a reader of several copies. A block with the very bytes of one that is in
+    /// `checked` isn't decoded again.
+    pub(crate) fn shared_run(
+        &self,
+        index: u64,
+        checked: &mut Vec<(Block, Arc<Records>)>,
+    ) -> Result<Arc<Records>, Error> {
+        if index >= self.snapshot.blocks_end() {
+            return self.run(index);
+        }
+        let segment = self.segment(segment_of(index))?;
+        let block = segment.block(index).map_err(|error| self.locate(error))?;
+        if let Some((_, run)) = checked.iter().find(|(other, _)| *other == block) {
+            return Ok(Arc::clone(run));
+        }
+        let run = Arc::new(block.decode().map_err(|damage| self.damaged(damage))?);
+        checked.push((block, Arc::clone(&run)));
+        Ok(run)
     }
 
     /// The runs that have records in `range`, each checked to follow from the one before.

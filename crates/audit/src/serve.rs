@@ -1,7 +1,6 @@
 //! The admin port's `/audit/` routes, answered from the node's own folder.
 
 use std::io::{self, Write};
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use qgate_config::{Plant, PublicKeys};
@@ -25,22 +24,21 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// | `export` | a cell, and a [`log::Window`] | as `qgate export` |
 /// | `heads` | `CELL=LEN&…` | a JSON line per cell, for a [`witness`] |
 pub fn serve(
-    data: &Path,
+    source: Source,
     plant: &Plant,
     route: &str,
     query: &str,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
-    let source = || Source::open(&data.into(), None);
     match route {
         "log" => {
             let (query, _) = query_of_one_cell(query)?;
             let labels = Labels { plant: Some(plant), ..Labels::default() };
-            answer(&mut Local::on_node(source()?, plant)?, &query, &labels, out)
+            answer(&mut Local::on_node(source, plant)?, &query, &labels, out)
         }
         "search" => {
             let request = Request::from_url_query(query)?;
-            for item in Local::on_node(source()?, plant)?.search(&request)? {
+            for item in Local::on_node(source, plant)?.search(&request)? {
                 let is_progress = !matches!(item, Ok(Item::Entry(_)));
                 jsonl::write(out, &item.map_err(|error| error.to_string()))?;
                 if is_progress {
@@ -51,7 +49,7 @@ pub fn serve(
         }
         "export" => {
             let (Query { window, .. }, cell) = query_of_one_cell(query)?;
-            let chain = source()?.chain(&cell)?;
+            let chain = source.chain(&cell)?;
             if search::reaches_archive(&chain, window.indexes().start, window.times().as_ref())? {
                 let gap = Gap::Archived { archived_before: chain.range().start };
                 return Err(refusal(&Note::new(&cell, gap)));
@@ -59,7 +57,7 @@ pub fn serve(
             let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
             export::write(&chain, &window, &signers, out).map(drop)
         }
-        "heads" => witness::answer(&data.into(), query, out),
+        "heads" => witness::answer(&source, query, out),
         _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or export"))),
     }
 }

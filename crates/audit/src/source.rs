@@ -8,7 +8,7 @@ use std::{fmt, fs};
 use qgate_cell::CellId;
 use qgate_config::{PlantId, PublicKeys};
 use qgate_history::{FileName, SignedHead, Snapshot};
-use qgate_store::{Owner, Tail};
+use qgate_store::{Owner, Store, Tail};
 
 use crate::chain::Chain;
 use crate::error::{Error, at, unknown_name};
@@ -24,7 +24,12 @@ pub struct Source {
 }
 
 enum Contents {
-    Node { histories: PathBuf, log: Tail },
+    Node {
+        histories: PathBuf,
+        log: Tail,
+    },
+    /// The folder of this process's own node, whose log is in memory and is always up to date.
+    OwnNode(Store),
     Archive,
     Export(Box<Export>),
 }
@@ -50,6 +55,12 @@ impl Source {
         Ok(Self { location: location.clone(), archive: archive.cloned(), cells, contents })
     }
 
+    /// Opens the folder that this process has open as `store`.
+    pub fn of_store(store: &Store) -> Result<Self, Error> {
+        let (cells, contents) = (cells_in(store.dir())?, Contents::OwnNode(store.clone()));
+        Ok(Self { location: store.dir().into(), archive: None, cells, contents })
+    }
+
     /// Reads an export from `text`, which messages will say is at `location`.
     pub(crate) fn of_export(location: &Location, text: impl Read) -> Result<Self, Error> {
         let export = Box::new(Export::read(&location.to_string(), text)?);
@@ -59,7 +70,10 @@ impl Source {
 
     /// Opens the same place again, to see what is new.
     pub fn reopen(&self) -> Result<Self, Error> {
-        Self::open(&self.location, self.archive.as_ref())
+        match &self.contents {
+            Contents::OwnNode(store) => Self::of_store(store),
+            _ => Self::open(&self.location, self.archive.as_ref()),
+        }
     }
 
     /// The names of its cells, in order.
@@ -69,7 +83,7 @@ impl Source {
 
     /// Whether this is a node's data folder.
     pub fn is_node_folder(&self) -> bool {
-        self.log().is_some()
+        matches!(self.contents, Contents::Node { .. } | Contents::OwnNode(_))
     }
 
     /// The proper spelling of a cell's name that a user gave.
@@ -103,6 +117,12 @@ impl Source {
                 log.cells.get(&CellId::of(cell)).into_iter().for_each(|tail| chain.extend(tail));
                 chain
             }
+            Contents::OwnNode(store) => {
+                let tail = store.tail(CellId::of(cell));
+                let mut chain = chain(Snapshot::open(&histories(store.dir()).join(cell))?);
+                tail.iter().for_each(|run| chain.extend(run));
+                chain
+            }
         })
     }
 
@@ -111,13 +131,17 @@ impl Source {
         let found = match &self.contents {
             Contents::Node { log, .. } => log.owner.plant.clone(),
             Contents::Export(export) => PlantId(export.signers.plant).to_string(),
-            Contents::Archive => String::new(),
+            Contents::OwnNode(_) | Contents::Archive => String::new(),
         };
         let wanted = keys.plant_id().to_string();
         if found.is_empty() || found == wanted {
             return Ok(());
         }
         Err(Error::ForeignPlant { place: self.to_string(), found, wanted })
+    }
+
+    pub(crate) fn location(&self) -> &Location {
+        &self.location
     }
 
     /// The node whose folder this is.

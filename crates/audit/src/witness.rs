@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, at};
 use crate::jsonl;
-use crate::location::Location;
 use crate::signers::{HeadLine, Hex, Signers, reach};
 use crate::source::{self, Source};
 
@@ -245,11 +244,11 @@ struct CopyState {
 }
 
 /// A node's side of a round.
-pub(crate) fn answer(folder: &Location, query: &str, out: &mut dyn Write) -> Result<(), Error> {
+pub(crate) fn answer(folder: &Source, query: &str, out: &mut dyn Write) -> Result<(), Error> {
     let asked: Vec<(String, u64)> =
         serde_urlencoded::from_str(query).map_err(|error| Error::Refused(error.to_string()))?;
-    let heads = source::newest_heads(folder)?;
-    let source = Source::open(folder, None)?;
+    let heads = source::newest_heads(folder.location())?;
+    let source = folder.reopen()?;
     for (cell, heads) in heads {
         let chain = source.chain_or_empty(&cell)?;
         let mut hashes = BTreeMap::new();

@@ -45,6 +45,18 @@ impl Records {
         Ok(())
     }
 
+    /// Links the next record, unless that doesn't give the `hash` that it was stored with.
+    pub fn push_stored(&mut self, body: &[u8], hash: Hash) -> Result<(), Damage> {
+        let index = self.range().end;
+        if self.head().link(body) != hash {
+            return Err(Flaw::Changed.at(index));
+        }
+        let record = Record::decode(body).map_err(|error| Flaw::Body(error).at(index))?;
+        self.bodies.extend_from_slice(body);
+        self.end_body(&record, hash);
+        Ok(())
+    }
+
     /// The indexes of the records.
     pub fn range(&self) -> Range<u64> {
         self.first..self.first + self.links.len() as u64
@@ -111,9 +123,14 @@ impl Records {
     pub(crate) fn push_record(&mut self, record: &Record<'_>) {
         let start = self.bodies.len();
         record.encode(&mut self.bodies);
+        self.end_body(record, self.head().link(&self.bodies[start..]));
+    }
+
+    #[inline]
+    fn end_body(&mut self, record: &Record<'_>, hash: Hash) {
         self.writes += u64::from(matches!(record, Record::Write(_)));
         self.has_format_2 = self.has_format_2 || record.version() > 1;
-        self.links.push((self.bodies.len(), self.head().link(&self.bodies[start..])));
+        self.links.push((self.bodies.len(), hash));
     }
 }
 

@@ -1,13 +1,13 @@
 //! The node as its admin port sees it.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use qgate_admin::{Backend, BackendError, Declaration, Disk, FenceMode, Snapshot};
+use qgate_audit::Source;
 use qgate_config::keys::{MoveOrder, Placement};
 use qgate_fence::Mode;
 
@@ -24,7 +24,6 @@ pub(crate) struct AdminBackend {
     surroundings: Surroundings,
     event_loop: LoopHandle,
     supervisor: Sender<Order>,
-    data: PathBuf,
     started_ms: u64,
     /// Until the loop has its cells, the node would look as if none of them were recovering.
     is_open: AtomicBool,
@@ -36,11 +35,10 @@ impl AdminBackend {
         surroundings: Surroundings,
         event_loop: LoopHandle,
         supervisor: Sender<Order>,
-        data: PathBuf,
     ) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
         let (is_open, reload_error) = Default::default();
-        Self { surroundings, event_loop, supervisor, data, started_ms, is_open, reload_error }
+        Self { surroundings, event_loop, supervisor, started_ms, is_open, reload_error }
     }
 
     pub(crate) fn open(&self) {
@@ -110,8 +108,8 @@ impl Backend for AdminBackend {
         use qgate_audit::Error::{Refused, UnknownCell};
 
         let setup = self.surroundings.setup.current();
-        qgate_audit::serve(&self.data, &setup.plant, route, query, out).map_err(|error| match error
-        {
+        let serve = |source| qgate_audit::serve(source, &setup.plant, route, query, out);
+        Source::of_store(&self.surroundings.store).and_then(serve).map_err(|error| match error {
             Refused(_) | UnknownCell { .. } => BackendError::Refused(error.to_string()),
             _ => BackendError::Failed(error.to_string()),
         })

@@ -87,9 +87,7 @@ impl Supervisor {
         let (runner, event_loop) = EventLoop::new(surroundings.clone(), connections_max)?;
         let thread = thread::Builder::new().name("qgate-loop".into());
         let thread = thread.spawn(move || runner.run().unwrap_or_else(fail))?;
-        let data = options.data.clone();
-        let backend =
-            Arc::new(AdminBackend::new(surroundings.clone(), event_loop.clone(), orders, data));
+        let backend = Arc::new(AdminBackend::new(surroundings.clone(), event_loop.clone(), orders));
         let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
 
         let _path_checks = path_checks::start(surroundings.setup.clone(), event_loop.clone())?;

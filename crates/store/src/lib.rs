@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Start at [`Store`]. [`mod@format`] holds all that doesn't need a disk, and [`read_tail`] is the
-//! way in for readers.
+//! way in for other processes that read the folder.
 
 pub mod format;
 
@@ -17,6 +17,7 @@ mod file_pool;
 mod flushed_log;
 mod flusher;
 mod folder;
+mod live_tail;
 mod log_file;
 mod memo;
 
@@ -34,10 +35,11 @@ mod writer;
 pub use error::Error;
 pub use folder::history_of;
 pub use format::{LogDamage, Owner};
+pub use live_tail::LiveTail;
 pub use services::{Network, Services, Stream};
 pub use stats::{CellStats, Scrubs, Stats};
 pub use store::{MEMO_DIR_VARIABLE, Options, Store};
-pub use tail::{CellTail, Tail, read_tail};
+pub use tail::{Tail, read_tail};
 pub use writer::{LogWriter, Notice};
 
 /// Puts the calling thread behind the event loop and the flush thread when a core is contended.

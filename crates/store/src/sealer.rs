@@ -45,7 +45,7 @@ const CELL_BYTES_MIN: usize = 4 << 10;
 const THREAD_BYTES: usize = 12 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// Behind the event loop, but with enough of a busy core to keep up with them.
-const NICENESS: i32 = 5;
+pub(crate) const NICENESS: i32 = 5;
 
 pub(crate) struct Sealer {
     shared: Arc<Shared>,

@@ -1,7 +1,7 @@
 //! Opens a data folder, and owns the threads that work on it.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::{Receiver, channel};
@@ -17,6 +17,7 @@ use crate::flushed_log::FlushedLog;
 use crate::flusher::{FlushRequest, Flusher};
 use crate::folder::DataFolder;
 use crate::format::Owner;
+use crate::live_tail::{LiveTail, TailCopier};
 use crate::memo::MemoNotes;
 use crate::parallel;
 use crate::sealer::{self, Sealer};
@@ -59,6 +60,7 @@ struct Inner {
     notices: Mutex<Option<Receiver<Notice>>>,
     /// Histories that are open but not restored yet, each with what was wrong with it.
     prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
+    tails: TailCopier,
     threads: Mutex<Option<[JoinHandle<()>; 2]>>,
     sealer_order: Arc<AtomicU8>,
 }
@@ -123,6 +125,7 @@ impl Store {
             notes,
             notices,
             prepared: Mutex::default(),
+            tails: TailCopier::start(),
             threads,
             sealer_order,
         })))
@@ -189,6 +192,18 @@ impl Store {
     /// Stops the notices about a cell that has left the engine. All that is stored of it stays.
     pub fn release(&self, cell: CellId) {
         self.0.shared.cells.lock().get(&cell).inspect(|stored| stored.release());
+    }
+
+    /// The data folder.
+    pub fn dir(&self) -> &Path {
+        &self.0.shared.folder.0
+    }
+
+    /// What [`read_tail`](crate::read_tail) would find of one cell. This doesn't wait for the disk.
+    ///
+    /// Call it before opening the history, which only grows, and skip the records that it holds.
+    pub fn tail(&self, cell: CellId) -> LiveTail {
+        self.0.tails.copy(&self.0.shared, cell)
     }
 
     /// How the disk is doing. This doesn't wait for it.

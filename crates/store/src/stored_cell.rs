@@ -12,6 +12,7 @@ use qgate_history::{Folder, History, Snapshot};
 
 use crate::error::Error;
 use crate::folder;
+use crate::format::RecordBuffer;
 use crate::shared::Shared;
 use crate::writer::{Notice, Notifier};
 
@@ -20,6 +21,8 @@ pub(crate) struct StoredCell {
     pub(crate) name: String,
     pub(crate) path: PathBuf,
     pub(crate) history: Mutex<History>,
+    /// The records that have left the log's state, and that the history's files may not show yet.
+    sealing: Mutex<Option<Arc<RecordBuffer>>>,
     /// How many records two nodes have signed, copied here so that `status` needs no lock.
     pub(crate) signed: AtomicU64,
     /// Where the history starts, as far as the chain has been told.
@@ -55,6 +58,7 @@ impl StoredCell {
             first: Folder(path.clone()).released()?.into(),
             path,
             history: Mutex::new(history),
+            sealing: Mutex::default(),
             is_guarded: AtomicBool::new(false),
             notifier: Arc::clone(&shared.notifier),
             signed: AtomicU64::default(),
@@ -101,7 +105,7 @@ impl StoredCell {
         let (committed, records) = {
             let mut flushed = shared.flushed();
             let log = flushed.state.cells.entry(self.cell).or_default();
-            (log.committed, log.take_committed())
+            (log.committed, Arc::clone(self.sealing.lock().insert(log.take_committed().into())))
         };
         let (start, head) = (history.summary().len(), history.summary().head());
         if start < committed {
@@ -112,8 +116,14 @@ impl StoredCell {
             history.append_linked((start..committed).map_while(|index| records.get(index)))?;
         }
         history.sync()?;
+        *self.sealing.lock() = None;
         self.announce(committed);
         Ok(())
+    }
+
+    /// The records that are being sealed. Hold the log's state, or more may leave it meanwhile.
+    pub(crate) fn sealing(&self) -> Option<Arc<RecordBuffer>> {
+        self.sealing.lock().clone()
     }
 
     /// Lets the engine free the first `len` records, which peers can now fetch from the store.

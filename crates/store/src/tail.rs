@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use qgate_cell::CellId;
-use qgate_chain::Hash;
 
 use crate::error::Error;
 use crate::folder::{DataFolder, Reading};
-use crate::format::{Checkpoint, LogDamage, Owner};
+use crate::format::{Checkpoint, LogDamage, Owner, RecordBuffer};
 
 /// What the log of a data folder holds beyond the cells' histories.
 #[derive(Clone, Debug)]
@@ -17,17 +16,8 @@ pub struct Tail {
     pub owner: Owner,
     /// Set if the log is not intact. The cells then end where the damage begins.
     pub damage: Option<LogDamage>,
-    /// Every cell that the log knows.
-    pub cells: BTreeMap<CellId, CellTail>,
-}
-
-/// The newest committed records of one cell.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct CellTail {
-    /// The index of the first. The cell's history reaches at least this far.
-    pub first: u64,
-    /// Each record's hash as stored, and its body.
-    pub records: Vec<(Hash, Box<[u8]>)>,
+    /// The committed records of every cell that the log knows. Its history reaches the first.
+    pub cells: BTreeMap<CellId, RecordBuffer>,
 }
 
 /// Readings after which one that the sealer overtook is accepted, as a slightly older state.
@@ -53,16 +43,11 @@ pub fn read_tail(dir: &Path) -> Result<Tail, Error> {
             None => !was_overtaken || readings > OVERTAKEN_MAX,
         };
         if is_settled {
-            return Ok(Tail { owner: owner.unwrap_or_default(), damage, cells: committed(&state) });
+            return Ok(Tail { owner: owner.unwrap_or_default(), damage, cells: committed(state) });
         }
     }
 }
 
-fn committed(state: &Checkpoint) -> BTreeMap<CellId, CellTail> {
-    let tails = state.cells.iter().map(|(&cell, log)| {
-        let first = log.records.first();
-        let records = log.committed_from(first).map(|(hash, body)| (hash, body.into())).collect();
-        (cell, CellTail { first, records })
-    });
-    tails.collect()
+fn committed(state: Checkpoint) -> BTreeMap<CellId, RecordBuffer> {
+    state.cells.into_iter().map(|(cell, log)| (cell, log.copy_committed())).collect()
 }

@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
-use qgate_audit::search::{Bounds, Item, Kinds, Request, Searcher, Tallies};
+use qgate_audit::search::{RunningTallies, Searcher, Tallies};
 use qgate_chain::WallTime;
 
 /// A node knows of a write's outcome within this time, so newer samples are left for later.
@@ -34,14 +34,18 @@ struct Kept {
     /// When to count again.
     due: Option<Instant>,
     is_counting: bool,
+    /// What the next count continues.
+    running: Option<RunningTallies>,
 }
 
 impl Counter {
     /// The page's recent counts, and whether the caller should now [`count`](Self::count) again.
     pub(super) fn recent(&self, cell: Option<&str>) -> (Option<Arc<Counts>>, bool) {
-        let mut pages = self.0.lock().expect("no holder panics");
+        let mut pages = self.pages();
         for kept in pages.values_mut() {
             kept.newest.take_if(|(made, _)| made.elapsed() > AGE_MAX);
+            // Nobody has had this page open for a while.
+            kept.running.take_if(|_| kept.due.is_some_and(|due| due.elapsed() > AGE_MAX));
         }
         let kept = pages.entry(cell.map(str::to_owned)).or_default();
         let is_due = !kept.is_counting && kept.due.is_none_or(|due| due <= Instant::now());
@@ -49,37 +53,26 @@ impl Counter {
         (kept.newest.as_ref().map(|(_, counts)| counts.clone()), is_due)
     }
 
-    /// Reads the last `samples` of a cell with their waits, or those of every cell without.
+    /// Counts the last `samples` of a cell with their waits, or those of every cell without.
     pub(super) fn count(&self, searcher: &mut dyn Searcher, cell: Option<String>, samples: i64) {
         let began = Instant::now();
         let settled = (SystemTime::now() - SETTLING_TIME).duration_since(SystemTime::UNIX_EPOCH);
         let end = Tallies::sample_of(WallTime(settled.unwrap_or_default().as_micros() as i64));
         let cells = cell.clone().map_or_else(|| searcher.cells(), |cell| vec![cell]);
-        let start_of = |sample| WallTime(sample * Tallies::SAMPLE_US);
-        let request = Request {
-            cells: cells.into_iter().map(|cell| (cell, Bounds::default())).collect(),
-            times: Some(start_of(end - samples)..start_of(end)),
-            kinds: Kinds::Tallies { with_waits: cell.is_some() },
-            ..Request::default()
+        let running = self.pages().get_mut(&cell).and_then(|kept| kept.running.take());
+        let mut running = running.unwrap_or_else(|| RunningTallies::new(cell.is_some()));
+        let samples = end - samples..end;
+        let counts = Counts { cells: running.count(searcher, cells, samples.clone()), samples };
+        let kept = Kept {
+            newest: Some((Instant::now(), Arc::new(counts))),
+            due: Some(began + GAP_MIN.max(GAP_FACTOR * began.elapsed())),
+            is_counting: false,
+            running: Some(running),
         };
-        let counts = Counts { samples: end - samples..end, cells: tallies(searcher, &request) };
-        let due = Some(began + GAP_MIN.max(GAP_FACTOR * began.elapsed()));
-        let kept =
-            Kept { newest: Some((Instant::now(), Arc::new(counts))), due, is_counting: false };
-        self.0.lock().expect("no holder panics").insert(cell, kept);
+        self.pages().insert(cell, kept);
     }
-}
 
-fn tallies(searcher: &mut dyn Searcher, request: &Request) -> BTreeMap<String, Tallies> {
-    let (mut partial, mut whole) = (HashMap::<_, Tallies>::new(), BTreeMap::new());
-    for item in searcher.search(request).into_iter().flatten().flatten() {
-        match item {
-            Item::Tallies(cell, tallies) => *partial.entry(cell).or_default() += &tallies,
-            Item::Position(end) if end.is_last => {
-                whole.insert(end.cell.to_string(), partial.remove(&end.cell).unwrap_or_default());
-            }
-            _ => {}
-        }
+    fn pages(&self) -> MutexGuard<'_, HashMap<Option<String>, Kept>> {
+        self.0.lock().expect("no holder panics")
     }
-    whole
 }

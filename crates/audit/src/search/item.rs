@@ -19,8 +19,8 @@ pub enum Item {
     Gap(Arc<str>, Gap),
     /// How far the search of a cell has come.
     Position(Position),
-    /// Counts of some of this cell's writes, in place of their entries.
-    Tallies(Arc<str>, Tallies),
+    /// Counts of a cell's writes since its last position, in place of their entries.
+    Tallies(Position, Tallies),
     /// The search is still at work.
     Progress,
 }

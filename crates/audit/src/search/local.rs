@@ -9,11 +9,12 @@ use qgate_chain::WallTime;
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::BLOCK_RECORDS;
 
-use super::item::{Gap, Item, Position};
+use super::item::Gap;
 use super::merge::merge;
 use super::pages::Pages;
 use super::request::{Bounds, Request};
 use super::scan::Scan;
+use super::slices::{Reading, Slices};
 use super::{Items, Searcher};
 use crate::chain::Chain;
 use crate::error::Error;
@@ -22,7 +23,7 @@ use crate::source::Source;
 
 /// Searches the chains in one place.
 pub struct Local<'a> {
-    source: Source,
+    source: Arc<Source>,
     /// Whether `source` has been searched, and so must be opened again to show what is new.
     is_stale: bool,
     /// Set on a node.
@@ -32,7 +33,7 @@ pub struct Local<'a> {
 impl<'a> Local<'a> {
     /// Searches on all cores.
     pub fn new(source: Source) -> Self {
-        Self { source, is_stale: false, plant: None }
+        Self { source: Arc::new(source), is_stale: false, plant: None }
     }
 
     /// Searches a node's own folder on the calling thread alone, which leaves the node's cores to
@@ -41,40 +42,21 @@ impl<'a> Local<'a> {
         Ok(Self { plant: Some((plant, PublicKeys::load(plant)?)), ..Self::new(source) })
     }
 
-    fn scan(&self, request: &Arc<Request>, cell: &str, bounds: &Bounds) -> Result<Items, Error> {
-        let (chain, name) = (self.source.chain(cell)?, Arc::<str>::from(cell));
-        let Bounds { records: wanted, prev } = bounds;
-        let head = prev.map(|_| chain.hash_at(wanted.start)).transpose()?.flatten();
-        if prev.zip(head).is_some_and(|(prev, head)| prev.0 != head.0) {
-            let end = Position { cell: name.clone(), len: 0, head: None, is_last: true };
-            let items = [Item::Gap(name, Gap::Diverged), Item::Position(end)];
-            return Ok(Box::new(items.into_iter().map(Ok)));
-        }
-        let len = if request.settled { chain.settled_len()? } else { chain.range().end };
-        let records = wanted.start..len.min(wanted.end);
-        let damage = (len < wanted.end).then(|| self.damage(&chain)).flatten();
-        let (mut archived, mut excerpt) = (None, None);
-        if !self.source.is_node_folder() {
-            // Damage at either end is an error only for a search that reads it.
-            let period = chain.period(chain.range()).unwrap_or(None);
-            excerpt = period.map(|(from, until)| Ok(Item::Gap(name, Gap::Excerpt { from, until })));
-        } else if reaches_archive(&chain, wanted.start, request.times.as_ref())? {
-            archived = Some(Gap::Archived { archived_before: chain.range().start });
-        }
+    /// What opens the scan of one cell, on any thread.
+    fn opener(
+        &self,
+        request: &Arc<Request>,
+        cell: &str,
+    ) -> impl FnOnce() -> Result<Scan, Error> + Send + use<> {
         let signers = self.plant.as_ref().filter(|_| request.signed);
         let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
         let batch_len = (4 * threads / request.cells.len()).max(1);
-        let pages = Pages::new(chain, request.clone(), signers, batch_len);
-        let scan = Scan::new(pages, records, request.last, archived, damage)?;
-        Ok(Box::new(excerpt.into_iter().chain(scan)))
-    }
-
-    /// Why `chain` ends where it does, if not because there is no more.
-    fn damage(&self, chain: &Chain) -> Option<Error> {
-        let in_log = |damage| Error::DamagedLog { place: self.source.to_string(), damage };
-        let in_chain = chain.damage().map(|damage| chain.damaged(damage.clone()));
-        in_chain.or_else(|| self.source.log_damage().map(in_log))
+        let (source, request, cell) = (self.source.clone(), request.clone(), cell.to_owned());
+        move || {
+            let pages = Pages::new(source.chain(&cell)?, request.clone(), signers, batch_len);
+            scan(&source, pages, &request, &request.cells[&cell])
+        }
     }
 }
 
@@ -93,15 +75,51 @@ impl Searcher for Local<'_> {
 
     fn search(&mut self, request: &Request) -> Result<Items, Error> {
         if std::mem::replace(&mut self.is_stale, true) {
-            self.source = self.source.reopen()?;
+            self.source = Arc::new(self.source.reopen()?);
         }
         let shared = Arc::new(request.clone());
-        let scans = request.cells.iter().map(|(cell, bounds)| {
-            self.scan(&shared, cell, bounds)
-                .unwrap_or_else(|error| Box::new(iter::once(Err(error))))
-        });
-        Ok(merge(scans.collect()))
+        let reading = if self.uses_all_cores() { Reading::Ahead } else { Reading::OnDemand };
+        let items_of = |cell: &String| -> Items {
+            let open = self.opener(&shared, cell);
+            if request.cells.len() > 1 {
+                return Box::new(Slices::new(reading, open));
+            }
+            match open() {
+                Ok(scan) => Box::new(scan),
+                Err(error) => Box::new(iter::once(Err(error))),
+            }
+        };
+        Ok(merge(request.cells.keys().map(items_of).collect()))
     }
+}
+
+fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Result<Scan, Error> {
+    let (chain, Bounds { records: wanted, prev }) = (&pages.resolver.chain, bounds);
+    let head = prev.map(|_| chain.hash_at(wanted.start)).transpose()?.flatten();
+    if prev.zip(head).is_some_and(|(prev, head)| prev.0 != head.0) {
+        return Ok(Scan::diverged(pages));
+    }
+    let len = if request.settled { chain.settled_len()? } else { chain.range().end };
+    let records = wanted.start..len.min(wanted.end);
+    let damage = (len < wanted.end).then(|| damage(source, chain)).flatten();
+    let (mut archived, mut excerpt) = (None, None);
+    if !source.is_node_folder() {
+        // Damage at either end is an error only for a search that reads it.
+        let period = chain.period(chain.range()).unwrap_or(None);
+        excerpt = period.map(|(from, until)| Gap::Excerpt { from, until });
+    } else if reaches_archive(chain, wanted.start, request.times.as_ref())? {
+        archived = Some(Gap::Archived { archived_before: chain.range().start });
+    }
+    let mut scan = Scan::new(pages, records, request.last, archived, damage)?;
+    excerpt.into_iter().for_each(|gap| scan.begin_with(gap));
+    Ok(scan)
+}
+
+/// Why `chain` ends where it does, if not because there is no more.
+fn damage(source: &Source, chain: &Chain) -> Option<Error> {
+    let in_log = |damage| Error::DamagedLog { place: source.to_string(), damage };
+    let in_chain = chain.damage().map(|damage| chain.damaged(damage.clone()));
+    in_chain.or_else(|| source.log_damage().map(in_log))
 }
 
 /// Whether records from index `start` on that lie in `times` may have left `chain`.

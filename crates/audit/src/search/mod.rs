@@ -13,7 +13,9 @@ mod pages;
 mod remote;
 mod request;
 mod retries;
+mod running;
 mod scan;
+mod slices;
 mod tally;
 
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
@@ -21,6 +23,7 @@ pub use local::Local;
 pub(crate) use local::reaches_archive;
 pub use remote::{Nodes, Remote, Replica};
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Request};
+pub use running::RunningTallies;
 pub(crate) use scan::extent;
 pub use tally::{Tallies, Tally};
 

@@ -37,7 +37,8 @@ pub(super) struct Page {
     pub(super) run: Arc<Records>,
     pub(super) entries: Vec<Entry>,
     pub(super) gaps: Vec<Gap>,
-    pub(super) tallies: Option<Tallies>,
+    /// Each with the index at which its records end.
+    pub(super) tallies: Vec<(u64, Tallies)>,
     /// Kept for a search for changes.
     resolved: Option<Resolved>,
 }
@@ -96,7 +97,7 @@ impl Pages {
         let run = self.resolver.chain.run(index)?;
         if let Kinds::Tallies { with_waits } = *kinds {
             let resolved = self.resolver.resolve(run.clone())?;
-            let tallies = Some(Tallies::of(&resolved, records, &self.request, with_waits));
+            let tallies = Tallies::of(&resolved, records, &self.request, with_waits);
             return Ok(Page {
                 run,
                 entries: Vec::new(),
@@ -132,7 +133,7 @@ impl Pages {
             run,
             entries,
             gaps,
-            tallies: None,
+            tallies: Vec::new(),
             resolved: resolved.filter(|_| filter.changes),
         })
     }

@@ -197,8 +197,10 @@ impl Part {
                         send(Item::Gap(position.cell.clone(), Gap::NoQuorum))?;
                     }
                 }
-                Item::Position(position) => self.request.resume_at(position),
-                Item::Gap(..) | Item::Tallies(..) | Item::Progress => {}
+                Item::Position(position) | Item::Tallies(position, _) => {
+                    self.request.resume_at(position)
+                }
+                Item::Gap(..) | Item::Progress => {}
             }
             send(item)?;
         }

@@ -106,9 +106,9 @@ pub struct Addresses(pub u16, pub u16);
 
 impl Request {
     /// Leaves out what a search has already covered.
-    pub fn resume_at(&mut self, Position { cell, len, head, .. }: &Position) {
-        if let Some(bounds) = self.cells.get_mut(&**cell).filter(|b| b.records.start <= *len) {
-            *bounds = Bounds { records: *len..bounds.records.end, prev: *head };
+    pub fn resume_at(&mut self, position: &Position) {
+        if let Some(bounds) = self.cells.get_mut(&*position.cell) {
+            bounds.resume_at(position);
         }
     }
 
@@ -130,6 +130,15 @@ impl Request {
         self.times.as_ref().is_none_or(|times| {
             period(record).is_some_and(|(from, until)| until >= times.start && from < times.end)
         })
+    }
+}
+
+impl Bounds {
+    /// Leaves out the records before `position`.
+    pub(super) fn resume_at(&mut self, &Position { len, head, .. }: &Position) {
+        if self.records.start <= len {
+            *self = Self { records: len..self.records.end, prev: head };
+        }
     }
 }
 

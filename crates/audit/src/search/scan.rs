@@ -21,6 +21,7 @@ const SEEK_RUNS_MAX: usize = 256;
 /// Yields one cell's items.
 pub(super) struct Scan {
     pages: Pages,
+    pages_read: usize,
     records: Range<u64>,
     /// The runs that may hold a match and haven't been yielded.
     runs: VecDeque<u64>,
@@ -68,24 +69,49 @@ impl Scan {
             gaps: archived.map(|gap| (0, gap)).into_iter().collect(),
         });
         let archived = archived.filter(|_| seek.is_none());
-        let ready =
-            archived.map(|gap| Ok(Item::Gap(pages.cell.clone(), gap))).into_iter().collect();
-        let end = Some(damage.map_or(Ok(Item::Position(position)), Err));
-        Ok(Self {
-            pages,
-            records,
-            runs,
-            seek,
-            values: Values::default(),
-            reached: None,
-            ready,
-            end,
-        })
+        let end = damage.map_or(Ok(Item::Position(position)), Err);
+        let mut scan = Self { records, runs, seek, ..Self::empty(pages, end) };
+        archived.into_iter().for_each(|gap| scan.begin_with(gap));
+        Ok(scan)
+    }
+
+    /// Says only that the chain isn't the one that an earlier search read.
+    pub(super) fn diverged(pages: Pages) -> Self {
+        let end = Position { cell: pages.cell.clone(), len: 0, head: None, is_last: true };
+        let mut scan = Self::empty(pages, Ok(Item::Position(end)));
+        scan.begin_with(Gap::Diverged);
+        scan
+    }
+
+    fn empty(pages: Pages, end: Result<Item, Error>) -> Self {
+        let (pages_read, records, runs, seek, values, reached, ready) = Default::default();
+        Self { pages, pages_read, records, runs, seek, values, reached, ready, end: Some(end) }
+    }
+
+    /// Has `gap` be the first item.
+    pub(super) fn begin_with(&mut self, gap: Gap) {
+        self.ready.push_front(Ok(Item::Gap(self.pages.cell.clone(), gap)));
+    }
+
+    pub(super) fn pages_read(&self) -> usize {
+        self.pages_read
+    }
+
+    /// Frees the decoded runs, if it has yielded all that it has read and has more to read. Says
+    /// whether that was so.
+    pub(super) fn pause(&mut self) -> bool {
+        let is_between_pages = self.ready.is_empty() && !self.runs.is_empty();
+        if is_between_pages {
+            self.pages.resolver.forget_runs();
+            self.ready = VecDeque::new();
+        }
+        is_between_pages
     }
 
     fn step_back(&mut self, mut seek: Seek) -> Result<(), Error> {
         let from = seek.unread.saturating_sub(seek.step);
         let runs = Vec::from_iter(self.runs.range(from..seek.unread).copied());
+        self.pages_read += runs.len();
         let (mut indexes, mut values) = (Vec::new(), Values::default());
         self.pages.resolver.forget_runs();
         for batch in runs.chunks(self.pages.batch_len) {
@@ -117,6 +143,7 @@ impl Scan {
 
     fn step_forward(&mut self) -> Result<(), Error> {
         let batch = Vec::from_iter(self.runs.drain(..self.pages.batch_len.min(self.runs.len())));
+        self.pages_read += batch.len();
         for page in self.pages.make(&batch, &self.records, &mut self.values) {
             let Page { run, entries, gaps, tallies, .. } = page?;
             let Range { start, end } = run.range();
@@ -124,13 +151,16 @@ impl Scan {
             if previous.is_some_and(|(len, head)| len == start && head != run.prev()) {
                 return Err(self.pages.resolver.chain.damaged(Flaw::Unlinked.at(start)));
             }
-            let (cell, len) = (&self.pages.cell, end.min(self.records.end));
-            let head = run.head_at(len).map(|hash| Hex(hash.0));
-            let position = Position { cell: cell.clone(), len, head, is_last: false };
+            let cell = &self.pages.cell;
+            let position = |len| {
+                let head = run.head_at(len).map(|hash| Hex(hash.0));
+                Position { cell: cell.clone(), len, head, is_last: false }
+            };
             self.ready.extend(entries.into_iter().map(Item::Entry).map(Ok));
             self.ready.extend(gaps.into_iter().map(|gap| Ok(Item::Gap(cell.clone(), gap))));
-            self.ready.extend(tallies.map(|tallies| Ok(Item::Tallies(cell.clone(), tallies))));
-            self.ready.push_back(Ok(Item::Position(position)));
+            let tallies = tallies.into_iter().map(|(len, part)| Item::Tallies(position(len), part));
+            self.ready.extend(tallies.map(Ok));
+            self.ready.push_back(Ok(Item::Position(position(end.min(self.records.end)))));
         }
         Ok(())
     }

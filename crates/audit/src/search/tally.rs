@@ -23,6 +23,8 @@ pub struct Tally {
     pub dropped: u64,
     /// Those of which nothing can tell.
     pub in_doubt: u64,
+    /// Those that have no outcome yet.
+    pending: u64,
     /// The longest wait, in microseconds.
     wait_max_us: u32,
     /// How many waited for each time, which is rounded up to [`WAIT_BITS`] significant bits.
@@ -47,17 +49,37 @@ impl Tallies {
         total
     }
 
-    pub(super) fn of(run: &Resolved, records: &Range<u64>, request: &Request, waits: bool) -> Self {
-        let mut tallies = Self::default();
-        let Some(times) = &request.times else { return tallies };
+    /// A copy of some samples.
+    pub(super) fn within(&self, samples: Range<i64>) -> Self {
+        Self(self.0.range(samples).map(|(&sample, tally)| (sample, tally.clone())).collect())
+    }
+
+    /// Whether the outcome of any of the writes may still change.
+    pub(super) fn has_open_writes(&self) -> bool {
+        self.0.values().any(|tally| tally.pending + tally.in_doubt > 0)
+    }
+
+    /// Counts those of `records` that lie in `run`. The first open write begins a second part.
+    /// Each part comes with the index at which it ends.
+    pub(super) fn of(
+        run: &Resolved,
+        records: &Range<u64>,
+        request: &Request,
+        waits: bool,
+    ) -> Vec<(u64, Self)> {
+        let (mut parts, mut tallies) = (Vec::new(), Self::default());
+        let Some(times) = &request.times else { return parts };
         let is_wanted = |linked: &Linked<'_>| {
             records.contains(&linked.index) && Category::of(linked.body) != Category::Outcomes
         };
         for linked in run.run.iter().filter(is_wanted) {
             match linked.record() {
                 Record::Write(write) if times.contains(&write.time) => {
-                    let tally = tallies.0.entry(Self::sample_of(write.time)).or_default();
-                    tally.add(run.of(linked.index).outcome.as_ref(), waits);
+                    let outcome = run.of(linked.index).outcome.as_ref();
+                    if parts.is_empty() && !outcome.is_some_and(Outcome::is_final) {
+                        parts.push((linked.index, std::mem::take(&mut tallies)));
+                    }
+                    tallies.0.entry(Self::sample_of(write.time)).or_default().add(outcome, waits);
                 }
                 Record::Refused { time, until, count, .. } => {
                     tallies.spread(count, time, until, times)
@@ -65,7 +87,8 @@ impl Tallies {
                 _ => {}
             }
         }
-        tallies
+        parts.push((run.run.range().end.min(records.end), tallies));
+        parts
     }
 
     /// Shares a count out evenly among its samples, and keeps the shares of those in `times`.
@@ -107,7 +130,7 @@ impl Tally {
             }
             Some(Outcome::Dropped(_)) => self.dropped += 1,
             Some(Outcome::InDoubt) => self.in_doubt += 1,
-            None => {}
+            None => self.pending += 1,
         }
     }
 }
@@ -117,6 +140,7 @@ impl AddAssign<&Self> for Tally {
         self.forwarded += other.forwarded;
         self.dropped += other.dropped;
         self.in_doubt += other.in_doubt;
+        self.pending += other.pending;
         self.wait_max_us = self.wait_max_us.max(other.wait_max_us);
         for (&wait, count) in &other.waits {
             *self.waits.entry(wait).or_default() += count;

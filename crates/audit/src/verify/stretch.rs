@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qgate_chain::{Category, Hash, Record, Topic};
-use qgate_history::{BLOCK_RECORDS, Flaw, Linked, Records, SEGMENT_RECORDS, SignedHead};
+use qgate_history::{BLOCK_RECORDS, Block, Flaw, Linked, Records, SEGMENT_RECORDS, SignedHead};
 use rayon::prelude::*;
 
 use super::finding::{AcceptedLoss, Finding, Problem};
@@ -124,10 +124,10 @@ fn check_block<'a>(
     claims: &'a [Vec<SignedHead>],
     progress: &Progress,
 ) -> Result<Vec<Checked<'a>>, Error> {
-    let (mut runs, mut checked) = (Vec::new(), Vec::new());
+    let (mut decoded, mut runs, mut checked) = (Vec::new(), Vec::new(), Vec::new());
     for (copy, claims) in cell.copies.iter().zip(claims) {
         let mut part = Checked::default();
-        let run = match read(&copy.chain, block) {
+        let run = match read(&copy.chain, block, &mut decoded) {
             Err(Error::Damaged { damage, .. }) => {
                 part.stretch.finding = Some(damage.into());
                 None
@@ -156,9 +156,13 @@ fn check_block<'a>(
 }
 
 /// The run in `block`, if the copy has one. A segment's first run is checked against its header.
-fn read(chain: &Chain, block: u64) -> Result<Option<Arc<Records>>, Error> {
+fn read(
+    chain: &Chain,
+    block: u64,
+    decoded: &mut Vec<(Block, Arc<Records>)>,
+) -> Result<Option<Arc<Records>>, Error> {
     let Some(index) = chain.runs(block..block + BLOCK_RECORDS).next() else { return Ok(None) };
-    let run = chain.run(index)?;
+    let run = chain.shared_run(index, decoded)?;
     if block.is_multiple_of(SEGMENT_RECORDS) && block < chain.snapshot().blocks_end() {
         let start = chain.snapshot().summary_at(block).map_err(|error| chain.locate(error))?;
         if start.head() != run.prev() {

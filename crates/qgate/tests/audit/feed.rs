@@ -31,7 +31,7 @@ impl Nodes for Folders {
 
     fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {
         let mut answer = Vec::new();
-        serve(&self.site.path(node), &self.plant, route, query, &mut answer).unwrap();
+        serve(self.site.source(node), &self.plant, route, query, &mut answer).unwrap();
         let place = NODES.iter().position(|&name| name == node).unwrap();
         answer.truncate(self.bytes_max.lock().unwrap()[place]);
         Ok(Box::new(io::Cursor::new(answer)))

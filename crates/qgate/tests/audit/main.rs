@@ -6,6 +6,8 @@ mod export;
 mod feed;
 mod labels;
 mod log;
+mod many_cells;
 mod records;
 mod site;
+mod tallies;
 mod tamper;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use qgate_audit::Source;
 use qgate_chain::Hash;
 use qgate_config::{NodeSecret, Plant, PlantId, keys};
 use qgate_history::synthetic::Traffic;
@@ -68,10 +69,14 @@ impl Site {
             .unwrap();
     }
 
+    pub(crate) fn source(&self, node: &str) -> Source {
+        Source::open(&self.path(node).as_path().into(), None).unwrap()
+    }
+
     /// What the admin port of node `a` would answer.
     pub(crate) fn serve(&self, route: &str, query: &str) -> Result<String, String> {
         let mut out = Vec::new();
-        let served = qgate_audit::serve(&self.path("a"), &self.plant, route, query, &mut out);
+        let served = qgate_audit::serve(self.source("a"), &self.plant, route, query, &mut out);
         let text = String::from_utf8(out).unwrap();
         assert!(served.is_ok() || text.trim().is_empty(), "a refusal must come before any line");
         served.map(|()| text).map_err(|error| error.to_string())

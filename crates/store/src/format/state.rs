@@ -107,6 +107,13 @@ impl CellLog {
         taken
     }
 
+    /// A copy of the committed records.
+    pub fn copy_committed(&self) -> RecordBuffer {
+        let mut copy = self.records.clone();
+        copy.truncate(copy.count_before(self.committed));
+        copy
+    }
+
     /// A copy that lacks the committed records.
     #[must_use]
     pub fn without_committed(&self) -> Self {

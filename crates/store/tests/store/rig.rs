@@ -172,14 +172,14 @@ pub(crate) fn audit(dir: &Path, cell: &str, from: u64) -> Vec<Hash> {
     assert_eq!(tail.damage, None);
     let tail = tail.cells.remove(&CellId::of(cell)).unwrap_or_default();
     let snapshot = Snapshot::open(&dir.join("history").join(cell)).unwrap();
-    assert!(snapshot.range().end >= tail.first, "a gap lies between the history and the log");
+    assert!(snapshot.range().end >= tail.first(), "a gap lies between the history and the log");
     let mut hashes = HashMap::new();
     for block in snapshot.blocks(from) {
         hashes.extend(
             block.unwrap().decode().unwrap().iter().map(|linked| (linked.index, linked.hash)),
         );
     }
-    hashes.extend((tail.first..).zip(tail.records.iter().map(|record| record.0)));
+    hashes.extend((tail.first()..).zip(tail.iter().map(|record| record.0)));
     (from..).map_while(|index| hashes.get(&index).copied()).collect()
 }
 

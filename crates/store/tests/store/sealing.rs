@@ -154,3 +154,28 @@ fn the_log_waits_for_a_sealer_that_is_hopelessly_behind() {
     drop(node);
     assert_holds(&machine.start().restore("c"), &chain);
 }
+
+#[test]
+fn a_nodes_own_reader_finds_the_records_that_wait_for_a_stalled_seal() {
+    let (machine, chain) = (Machine::new("a"), chain("x", 40_000, 1));
+    let mut node = machine.start();
+    node.restore("x");
+    let (path, (stalled, stalls), (resume, resumed)) =
+        (machine.data().join("history/x"), channel(), channel::<()>());
+    watch(&path, move |_| {
+        let _ = stalled.send(());
+        let _ = resumed.recv();
+        Ok(())
+    });
+    node.commit("x", &chain[..39_000], 0);
+    stalls.recv().unwrap();
+    node.commit("x", &chain[..39_900], 39_000);
+    node.append("x", &chain, 39_900);
+    node.flush();
+
+    let tail = node.store.tail(CellId::of("x"));
+    drop(resume);
+    let found = tail.iter().flat_map(|run| run.iter()).map(|(hash, _)| hash);
+    assert!(found.eq(hashes(&chain[..39_900])));
+    eventually(|| node.store.tail(CellId::of("x"))[0].first() >= 39_000);
+}
