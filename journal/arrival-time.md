@@ -68,6 +68,7 @@ stamp is used across one. A request that waited 3 ms in its socket loses 1 ms of
 To save the peek, the rebuilt loop trusted a stamp that was older than its last call of `epoll`, if that call had reported no FIN. But a connection that is accepted after a pause
 wasn't in that call. A station connected to a paused node, wrote, and closed 200 ms later, and its write was forwarded with the FIN's time, 220 ms old. The independent check
 saw that twice in one run, and had missed it before. We removed the shortcut (c01cbd0) and did not give it an exception, so every dated read peeks again.
+A later review of that commit found no gap. The peek follows the read, so it sees any FIN that was merged into what was read, and a reset counts as one.
 
 ## The time in the record
 Three writes sent to a paused node 2 s apart were all logged with the last one's time, so a search missed two. We hoped

@@ -740,7 +740,7 @@ Of 121 writes that a stall made late, 29 have no mark. Each was under 120 ms old
 | --- | --- | --- |
 | A poll was answered without its own connection's earlier write of the same registers, and that write was then carried out and confirmed. | 47 polls in 12 stalls on 707e1e6. The simulator excused it, and the manual did not. | Fixed in 8be9186. None since. |
 | A controller was held for all of `transit_max_ms`, although every write to it had been answered. | 12 holds in 40 uneven stalls of all three cables on 1357c5c. I found it through a fault in my own relay, which paused once a second. Even stalls never showed it. | Fixed in 65ac2d2. None in the same 40. |
-| A station that retries several times through a pause can have an answered write carried out again. | 2 of 4,720 resent writes. In one, the first resend went to the paused node and used up the one answer. In the other, the original was still in doubt at the first resend. | Open |
+| A station that retries several times through a pause can have an answered write carried out again. | 2 of 4,720 resent writes. In one, the first resend went to the paused node and used up the one answer. In the other, the original was still in doubt at the first resend. | [Both follow the rule](resends.md#retries-through-a-pause). A fault beside the second was fixed. |
 | In a half-upgraded cell, a resend can be carried out again. | 3 cases in 4 upgrades. | Open |
 | With a source address, a stall sometimes costs far more than the usual 60 to 200 ms. | One controller was held for 1,064 ms after a stall of 200 ms. Earlier commits gave 688 and 747 ms. I did not find the cause, and starvation may be part of it. | Open |
 
@@ -780,4 +780,4 @@ At the same time the suite's own test of resends failed, for [another cause](res
 | Six two-core machines | 12 | 109,265 | Every check held, with 50 ms allowed for the tunnels. There was no packet capture. |
 
 On the separate machines, 3 of 162 resent writes were carried out again, one each after a pause, a kill and a power cut. The judge counted none of them as one that had to be recognised, and we didn't trace them.
-The two findings that the eleventh check left open about resends still stand, and so does its unexplained hold.
+The eleventh check's finding about a half-upgraded cell still stands, and so does its unexplained hold.

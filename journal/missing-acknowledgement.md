@@ -30,3 +30,8 @@ test for a cut cable needed and only Linux 6.15 has.
 A stall that ends within about 60 ms of the send leaves no evidence, and neither does one of up to
 500 ms before a device's first answer. A stall on the way back alone marks a write that came in time:
 the mark says when it was acknowledged.
+
+The independent check saw late writes of up to 120 ms go unmarked, though the manual said 50. The simulator shows why. On a prompt device, a stall of up to 58 ms goes unmarked.
+The line can't tell such a stall from a slow acknowledgement and learns from it, so after one of 55 ms the next goes unmarked up to 118 ms. Order is kept either way, since the
+hold starts at the deadline. We considered learning only from two slow acknowledgements in a row, and didn't build it. A device with one slow kind of write would then be pinged for each,
+and one that ignores a second SYN would get false marks. A mark must rest on evidence, so we corrected the manual's figure.

@@ -49,6 +49,45 @@ loaded its cells, built a fix for that, and the failures went on. A trace showed
 also carried the cells' newest status, so the name of the leader overtook any list that needed a second piece. The simulator's lists were never that long. A session now sends no
 status until its outbox has been empty once (e20dd6c), and 40 such runs were clean. The list of writes that hold a controller travels the same way.
 
+## Briefings belong to the cell
+A review of e20dd6c found its rule sound, but its place wrong. The list, which the code calls a briefing, still shared the link's outbox, and went out only when a session began or a route changed.
+Two scripts in `tests/sim/briefings.rs` failed on it:
+
+- **A cell that was added to a running node was never briefed**, since its links' sessions were older than it. A resend ran again.
+- **A briefing of over 2 MiB overflowed the outbox**, which ends the session, which starts the briefing again. With 1,000 unreported writes in each of 36 cells, a restarted node couldn't rejoin.
+
+| option | verdict |
+| --- | --- |
+| Post `Gone` when a cell is added, and enlarge the outbox | No. A status could overtake that `Gone` too, and each change of route would still add a whole copy of the list |
+| Brief whenever a status says that the peer lacks ours | No. Every session would brief twice, and the marks and addresses would still be missing |
+| Keep one briefing for each peer with the cell, and write it in order with the cell's other messages | Chosen. A new one replaces the old, so memory is bounded by the lists, and the link has no special case |
+
+A new cell first sends `Gone`, which has its peers start again. A peer's first status follows the briefing. Later statuses don't wait, so an election is never behind more than 4 KiB for each cell.
+A status that was already on its way when the cell was added can still name the leader early, so a first write waits until that leader's status shows that it has heard from this cell.
+One seed in eight now gives each process its cells up to 10 ms late.
+
+## Giving the answer once
+In seed 511246, two retries waited on two nodes. Each node gave the answer before it saw the other's `resend` record. Deciding on the node of arrival can't be exact, so the leader now decides from its log.
+
+| option | verdict |
+| --- | --- |
+| Answer both, and change the manual | No. The write ran once, but "once" is what bounds the harm if a new command is taken for a resend |
+| The leader looks in its own list, or in the records in its memory | No. A node that was cut off proposes its resend seconds later, perhaps to a restarted leader that has neither |
+| The chain's summary remembers the last 1,024 resent writes | Chosen. Every node folds the same set, and it survives sealing, restarts and copied history |
+
+A resend is proposed as a write. The leader logs a `resend` record in its place, or if the chain has one, logs the write as dropped with the reason `duplicate`.
+Carrying the loser out would run the command twice, and could put it after a later resend of its pipeline that was answered from the log.
+
+Our first version still ran the write twice in the scripted test. The leader logged the outcome and its own resend in one packet, so the other node saw both at once and took its waiting retry for a new attempt.
+A frame that arrived before the answer was given is now a resend too, and loses at the leader.
+
+## Retries through a pause
+The [eleventh check](independent-check.md) saw 2 of 4,720 resent writes run again. Its records are gone, so we worked from its description.
+
+- **The first resend went to the paused node and used up the answer.** That is the rule as designed. A node can't know whether a station read an answer, and guessing that is what the first design got wrong.
+- **The original was in doubt at the first resend.** With no answer to give, that frame is a new attempt, as designed. But scripting it showed a real fault beside it. The doubt closed the write for good,
+  so when the old leader woke and amended the outcome, a resend that came afterwards ran again although the chain had the answer. A doubt now leaves the write open, and `ResendsRunOnce` also checks amended writes.
+
 ## What it can't know
 If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
 on disk would cost a flush for each batch of replies, so the manual states it as an assumption.

@@ -70,9 +70,29 @@ With altered packets, 50,000 seeds at 742ada1 and 3,000 at eae674c caused no pan
 
 On the engine of 6ed61fb, seeds 2,000,000 to 2,999,999 had no failure.
 
-## Two open seeds on a7cb4e8
-A sweep of the 100,000 seeds from 500,000 failed two. Neither is fixed, and the checkers were left as they are.
+## Two seeds that failed on a7cb4e8
+A sweep of the 100,000 seeds from 500,000 failed two. Both were faults of the engine, and no checker was relaxed. Each has scripted tests that fail without its fix.
 
-- **Seed 534837 has a write out of order**, in a cell without a source address. The leader's path to the controllers stalled, and the leader was stopped by plan 9 ms after it had sent a write.
-  The manual's sixth assumption covers a stall in the same deadline as a stop, but the checker didn't excuse this one. We didn't trace why. A node that stops by plan could wait out that deadline and tell its peers.
-- **Seed 511246 answers two retries from one write.** They waited on two nodes at once, and each node gave the first answer before it saw the other's `resend` record. The write ran once, but the manual says that only one resend gets the answer.
+**Seed 534837 had a write out of order**, in a cell without a source address. The leader's path to the controllers stalled, and it was stopped by plan 9 ms after sending a write.
+We guessed that it left before that write's deadline, and so never told its peers. The trace showed otherwise. It waited for the write's timeout and did tell them, but its cable
+was out by then, and a peer that is silent keeps no node from leaving. Its next process found the write noted as being sent and called it in doubt at once, which ended the peers' hold.
+So the fault was that a process knew of a stall and its successor didn't.
+
+| option | verdict |
+| --- | --- |
+| Leave once the peers have been told | No. A message has no acknowledgement, and these peers were out of reach |
+| Leave once the node's own hold has ended | Chosen. It delays a stop by `transit_max_ms` at most, and only in a stall |
+| Note the stall in the boot memo, so that the next process waits `transit_max_ms` | Also chosen, since a kill in place of the stop had the same effect. The memo already had a note for a write in doubt |
+| Have every restarted process wait that long for a write that it was sending | No. A quick restart would then shut a controller for a second with no stall at all |
+
+A probe can still be answered in the moment between a cable's return and its node's first packet. That is the manual's sixth assumption.
+
+**Seed 511246 answered two retries from one write.** [resends.md](resends.md#giving-the-answer-once) has the fix.
+
+## Three seeds that failed on 895b816
+Seeds 7266, 8457 and 21304 counted fewer doubts than the chain held. They pass today, but seeds take other courses on other commits, so we built that one and traced them.
+We guessed that 62c5562, which counts the doubts of every term that a process led, had fixed all three. Applied alone, it fixes only 8457.
+
+In the other two, a leader logged a doubt and was cut off before it saw the commit. It later copied history that skipped the record, so no node counted it.
+`CountedOnce` has excused this since d1b3610, and we left it so. The chain and `qgate log` have the doubt, and only a counter falls short, as it does when a node restarts.
+Counting at the append, or on the successor, would count some doubts twice. An exact count would have to read the copied history, on every catch-up.
