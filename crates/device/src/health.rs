@@ -114,6 +114,8 @@ pub(crate) struct Health {
     /// When the first request since the last answer was sent.
     pub(crate) silent_since: Option<Instant>,
     pub(crate) answered_at: Option<Instant>,
+    /// Whether a request has timed out since then.
+    pub(crate) has_timed_out: bool,
     /// Why the last attempt to connect failed.
     outage: Option<Trouble>,
     /// What last went wrong on a connection, and when.

@@ -130,6 +130,10 @@ impl<Q: Queue> Connections<Q> {
                 break duty;
             }
         };
+        // A request that was lost or cut short says nothing about the device.
+        if step.device.busy_sockets == 0 && !step.device.health.has_timed_out {
+            step.device.health.silent_since = None;
+        }
         let ping_at = self.drive_ping(step);
         self.report_reach(step);
         self.judge_speed(step, duty);

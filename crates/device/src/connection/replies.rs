@@ -179,7 +179,7 @@ impl<Q: Queue> Connection<Q> {
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
 
         let device = &mut *step.device;
-        device.health.answered_at = Some(now);
+        (device.health.answered_at, device.health.has_timed_out) = (Some(now), false);
         device.health.silent_since = self.flights.front().map(|_| now);
         if self.stream.socket == SocketId::WRITES {
             device.probe.note_answer(flight.demand);

@@ -215,6 +215,7 @@ impl<Q: Queue> Connection<Q> {
             _ => Trouble::silence(unit, flight.circumstance, step.settings()),
         };
         step.device.health.timeouts += 1;
+        step.device.health.has_timed_out = true;
         // Without ids, the late answer would pass for the next one.
         if self.codec != Codec::Ids || !self.input.is_empty() || self.silences >= SILENCES_MAX {
             return Err(trouble);

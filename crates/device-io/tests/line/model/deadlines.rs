@@ -49,6 +49,20 @@ fn without_the_fence_a_lost_write_s_connection_is_reset_before_tcp_would_repeat_
 }
 
 #[test]
+fn a_lost_request_does_not_make_an_idle_device_look_hung() {
+    let device = Device::on_request(async |peer, request| {
+        peer.answer(&request);
+        peer.stream.cut();
+    });
+    let mut rig = Rig::new(device.address, |it| it.answers_reads = false);
+    assert_eq!(rig.read(1), Fate::Answered);
+    let write = rig.queue_write(1, DEADLINE);
+    assert_eq!(rig.fate(&write), Fate::Unknown);
+    rig.run_for(AMPLE);
+    assert_eq!(rig.report().silent_for, None);
+}
+
+#[test]
 fn a_device_that_is_slow_for_once_is_neither_late_nor_out_of_reach() {
     let device = Device::on_request(async |peer, request| {
         sleep(if request.unit == SLOW_UNIT { 300 * MS } else { MS }).await;
