@@ -69,7 +69,7 @@ def no_backlog_runs_after_a_long_cut(trace: Trace) -> Findings:
     for journey in trace.journeys:
         request, receipt = journey.request, journey.receipt
         if request and receipt and (cut := trace.cut_from_stations(request)):
-            age = receipt.earliest - request.time
+            age = receipt.earliest - request.left_by
             if cut.seconds >= NOTICED_CUT[cut.kind] and age > trace.record.deadline + MARGIN:
                 yield f"record {journey.logged.index} ran {age:.3f} s after it was sent, in {cut}"
 
@@ -215,14 +215,20 @@ def a_connection_takes_effect_in_order(trace: Trace) -> Findings:
 def a_healthy_cell_logs_every_frame(trace: Trace) -> Findings:
     """However much a frame looks like an earlier one, it is a new command.
 
-    A node that is overloaded only counts some, and the chain then says how many and when.
+    A node that is overloaded only counts some, and the chain then says how many and when. One
+    that is stalled until its station turns to another node may be taken for lost.
     """
     counted = trace.refusals()
     for key, requests in trace.sent.items():
         records = len(trace.logged.get(key, []))
         if records < len(requests) and all(trace.calm(request.time) for request in requests):
             unanswered = [r for r in requests if r.answer is None or r.refused]
-            excused = sum(any(refusal.take(r) for refusal in counted) for r in unanswered)
+            excused = sum(
+                r.style == "other-node"
+                or trace.may_lose_count(r)
+                or any(refusal.take(r) for refusal in counted)
+                for r in unanswered
+            )
             if records + excused < len(requests):
                 yield f"{records} records for {requests}"
 
@@ -275,8 +281,9 @@ def times_are_those_of_arrival(trace: Trace) -> Findings:
             early = request.time + trace.lead[stretch(request)] - journey.logged.time
             if early > MARGIN:
                 yield f"record {journey.logged.index} is dated {early:.3f} s before it was sent"
-            if -early > MARGIN and journey.receipt and not trace.cut_from_stations(request):
-                yield f"record {journey.logged.index} is dated {-early:.3f} s after it was sent"
+            late = -early - request.took
+            if late > MARGIN and journey.receipt and not trace.cut_from_stations(request):
+                yield f"record {journey.logged.index} is dated {late:.3f} s after it was sent"
 
 
 @check

@@ -31,6 +31,12 @@ class Request:
     sent: bool
     answer: bytes | None = None
     answered: float = 0
+    # How long the sending took. The station may have lost its core before the system call.
+    took: float = 0
+
+    @property
+    def left_by(self) -> float:
+        return self.time + self.took
 
     @property
     def refused(self) -> bool:
@@ -145,6 +151,7 @@ def read_stations(lines: Iterable[str], record: Record) -> None:
             (style, controller), (node, port, link) = roles[station], links[station]
             what = int(rest[0]), bytes.fromhex(rest[1]), rest[2] == "1"
             request = Request(when, kind, station, style, controller, node, port, link, *what)
+            request.took = float(rest[3])
             record.requests.append(request)
             same_id = unanswered.setdefault((link, request.transaction), [])
             same_id[:] = [*same_id[-63:], request]

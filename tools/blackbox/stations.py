@@ -61,9 +61,10 @@ class Station:
         if self.reader:
             with suppress(OSError):
                 sent = self.reader.sock.send(data)
+        took = f"{time.time() - when:.6f}"
         if 0 < sent < len(data):
             self.close()
-        self.note(kind, self.transaction, pdu.hex(), int(sent == len(data)), when=when)
+        self.note(kind, self.transaction, pdu.hex(), int(sent == len(data)), took, when=when)
 
     def receive(self) -> None:
         assert self.reader

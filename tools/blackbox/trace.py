@@ -96,8 +96,8 @@ class Trace:
         """When a request reached its node, on our clock, less the usual way in."""
         pauses = (outage for outage in self.outages(request.node) if outage[2] == "pause")
         # A paused node's kernel still receives, whatever its log says later.
-        if any(down < request.time < up for down, up, _ in pauses):
-            return request.time
+        if any(down < request.time and request.left_by < up for down, up, _ in pauses):
+            return request.left_by
         return max(logged.time - self.lead.get(stretch(request), 0), request.time)
 
     def calm(self, when: float) -> bool:
@@ -110,6 +110,11 @@ class Trace:
             if fault.at - 3 * MARGIN < when < over:
                 return False
         return when > 0
+
+    def may_lose_count(self, request: Request) -> bool:
+        """Whether its node stopped so soon that a busy one may not have logged or counted it."""
+        stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
+        return any(0 < down - request.time < RECOVERY for down in stops)
 
     def outages(self, node: str) -> list[tuple[float, float, str]]:
         """When the node certainly counted for nothing in a quorum, and why."""
