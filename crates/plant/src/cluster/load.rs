@@ -135,6 +135,11 @@ impl Cluster {
 }
 
 impl RunningLoad {
+    /// The id of the stations' process, if they run on this machine.
+    pub fn id(&self) -> Option<u32> {
+        self.stations.as_ref().map(Process::id)
+    }
+
     /// Passes on the stations' progress until `until_ns`.
     pub fn watch(&self, until_ns: u64, mut each: impl FnMut(Progress)) -> Result<()> {
         while now_ns() < until_ns && !clock::interrupted() {

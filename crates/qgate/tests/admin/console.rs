@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use qgate_config::{Plant, Role};
-use qgate_plant::Cluster;
+use qgate_plant::{Cluster, RunningLoad};
 
 use crate::{QGATE, qgate};
 
@@ -13,9 +13,9 @@ use crate::{QGATE, qgate};
 #[ignore = "needs Chromium, certutil and `npm ci`"]
 fn the_console_works_in_a_browser() {
     let mut cluster = Cluster::launch(QGATE, "--cells 4 --halls 2 --seconds 180").unwrap();
-    let _load = cluster.start_load().unwrap();
+    let load = cluster.start_load().unwrap();
     // The console of the first hall's first node looks at a cell of the second hall.
-    run_script(&cluster, "browser.mjs", 3);
+    run_script(&cluster, &load, "browser.mjs", 3);
 }
 
 #[test]
@@ -23,7 +23,7 @@ fn the_console_works_in_a_browser() {
 fn totals_and_plots_agree_with_the_log_after_a_pause_a_restart_and_a_lost_quorum() {
     const PHASE: Duration = Duration::from_secs(4);
     let mut cluster = Cluster::launch(QGATE, "--cells 2 --seconds 180").unwrap();
-    let _load = cluster.start_load().unwrap();
+    let load = cluster.start_load().unwrap();
     thread::sleep(PHASE);
     let paused = cluster.leader(0).unwrap();
     cluster.nodes[paused].pause();
@@ -34,11 +34,11 @@ fn totals_and_plots_agree_with_the_log_after_a_pause_a_restart_and_a_lost_quorum
     cluster.nodes[restarted].kill();
     cluster.nodes[restarted].start().unwrap();
     cluster.wait_until_ready().unwrap();
-    run_script(&cluster, "totals.mjs", 0);
+    run_script(&cluster, &load, "totals.mjs", 0);
 }
 
 /// Points a script at the first node's console, and at one cell.
-fn run_script(cluster: &Cluster, script: &str, cell: usize) {
+fn run_script(cluster: &Cluster, load: &RunningLoad, script: &str, cell: usize) {
     let (layout, home) = (&cluster.scenario.layout, &cluster.scenario.dir);
     let authority = qgate(cluster, "trust", &["--node", &cluster.nodes[0].name]).stdout;
     fs::write(home.join("authority.pem"), authority).unwrap();
@@ -56,6 +56,7 @@ fn run_script(cluster: &Cluster, script: &str, cell: usize) {
         "controller": cell.controllers[0].name,
         "gateHost": layout.nodes[cell.nodes[0]].host,
         "gatePort": cell.controllers[0].gate_port,
+        "stationsPid": load.id(),
         "servingPid": cluster.nodes[0].id(),
         "otherPids": Vec::from_iter(others.map(|&node| cluster.nodes[node].id())),
     });

@@ -8,8 +8,8 @@ import { chromium } from "playwright-core";
 /**
  * @type {{ url: string, key: string, home: string, qgate: string, plant: string, cell: string,
  *   cells: string[], data: string, controller: string, gateHost: string, gatePort: number,
- *   servingPid: number, otherPids: number[] }} The other pids are those of the cell's nodes,
- *   without the serving one. The data folder is the serving node's.
+ *   stationsPid: number, servingPid: number, otherPids: number[] }} The other pids are those of
+ *   the cell's nodes, without the serving one. The data folder is the serving node's.
  */
 export const setting = JSON.parse(process.argv[2]);
 

@@ -7,7 +7,7 @@ import { browse, setting, signIn } from "./session.mjs";
 
 /** @import { Page } from "playwright-core" */
 
-const { url, key, qgate, plant, cell, cells, data, otherPids } = setting;
+const { url, key, qgate, plant, cell, cells, data, stationsPid, otherPids } = setting;
 const SAMPLE_MS = 2000;
 
 await browse(async (page) => {
@@ -19,34 +19,58 @@ await browse(async (page) => {
   otherPids.forEach((pid) => process.kill(pid, "SIGCONT"));
   await page.locator(".figure", { hasText: /Writes forwarded[1-9]/ }).waitFor();
   await page.getByText("left out").waitFor({ state: "detached" });
-  // The counts must be from after the writes that waited in the paused nodes were logged.
-  await page.waitForFunction(
-    (since) => Number(document.querySelector("[data-until]")?.getAttribute("data-until")) > since,
-    Date.now() + SAMPLE_MS,
-  );
+  await checkRate(page, ["--cell", cell]);
+  await page.getByRole("link", { name: "Plant" }).click();
+  await page.locator("a.tile").first().waitFor();
+  await checkRate(page, []);
 
-  const { until, plots } = await checkTotals(page, ["--cell", cell]);
+  // A busy node can take seconds to log a drop, so the totals are final only once the load is over.
+  process.kill(stationsPid, "SIGSTOP");
+  const settledAt = Date.now() + SAMPLE_MS;
+  await checkTotals(page, [], settledAt);
+  await page.goto(`${url}#/cell/${cell}`);
+  await page.locator(".replica").first().waitFor();
+  const { until, plots } = await checkTotals(page, ["--cell", cell], settledAt);
   const writes = logged(["--cell", cell], until - 600_000, until);
   checkPlot(plots[1], "teal", samples(writes, "forwarded", until), SAMPLE_MS / 1000);
   checkPlot(plots[2], "warning", samples(writes, "dropped", until), 1);
   checkPlot(plots[2], "critical", samples(writes, "in_doubt", until), 1);
-  await page.getByRole("link", { name: "Plant" }).click();
-  await page.locator("a.tile").first().waitFor();
-  await checkTotals(page, []);
 });
+
+/**
+ * What the page shows, once its counts reach beyond the time `since`.
+ * @param {Page} page
+ * @param {number} since
+ */
+async function shownAfter(page, since) {
+  await page.waitForFunction(
+    (since) => Number(document.querySelector("[data-until]")?.getAttribute("data-until")) > since,
+    since,
+  );
+  return page.evaluate(snapshot);
+}
 
 /**
  * @param {Page} page
  * @param {string[]} scope
  */
-async function checkTotals(page, scope) {
-  await page.locator("[data-until]").waitFor();
-  const shown = await page.evaluate(snapshot);
+async function checkRate(page, scope) {
+  const { until, figures } = await shownAfter(page, Date.now());
+  const [count] = samples(written(scope, until - SAMPLE_MS, until), "forwarded", until);
+  assert.equal(figures["Writes forwarded"], Math.round((1000 * count) / SAMPLE_MS));
+}
+
+/**
+ * @param {Page} page
+ * @param {string[]} scope
+ * @param {number} since
+ */
+async function checkTotals(page, scope, since) {
+  const shown = await shownAfter(page, since);
   const minute = logged(scope, shown.until - 60_000, shown.until);
   const count = (/** @type {string} */ outcome) => minute.filter((w) => w.outcome === outcome).length;
-  const rate = Math.round((1000 * samples(minute, "forwarded", shown.until)[0]) / SAMPLE_MS);
-  const { Dropped, "In doubt": inDoubt, "Writes forwarded": forwarded } = shown.figures;
-  assert.deepEqual([Dropped, inDoubt, forwarded], [count("dropped"), count("in_doubt"), rate]);
+  const { Dropped, "In doubt": inDoubt } = shown.figures;
+  assert.deepEqual([Dropped, inDoubt], [count("dropped"), count("in_doubt")]);
   assert.ok(Dropped > 0);
   console.log(`${scope[1] ?? "the plant"}: ${Dropped} dropped of ${minute.length}, as logged`);
   return shown;
@@ -102,12 +126,20 @@ function checkPlot({ right, bottom, msPerPixel, perPixel, paths }, tone, counts,
  * @param {number} to
  * @returns {{ time: string, outcome: string }[]}
  */
-function logged(scope, from, to) {
+function written(scope, from, to) {
   const window = ["--from", new Date(from).toJSON(), "--to", new Date(to).toJSON()];
+  return log(["--plant", plant, "--format", "jsonl", ...scope, ...window]);
+}
+
+/**
+ * The same, with the writes that were only counted.
+ * @type {typeof written}
+ */
+function logged(scope, from, to) {
   const counted = (scope.length ? [scope[1]] : cells).flatMap(onlyCounted);
   const within = counted.filter((time) => from <= time && time < to);
   return [
-    ...log(["--plant", plant, "--format", "jsonl", ...scope, ...window]),
+    ...written(scope, from, to),
     ...within.map((time) => ({ time: new Date(time).toJSON(), outcome: "dropped" })),
   ];
 }
