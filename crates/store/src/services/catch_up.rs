@@ -1,13 +1,13 @@
 //! Copies sealed history from a peer, for a node that is further behind than peers keep in memory.
 //!
-//! Each peer has one thread, for as long as there is work. It takes its cells in turn, a segment
+//! Each peer has a few threads, for as long as there is work. They take its cells in turn, a segment
 //! at a time, so that a long history doesn't hold up a short one.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 use qgate_chain::Summary;
 
@@ -18,8 +18,17 @@ use crate::error::Error;
 use crate::stored_cell::{FindingKind, StoredCell};
 use crate::writer::Notice;
 
-/// The cells to fetch from each peer. The first is being worked on.
-pub(super) type Queues = Mutex<HashMap<String, VecDeque<FetchJob>>>;
+/// A short history is mostly waiting, for flushes and for the third node. So many wait at once.
+const WORKERS_PER_PEER: usize = 4;
+
+/// The work for each peer.
+pub(super) type Queues = Mutex<HashMap<String, Queue>>;
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// Each worker's cells. The first is being worked on.
+    workers: [VecDeque<FetchJob>; WORKERS_PER_PEER],
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct FetchJob {
@@ -39,19 +48,31 @@ enum Turn {
 pub(super) fn request(context: &Arc<ServiceState>, peer: &str, job: FetchJob) {
     let mut queues = context.fetches.lock();
     let rivals = queues.iter().filter(|(other, _)| !job.is_second_try || *other == peer);
-    if rivals.flat_map(|(_, queue)| queue).any(|queued| queued.cell == job.cell) {
+    let mut queued = rivals.flat_map(|(_, queue)| queue.workers.iter().flatten());
+    if queued.any(|queued| queued.cell == job.cell) {
         return;
     }
     let queue = queues.entry(peer.to_owned()).or_default();
-    queue.push_back(job);
-    if queue.len() == 1 {
-        let peer = peer.to_owned();
-        context.spawn("fetch", move |context| work(context, &peer, job));
+    let worker = (0..WORKERS_PER_PEER).min_by_key(|&it| queue.workers[it].len()).unwrap_or(0);
+    queue.workers[worker].push_back(job);
+    if queue.workers[worker].len() == 1 {
+        let (peer, receiving) = (peer.to_owned(), Arc::<Mutex<()>>::default());
+        context.spawn("fetch", move |context| work(context, &peer, worker, &receiving, job));
     }
 }
 
-fn work(context: &Arc<ServiceState>, peer: &str, mut job: FetchJob) -> Result<(), Error> {
-    let mut fetcher = Fetcher::new(context, peer);
+fn work(
+    context: &Arc<ServiceState>,
+    peer: &str,
+    worker: usize,
+    receiving: &Mutex<()>,
+    mut job: FetchJob,
+) -> Result<(), Error> {
+    let mut fetcher = Fetcher::new(context, peer, receiving);
+    let jobs = || {
+        let queues = context.fetches.lock();
+        MutexGuard::map(queues, |all| &mut all.entry(peer.to_owned()).or_default().workers[worker])
+    };
     while context.rest(Duration::ZERO) {
         let step = match take_turn(context, &mut fetcher, peer, job.cell) {
             Ok(step) => step,
@@ -59,13 +80,12 @@ fn work(context: &Arc<ServiceState>, peer: &str, mut job: FetchJob) -> Result<()
             Err(error) => {
                 tracing::warn!(peer, "can't catch up from the peer: {error}");
                 // The engine asks again for each cell, perhaps naming another peer.
-                context.fetches.lock().remove(peer);
+                jobs().clear();
                 break;
             }
         };
         let next = {
-            let mut queues = context.fetches.lock();
-            let queue = queues.entry(peer.to_owned()).or_default();
+            let mut queue = jobs();
             queue.pop_front();
             queue.extend(matches!(step, Turn::More).then_some(job));
             queue.front().copied()

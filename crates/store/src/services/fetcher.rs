@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 use qgate_chain::Summary;
 use qgate_history::{BLOCK_RECORDS, Block, SEGMENT_RECORDS, SignedHead};
@@ -17,6 +18,8 @@ use crate::stored_cell::StoredCell;
 pub(super) struct Fetcher<'a> {
     context: &'a ServiceState,
     peer: &'a str,
+    /// Held while the peer sends blocks.
+    receiving: &'a Mutex<()>,
     /// The connection to each node, between two answers. One that fails isn't put back.
     idle: HashMap<String, HistoryConnection<Box<dyn Stream>>>,
     /// A segment's last records wait here for the first head of the next.
@@ -33,10 +36,11 @@ const WAITING_RECORDS_MAX: u64 = 4 * BLOCK_RECORDS;
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
 
 impl<'a> Fetcher<'a> {
-    pub(super) fn new(context: &'a ServiceState, peer: &'a str) -> Self {
+    pub(super) fn new(context: &'a ServiceState, peer: &'a str, receiving: &'a Mutex<()>) -> Self {
         Self {
             context,
             peer,
+            receiving,
             idle: HashMap::new(),
             staged: HashMap::new(),
             silent_at: HashMap::new(),
@@ -71,12 +75,14 @@ impl<'a> Fetcher<'a> {
         let from = staging.len();
         let mut connection =
             self.idle.remove(self.peer).map_or_else(|| self.context.connect(self.peer), Ok)?;
+        let receiving = self.receiving.lock();
         let segment = connection.segment(stored.cell, from)?;
         let first = segment.start.len();
         if first > from {
             staging.skip_to(segment.start);
         }
         self.take_blocks(stored, &mut connection, segment.heads, staging)?;
+        MutexGuard::unlock_fair(receiving);
         self.idle.insert(self.peer.to_owned(), connection);
 
         let is_last = staging.len() >= segment.history_len;
