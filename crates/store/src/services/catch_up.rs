@@ -28,6 +28,9 @@ pub(super) type Queues = Mutex<HashMap<String, Queue>>;
 pub(super) struct Queue {
     /// Each worker's cells. The first is being worked on.
     workers: [VecDeque<FetchJob>; WORKERS_PER_PEER],
+    /// Held by the one worker that is receiving blocks, so that workers add to neither the bytes
+    /// that a live packet can queue behind nor the cores that check blocks.
+    receiving: Arc<Mutex<()>>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +59,7 @@ pub(super) fn request(context: &Arc<ServiceState>, peer: &str, job: FetchJob) {
     let worker = (0..WORKERS_PER_PEER).min_by_key(|&it| queue.workers[it].len()).unwrap_or(0);
     queue.workers[worker].push_back(job);
     if queue.workers[worker].len() == 1 {
-        let (peer, receiving) = (peer.to_owned(), Arc::<Mutex<()>>::default());
+        let (peer, receiving) = (peer.to_owned(), Arc::clone(&queue.receiving));
         context.spawn("fetch", move |context| work(context, &peer, worker, &receiving, job));
     }
 }
