@@ -3,6 +3,7 @@
 use qgate_cell::{CellId, Journal};
 use qgate_chain::{Hash, Record, Summary};
 use qgate_history::{BLOCK_RECORDS, Folder, SEGMENT_RECORDS, SignedHead};
+use qgate_store::Notice;
 
 use crate::rig::{Chain, audit, chain, eventually, hashes};
 use crate::trio::{CELL, Member, Switch, sign, spoil};
@@ -41,6 +42,27 @@ fn an_empty_node_catches_up_across_segments_or_from_where_the_archive_ends() {
     assert_eq!(c.fetch("a"), summary);
     assert_eq!(c.snapshot().range(), SEGMENT_RECORDS..end.0);
     c.node.wait_for_note("only in the archive");
+}
+
+#[test]
+fn more_cells_than_workers_each_catch_up_to_their_own_chain() {
+    let switch = Switch::default();
+    let [mut a, mut b] = ["a", "b"].map(|name| Member::with(&switch, name, &[]));
+    let names = Vec::from_iter((0..11).map(|n| format!("cell{n}")));
+    let chains = Vec::from_iter((1..).zip(&names).map(|(n, name)| chain(name, 700 * n, n as u64)));
+    for (name, chain) in names.iter().zip(&chains) {
+        a.node.restore(name);
+        a.node.commit(name, chain, 0);
+        b.node.restore(name);
+    }
+    names.iter().for_each(|name| b.services.fetch(CellId::of(name), "a"));
+    for (name, chain) in names.iter().zip(&chains) {
+        b.node.wait_for(|notice| {
+            matches!(notice, Notice::Installed { cell, .. } if *cell == CellId::of(name))
+                .then_some(())
+        });
+        assert_eq!(audit(&b.machine.data(), name, 0), hashes(chain));
+    }
 }
 
 #[test]
