@@ -12,7 +12,7 @@ use crate::{QGATE, qgate};
 #[test]
 #[ignore = "needs Chromium, certutil and `npm ci`"]
 fn the_console_works_in_a_browser() {
-    let mut cluster = Cluster::launch(QGATE, "--cells 4 --halls 2 --seconds 180").unwrap();
+    let mut cluster = Cluster::launch(QGATE, "--cells 4 --halls 2 --seconds 600").unwrap();
     let load = cluster.start_load().unwrap();
     // The console of the first hall's first node looks at a cell of the second hall.
     run_script(&cluster, &load, "browser.mjs", 3);
@@ -22,7 +22,7 @@ fn the_console_works_in_a_browser() {
 #[ignore = "needs Chromium, certutil and `npm ci`"]
 fn totals_and_plots_agree_with_the_log_after_a_pause_a_restart_and_a_lost_quorum() {
     const PHASE: Duration = Duration::from_secs(4);
-    let mut cluster = Cluster::launch(QGATE, "--cells 2 --seconds 180").unwrap();
+    let mut cluster = Cluster::launch(QGATE, "--cells 2 --seconds 600").unwrap();
     let load = cluster.start_load().unwrap();
     thread::sleep(PHASE);
     let paused = cluster.leader(0).unwrap();

@@ -20,6 +20,8 @@ export const setting = JSON.parse(process.argv[2]);
 export async function browse(steps) {
   const browser = await launchTrusting(`${setting.home}/authority.pem`);
   const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  // Searches give way to all other work, so on a busy machine they are slow.
+  page.setDefaultTimeout(120_000);
   /** @type {string[]} */
   const surprises = [];
   page.on("pageerror", (error) => surprises.push(error.message));

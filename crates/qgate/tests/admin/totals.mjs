@@ -11,30 +11,31 @@ const { url, key, qgate, plant, cell, cells, data, stationsPid, otherPids } = se
 const SAMPLE_MS = 2000;
 
 await browse(async (page) => {
-  await page.goto(`${url}#/cell/${cell}`);
+  await page.goto(url);
   await signIn(page, key);
+  await checkRate(page, []);
+  await page.goto(`${url}#/cell/${cell}`);
+  await page.locator(".replica").first().waitFor();
+  await checkRate(page, ["--cell", cell]);
+
   otherPids.forEach((pid) => process.kill(pid, "SIGSTOP"));
   await page.locator(".figure", { hasText: /Writes refused[1-9]/ }).waitFor();
   await page.locator(".figure", { hasText: /Writes forwarded0/ }).waitFor();
   otherPids.forEach((pid) => process.kill(pid, "SIGCONT"));
   await page.locator(".figure", { hasText: /Writes forwarded[1-9]/ }).waitFor();
   await page.getByText("left out").waitFor({ state: "detached" });
-  await checkRate(page, ["--cell", cell]);
-  await page.getByRole("link", { name: "Plant" }).click();
-  await page.locator("a.tile").first().waitFor();
-  await checkRate(page, []);
 
   // A busy node can take seconds to log a drop, so the totals are final only once the load is over.
   process.kill(stationsPid, "SIGSTOP");
   const settledAt = Date.now() + SAMPLE_MS;
-  await checkTotals(page, [], settledAt);
-  await page.goto(`${url}#/cell/${cell}`);
-  await page.locator(".replica").first().waitFor();
   const { until, plots } = await checkTotals(page, ["--cell", cell], settledAt);
   const writes = logged(["--cell", cell], until - 600_000, until);
   checkPlot(plots[1], "teal", samples(writes, "forwarded", until), SAMPLE_MS / 1000);
   checkPlot(plots[2], "warning", samples(writes, "dropped", until), 1);
   checkPlot(plots[2], "critical", samples(writes, "in_doubt", until), 1);
+  await page.getByRole("link", { name: "Plant" }).click();
+  await page.locator("a.tile").first().waitFor();
+  await checkTotals(page, [], settledAt);
 });
 
 /**
