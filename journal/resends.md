@@ -22,7 +22,7 @@ Each of its fixes had been checked by a test that asked whether a resend was *li
 
 ## Choice
 Each node tells its peers, on packets that it sends anyway, the first of its writes whose reply it hasn't handed to a socket. When it's lost, the peers pick
-its writes from that mark on out of their logs. `gate/resends.rs` has about 300 lines, and a healthy cell keeps nothing for each write.
+its writes from that mark on out of their logs. `gate/resends/` has about 450 lines, and a healthy cell keeps nothing for each write.
 
 Three details took thought.
 

@@ -1,5 +1,7 @@
 //! The side of the node where a request arrives: taking it in, and passing it to the leader.
 
+use std::collections::BTreeSet;
+
 use qgate_chain::{DropReason, Record, Topic, WallTime};
 
 use super::Gate;
@@ -155,23 +157,23 @@ impl Gate {
             }
             route => route.has_leader(),
         };
-        let mut blocked = Vec::new();
-        for waiting in self.resends.take_waiting() {
-            let (access, request) = (waiting.access, waiting.request());
-            let controller = &self.controllers[request.controller.slot].config;
-            let screening = if blocked.contains(&request.ticket.connection) {
+        let mut blocked = BTreeSet::new();
+        for mut waiting in self.resends.take_waiting() {
+            let Request { ticket, controller, .. } = waiting.request();
+            let controller = &self.controllers[controller.slot].config;
+            let screening = if blocked.contains(&ticket.connection) {
                 Screening::Wait
             } else {
-                self.resends.screen(host, consensus.log(), is_briefed, controller, access, &request)
+                self.resends.screen(host, consensus.log(), is_briefed, controller, &mut waiting)
             };
+            let (access, request) = (waiting.access, waiting.request());
             match screening {
                 Screening::New => self.admit(host, consensus, access, &request, waiting.since),
                 Screening::Resend { of, answer } => {
                     self.relay.push_resend(host, &request, controller, of, answer);
                 }
                 Screening::Wait => {
-                    blocked.push(request.ticket.connection);
-                    blocked.dedup();
+                    blocked.insert(ticket.connection);
                     self.resends.wait_again(waiting);
                 }
             }

@@ -7,6 +7,8 @@
 //! Several frames can be resends of one write at once, on different nodes. The leader gives the
 //! answer to the first that it logs, and drops the others.
 
+mod screening;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -14,19 +16,16 @@ use std::time::Duration;
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
 use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
 
-use super::stations::Access;
-use crate::config::{ControllerConfig, PEERS, PeerIndex};
+pub(super) use self::screening::Screening;
+use self::screening::Waiting;
+use crate::config::PeerIndex;
 use crate::consensus::Log;
-use crate::host::Host;
-use crate::request::Request;
 use crate::time::{Instant, micros};
 use crate::timing::RESEND_WINDOW;
 use crate::wire::{PacketError, UnreportedWrite};
 
 /// More than a cell has in flight. Past it, the oldest are forgotten.
 const UNREPORTED_MAX: usize = 1024;
-/// Past this many waiting requests, a frame that may be a resend is a new attempt.
-const WAITING_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Resends {
@@ -60,20 +59,6 @@ enum State {
     Resent(Box<[u8]>, Instant),
     /// There is no answer to give.
     Closed,
-}
-
-/// A request that is kept back until it's known whether it, or one before it, is a resend.
-pub(super) struct Waiting {
-    pub(super) access: Access,
-    pub(super) since: Instant,
-    request: Request<'static>,
-    pdu: Box<[u8]>,
-}
-
-pub(super) enum Screening {
-    New,
-    Wait,
-    Resend { of: u64, answer: Box<[u8]> },
 }
 
 impl Resends {
@@ -167,95 +152,6 @@ impl Resends {
         }
     }
 
-    /// Whether a request must [`wait`](Self::wait) to be screened.
-    pub(super) fn must_screen(&self, access: Access, request: &Request<'_>) -> bool {
-        let connection = request.ticket.connection;
-        self.may_be_resend(access, request) && self.waiting.len() < WAITING_MAX
-            || self.waiting.iter().any(|it| it.request.ticket.connection == connection)
-    }
-
-    pub(super) fn wait(&mut self, now: Instant, access: Access, request: &Request<'_>) {
-        let (pdu, request) = (request.pdu.into(), Request { pdu: &[], ..*request });
-        self.waiting.push(Waiting { access, since: now, request, pdu });
-    }
-
-    pub(super) fn wait_again(&mut self, waiting: Waiting) {
-        self.waiting.push(waiting);
-    }
-
-    pub(super) fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
-    pub(super) fn take_waiting(&mut self) -> Vec<Waiting> {
-        std::mem::take(&mut self.waiting)
-    }
-
-    /// Says what a request is, once those before it on its connection have been screened.
-    pub(super) fn screen(
-        &mut self,
-        host: &Host,
-        log: &Log,
-        is_briefed: bool,
-        controller: &ControllerConfig,
-        access: Access,
-        request: &Request<'_>,
-    ) -> Screening {
-        if !self.may_be_resend(access, request) {
-            return Screening::New;
-        }
-        let wait_until =
-            |time| if host.instant() < time { Screening::Wait } else { Screening::New };
-        let (chain, arrival) = (log.committed(), request.arrival.instant);
-        let is_original = |&(&write, ref it): &(&WriteRef, &mut Unreported)| {
-            let may_answer = match it.state {
-                State::Open => !chain.is_in_doubt(write) && !chain.is_resent(write.index),
-                State::Answered(_) => !chain.is_resent(write.index),
-                State::Resent(_, at) => arrival <= at,
-                State::Closed => false,
-            };
-            may_answer
-                && host.instant() < it.until
-                && repeats(request, &controller.name, &it.record())
-        };
-        let Some((write, original)) = self.unreported.iter_mut().find(is_original) else {
-            return if !is_briefed {
-                // This node may not have heard of the original yet.
-                wait_until(arrival + controller.timing().cutoff())
-            } else if self.repeats_beyond_a_mark(log, &controller.name, request) {
-                // The station may have noticed the loss of that node before this one has.
-                wait_until(arrival + host.timing.suspicion_max())
-            } else {
-                Screening::New
-            };
-        };
-        let (State::Answered(answer) | State::Resent(answer, _)) = &original.state else {
-            return wait_until(request.reply_by(controller));
-        };
-        let answer = answer.clone();
-        original.mark_resent(host.instant());
-        *self.resent_on.entry(request.ticket.connection).or_default() += 1;
-        Screening::Resend { of: write.index, answer }
-    }
-
-    /// Whether it's a write on a connection that has carried nothing but resends.
-    fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
-        access == Access::Write
-            && is_idempotent(request.pdu)
-            && (request.earlier == 0
-                || self.resent_on.get(&request.ticket.connection) == Some(&request.earlier))
-    }
-
-    /// Whether it would be a resend, if a peer that seems well had in fact been lost.
-    fn repeats_beyond_a_mark(&self, log: &Log, controller: &str, request: &Request<'_>) -> bool {
-        PEERS.into_iter().filter_map(|peer| self.running_mark(peer)).any(|mark| {
-            log.since(first_beyond(log, mark)).any(|entry| {
-                matches!(entry.record(), Record::Write(write)
-                    if is_resendable(&write, mark) && repeats(request, controller, &write))
-            })
-        })
-    }
-
     fn running_mark(&self, peer: PeerIndex) -> Option<Origin> {
         self.marks[peer].filter(|_| !self.is_lost[peer])
     }
@@ -310,12 +206,6 @@ impl Unreported {
     }
 }
 
-impl Waiting {
-    pub(super) fn request(&self) -> Request<'_> {
-        Request { pdu: &self.pdu, ..self.request }
-    }
-}
-
 fn at_index(index: u64) -> RangeInclusive<WriteRef> {
     WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX }
 }
@@ -346,12 +236,6 @@ fn is_resendable(write: &Write<'_>, mark: Origin) -> bool {
 /// Whether carrying the write out twice in a row leaves the same values as once.
 fn is_idempotent(pdu: &[u8]) -> bool {
     matches!(pdu[0], WRITE_COIL | WRITE_REGISTER | WRITE_COILS | WRITE_REGISTERS)
-}
-
-fn repeats(request: &Request<'_>, controller: &str, write: &Write<'_>) -> bool {
-    let (station, ticket) = (request.station, request.ticket);
-    (station.ip(), controller, ticket.unit, ticket.transaction, request.pdu)
-        == (write.station.ip(), write.controller, write.unit, write.transaction, write.pdu)
 }
 
 #[cfg(test)]
