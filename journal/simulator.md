@@ -96,3 +96,10 @@ We guessed that 62c5562, which counts the doubts of every term that a process le
 In the other two, a leader logged a doubt and was cut off before it saw the commit. It later copied history that skipped the record, so no node counted it.
 `CountedOnce` has excused this since d1b3610, and we left it so. The chain and `qgate log` have the doubt, and only a counter falls short, as it does when a node restarts.
 Counting at the append, or on the successor, would count some doubts twice. An exact count would have to read the copied history, on every catch-up.
+
+## What the next sweeps found
+**Seed 5025726 had a poll pass its own connection's write**, which was then confirmed. The write lay in the leader's stalled cable, and the station's node, left without a quorum, served the poll itself
+once `transit_max_ms` had passed. That cell had a source address, and so assumes no such limit. Only a leader has the handshake, so such a poll now waits for a leader or times out. Other polls go on.
+
+**Seed 4491433 ran for over six minutes.** It has a hundred times the load and stations that resend on new connections. A profile showed each turn searching the log again for each frame that waited to be told from a resend,
+which a real node would also do in a flood. A waiting frame now remembers what it waits for. The first write of a connection still costs one search of the writes in flight, and that seed is still slow.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use qgate_chain::{Origin, PDU_BYTES_MAX};
 
 use super::Gate;
+use super::addresses::Source;
 use super::controllers::Controller;
 use super::queue::{Earlier, PollBarrier, QueuedPoll};
 use super::relay::{Outgoing, Payload, Route};
@@ -75,10 +76,14 @@ impl Gate {
             }
             // Nothing commits, so only the time keeps the order.
             Route::Direct if self.controllers[slot].config.polls_without_leader => {
-                let transit =
-                    self.controllers[slot].config.transit_max * u32::from(is_behind_write);
+                let over_at = match Source::in_use_since(consensus.log().committed()) {
+                    _ if !is_behind_write => neighbour_over_at,
+                    // Such a cell assumes no limit on transit, and only a leader has the handshake.
+                    Some(_) => Instant::NEVER,
+                    None => neighbour_over_at + self.controllers[slot].config.transit_max,
+                };
                 let barrier = matches!(neighbour, Neighbour::None | Neighbour::WriteBefore)
-                    .then_some(PollBarrier::Until(neighbour_over_at + transit));
+                    .then_some(PollBarrier::Until(over_at));
                 let poll = self.poll(slot, unit, pdu, requester, 0);
                 self.queue_poll(host, poll, barrier, Earlier::default());
             }

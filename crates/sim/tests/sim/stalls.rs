@@ -169,3 +169,23 @@ fn no_write_follows_an_unanswered_one_until_the_device_has_answered_a_read() {
         });
     }
 }
+
+#[test]
+fn with_a_source_address_no_poll_without_a_leader_passes_its_write_however_long_the_stall() {
+    for seed in 0..8 {
+        let settings =
+            Settings { source_addresses: true, transit_max: ms(50), ..Settings::default() };
+        let mut world = plant(settings, seed);
+        assert!(forwards(&mut world, C));
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.inject(Fault::Pause(A, Moment::BeforeWrite), ms(1));
+        let (faults, stalled) = (world.history().faults.len(), world.write(C, 0).unwrap());
+        while world.history().faults.len() == faults {
+            world.run_for(ms(1) / 10);
+        }
+        world.inject(Fault::StallCable(A), ms(300));
+        (0..2).for_each(|_| _ = world.poll(C, 0));
+        world.run_for(ms(1_000));
+        assert!(passes(world).requests[stalled].heard);
+    }
+}
