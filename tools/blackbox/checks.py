@@ -15,6 +15,8 @@ from .trace import MARGIN, Trace, stretch
 
 # The shortest cuts after which a node must refuse what the stations' TCP then delivers.
 NOTICED_CUT = {"cut-all": 0.3, "cut-floor": 3.0}
+# Linux may hold an acknowledgement back for this long.
+ACK_DELAY = 0.05
 # A gate that dropped every write would keep all the other promises.
 CALM_LOSS = 0.01
 
@@ -281,7 +283,8 @@ def times_are_those_of_arrival(trace: Trace) -> Findings:
             early = request.time + trace.lead[stretch(request)] - journey.logged.time
             if early > MARGIN:
                 yield f"record {journey.logged.index} is dated {early:.3f} s before it was sent"
-            late = -early - request.took
+            on_its_way = max(request.left_by, request.held_at - ACK_DELAY) - request.time
+            late = -early - on_its_way
             if late > MARGIN and journey.receipt and not trace.cut_from_stations(request):
                 yield f"record {journey.logged.index} is dated {late:.3f} s after it was sent"
 

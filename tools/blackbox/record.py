@@ -3,6 +3,7 @@
 import gzip
 import json
 import subprocess
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -33,6 +34,8 @@ class Request:
     answered: float = 0
     # How long the sending took. The station may have lost its core before the system call.
     took: float = 0
+    # The last time that the node's kernel was seen not to have acknowledged it.
+    held_at: float = 0
 
     @property
     def left_by(self) -> float:
@@ -137,6 +140,7 @@ def read_stations(lines: Iterable[str], record: Record) -> None:
     roles: dict[int, list[str]] = {}
     links: dict[int, tuple[str, int, int]] = {}
     unanswered: dict[tuple[int, int], list[Request]] = {}
+    streams: dict[int, list[Request]] = defaultdict(list)
     for number, (stamp, name, kind, *rest) in enumerate(map(str.split, lines)):
         when, station = float(stamp), int(name)
         if kind == "station":
@@ -152,9 +156,20 @@ def read_stations(lines: Iterable[str], record: Record) -> None:
             what = int(rest[0]), bytes.fromhex(rest[1]), rest[2] == "1"
             request = Request(when, kind, station, style, controller, node, port, link, *what)
             request.took = float(rest[3])
+            note_held(streams[link], int(rest[4]), when)
+            streams[link] += [request] * request.sent
             record.requests.append(request)
             same_id = unanswered.setdefault((link, request.transaction), [])
             same_id[:] = [*same_id[-63:], request]
+
+
+def note_held(stream: list[Request], count: int, when: float) -> None:
+    """Notes that the last `count` bytes of a connection's requests were unacknowledged."""
+    for request in reversed(stream):
+        if count <= 0:
+            break
+        request.held_at = when
+        count -= len(wire.Frame(0, 0, request.pdu).encode())
 
 
 def attribute(answer: bytes, when: float, same_id: list[Request]) -> bool:

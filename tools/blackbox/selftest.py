@@ -161,6 +161,10 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
     (checks.times_are_those_of_arrival, [lambda r: delay_last(r, 0.2)]),
     (
+        checks.times_are_those_of_arrival,
+        [lambda r: delay_last(r, 0.2), change("requests", -1, held_at=START + 3.1)],
+    ),
+    (
         checks.polls_go_on_without_a_quorum,
         [lambda r: fail(r, "kill", "ab", 3, 1), lambda r: poll(r, None)],
     ),
@@ -208,6 +212,11 @@ class EachCheck(unittest.TestCase):
     def test_a_write_that_the_chain_counts_needs_no_record(self) -> None:
         check = checks.a_healthy_cell_logs_every_frame
         self.assertEqual(findings(check, lambda r: count_unlogged(r, 2, 2, 0)), [])
+
+    def test_a_write_that_its_station_still_held_arrives_later(self) -> None:
+        held = change("requests", -1, held_at=START + 3.19)
+        check = checks.times_are_those_of_arrival
+        self.assertEqual(findings(check, lambda r: delay_last(r, 0.2), held), [])
 
     def test_a_write_may_pass_a_poll_of_other_registers(self) -> None:
         check = checks.a_connection_takes_effect_in_order

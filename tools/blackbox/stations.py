@@ -57,14 +57,15 @@ class Station:
         if not self.reader and time.time() >= self.retry_at:
             self.connect()
         data = wire.Frame(self.transaction, self.number, pdu).encode()
-        when, sent = time.time(), 0
+        when, sent, held = time.time(), 0, 0
         if self.reader:
             with suppress(OSError):
+                held = self.reader.unacknowledged()
                 sent = self.reader.sock.send(data)
         took = f"{time.time() - when:.6f}"
         if 0 < sent < len(data):
             self.close()
-        self.note(kind, self.transaction, pdu.hex(), int(sent == len(data)), took, when=when)
+        self.note(kind, self.transaction, pdu.hex(), int(sent == len(data)), took, held, when=when)
 
     def receive(self) -> None:
         assert self.reader

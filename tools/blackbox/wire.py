@@ -1,7 +1,9 @@
 """Modbus TCP frames, and requests whose bytes say who sent them and what the answer must be."""
 
+import fcntl
 import socket
 import struct
+import termios
 import time
 from dataclasses import dataclass
 
@@ -30,6 +32,10 @@ class Reader:
         sock.setblocking(False)
         self.sock = sock
         self.buffer = b""
+
+    def unacknowledged(self) -> int:
+        """How many of the bytes that were sent the other side has yet to acknowledge."""
+        return int(struct.unpack("i", fcntl.ioctl(self.sock, termios.TIOCOUTQ, bytes(4)))[0])
 
     def read(self) -> tuple[float, list[Frame]]:
         """Raises OSError once the connection has ended."""
