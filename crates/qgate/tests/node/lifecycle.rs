@@ -6,7 +6,7 @@ use std::process::Command;
 
 use qgate_admin::{Client, Snapshot};
 use qgate_config::{Address, Cell, Controller, Plant};
-use qgate_plant::{Cluster, Signal};
+use qgate_plant::{Cluster, Signal, now_ns};
 
 use crate::rig::{Device, QGATE, Rig, Station, await_snapshot, eventually};
 
@@ -47,7 +47,8 @@ fn a_starting_node_reports_all_its_cells_or_nothing() {
 
 #[test]
 fn cells_come_and_go_while_the_others_lose_no_write() {
-    let options = "--cells 4 --seconds 4 --writes 200 --polls 200 --deadline-ms 1000";
+    let options =
+        "--cells 4 --seconds 4 --writes 200 --polls 200 --deadline-ms 3000 --timeout-ms 4000";
     let mut cluster = Cluster::launch(QGATE, options).unwrap();
     let before = Plant::load(cluster.scenario.plant_file()).unwrap();
     let controller = another(&before.cells[0].controllers[0], "press", 500);
@@ -60,7 +61,8 @@ fn cells_come_and_go_while_the_others_lose_no_write() {
     });
     let address = before.nodes[1].address(port).resolve().unwrap();
 
-    let load = cluster.start_load().unwrap();
+    // The stations must have connected before their first writes are due.
+    let load = cluster.start_load_at(now_ns() + 3_000_000_000).unwrap();
     for value in 0..3 {
         reload(&cluster, &after);
         let mut station = Station::connect(address);
