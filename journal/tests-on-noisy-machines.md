@@ -32,6 +32,7 @@ The first guess was that every failure was a test with too short a timeout. Half
 | Failover tests counted lost writes at a deadline of 50 ms. | The deadline and the pause are scaled up, and the leader must change twice. |
 | Without the fence, the reset had to beat TCP's first retransmission in real time. | That race is tested on virtual time. The real test checks that nothing follows the reset. |
 | The console's totals include writes that were only counted, and a busy node logs drops late. | The test adds those from the raw chain, and stops the load first. |
+| Each of 40 plants drew its own loopback addresses, so two collided about once in 77 runs. | A process takes them in turn from one random start. |
 | The checkers took a stalled station or controller for a late gate. | They count from the earliest or latest provable moment. TCP keeps only the last timestamp of the segments that wait in a socket. |
 
 Two of the five failures in CI never recurred, even with stalls of 500 ms: the devices that answer
@@ -57,7 +58,7 @@ Each round ran on four cores, with 32 test threads.
 | tests | rounds that failed before | after |
 | --- | --- | --- |
 | The line | 3 of 3, and 8 of 8 on two cores with stalls of 500 ms | 0 of 6 |
-| Real nodes | 2 of 2 | 1 of 6, which led to one more fix |
+| Real nodes | 2 of 2 | 4 of 10, for three further causes, and then 1 of 12 |
 | Scarce connections, on the slow disk | 3 of 3 | 0 of 6 |
 | The console | 4 of 4 | 0 of 4 |
 | Every kind of fault | 1 of 3 | 0 of 2 |

@@ -41,10 +41,15 @@ fn the_admin_port_searches_and_follows() {
     until(&rig, "log --plant PLANT --cell CELL --format jsonl", |text| {
         text.contains("\"signed\":true")
     });
-    assert_eq!(
-        run(&rig, "log --plant PLANT --cell CELL --register 7 --format jsonl"),
-        (0, String::new())
-    );
+    // During a change of leader, the answer comes with a note about the quorum.
+    eventually(|| {
+        let (code, text) = run(&rig, "log --plant PLANT --cell CELL --register 7 --format jsonl");
+        assert!(
+            code == 0 && text.lines().all(|line| line.contains("not part of a quorum")),
+            "{text}"
+        );
+        if text.is_empty() { Ok(()) } else { Err(text) }
+    });
 
     let followers = ["--plant PLANT", "DIR1"].map(|place| {
         let words = format!("log {place} --cell CELL --follow --format jsonl");

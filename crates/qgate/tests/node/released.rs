@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use qgate_config::Plant;
 use serde_json::Value;
@@ -32,7 +32,7 @@ fn commit_36dc325_opens_whole_and_takes_more_writes() {
     let device = Device::start(controller);
     let start = |node| {
         let mut run = qgate(dir, &format!("run plant.toml --node {node} --data {node}"));
-        Running(run.stderr(Stdio::null()).spawn().unwrap())
+        Running(run.spawn().unwrap())
     };
     let running = NODES.map(start);
     eventually(|| {
