@@ -48,7 +48,7 @@ most blocks without rebuilding them. We didn't build that, because someone could
 
 ## Verify
 Its time is linear: one folder took 1.1 s for 10 million writes and 10.1 s for 100 million, in under 40 MiB. But three folders cost three times as much, though their blocks have the same bytes.
-Each distinct block is now decoded once. Three folders of 10 million writes took 4.8-5.8 s and 15 CPU s before, and take 1.3-1.5 s and 4 CPU s.
+Each distinct block is now decoded once. Three folders of 10 million writes took 4.8-5.8 s and 15 CPU s before, and take 1.3-1.5 s and 4 CPU s. With 100 million, one run each took 55 and 14 s.
 Memory still grows with the cells, since every copy's tail is open at once. Three folders of 420 cells took 585 MiB.
 
 ## Catch-up
