@@ -69,3 +69,7 @@ the first on a new connection, and the node read it a moment after that station'
 suggests that it had stayed in the station's TCP, but the record couldn't prove it, and 183,000
 further connections didn't repeat it. Stations now note what their TCP has yet to deliver, so the
 check excuses such a write only on evidence. If it comes back without that evidence, suspect the node.
+
+The one failure among the last twelve rounds of real nodes is unexplained too. None of the released
+plant's three nodes came up, and their output had been discarded. It is now kept. Another test's
+plant may have drawn their fixed addresses, which it no longer can, but the odds were only 1 in 1,500.
