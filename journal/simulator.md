@@ -103,3 +103,8 @@ once `transit_max_ms` had passed. That cell had a source address, and so assumes
 
 **Seed 4491433 ran for over six minutes.** It has a hundred times the load and stations that resend on new connections. A profile showed each turn searching the log again for each frame that waited to be told from a resend,
 which a real node would also do in a flood. A waiting frame now remembers what it waits for. The first write of a connection still costs one search of the writes in flight, and that seed is still slow.
+We stopped it unfinished.
+
+On 8d50ec3, the 500,000 seeds from 6,000,000 had no wrong answer. **Seeds 6035682 and 6316979 fail `Progress`**, as they do on 515d270. Both are floods in which a node was unplugged.
+The modelled TCP hands over a backlog at one request for each link latency, so the stations' traffic goes on for 3 and 7 s after the last fault, and the checker's clock runs meanwhile.
+The fault is the model's, and we left the checker as it is. In 6035682, drops are also called `held` for a second while other writes to that controller go out. We didn't trace that.
