@@ -116,7 +116,7 @@ impl TcpSockets {
         self.registry.register(&mut stream, (self.token_of)(id), interest)?;
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
         let senders = if guard == Guard::Fence { self.senders.clone() } else { Arc::default() };
-        let stream = Stream::new(stream, senders);
+        let stream = Stream::new(stream, senders).on_thread(0);
         self.open[id.0] =
             Some(Open { stream, route, is_shared: dial.is_shared, is_established: false });
         Ok(Path { source, guard, retransmit_after })

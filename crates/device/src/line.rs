@@ -266,12 +266,12 @@ impl<Q: Queue> Connections<Q> {
 
     fn open(&self) -> impl Iterator<Item = &Connection<Q>> {
         let polls = self.polls.pollers.iter().map(|poller| &poller.channel);
-        [&self.writes].into_iter().chain(polls).filter_map(|channel| channel.connection.as_ref())
+        [&self.writes].into_iter().chain(polls).filter_map(|channel| channel.connection.as_deref())
     }
 
     fn open_mut(&mut self) -> impl Iterator<Item = &mut Connection<Q>> {
         let polls = self.polls.pollers.iter_mut().map(|poller| &mut poller.channel);
-        [&mut self.writes].into_iter().chain(polls).filter_map(|it| it.connection.as_mut())
+        [&mut self.writes].into_iter().chain(polls).filter_map(|it| it.connection.as_deref_mut())
     }
 }
 

@@ -11,7 +11,6 @@ use qgate_config::Controller;
 
 use crate::channel::{Channel, Duty};
 use crate::codec::Codec;
-use crate::connection::Connection;
 use crate::device::Device;
 use crate::health::Trouble;
 use crate::queue::Queue;
@@ -128,7 +127,7 @@ impl<Q: Queue> Pollers<Q> {
 
 impl<Q: Queue> Poller<Q> {
     fn has_poll(&self) -> bool {
-        self.channel.connection.iter().flat_map(Connection::flights).any(|it| !it.job.is_probe())
+        self.channel.connection.iter().flat_map(|it| it.flights()).any(|it| !it.job.is_probe())
     }
 
     fn idle_at(&self, device: &Device) -> Instant {

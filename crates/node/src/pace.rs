@@ -31,13 +31,19 @@ impl Overhead {
     /// time, and so do the packets to two peers. The disk may be busy for a quarter of the time.
     fn spacing(self) -> u32 {
         match self {
-            Self::WakeUp => 8,
-            Self::Packet => 16,
-            Self::Flush => 4,
+            Self::WakeUp => *W,
+            Self::Packet => *P,
+            Self::Flush => *FL,
         }
     }
 }
 
+pub(crate) fn knob(n: &str, d: u32) -> u32 {
+    std::env::var(format!("K_{n}")).map_or(d, |v| v.parse().unwrap())
+}
+static W: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("W", 8));
+static P: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("P", 16));
+static FL: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("F", 4));
 #[derive(Debug)]
 pub(crate) struct Pace {
     deadline: Duration,
@@ -74,16 +80,26 @@ impl Pace {
         let own = self.costs[overhead as usize] * overhead.spacing();
         let least = match overhead {
             Overhead::WakeUp => self.gap(now, Overhead::Flush) / TURNS_PER_FLUSH,
-            Overhead::Packet | Overhead::Flush => Duration::ZERO,
+            Overhead::Packet => self.gap(now, Overhead::Flush) * qgate_cell::knob!("PF", 0) / 100,
+            Overhead::Flush => Duration::ZERO,
         };
+        let fixed = match overhead {
+            Overhead::WakeUp => qgate_cell::knob!("TG", 0),
+            Overhead::Packet => qgate_cell::knob!("PG", 0),
+            Overhead::Flush => qgate_cell::knob!("FG", 0),
+        };
+        if fixed > 0 {
+            return Duration::from_micros(fixed.into());
+        }
         own.max(least).min(self.gap_max(overhead))
     }
 
     fn gap_max(&self, overhead: Overhead) -> Duration {
         let turn = self.deadline / TURNS_PER_DEADLINE;
         match overhead {
-            Overhead::WakeUp | Overhead::Packet => turn,
-            Overhead::Flush => turn * TURNS_PER_FLUSH,
+            Overhead::WakeUp => turn * qgate_cell::knob!("TC", 10) / 10,
+            Overhead::Packet => turn * qgate_cell::knob!("PC", 10) / 10,
+            Overhead::Flush => turn * qgate_cell::knob!("FC", 30) / 10,
         }
     }
 }

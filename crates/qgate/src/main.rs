@@ -8,6 +8,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// An inline Modbus proxy that logs every write on two of three nodes before forwarding it.
 #[derive(Parser)]
 #[command(name = "qgate", version)]

@@ -35,6 +35,8 @@ const THREADS_MAX: usize = 3;
 pub struct Senders {
     threads: Vec<(Sender<Batch>, Arc<Tally>)>,
     in_use: AtomicUsize,
+    /// One more than the worker whose turn it is, if workers take turns.
+    worker: AtomicUsize,
     /// For each thread, the sends that it has yet to be given, and how many batches it has had.
     batches: Mutex<[(Batch, u64); THREADS_MAX]>,
 }
@@ -80,6 +82,9 @@ impl Senders {
     /// Gives the threads the sends that have been asked for. Waking a thread costs as much as a
     /// send, so they get a whole turn's at once.
     pub fn hand_over(&self) {
+        if self.worker.load(Relaxed) > 0 {
+            return;
+        }
         for ((queue, _), (batch, given)) in self.threads.iter().zip(&mut *self.batches.lock()) {
             if !batch.is_empty() {
                 *given += 1;
@@ -89,9 +94,30 @@ impl Senders {
         }
     }
 
+    /// Keeps the sends from now on for this worker.
+    pub fn begin_turn(&self, worker: usize) {
+        self.worker.store(worker + 1, Relaxed);
+    }
+
+    /// Makes a worker's sends, once it has let go of the node.
+    pub fn send_own(&self, worker: usize) {
+        let batch = {
+            let (batch, given) = &mut self.batches.lock()[worker];
+            *given += 1;
+            std::mem::replace(batch, Vec::with_capacity(64))
+        };
+        batch.iter().for_each(|outbox| outbox.lock().flush());
+        self.threads[worker].1.batches.fetch_add(1, Release);
+    }
+
     /// Marks the sends that have been handed over so far.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint(self.batches.lock().each_ref().map(|(_, given)| *given))
+        Checkpoint(
+            self.batches
+                .lock()
+                .each_ref()
+                .map(|(batch, given)| *given + u64::from(!batch.is_empty())),
+        )
     }
 
     /// Whether all the sends before `checkpoint` have been made.
@@ -105,7 +131,7 @@ impl Senders {
     /// The thread for the socket with this number, if any is in use. A socket keeps to one thread,
     /// whose cache then holds it.
     fn thread_for(&self, number: usize) -> Option<usize> {
-        number.checked_rem(self.in_use.load(Relaxed))
+        self.worker.load(Relaxed).checked_sub(1).or(number.checked_rem(self.in_use.load(Relaxed)))
     }
 
     fn add(&self, thread: usize, outbox: Arc<Outbox>) {

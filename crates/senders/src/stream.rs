@@ -38,6 +38,14 @@ impl Stream {
         Self { outbox: Arc::new(Mutex::new(state)), senders, number }
     }
 
+    /// Experiment.
+    pub fn on_thread(mut self, number: usize) -> Self {
+        if std::env::var_os("K_ROLE").is_some() {
+            self.number = number;
+        }
+        self
+    }
+
     /// Takes some of `bytes` for sending, and says how many.
     pub fn send(&self, bytes: &[u8]) -> io::Result<usize> {
         let mut state = self.flushed();

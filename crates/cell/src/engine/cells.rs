@@ -100,8 +100,17 @@ impl Cells {
     }
 
     /// Deals with all that has run out of time.
-    pub(super) fn sweep(&mut self, host: &mut Host) {
-        self.change_all(|replica| replica.sweep(host));
+    pub(super) fn sweep(&mut self, host: &mut Host, is_review: bool) {
+        if is_review {
+            self.change_all(|replica| replica.sweep(host));
+        } else {
+            for (&id, slot) in &mut self.cells {
+                slot.replica.sweep(host);
+                if !std::mem::replace(&mut slot.is_changed, true) {
+                    self.changed.push(id);
+                }
+            }
+        }
         self.advance(host);
         self.log_outcomes(host);
         self.are_idle = self.cells.values().all(|slot| slot.replica.is_idle());

@@ -27,6 +27,7 @@ pub struct Engine<J> {
     cells: Cells,
     ticked_at: Instant,
     swept_at: Instant,
+    reviewed_at: Instant,
     /// Above every sequence that a removed cell used, in case it's added again.
     first_sequence: u64,
     host: Host<J>,
@@ -39,6 +40,7 @@ impl<J: Journal> Engine<J> {
             cells: Cells::default(),
             ticked_at: now.instant,
             swept_at: now.instant,
+            reviewed_at: now.instant,
             first_sequence: 1,
             host: Host::new(now, identity, timing, journal),
         }
@@ -146,8 +148,12 @@ impl<J: Journal> Engine<J> {
         self.judge_peers(now, pause);
         if self.host.alarm.min(self.swept_at + timing.sweep_gap(self.cells.are_idle())) <= now {
             self.swept_at = now;
-            self.host.alarm = Instant::NEVER;
-            self.cells.sweep(&mut self.host);
+            let is_review = crate::knob!("LIGHT", 0) == 0
+                || self.host.alarm.min(self.reviewed_at + timing.sweep_gap(true)) <= now;
+            if is_review {
+                (self.host.alarm, self.reviewed_at) = (Instant::NEVER, now);
+            }
+            self.cells.sweep(&mut self.host, is_review);
         }
         self.cells.advance(&mut self.host);
     }

@@ -21,7 +21,8 @@ use crate::timing::{ACK_DELAY_USUAL, REACTION_MAX};
 
 pub(crate) struct Channel<Q: Queue> {
     pub(crate) dialer: Dialer,
-    pub(crate) connection: Option<Connection<Q>>,
+    /// Boxed, since each exchange takes it out and puts it back.
+    pub(crate) connection: Option<Box<Connection<Q>>>,
     /// The cell's shared address and port, if the connection comes from there.
     shared_source: Option<SocketAddr>,
     /// Where the last write whose fate was unknown came from. Any earlier one has been waited out.
@@ -68,7 +69,7 @@ impl<Q: Queue> Channel<Q> {
     /// Resets the connection at once, and gives back every request in flight.
     pub(crate) fn close(&mut self, step: &mut Step<'_, Q>) {
         if let Some(connection) = self.connection.take() {
-            self.end(step, connection, Ending::Retired);
+            self.end(step, *connection, Ending::Retired);
         }
         self.dialer.reset(step.sockets);
         self.was_turned_away = false;
@@ -85,7 +86,7 @@ impl<Q: Queue> Channel<Q> {
 
     /// Since when its connection has had nothing to do, or [`Instant::NEVER`].
     pub(crate) fn idle_since(&self) -> Instant {
-        self.connection.as_ref().map_or(Instant::NEVER, Connection::idle_since)
+        self.connection.as_deref().map_or(Instant::NEVER, Connection::idle_since)
     }
 
     /// Whether there is a connection that the device means to serve.
@@ -135,7 +136,8 @@ impl<Q: Queue> Channel<Q> {
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
             let socket = self.dialer.socket;
-            self.connection = Some(Connection::new(socket, path, step.instant(), step.device));
+            let connection = Connection::new(socket, path, step.instant(), step.device);
+            self.connection = Some(Box::new(connection));
             self.shared_source = is_shared.then_some(path.source);
             step.device.health.connects += 1;
             step.device.connected_at = step.instant();
@@ -154,8 +156,8 @@ impl<Q: Queue> Channel<Q> {
         let Some(mut connection) = self.connection.take() else { return };
         match self.exchange(step, &mut connection, duty) {
             Ok(None) => self.connection = Some(connection),
-            Ok(Some(ending)) => self.end(step, connection, ending),
-            Err(trouble) => self.end(step, connection, Ending::Failed(trouble)),
+            Ok(Some(ending)) => self.end(step, *connection, ending),
+            Err(trouble) => self.end(step, *connection, Ending::Failed(trouble)),
         }
     }
 

@@ -147,7 +147,7 @@ impl Connection {
             queued_to_read: false,
             queued_to_write: false,
             shedding: Shedding::default(),
-            stream: Stream::new(socket, senders),
+            stream: Stream::new(socket, senders).on_thread(1),
             input: Input::Readable,
             hung_up: false,
             empty_at,

@@ -325,3 +325,55 @@ fn leader_that_never_commits_does_not_serve_a_poll_after_the_write_that_followed
         passes(world);
     });
 }
+
+#[test]
+fn freeze_table() {
+    for length in [15, 22, 26, 30, 35, 40, 50, 70, 100] {
+        let (mut lost, mut own, mut terms, mut worst) = (0, 0, 0, 0);
+        for seed in 0..20 {
+            let usual = Settings::default();
+            let load = Load { gap: us(6_072), polls: 0.8, ..usual.load };
+            let g = |n: &str| us(std::env::var(n).map_or(1000, |v| v.parse().unwrap()));
+            let timing =
+                qgate_cell::Timing { flush_gap: g("FG"), packet_gap: g("PG"), ..usual.timing };
+            let settings = Settings {
+                cells: 6,
+                controllers_per_cell: 4,
+                load,
+                timing,
+                links: qgate_sim::LinkQuality::clear(ms(2)),
+                wire_time: ms(2),
+                window: 32,
+                ..usual
+            };
+            let mut world = plant(settings, seed);
+            world.set_loaded(true);
+            world.run_for(ms(300));
+            world.inject(Fault::Pause(A, Moment::Now), ms(length));
+            world.inject(Fault::StallCable(A), ms(length));
+            world.run_for(ms(1200));
+            let history = passes(world);
+            let all = losses(&history, usize::MAX).len();
+            lost += all;
+            worst = worst.max(all);
+            own += all - losses(&history, A).len();
+            terms += history
+                .cells
+                .iter()
+                .map(|cell| {
+                    cell.chain()
+                        .iter()
+                        .filter(|e| matches!(Record::decode(&e.body), Ok(Record::Term { .. })))
+                        .count()
+                        - 1
+                })
+                .sum::<usize>();
+        }
+        println!(
+            "{length} ms: lost {} (own stations {}) worst {worst} terms {}",
+            lost as f32 / 20.,
+            own as f32 / 20.,
+            terms as f32 / 20.
+        );
+    }
+}

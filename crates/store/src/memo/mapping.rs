@@ -59,7 +59,7 @@ impl Mapping {
             file.set_len(0).context("size", &path)?;
         }
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes).context("size", &path)?;
-        let map = MmapRaw::map_raw(&file).context("map", &path)?;
+        let map = memmap2::MmapOptions::new().populate().map_raw(&file).context("map", &path)?;
         Ok(Self { map, lock })
     }
 
