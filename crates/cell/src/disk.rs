@@ -42,9 +42,8 @@ impl Disk {
     ) {
         self.next.bytes += bytes;
         let due_at = match priority {
-            Priority::Lazy | Priority::Deferred => now + PATIENCE / 5,
-            Priority::Immediate if crate::knob!("NOW", 0) > 0 => now,
-            Priority::Urgent | Priority::Immediate => self.started_at + timing.flush_gap,
+            Priority::Lazy => now + PATIENCE / 5,
+            Priority::Urgent => self.started_at + timing.flush_gap,
         };
         self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
     }

@@ -29,12 +29,9 @@ pub struct Identity {
 /// How soon something must be flushed or sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Priority {
-    /// It's bookkeeping, which goes along with the cell's next news, or else within a beat.
-    Deferred,
     /// Nothing waits for it, so it goes along with whatever is next.
     Lazy,
     Urgent,
-    Immediate,
 }
 
 /// The journal comes last so that cells can take `&mut Host` whatever its type.

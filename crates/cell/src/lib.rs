@@ -61,14 +61,3 @@ pub use request::{Event, Reply, Request, Ticket};
 pub use time::{Instant, Now};
 pub use timing::{RESEND_WINDOW, Timing};
 pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, PacketError};
-
-/// Experiment switch.
-#[macro_export]
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $n)).map_or($d, |v| v.parse().unwrap())
-        });
-        *V
-    }};
-}

@@ -79,7 +79,12 @@ impl Timing {
     }
 
     /// How often overdue requests are looked for. Nothing that must be on time waits for this.
-    pub(crate) fn sweep_gap(&self, is_idle: bool) -> Duration {
-        self.beat() * if is_idle { 10 } else { 2 }
+    pub(crate) fn sweep_gap(&self) -> Duration {
+        self.beat() * 2
+    }
+
+    /// How often a steady cell weighs its health and the placement of its lead again.
+    pub(crate) fn review_gap(&self) -> Duration {
+        self.beat() * 10
     }
 }

@@ -11,7 +11,7 @@ use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
-use qgate_senders::{Senders, Stream};
+use qgate_senders::{Destination, Senders, Stream};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
@@ -116,7 +116,7 @@ impl TcpSockets {
         self.registry.register(&mut stream, (self.token_of)(id), interest)?;
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
         let senders = if guard == Guard::Fence { self.senders.clone() } else { Arc::default() };
-        let stream = Stream::new(stream, senders).on_thread(0);
+        let stream = Stream::new(stream, Destination::Controller, senders);
         self.open[id.0] =
             Some(Open { stream, route, is_shared: dial.is_shared, is_established: false });
         Ok(Path { source, guard, retransmit_after })

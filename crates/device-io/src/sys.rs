@@ -34,7 +34,7 @@ pub(crate) fn retransmit_after(socket: impl AsFd, least: Duration) -> bool {
 }
 
 /// The shortest round trip that TCP has seen of late, starting with its handshake.
-pub(crate) fn least_round_trip(socket: impl AsFd) -> Duration {
+pub fn least_round_trip(socket: impl AsFd) -> Duration {
     // Without a measurement, the kernel gives the largest number.
     Duration::from_micros(tcp_info(socket).tcpi_min_rtt.into())
 }

@@ -4,9 +4,9 @@
 //! and a flush. The node times each of them, and spaces it so that it takes up a fixed share of the
 //! time. Batches therefore grow just where the machine is short of CPU, packets or flushes.
 //!
-//! A write waits for at most five wake-ups, which carry its packets, and for one flush. Their gaps
-//! are capped, so that batching takes at most a sixth of the deadline. A gap pays only if something
-//! may join the batch, so there are none until requests overlap.
+//! A write waits for at most three packets, two more wake-ups and one flush. Their gaps are capped,
+//! so that batching takes under a quarter of the deadline. A gap pays only if something may join
+//! the batch, so there are none until requests overlap.
 
 use std::time::Duration;
 
@@ -14,6 +14,11 @@ use qgate_cell::Instant;
 
 /// The flush gap spans at most this many turns. More would only wait for the same flush.
 const TURNS_PER_FLUSH: u32 = 3;
+/// The packet gap spans at most this many turns.
+const TURNS_PER_PACKET: u32 = 2;
+/// The packet gap spans at least this many round trips. What a packet costs a tunnel or a hypervisor
+/// doesn't show in `send`, but it does in the round trip.
+const ROUND_TRIPS_PER_PACKET: u32 = 2;
 /// A turn's gap is at most this fraction of the deadline.
 const TURNS_PER_DEADLINE: u32 = 50;
 
@@ -31,24 +36,19 @@ impl Overhead {
     /// time, and so do the packets to two peers. The disk may be busy for a quarter of the time.
     fn spacing(self) -> u32 {
         match self {
-            Self::WakeUp => *W,
-            Self::Packet => *P,
-            Self::Flush => *FL,
+            Self::WakeUp => 8,
+            Self::Packet => 16,
+            Self::Flush => 4,
         }
     }
 }
 
-pub(crate) fn knob(n: &str, d: u32) -> u32 {
-    std::env::var(format!("K_{n}")).map_or(d, |v| v.parse().unwrap())
-}
-static W: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("W", 8));
-static P: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("P", 16));
-static FL: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("F", 4));
 #[derive(Debug)]
 pub(crate) struct Pace {
     deadline: Duration,
     /// A moving average for each [`Overhead`].
     costs: [Duration; 3],
+    round_trip: Duration,
     batches_until: Instant,
 }
 
@@ -56,7 +56,7 @@ impl Pace {
     pub(crate) fn new(deadline: Duration) -> Self {
         // Waking is timed only after a gap, so the first guess mustn't be zero.
         let costs = [Duration::from_micros(50); 3];
-        Self { deadline, costs, batches_until: Instant::default() }
+        Self { deadline, costs, round_trip: Duration::ZERO, batches_until: Instant::default() }
     }
 
     /// Notes that several requests are under way at once.
@@ -72,6 +72,11 @@ impl Pace {
         *cost = (*cost * 15 + took) / 16;
     }
 
+    /// Notes the shortest round trip to a peer.
+    pub(crate) fn handle_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
+    }
+
     /// The least time from one wake-up, packet or flush to the next.
     pub(crate) fn gap(&self, now: Instant, overhead: Overhead) -> Duration {
         if now >= self.batches_until {
@@ -80,26 +85,18 @@ impl Pace {
         let own = self.costs[overhead as usize] * overhead.spacing();
         let least = match overhead {
             Overhead::WakeUp => self.gap(now, Overhead::Flush) / TURNS_PER_FLUSH,
-            Overhead::Packet => self.gap(now, Overhead::Flush) * qgate_cell::knob!("PF", 0) / 100,
+            Overhead::Packet => self.round_trip.saturating_mul(ROUND_TRIPS_PER_PACKET),
             Overhead::Flush => Duration::ZERO,
         };
-        let fixed = match overhead {
-            Overhead::WakeUp => qgate_cell::knob!("TG", 0),
-            Overhead::Packet => qgate_cell::knob!("PG", 0),
-            Overhead::Flush => qgate_cell::knob!("FG", 0),
-        };
-        if fixed > 0 {
-            return Duration::from_micros(fixed.into());
-        }
         own.max(least).min(self.gap_max(overhead))
     }
 
     fn gap_max(&self, overhead: Overhead) -> Duration {
         let turn = self.deadline / TURNS_PER_DEADLINE;
         match overhead {
-            Overhead::WakeUp => turn * qgate_cell::knob!("TC", 10) / 10,
-            Overhead::Packet => turn * qgate_cell::knob!("PC", 10) / 10,
-            Overhead::Flush => turn * qgate_cell::knob!("FC", 30) / 10,
+            Overhead::WakeUp => turn,
+            Overhead::Packet => turn * TURNS_PER_PACKET,
+            Overhead::Flush => turn * TURNS_PER_FLUSH,
         }
     }
 }
@@ -135,7 +132,19 @@ mod tests {
     }
 
     #[test]
+    fn packets_are_further_apart_on_a_slower_network() {
+        let mut pace = Pace::new(Duration::from_millis(50));
+        pace.handle_overlap(NOW);
+        let round_trips = [100, 700, 3000, u64::MAX].map(Duration::from_micros);
+        let gaps = round_trips.map(|round_trip| {
+            pace.handle_round_trip(round_trip);
+            pace.gap(NOW, Packet).as_micros()
+        });
+        assert_eq!(gaps, [800, 1400, 2000, 2000]);
+    }
+
+    #[test]
     fn no_machine_is_so_slow_that_the_gaps_pass_their_caps() {
-        assert_eq!(gaps([90_000; 3], 0), [10, 10, 30]);
+        assert_eq!(gaps([90_000; 3], 0), [10, 20, 30]);
     }
 }

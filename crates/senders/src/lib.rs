@@ -27,16 +27,24 @@ pub use self::headcount::Headcount;
 use self::stream::Outbox;
 pub use self::stream::Stream;
 
-/// The event loop's own work keeps no more than this many busy.
-const THREADS_MAX: usize = 3;
+/// One for each [`Destination`].
+const THREADS_MAX: usize = 2;
+
+/// Whom a stream leads to. Each kind has a thread of its own when two are in use. Controllers are
+/// served several times in a turn, and then only their thread has to be woken.
+#[derive(Clone, Copy, Debug)]
+pub enum Destination {
+    /// It carries requests.
+    Controller,
+    /// It carries replies.
+    Station,
+}
 
 /// The sending threads. They end with the last reference to this.
 #[derive(Default)]
 pub struct Senders {
     threads: Vec<(Sender<Batch>, Arc<Tally>)>,
     in_use: AtomicUsize,
-    /// One more than the worker whose turn it is, if workers take turns.
-    worker: AtomicUsize,
     /// For each thread, the sends that it has yet to be given, and how many batches it has had.
     batches: Mutex<[(Batch, u64); THREADS_MAX]>,
 }
@@ -55,7 +63,7 @@ struct Tally {
 pub struct Checkpoint([u64; THREADS_MAX]);
 
 impl Senders {
-    /// Starts a thread for each core beyond the first, up to three. None is in use yet.
+    /// Starts a thread for each core beyond the first, up to two. None is in use yet.
     pub fn start(cores: usize) -> io::Result<Self> {
         let mut senders = Self::default();
         for _ in 0..cores.saturating_sub(1).min(THREADS_MAX) {
@@ -82,9 +90,6 @@ impl Senders {
     /// Gives the threads the sends that have been asked for. Waking a thread costs as much as a
     /// send, so they get a whole turn's at once.
     pub fn hand_over(&self) {
-        if self.worker.load(Relaxed) > 0 {
-            return;
-        }
         for ((queue, _), (batch, given)) in self.threads.iter().zip(&mut *self.batches.lock()) {
             if !batch.is_empty() {
                 *given += 1;
@@ -94,30 +99,9 @@ impl Senders {
         }
     }
 
-    /// Keeps the sends from now on for this worker.
-    pub fn begin_turn(&self, worker: usize) {
-        self.worker.store(worker + 1, Relaxed);
-    }
-
-    /// Makes a worker's sends, once it has let go of the node.
-    pub fn send_own(&self, worker: usize) {
-        let batch = {
-            let (batch, given) = &mut self.batches.lock()[worker];
-            *given += 1;
-            std::mem::replace(batch, Vec::with_capacity(64))
-        };
-        batch.iter().for_each(|outbox| outbox.lock().flush());
-        self.threads[worker].1.batches.fetch_add(1, Release);
-    }
-
     /// Marks the sends that have been handed over so far.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint(
-            self.batches
-                .lock()
-                .each_ref()
-                .map(|(batch, given)| *given + u64::from(!batch.is_empty())),
-        )
+        Checkpoint(self.batches.lock().each_ref().map(|(_, given)| *given))
     }
 
     /// Whether all the sends before `checkpoint` have been made.
@@ -128,10 +112,9 @@ impl Senders {
             .all(|((_, tally), given)| tally.batches.load(Acquire) >= given)
     }
 
-    /// The thread for the socket with this number, if any is in use. A socket keeps to one thread,
-    /// whose cache then holds it.
-    fn thread_for(&self, number: usize) -> Option<usize> {
-        self.worker.load(Relaxed).checked_sub(1).or(number.checked_rem(self.in_use.load(Relaxed)))
+    /// The thread that makes such sends, if any is in use.
+    fn thread_for(&self, destination: Destination) -> Option<usize> {
+        (destination as usize).checked_rem(self.in_use.load(Relaxed))
     }
 
     fn add(&self, thread: usize, outbox: Arc<Outbox>) {

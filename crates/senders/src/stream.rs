@@ -2,19 +2,18 @@
 
 use std::io::{self, Write};
 use std::ops::Deref;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use mio::net::TcpStream;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::Senders;
+use crate::{Destination, Senders};
 
 /// A non-blocking TCP connection.
 pub struct Stream {
     outbox: Arc<Outbox>,
     senders: Arc<Senders>,
-    number: usize,
+    destination: Destination,
 }
 
 pub(crate) type Outbox = Mutex<State>;
@@ -31,19 +30,10 @@ pub(crate) struct State {
 
 impl Stream {
     /// Wraps a socket. With [`Senders::default`], every send is made at once.
-    pub fn new(socket: TcpStream, senders: Arc<Senders>) -> Self {
-        let number = socket.as_raw_fd() as usize;
+    pub fn new(socket: TcpStream, destination: Destination, senders: Arc<Senders>) -> Self {
         let state =
             State { socket: Some(socket), unsent: Vec::new(), error: None, sent_at_ns: None };
-        Self { outbox: Arc::new(Mutex::new(state)), senders, number }
-    }
-
-    /// Experiment.
-    pub fn on_thread(mut self, number: usize) -> Self {
-        if std::env::var_os("K_ROLE").is_some() {
-            self.number = number;
-        }
-        self
+        Self { outbox: Arc::new(Mutex::new(state)), senders, destination }
     }
 
     /// Takes some of `bytes` for sending, and says how many.
@@ -53,7 +43,7 @@ impl Stream {
         if !state.unsent.is_empty() {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        let Some(thread) = self.senders.thread_for(self.number) else {
+        let Some(thread) = self.senders.thread_for(self.destination) else {
             let sent = state.socket().write(bytes);
             state.sent_at_ns = Some(qgate_fence::now_ns());
             return sent;
@@ -138,19 +128,22 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let near = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         near.set_nonblocking(true).unwrap();
-        (Stream::new(TcpStream::from_std(near), senders.clone()), listener.accept().unwrap().0)
+        (
+            Stream::new(TcpStream::from_std(near), Destination::Station, senders.clone()),
+            listener.accept().unwrap().0,
+        )
     }
 
     #[test]
     fn bytes_arrive_once_and_in_order_while_threads_come_and_go_and_the_socket_fills() {
-        let senders = Arc::new(Senders::start(4).unwrap());
+        let senders = Arc::new(Senders::start(3).unwrap());
         let (stream, mut far) = pair(&senders);
         let all = Vec::from_iter((0..4_000_000u32).flat_map(u32::to_be_bytes));
         let (mut rest, mut round, mut reader) = (&all[..], 0, None);
         while !rest.is_empty() || stream.flush() > 0 {
             round += 1;
             senders.hand_over();
-            senders.use_threads(round % 4);
+            senders.use_threads(round % 3);
             match stream.send(&rest[..rest.len().min(5000)]) {
                 Ok(len) => rest = &rest[len..],
                 Err(error) => {

@@ -89,9 +89,8 @@ impl Consensus {
         self.storage.mark_sealed(len, host.instant() + 2 * PATIENCE.max(deadline_max));
     }
 
-    pub(crate) fn free_sealed(&mut self, host: &mut Host) {
-        self.storage.free_sealed(host.instant());
-        self.storage.sweep(host);
+    pub(crate) fn free_sealed(&mut self, now: Instant) {
+        self.storage.free_sealed(now);
     }
 
     /// Moves the log onto history fetched from a peer, all of which is committed.
@@ -308,8 +307,7 @@ impl Consensus {
             return Some(Priority::Urgent);
         }
         let is_awaited = upstream.acked < self.log().urgent_len();
-        self.new_ack(upstream)
-            .map(|_| if is_awaited { Priority::Urgent } else { Priority::Deferred })
+        self.new_ack(upstream).map(|_| if is_awaited { Priority::Urgent } else { Priority::Lazy })
     }
 
     fn downstream_priority(&self, peer: PeerIndex) -> Option<Priority> {
@@ -317,25 +315,10 @@ impl Consensus {
         let untold = downstream.committed..log.committed().len();
         // The previous leader waits for the first commit of a term to send its last writes.
         let opens_term = self.term_start().is_some_and(|first| untold.contains(&first));
-        let rank =
-            |peer| self.member(peer).filter(|it| it.role.is_active()).map(|it| it.health.rank);
-        let other = 1 - peer;
-        let is_spare = crate::knob!("THRIFT", 0) > 0
-            && self.is_leader()
-            && downstream.has_started
-            && !opens_term
-            && self.served(other).is_some()
-            && rank(other).is_some()
-            && rank(other) < rank(peer)
-            && self.lag(other) < 24;
-        if is_spare {
-            (downstream.next < log.len() || !untold.is_empty()).then_some(Priority::Deferred)
-        } else if !downstream.has_started || downstream.next < log.urgent_len() || opens_term {
+        if !downstream.has_started || downstream.next < log.urgent_len() || opens_term {
             Some(Priority::Urgent)
-        } else if downstream.next < log.len() {
-            Some(Priority::Lazy)
         } else {
-            (!untold.is_empty()).then_some(Priority::Deferred)
+            (downstream.next < log.len() || !untold.is_empty()).then_some(Priority::Lazy)
         }
     }
 

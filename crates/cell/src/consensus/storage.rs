@@ -21,7 +21,6 @@ pub(super) struct Storage {
     flushing: Option<Snapshot>,
     /// Whether the cell is in the batch being filled.
     is_in_batch: bool,
-    is_owed: bool,
     /// The commit mark in the journal.
     marked: u64,
 }
@@ -46,19 +45,7 @@ impl Storage {
         let is_intact = !restored.damaged && log.len() == expected;
         let (ballot, marked) = (restored.ballot, log.committed().len());
         let flushed = Snapshot { len: log.len(), ballot };
-        (
-            Self {
-                cell,
-                log,
-                ballot,
-                flushed,
-                flushing: None,
-                is_in_batch: false,
-                is_owed: false,
-                marked,
-            },
-            is_intact,
-        )
+        (Self { cell, log, ballot, flushed, flushing: None, is_in_batch: false, marked }, is_intact)
     }
 
     pub(super) fn log(&self) -> &Log {
@@ -80,7 +67,7 @@ impl Storage {
     pub(super) fn change_ballot(&mut self, host: &mut Host, change: impl FnOnce(&mut Ballot)) {
         change(&mut self.ballot);
         host.journal.ballot(self.cell, &self.ballot);
-        self.wrote(host, 0, Priority::Immediate);
+        self.wrote(host, 0, Priority::Urgent);
     }
 
     pub(super) fn append(&mut self, host: &mut Host, record: &Record<'_>, entry: Entry<'_>) {
@@ -117,13 +104,6 @@ impl Storage {
         self.wrote(host, 0, Priority::Urgent);
     }
 
-    pub(super) fn sweep(&mut self, host: &mut Host) {
-        if self.is_owed && !std::mem::replace(&mut self.is_in_batch, true) {
-            host.disk.add_cell(self.cell);
-            host.disk.wrote(host.now.instant, &host.timing, 0, Priority::Lazy);
-        }
-    }
-
     pub(super) fn mark_sealed(&mut self, len: u64, free_at: Instant) {
         self.log.mark_sealed(len, free_at);
     }
@@ -137,7 +117,7 @@ impl Storage {
         if std::mem::replace(&mut self.marked, committed) < committed {
             host.journal.commit(self.cell, committed);
         }
-        (self.is_in_batch, self.is_owed) = (false, false);
+        self.is_in_batch = false;
         self.flushing = Some(Snapshot { len: self.log.len(), ballot: self.ballot });
     }
 
@@ -148,9 +128,7 @@ impl Storage {
     }
 
     fn wrote(&mut self, host: &mut Host, bytes: usize, priority: Priority) {
-        if priority < Priority::Urgent && crate::knob!("DISK", 0) > 0 {
-            self.is_owed = true;
-        } else if !std::mem::replace(&mut self.is_in_batch, true) {
+        if !std::mem::replace(&mut self.is_in_batch, true) {
             host.disk.add_cell(self.cell);
         }
         host.disk.wrote(host.now.instant, &host.timing, bytes, priority);

@@ -15,24 +15,27 @@ pub(super) struct Cells {
     changed: Vec<CellId>,
     /// The cells that have outcomes to log.
     with_outcomes: Vec<CellId>,
-    /// No cell had anything under way at the last sweep, or has had any input since.
-    are_idle: bool,
+    /// The cells that had something under way at the last sweep, or have had input since.
+    active: Vec<CellId>,
 }
 
 struct Slot {
     replica: Replica,
     is_changed: bool,
     has_outcomes: bool,
+    is_active: bool,
 }
 
 impl Cells {
     pub(super) fn insert(&mut self, id: CellId, replica: Replica) {
-        let slot = Box::new(Slot { replica, is_changed: false, has_outcomes: false });
+        let slot =
+            Box::new(Slot { replica, is_changed: false, has_outcomes: false, is_active: false });
         assert!(self.cells.insert(id, slot).is_none(), "a cell is added once");
         self.change(id);
     }
 
     pub(super) fn remove(&mut self, id: CellId) -> Option<Replica> {
+        self.active.retain(|&active| active != id);
         self.cells.shift_remove(&id).map(|slot| slot.replica)
     }
 
@@ -49,10 +52,6 @@ impl Cells {
         self.cells.values().map(|slot| &slot.replica)
     }
 
-    pub(super) fn are_idle(&self) -> bool {
-        self.are_idle
-    }
-
     pub(super) fn have_changed(&self) -> bool {
         !self.changed.is_empty()
     }
@@ -60,22 +59,21 @@ impl Cells {
     /// Gives out a cell to be changed, and lists it to be advanced.
     pub(super) fn change(&mut self, id: CellId) -> Option<&mut Replica> {
         let slot = self.cells.get_mut(&id)?;
-        self.are_idle = false;
         if !std::mem::replace(&mut slot.is_changed, true) {
             self.changed.push(id);
+        }
+        if !std::mem::replace(&mut slot.is_active, true) {
+            self.active.push(id);
         }
         Some(&mut slot.replica)
     }
 
     /// Gives every cell an input that isn't traffic.
     pub(super) fn change_all(&mut self, mut act: impl FnMut(&mut Replica)) {
-        self.are_idle = false;
-        for (&id, slot) in &mut self.cells {
-            if !std::mem::replace(&mut slot.is_changed, true) {
-                self.changed.push(id);
-            }
-            slot.replica.disturb();
-            act(&mut slot.replica);
+        for place in 0..self.cells.len() {
+            let replica = self.change(self.cells.keys()[place]).expect("it's listed");
+            replica.disturb();
+            act(replica);
         }
     }
 
@@ -100,20 +98,17 @@ impl Cells {
     }
 
     /// Deals with all that has run out of time.
-    pub(super) fn sweep(&mut self, host: &mut Host, is_review: bool) {
-        if is_review {
-            self.change_all(|replica| replica.sweep(host));
-        } else {
-            for (&id, slot) in &mut self.cells {
-                slot.replica.sweep(host);
-                if !std::mem::replace(&mut slot.is_changed, true) {
-                    self.changed.push(id);
-                }
-            }
+    pub(super) fn sweep(&mut self, host: &mut Host) {
+        for place in 0..self.active.len() {
+            self.change(self.active[place]).expect("it's listed").sweep(host);
         }
         self.advance(host);
         self.log_outcomes(host);
-        self.are_idle = self.cells.values().all(|slot| slot.replica.is_idle());
+        self.active.retain(|id| {
+            let slot = &mut self.cells[id];
+            slot.is_active = !slot.replica.is_idle();
+            slot.is_active
+        });
     }
 
     fn log_outcomes(&mut self, host: &mut Host) {

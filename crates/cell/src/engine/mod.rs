@@ -146,14 +146,14 @@ impl<J: Journal> Engine<J> {
         self.ticked_at = now;
         self.host.disk.watch(now, &timing, pause);
         self.judge_peers(now, pause);
-        if self.host.alarm.min(self.swept_at + timing.sweep_gap(self.cells.are_idle())) <= now {
+        let is_review = self.host.alarm.min(self.reviewed_at + timing.review_gap()) <= now;
+        if is_review {
+            (self.reviewed_at, self.host.alarm) = (now, Instant::NEVER);
+            self.cells.change_all(|_| {});
+        }
+        if is_review || self.swept_at + timing.sweep_gap() <= now {
             self.swept_at = now;
-            let is_review = crate::knob!("LIGHT", 0) == 0
-                || self.host.alarm.min(self.reviewed_at + timing.sweep_gap(true)) <= now;
-            if is_review {
-                (self.host.alarm, self.reviewed_at) = (Instant::NEVER, now);
-            }
-            self.cells.sweep(&mut self.host, is_review);
+            self.cells.sweep(&mut self.host);
         }
         self.cells.advance(&mut self.host);
     }

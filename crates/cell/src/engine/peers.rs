@@ -88,18 +88,6 @@ impl<J: Journal> Engine<J> {
         // A cell may overshoot its share, but by far less than the other half.
         let limit = out.len() + PACKET_BYTES_MAX / 2;
         if host.link_mut(peer).start_packet(now.instant, out) {
-            let beat = host.timing.beat() * crate::knob!("DEFER", 0);
-            if now.instant >= host.link(peer).deferred_at + beat {
-                host.link_mut(peer).deferred_at = now.instant;
-                while let Some(cell) = host.link_mut(peer).deferred.pop() {
-                    if let Some(replica) = self.cells.get_mut(cell)
-                        && let Some(index) = replica.index_of(peer)
-                    {
-                        replica.is_deferred[index] = false;
-                        host.link_mut(peer).listed.push_back(cell);
-                    }
-                }
-            }
             while out.len() < limit
                 && let Some(cell) = host.link_mut(peer).listed.pop_front()
             {

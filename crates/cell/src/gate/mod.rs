@@ -266,7 +266,7 @@ impl Gate {
         if self.is_briefing(peer) || self.route().term_at(peer).is_some() && has_news() {
             return Some(Priority::Urgent);
         }
-        self.relay.reported.has_news_for(peer).then_some(Priority::Deferred)
+        self.relay.reported.has_news_for(peer).then_some(Priority::Lazy)
     }
 
     /// Writes the next of what `peer` hasn't been told, until `out` has grown to about `limit`.

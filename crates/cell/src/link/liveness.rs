@@ -75,9 +75,7 @@ impl Liveness {
     pub(crate) fn suspect_at(&self, timing: &Timing) -> Instant {
         if self.hears {
             let patience = timing.suspicion() + timing.beat() * self.extra_beats;
-            self.heard_at
-                + patience.min(timing.suspicion_max())
-                + Duration::from_millis(crate::knob!("SUSP", 0).into())
+            self.heard_at + patience.min(timing.suspicion_max())
         } else {
             Instant::NEVER
         }

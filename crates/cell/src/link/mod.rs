@@ -34,13 +34,10 @@ pub(crate) struct Link {
     pub(crate) probes: Probes,
     /// Cells that have something to say, each at most once.
     pub(crate) listed: VecDeque<CellId>,
-    pub(crate) deferred: Vec<CellId>,
-    pub(crate) deferred_at: Instant,
     /// Messages that can't be derived from a cell's state.
     outbox: VecDeque<Vec<u8>>,
     /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
     urgent: bool,
-    pub(crate) is_immediate: bool,
     sent_at: Instant,
     serial: u64,
     position: u64,
@@ -80,11 +77,8 @@ impl Link {
             version: PROTOCOL_VERSION,
             probes: Probes::default(),
             listed: VecDeque::new(),
-            deferred: Vec::new(),
-            deferred_at: Instant::default(),
             outbox: VecDeque::new(),
             urgent: true,
-            is_immediate: false,
             sent_at: Instant::default(),
             serial: 0,
             position: 0,
@@ -205,13 +199,7 @@ impl Link {
     }
 
     pub(crate) fn due_at(&self, timing: &Timing) -> Instant {
-        let wait = if self.urgent && self.is_immediate {
-            Duration::ZERO
-        } else if self.urgent {
-            timing.packet_gap
-        } else {
-            Duration::MAX
-        };
+        let wait = if self.urgent { timing.packet_gap } else { Duration::MAX };
         self.sent_at + wait.min(timing.beat())
     }
 
@@ -231,7 +219,6 @@ impl Link {
         out.extend(self.outbox.pop_front().unwrap_or_default());
         self.position += 1;
         self.sent_at = now;
-        self.is_immediate = false;
         self.urgent = !self.outbox.is_empty();
         self.remote.is_some()
     }

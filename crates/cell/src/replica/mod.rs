@@ -33,7 +33,6 @@ pub(crate) struct Replica {
     has_missed: [bool; 2],
     /// Whether the cell is on each link's list of those with something to say.
     is_listed: [bool; 2],
-    pub(crate) is_deferred: [bool; 2],
     load: Load,
     /// The peers' latest loads. They count from this node's next measurement, or the first node to
     /// measure new traffic would seem to have all of it.
@@ -68,7 +67,6 @@ impl Replica {
             told: [None; 2],
             has_missed: [true; 2],
             is_listed: [false; 2],
-            is_deferred: [false; 2],
             load: Load::default(),
             reported_loads: [0; 2],
             measured: (host.instant(), 0),
@@ -137,7 +135,7 @@ impl Replica {
     /// Deals with all that has run out of time.
     pub(crate) fn sweep(&mut self, host: &mut Host) {
         self.gate.sweep(host, &self.consensus);
-        self.consensus.free_sealed(host);
+        self.consensus.free_sealed(host.instant());
         if host.instant().since(self.measured.0) >= RETRY_GAP {
             self.gate.tidy(host, self.consensus.log());
             self.measure_load(host);
@@ -254,21 +252,16 @@ impl Replica {
     pub(crate) fn schedule_output(&mut self, host: &mut Host) {
         for peer in PEERS {
             let priority = if !self.is_steady && self.untold_status(host, peer).is_some() {
-                Some(Priority::Immediate)
+                Some(Priority::Urgent)
             } else {
                 self.gate.priority(peer).max(self.consensus.priority(host.instant(), peer))
             };
             let Some(priority) = priority else { continue };
             let link = host.link_mut(self.consensus.peer_id(peer));
-            if priority == Priority::Deferred && crate::knob!("DEFER", 0) > 0 {
-                if !std::mem::replace(&mut self.is_deferred[peer], true) {
-                    link.deferred.push(self.id);
-                }
-            } else if !std::mem::replace(&mut self.is_listed[peer], true) {
+            if !std::mem::replace(&mut self.is_listed[peer], true) {
                 link.listed.push_back(self.id);
             }
-            link.is_immediate |= priority == Priority::Immediate && crate::knob!("NOW", 0) > 0;
-            if priority >= Priority::Urgent {
+            if priority == Priority::Urgent {
                 link.hurry();
             }
         }

@@ -110,7 +110,7 @@ impl EventLoop {
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };
-        let senders = Arc::new(Senders::start(crate::pace::knob("CORES", 32) as usize)?);
+        let senders = Arc::new(Senders::start(std::thread::available_parallelism()?.get())?);
         let event_loop = Self {
             events: Events::with_capacity(EVENTS_MAX),
             headcount: Headcount::default(),
@@ -149,11 +149,6 @@ impl EventLoop {
     pub(crate) fn run(mut self) -> Result<(), Error> {
         // A rest should end on time, and its lateness tells what waking costs.
         rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN)).map_err(io::Error::from)?;
-        let warm = Vec::from_iter((0..qgate_cell::knob!("WARM", 0) * 256).map(|_| vec![1u8; 4096]));
-        let _last = std::hint::black_box(warm).pop();
-        if qgate_cell::knob!("WORKERS", 0) > 0 {
-            return self.take_turns(qgate_cell::knob!("WORKERS", 0) as usize);
-        }
         loop {
             self.turn()?;
             if let Some(leave_by) = self.leave_by {
@@ -168,43 +163,10 @@ impl EventLoop {
         }
     }
 
-    /// Workers take turns at the node's state, and each makes its own turn's sends while the next
-    /// has its turn.
-    fn take_turns(self, workers: usize) -> Result<(), Error> {
-        let (senders, node) =
-            (self.senders.clone(), std::sync::Mutex::new((self, Instant::default())));
-        let work = |worker| loop {
-            let mut guard = node.lock().unwrap();
-            let (event_loop, claimed) = &mut *guard;
-            if event_loop.leave_by.is_some() {
-                return Ok(());
-            }
-            senders.begin_turn(worker);
-            event_loop.turn()?;
-            let began = event_loop.quiet_at.instant;
-            let gap = event_loop.pace.gap(began, Overhead::WakeUp).max(Duration::from_micros(200));
-            let is_behind = event_loop.lines.is_behind() || event_loop.stations.is_behind();
-            *claimed = if is_behind { began } else { began.max(*claimed) + gap };
-            let due_at = *claimed;
-            drop(guard);
-            senders.send_own(worker);
-            std::thread::sleep(due_at.since(clock::instant()));
-        };
-        std::thread::scope(|scope| {
-            (1..workers).for_each(|worker| drop(scope.spawn(move || work(worker))));
-            work(0)
-        })
-    }
-
     /// Everything in, then time, then everything out. All that a turn takes in shares one flush,
     /// one packet to each peer, and one send to each controller and each station.
     fn turn(&mut self) -> Result<(), Error> {
-        if qgate_cell::knob!("WORKERS", 0) > 0 {
-            self.poll_sockets()?;
-            self.has_busy_controller = false;
-        } else {
-            self.wait()?;
-        }
+        self.wait()?;
         let began = self.quiet_at.instant;
         // A busy controller would otherwise stand idle from its answer until the next turn.
         let has_busy_controller = std::mem::take(&mut self.has_busy_controller);
@@ -349,6 +311,7 @@ impl EventLoop {
     fn sweep(&mut self, now: Instant) {
         self.sweep_at = now + SWEEP_GAP;
         self.stations.sweep(now);
+        self.pace.handle_round_trip(self.peers.least_round_trip());
         self.probes.forget_before(now - SWEEP_GAP);
         // Changes are logged here and not as they happen, when a failover is racing the deadline.
         for (&id, guarded) in self.cells.iter_mut().filter(|(_, guarded)| guarded.changed) {

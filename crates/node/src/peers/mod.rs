@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
@@ -141,6 +142,11 @@ impl Peers {
             link.write(engine, now, pace, &mut self.outgoing);
             link.handle_time(now.instant, self.setup.patience());
         }
+    }
+
+    /// The round trip to the nearest peer, which is the one that commits.
+    pub(crate) fn least_round_trip(&self) -> Duration {
+        self.links.values().filter_map(Peer::least_round_trip).min().unwrap_or_default()
     }
 
     pub(crate) fn wake_at(&self, engine: &Engine) -> Instant {

@@ -125,6 +125,10 @@ impl Peer {
         Some(address)
     }
 
+    pub(super) fn least_round_trip(&self) -> Option<Duration> {
+        self.current.as_deref().map(Channel::least_round_trip)
+    }
+
     /// Hands the engine what the peer has sent, and says whether there was anything.
     pub(super) fn read(&mut self, engine: &mut Engine, setup: &Setup, scratch: &mut [u8]) -> bool {
         let heard_at = self.heard_at;

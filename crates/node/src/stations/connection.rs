@@ -11,7 +11,7 @@ use qgate_cell::{Instant, Now};
 use qgate_config::Grant;
 use qgate_device_io::tcp_info;
 use qgate_modbus::{FRAME_LEN_MAX, Frame};
-use qgate_senders::{Senders, Stream};
+use qgate_senders::{Destination, Senders, Stream};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing};
@@ -147,7 +147,7 @@ impl Connection {
             queued_to_read: false,
             queued_to_write: false,
             shedding: Shedding::default(),
-            stream: Stream::new(socket, senders).on_thread(1),
+            stream: Stream::new(socket, Destination::Station, senders),
             input: Input::Readable,
             hung_up: false,
             empty_at,

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use qgate_cell::Timing;
 use qgate_chain::Record;
 use qgate_sim::{Fault, History, Load, Moment, NODES, Settings, Time, World, ms, us};
 
@@ -100,6 +101,24 @@ fn leader_without_power() {
 #[test]
 fn isolated_leader() {
     shuts_only_controllers_with_a_write_in_flight(Fault::Isolate(A));
+}
+
+/// A hypervisor stops a machine and its packets for a little longer than its peers will wait.
+#[test]
+fn elections_during_a_short_freeze_lose_no_write() {
+    let usual = Settings::default();
+    let load = Load { gap: us(6_072), polls: 0.8, ..usual.load };
+    let timing = Timing { flush_gap: ms(1), packet_gap: ms(1), ..usual.timing };
+    let mut world = plant(Settings { cells: 6, controllers_per_cell: 4, load, timing, ..usual }, 1);
+    world.set_loaded(true);
+    world.run_for(ms(50));
+    world.inject(Fault::Pause(A, Moment::Now), ms(26));
+    world.inject(Fault::StallCable(A), ms(26));
+    world.run_for(ms(100));
+    assert_ne!(world.leader(0), Some(A));
+    assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
+    world.run_for(ms(100));
+    assert_eq!(losses(&passes(world), usize::MAX), [0; 0]);
 }
 
 #[test]
@@ -324,56 +343,4 @@ fn leader_that_never_commits_does_not_serve_a_poll_after_the_write_that_followed
         world.run_for(ms(200));
         passes(world);
     });
-}
-
-#[test]
-fn freeze_table() {
-    for length in [15, 22, 26, 30, 35, 40, 50, 70, 100] {
-        let (mut lost, mut own, mut terms, mut worst) = (0, 0, 0, 0);
-        for seed in 0..20 {
-            let usual = Settings::default();
-            let load = Load { gap: us(6_072), polls: 0.8, ..usual.load };
-            let g = |n: &str| us(std::env::var(n).map_or(1000, |v| v.parse().unwrap()));
-            let timing =
-                qgate_cell::Timing { flush_gap: g("FG"), packet_gap: g("PG"), ..usual.timing };
-            let settings = Settings {
-                cells: 6,
-                controllers_per_cell: 4,
-                load,
-                timing,
-                links: qgate_sim::LinkQuality::clear(ms(2)),
-                wire_time: ms(2),
-                window: 32,
-                ..usual
-            };
-            let mut world = plant(settings, seed);
-            world.set_loaded(true);
-            world.run_for(ms(300));
-            world.inject(Fault::Pause(A, Moment::Now), ms(length));
-            world.inject(Fault::StallCable(A), ms(length));
-            world.run_for(ms(1200));
-            let history = passes(world);
-            let all = losses(&history, usize::MAX).len();
-            lost += all;
-            worst = worst.max(all);
-            own += all - losses(&history, A).len();
-            terms += history
-                .cells
-                .iter()
-                .map(|cell| {
-                    cell.chain()
-                        .iter()
-                        .filter(|e| matches!(Record::decode(&e.body), Ok(Record::Term { .. })))
-                        .count()
-                        - 1
-                })
-                .sum::<usize>();
-        }
-        println!(
-            "{length} ms: lost {} (own stations {}) worst {worst} terms {}",
-            lost as f32 / 20.,
-            own as f32 / 20.,
-            terms as f32 / 20.
-        );
-    }
 }

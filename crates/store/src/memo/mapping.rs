@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 
-use memmap2::MmapRaw;
+use memmap2::{MmapOptions, MmapRaw};
 use qgate_chain::Hash;
 use rustix::fs::{FallocateFlags, OFlags};
 
@@ -59,7 +59,8 @@ impl Mapping {
             file.set_len(0).context("size", &path)?;
         }
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes).context("size", &path)?;
-        let map = memmap2::MmapOptions::new().populate().map_raw(&file).context("map", &path)?;
+        // Otherwise a flood's first notes would each wait for a page fault.
+        let map = MmapOptions::new().populate().map_raw(&file).context("map", &path)?;
         Ok(Self { map, lock })
     }
 
