@@ -108,7 +108,7 @@ Healthy runs had hidden three faults. All were changed together, so their gains 
 
 So the gain in a flood's CPU was given back, since a second sending thread now stays in use. We took the polls for the cause of the tail, and
 were mostly wrong. In runs of 12 s, with two constants slightly changed, the slowest write took 20-30 ms in the first second and usually 6-12 ms in the others.
-Their p99.9 was 12-16 ms, against 6.5-19 for 36dc325. Why a sudden flood starts so slowly is unknown.
+Their p99.9 was 12-16 ms, against 6.5-19 for 36dc325. [The cause](cold-caches.md#the-first-second-of-a-flood) was found later.
 
 ## What we got wrong
 - The cost of waking is timed after a rest, and its first guess was zero. So the first version never rested, and two rounds of measurements were of no tick at all.
