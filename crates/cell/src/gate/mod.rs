@@ -255,6 +255,7 @@ impl Gate {
     pub(crate) fn tidy(&mut self, host: &mut Host, log: &Log) {
         self.outcomes.tidy(log);
         self.controllers.shrink();
+        self.resends.shrink();
         self.relay.reported.invalidate(host);
         queue::shrink(&mut self.deferred);
         queue::shrink(&mut host.events);

@@ -7,6 +7,7 @@
 //! Several frames can be resends of one write at once, on different nodes. The leader gives the
 //! answer to the first that it logs, and drops the others.
 
+mod beyond_mark;
 mod screening;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
 use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
 
+use self::beyond_mark::{BeyondMark, first_beyond, is_beyond};
 pub(super) use self::screening::Screening;
 use self::screening::Waiting;
 use crate::config::PeerIndex;
@@ -29,8 +31,8 @@ const UNREPORTED_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Resends {
-    /// The first write of each peer whose reply may not have been handed over.
-    marks: [Option<Origin>; 2],
+    /// Each peer's mark, which is its first write whose reply may not have been handed over.
+    marks: [BeyondMark; 2],
     /// Whether each mark's process has been lost since. Its restart is then no second loss.
     is_lost: [bool; 2],
     /// The marks of the lost nodes, each with when its writes can no longer be resent.
@@ -63,7 +65,7 @@ enum State {
 
 impl Resends {
     pub(super) fn handle_reported(&mut self, peer: PeerIndex, mark: Origin) {
-        self.marks[peer] = Some(mark);
+        self.marks[peer].set_mark(mark);
         self.is_lost[peer] = false;
     }
 
@@ -74,7 +76,7 @@ impl Resends {
         };
         self.is_lost[peer] = true;
         self.losses.push((mark, now + RESEND_WINDOW));
-        self.searched = self.searched.min(first_beyond(log, mark));
+        self.searched = self.searched.min(first_beyond(log, mark, 0));
         self.follow_log(now, log);
     }
 
@@ -133,6 +135,7 @@ impl Resends {
 
     pub(super) fn handle_truncated(&mut self, len: u64) {
         self.searched = self.searched.min(len);
+        self.marks.iter_mut().for_each(|it| it.handle_truncated(len));
         self.unreported.retain(|write, it| write.index < len || it.state != State::Open);
     }
 
@@ -140,8 +143,8 @@ impl Resends {
     /// its later writes itself.
     pub(super) fn sweep(&mut self, now: Instant, is_running: impl Fn(u64) -> bool) {
         self.losses.retain(|&(mark, until)| now < until && !is_running(mark.incarnation));
-        for (is_lost, mark) in self.is_lost.iter_mut().zip(self.marks) {
-            *is_lost &= !mark.is_some_and(|mark| is_running(mark.incarnation));
+        for (is_lost, beyond) in self.is_lost.iter_mut().zip(&self.marks) {
+            *is_lost &= !beyond.mark().is_some_and(|mark| is_running(mark.incarnation));
         }
         // Those further on in the log were mostly found later.
         while let Some(first) = self.unreported.first_entry().filter(|it| it.get().until <= now) {
@@ -152,8 +155,12 @@ impl Resends {
         }
     }
 
+    pub(super) fn shrink(&mut self) {
+        self.marks.iter_mut().for_each(BeyondMark::shrink);
+    }
+
     fn running_mark(&self, peer: PeerIndex) -> Option<Origin> {
-        self.marks[peer].filter(|_| !self.is_lost[peer])
+        self.marks[peer].mark().filter(|_| !self.is_lost[peer])
     }
 
     fn resendable_until(&self, write: &Write<'_>) -> Option<Instant> {
@@ -210,27 +217,12 @@ fn at_index(index: u64) -> RangeInclusive<WriteRef> {
     WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX }
 }
 
-/// An index before which the log has nothing of that process from `mark` on.
-fn first_beyond(log: &Log, mark: Origin) -> u64 {
-    let mut from = log.committed().len();
-    if log.committed().has_reached(mark) {
-        let is_reported =
-            |it: Origin| it.incarnation == mark.incarnation && it.sequence < mark.sequence;
-        let origin_at = |index| log.get(index).and_then(|entry| entry.record().origin());
-        while from > log.base() && !origin_at(from - 1).is_some_and(is_reported) {
-            from -= 1;
-        }
-    }
-    from
-}
-
 /// Whether a write lies beyond its node's `mark`, and a repeat of it can be told from a new command.
 fn is_resendable(write: &Write<'_>, mark: Origin) -> bool {
     // A client that starts its ids afresh repeats the first id in new commands.
     matches!(write.version, WriteVersion::V2 { resendable: true, .. })
         && is_idempotent(write.pdu)
-        && write.origin.incarnation == mark.incarnation
-        && write.origin.sequence >= mark.sequence
+        && is_beyond(write.origin, mark)
 }
 
 /// Whether carrying the write out twice in a row leaves the same values as once.

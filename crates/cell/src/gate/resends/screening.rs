@@ -2,7 +2,7 @@
 
 use qgate_chain::{Origin, Write, WriteRef};
 
-use super::{Resends, State, Unreported, first_beyond, is_idempotent, is_resendable};
+use super::{Resends, State, Unreported, is_beyond, is_idempotent};
 use crate::config::{ControllerConfig, PEERS};
 use crate::consensus::Log;
 use crate::gate::stations::Access;
@@ -118,9 +118,7 @@ impl Resends {
                 it.state == State::Open && it.may_answer(log, write, Instant::NEVER)
             }),
             Awaited::Mark(write, origin) => {
-                let is_before = |mark: Origin| {
-                    mark.incarnation == origin.incarnation && mark.sequence <= origin.sequence
-                };
+                let is_before = |mark| is_beyond(origin, mark);
                 !self.unreported.contains_key(&write)
                     && PEERS.into_iter().filter_map(|peer| self.running_mark(peer)).any(is_before)
             }
@@ -137,18 +135,16 @@ impl Resends {
 
     /// The write that it would resend, if a peer that seems well had in fact been lost.
     fn find_beyond_a_mark(
-        &self,
+        &mut self,
         log: &Log,
         controller: &str,
         request: &Request<'_>,
     ) -> Option<Awaited> {
-        PEERS.into_iter().filter_map(|peer| self.running_mark(peer)).find_map(|mark| {
-            (first_beyond(log, mark)..log.len()).find_map(|index| {
-                let (at, write) = log.write_at(index)?;
-                (is_resendable(&write, mark) && repeats(request, controller, &write))
-                    .then_some(Awaited::Mark(at, write.origin))
-            })
-        })
+        let running = self.marks.iter_mut().zip(self.is_lost).filter(|&(_, is_lost)| !is_lost);
+        running
+            .flat_map(|(beyond, _)| beyond.with_transaction(log, request.ticket.transaction))
+            .find(|(_, write)| repeats(request, controller, write))
+            .map(|(at, write)| Awaited::Mark(at, write.origin))
     }
 }
 
