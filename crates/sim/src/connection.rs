@@ -34,6 +34,8 @@ pub(crate) struct Connection {
     pub(crate) is_reset: bool,
     /// What the station's TCP has yet to deliver. Closing the connection doesn't discard it.
     backlog: VecDeque<usize>,
+    /// How many requests the backlog's next flight carries.
+    window: usize,
 }
 
 impl Env {
@@ -87,6 +89,7 @@ impl World {
             is_read: true,
             is_reset: false,
             backlog: VecDeque::new(),
+            window: 1,
         });
         Some(connection)
     }
@@ -109,12 +112,13 @@ impl World {
         }
     }
 
-    /// Delivers the oldest request in a connection's backlog, or tries again after `timeout`.
+    /// Delivers the next flight of a connection's backlog, or tries again after `timeout`.
     pub(crate) fn transmit(&mut self, connection: usize, timeout: Duration) {
         let (now, process) = (self.env.now, self.env.connections[connection].process);
         let node = self.env.history.processes[process].node;
         let again = |timeout| Action::Transmit { connection, timeout };
         if self.env.network.are_stations_cut(node, now) {
+            self.env.connections[connection].window = 1;
             return self.env.after(timeout, again(RETRANSMIT_AFTER_MAX.min(timeout * 2)));
         }
         if !self.env.network.stations_reach(node, now) {
@@ -123,16 +127,21 @@ impl World {
         let clock = self.process(process).map(|running| running.caller.clock);
         let state = &mut self.env.connections[connection];
         let Some(clock) = clock.filter(|_| !state.is_reset) else { return state.backlog.clear() };
-        let number = state.backlog.pop_front().expect("only a backlog is transmitted");
-        // After a loss, TCP waits for an acknowledgement before it sends more.
-        if !state.backlog.is_empty() {
+        let flight = Vec::from_iter(state.backlog.drain(..state.window.min(state.backlog.len())));
+        // After a loss, TCP sends one segment, and then twice as many for each acknowledged flight.
+        if state.backlog.is_empty() {
+            state.window = 1;
+        } else {
+            state.window *= 2;
             self.env.after(self.env.settings.links.latency, again(RETRANSMIT_AFTER));
         }
-        let request = &mut self.env.history.requests[number];
-        request.arrived = now;
-        let (name, source, pdu) = (self.machines[node].name, request.source, &request.pdu);
-        trace!(self.env, "request {number} from {source} reaches {name}: {pdu:02x?}");
-        self.give(process, Input::Request { number, arrival: clock.read(now) });
+        for number in flight {
+            let request = &mut self.env.history.requests[number];
+            request.arrived = now;
+            let (name, source, pdu) = (self.machines[node].name, request.source, &request.pdu);
+            trace!(self.env, "request {number} from {source} reaches {name}: {pdu:02x?}");
+            self.give(process, Input::Request { number, arrival: clock.read(now) });
+        }
     }
 
     /// Has the node's keepalive notice a cut from its stations that starts now, if it lasts.

@@ -35,6 +35,20 @@ fn short_cut_costs_no_command() {
 }
 
 #[test]
+fn long_backlog_arrives_within_a_few_round_trips() {
+    on_one_cell(|mut world| {
+        assert!(forwards(&mut world, B));
+        world.inject(Fault::CutStations(B), ms(100));
+        let polls = [(); 1_000].map(|()| world.poll(B, 0).unwrap());
+        world.run_for(ms(300));
+        let requests = passes(world).requests;
+        let arrivals = polls.map(|poll| requests[poll].arrived);
+        assert!(arrivals.is_sorted() && arrivals[0] < arrivals[1]);
+        assert!(arrivals[999] - arrivals[0] < ms(5));
+    });
+}
+
+#[test]
 fn connections_outlast_a_lost_quorum() {
     on_one_cell(|mut world| {
         let before = world.poll(C, 0).unwrap();
