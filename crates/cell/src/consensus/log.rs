@@ -175,3 +175,16 @@ impl Log {
         }
     }
 }
+
+#[cfg(test)]
+impl Log {
+    /// A log of these records, none of them committed.
+    pub(crate) fn of<'a>(records: impl IntoIterator<Item = Record<'a>>) -> Self {
+        let mut log = Self::new(Summary::default(), Instant(0));
+        for record in records {
+            let body = &record.to_body();
+            log.push(&record, Entry { hash: log.head().link(body), body, expires: Instant(0) });
+        }
+        log
+    }
+}

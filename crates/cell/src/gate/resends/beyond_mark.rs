@@ -89,3 +89,39 @@ pub(super) fn first_beyond(log: &Log, mark: Origin, start: u64) -> u64 {
     }
     from
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::write;
+    use super::*;
+
+    /// A log with a write for each transaction id, whose sequence is its index.
+    fn log(transactions: &[u16]) -> Log {
+        Log::of((0..).zip(transactions).map(|(sequence, &id)| write(sequence, id)))
+    }
+
+    fn find(beyond: &mut BeyondMark, log: &Log, transaction: u16) -> Vec<u64> {
+        beyond.with_transaction(log, transaction).map(|(at, _)| at.index).collect()
+    }
+
+    #[test]
+    fn a_record_is_read_again_only_after_a_truncation() {
+        let mut beyond = BeyondMark::default();
+        beyond.set_mark(Origin { incarnation: 1, sequence: 0 });
+        assert_eq!(find(&mut beyond, &log(&[7, 8]), 8), [1]);
+        let other = log(&[7, 9, 9]);
+        assert_eq!(find(&mut beyond, &other, 9), [2]);
+        beyond.handle_truncated(1);
+        assert_eq!(find(&mut beyond, &other, 9), [1, 2]);
+        assert_eq!(find(&mut beyond, &other, 8), [0; 0]);
+    }
+
+    #[test]
+    fn the_list_follows_the_mark() {
+        let (mut beyond, log) = (BeyondMark::default(), log(&[7, 7, 7]));
+        for (incarnation, sequence, left) in [(1, 1, 2), (1, 2, 1), (2, 0, 0), (1, 0, 3)] {
+            beyond.set_mark(Origin { incarnation, sequence });
+            assert_eq!(find(&mut beyond, &log, 7).len(), left);
+        }
+    }
+}

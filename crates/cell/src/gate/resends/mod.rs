@@ -236,18 +236,23 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_replaced_write_does_not_get_the_answer_of_a_sealed_one_at_its_index() {
-        let write = Record::Write(Write {
-            origin: Origin { incarnation: 1, sequence: 1 },
+    /// A resendable write of process 1.
+    pub(super) fn write(sequence: u64, transaction: u16) -> Record<'static> {
+        Record::Write(Write {
+            origin: Origin { incarnation: 1, sequence },
             time: WallTime(0),
             version: WriteVersion::V2 { resendable: true, early_ms: 0 },
             station: ([10, 0, 0, 1], 1).into(),
             controller: "oven",
             unit: 1,
-            transaction: 2,
+            transaction,
             pdu: &[WRITE_REGISTER, 0, 0, 0, 1],
-        });
+        })
+    }
+
+    #[test]
+    fn a_replaced_write_does_not_get_the_answer_of_a_sealed_one_at_its_index() {
+        let write = write(1, 2);
         let (body, mut sealed) = (&write.to_body(), Summary::default());
         sealed.apply(&write, Hash::ZERO.link(body));
         let (log, tag) = (Log::new(sealed.clone(), Instant(0)), sealed.head().tag());
