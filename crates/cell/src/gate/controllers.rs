@@ -30,7 +30,7 @@ pub(crate) struct Controller {
     pub(super) config: ControllerConfig,
     pub(super) queue: Queue,
     pub(super) holds: Holds,
-    /// When it was last seen to have a hold.
+    /// When it was last seen to have a hold that is [to blame](Holds::is_to_blame) for drops.
     pub(super) held_at: Instant,
     pub(super) reach: Reach,
     pub(super) permits_out: u32,

@@ -11,6 +11,8 @@
 //! A write that was never answered may also lie unread in the device. The next one therefore waits
 //! until the device has answered a read.
 
+use std::time::Duration;
+
 use qgate_chain::{Answer, Outcome, WriteRef};
 
 use crate::config::{ControllerConfig, PeerId};
@@ -26,6 +28,7 @@ pub(super) struct Holds {
     /// The highest index that has ever been in `unanswered`.
     unanswered_max: u64,
     is_probe_due: bool,
+    /// Whether a handshake was asked for that will end the holds as they now stand.
     has_asked_to_reconnect: bool,
 }
 
@@ -91,6 +94,19 @@ impl Holds {
         self.holds.iter().any(|hold| hold.write.index < write.index)
     }
 
+    /// Whether there is a hold that is more than the wait for an answer.
+    ///
+    /// Behind a backlog, each write leaves at its last moment and so is briefly unresolved. While
+    /// it `is_in_flight`, that takes another `cutoff` to become a stall.
+    pub(super) fn is_to_blame(
+        &self,
+        now: Instant,
+        cutoff: Duration,
+        is_in_flight: impl Fn(WriteRef) -> bool,
+    ) -> bool {
+        self.holds.iter().any(|hold| !is_in_flight(hold.write) || now >= hold.expires + cutoff)
+    }
+
     /// Whether another node may still send a write, or its bytes be on a healthy wire.
     pub(super) fn is_contested(&self, now: Instant, config: &ControllerConfig) -> bool {
         now < self.contested_until(config)
@@ -104,12 +120,10 @@ impl Holds {
     pub(super) fn add(&mut self, hold: Hold) {
         match self.holds.iter_mut().find(|known| known.write == hold.write) {
             Some(known) if hold.is_stalled() && known.cause != Cause::StalledHere => *known = hold,
-            Some(_) => {}
-            None => {
-                self.holds.push(hold);
-                self.has_asked_to_reconnect = false;
-            }
+            Some(_) => return,
+            None => self.holds.push(hold),
         }
+        self.has_asked_to_reconnect = false;
     }
 
     /// Notes that a write which is no longer in transit has had no answer.
@@ -121,8 +135,10 @@ impl Holds {
         }
     }
 
-    /// A new leader has a new connection, on which the device has answered nothing.
+    /// A new leader has a new connection, on which the device has answered nothing. No handshake
+    /// that it made as a follower has ended a peer's hold.
     pub(super) fn handle_elected(&mut self) {
+        self.has_asked_to_reconnect = false;
         self.is_probe_due = self.unanswered.is_some();
     }
 
@@ -228,4 +244,21 @@ impl Holds {
 /// Whether a write with this outcome may be lying unread in its controller.
 pub(super) fn is_unanswered<B>(outcome: &Outcome<B>) -> bool {
     matches!(outcome, Outcome::Forwarded { answer: Answer::Unknown, .. } | Outcome::InDoubt)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_reconnected_as_a_follower_does_so_again_as_the_leader() {
+        let (write, expires) = (WriteRef { index: 1, tag: 0 }, Instant(1));
+        let (mut holds, cause) = (Holds::default(), Cause::StalledAtPeer);
+        holds.add(Hold { write, unit: None, expires, over_at: Instant::NEVER, cause });
+        for _ in 0..2 {
+            assert!(matches!(holds.next_dispatch(expires), Some(Dispatch::Reconnect)));
+            assert!(holds.next_dispatch(expires).is_none());
+            holds.handle_elected();
+        }
+    }
 }

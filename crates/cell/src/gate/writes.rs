@@ -232,13 +232,17 @@ impl Gate {
     /// Ends what has run out of time in one controller's queue and holds.
     pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (now, log) = (host.instant(), consensus.log());
+        let Controller { config, queue, holds, held_at, .. } = &mut self.controllers[slot];
+        if holds.is_to_blame(now, config.timing().cutoff(), |write| queue.is_in_flight(write)) {
+            *held_at = now;
+        }
         while let Some(queued) = self.controllers[slot].queue.pop_expired_write(now) {
-            let Controller { config, holds, held_at, reach, .. } = &self.controllers[slot];
+            let Controller { config, held_at, reach, .. } = &self.controllers[slot];
             // The controller is to blame only if the write had half of its time left for it.
             let was_held_long = queued.deadline.since(*held_at) < config.timing().cutoff() / 2;
             let reason = if queued.write.index >= log.committed().len() {
                 DropReason::NoQuorum
-            } else if holds.holds_back(queued.write) || was_held_long {
+            } else if was_held_long {
                 DropReason::Held
             } else if reach.is_down() {
                 DropReason::ControllerDown
@@ -254,9 +258,8 @@ impl Gate {
         while let Some(poll) = self.controllers[slot].queue.pop_expired_poll(now) {
             self.reply_to_poll(host, poll.requester, poll.term, None);
         }
-        let Controller { config, holds, held_at, .. } = &mut self.controllers[slot];
+        let Controller { config, holds, .. } = &mut self.controllers[slot];
         if !holds.is_empty() {
-            *held_at = now;
             let ended = holds.advance(host, config);
             self.doubt_ended_holds(host, log, slot, ended);
         }

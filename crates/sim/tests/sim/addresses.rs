@@ -3,7 +3,7 @@
 use qgate_cell::Readiness;
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, History, Moment, Settings, World, ms};
+use qgate_sim::{Fault, History, Moment, Settings, World, ms, us};
 
 use crate::stalls::write_into;
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, logged, passes, plant, records, write};
@@ -49,6 +49,23 @@ fn order_holds_through_a_long_stall_of_the_path_while_the_leader_stops() {
             assert!((0..60).filter(|_| forwards(&mut world, C)).count() > 50);
             assert_eq!(deliveries(&passes(world), stalled), 0);
         });
+    }
+}
+
+/// The old leader's word of its stalled write makes the hold expire later than the successor had
+/// reckoned. Some of these delays bring that word while the handshake is under way.
+#[test]
+fn word_of_a_stall_that_comes_during_the_handshake_leads_to_another() {
+    for delay_us in (40_000..55_000).step_by(100) {
+        let mut world = plant(Settings { source_addresses: true, ..Settings::default() }, 51);
+        write_into(&mut world, Fault::StallPath(A), 3_000);
+        [B, C].into_iter().for_each(|to| world.inject(Fault::HoldLink(A, to), us(delay_us)));
+        for _ in 0..20 {
+            world.write(C, 0);
+            world.run_for(ms(10));
+        }
+        assert!(forwards(&mut world, C), "{delay_us} µs");
+        passes(world);
     }
 }
 

@@ -119,6 +119,32 @@ fn no_controller_stays_held_once_a_stall_is_over_and_its_writes_are_answered() {
     }
 }
 
+/// Behind a backlog each write leaves at its last moment, and so is unacknowledged at its deadline.
+#[test]
+fn drops_behind_a_backlog_are_put_down_to_the_busy_controller() {
+    let usual = Settings::default();
+    let load = Load { gap: ms(2), polls: 0.0, ..usual.load };
+    let mut world = plant(Settings { load, wire_time: ms(4), ..usual }, 0);
+    world.set_loaded(true);
+    world.run_for(ms(300));
+    let history = passes(world);
+    let replies = || history.requests.iter().flat_map(|request| &request.replies);
+    let count = |reason| replies().filter(|(_, it)| *it == Reply::Dropped(reason)).count();
+    assert_eq!(count(DropReason::Held), 0);
+    assert!(count(DropReason::ControllerBusy) > 100);
+}
+
+#[test]
+fn writes_behind_one_in_a_stalled_link_are_dropped_as_held() {
+    on_one_cell(|mut world| {
+        write_into(&mut world, Fault::StallSide(0), 900);
+        world.run_for(ms(300));
+        let request = write(&mut world, A);
+        let replies = &passes(world).requests[request].replies;
+        assert!(matches!(replies[..], [(_, Reply::Dropped(DropReason::Held))]), "{replies:?}");
+    });
+}
+
 #[test]
 fn stalled_cable_shuts_only_the_controller_with_a_write_in_flight() {
     on_one_cell(|mut world| {

@@ -138,6 +138,10 @@ impl Queue {
         self.writes.front().map(|(_, queued)| queued.write)
     }
 
+    pub(super) fn is_in_flight(&self, write: WriteRef) -> bool {
+        self.in_flight.parts(RequestId::Write(write)).next().is_some()
+    }
+
     /// The earliest deadline among the first writes. Those that came by a slower way are older.
     pub(super) fn next_deadline(&self) -> Option<Instant> {
         self.writes.iter().take(LOOKAHEAD).map(|(_, queued)| queued.deadline).min()
