@@ -375,6 +375,40 @@ mod tests {
 
     use super::*;
 
+    const REQUEST: [u8; 12] = [0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1];
+
+    fn pair(senders: Arc<Senders>) -> (std::net::TcpStream, Connection) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, address) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let accepted = (TcpStream::from_std(socket), address);
+        (station, Connection::new(0, 0, accepted, senders, clock::now()).unwrap())
+    }
+
+    #[test]
+    fn a_flood_is_read_in_small_turns_and_not_while_its_replies_are_owed_or_untaken() {
+        let ((mut station, mut node), mut reader) = (pair(Arc::default()), Reader::default());
+        let turn_max = (FRAME_LEN_MAX + READ_BYTES_MAX).div_ceil(REQUEST.len());
+        station.write_all(&REQUEST.repeat(2 * OUTSTANDING_MAX)).unwrap();
+        while node.outstanding < OUTSTANDING_MAX {
+            let before = node.outstanding;
+            node.handle_readable(clock::now(), false);
+            node.read(clock::now(), &mut reader, |_| true).unwrap();
+            assert!(node.outstanding - before <= turn_max);
+        }
+        node.handle_readable(clock::now(), false);
+        assert!(!node.wants_read());
+
+        node.outstanding = 0;
+        assert!(node.wants_read());
+        while node.unsent_bytes() == 0 {
+            node.push_reply(Frame { transaction: 1, unit: 1, pdu: &[3; 252] });
+            node.write().unwrap();
+        }
+        assert!(!node.wants_read());
+    }
+
     /// The kernel merges the three segments, and keeps only the last one's timestamp.
     #[test]
     fn the_recorded_span_of_each_request_in_a_backlog_holds_its_arrival() {
@@ -385,7 +419,7 @@ mod tests {
         let sent = [(); 3].map(|()| {
             sleep(Duration::from_millis(150));
             let before = clock::now().wall;
-            station.write_all(&[0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1]).unwrap();
+            station.write_all(&REQUEST).unwrap();
             (before, clock::now().wall)
         });
         let (socket, address) = listener.accept().unwrap();
@@ -407,11 +441,7 @@ mod tests {
     fn a_reply_that_waits_for_a_sending_thread_leaves_before_the_connection_closes() {
         let senders = Arc::new(Senders::start(2).unwrap());
         senders.use_threads(1);
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (socket, address) = listener.accept().unwrap();
-        let accepted = (TcpStream::from_std(socket), address);
-        let mut node = Connection::new(0, 0, accepted, senders, clock::now()).unwrap();
+        let (mut station, mut node) = pair(senders);
         node.framing = Some(Framing::Mbap);
         let len = node.push_reply(Frame { transaction: 1, unit: 1, pdu: &[6, 0, 0, 0, 1] });
         node.write().unwrap();

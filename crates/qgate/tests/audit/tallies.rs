@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use qgate_audit::search::{Items, Local, Request, RunningTallies, Searcher, Tallies, Tally};
 use qgate_audit::{Error, Source};
-use qgate_chain::Outcome;
+use qgate_chain::{Outcome, Record};
 use qgate_history::synthetic::START;
 
-use crate::records::{CONFIRMED, DROPPED, SECOND, command, outcome, settle, write};
+use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, settle, write};
 use crate::site::{Bodies, Site, traffic};
 
 const PDU: &[u8] = &[6, 0, 1, 0, 1];
@@ -83,6 +83,15 @@ fn a_write_is_counted_once_however_often_its_outcome_changes() {
     }
     let (tally, began_at) = count(&mut running, &bodies, 0..1);
     assert_eq!((fates(tally), began_at), ([2, 1, 0], bodies.len() as u64));
+}
+
+#[test]
+fn writes_that_were_only_counted_are_shared_out_among_their_samples_as_dropped() {
+    let (mut bodies, time, until) = (traffic(0), after(3 * SECOND), after(7 * SECOND));
+    bodies.push(Record::Term { term: 2, time: until, leader: "b" }.to_body());
+    bodies.push(Record::Refused { origin: ORIGIN, time, until, count: 100 }.to_body());
+    let dropped = |window| fates(count(&mut RunningTallies::new(false), &bodies, window).0)[1];
+    assert_eq!([0..1, 1..2, 2..3, 3..4, 4..5, 0..5].map(dropped), [0, 33, 33, 34, 0, 100]);
 }
 
 #[test]
