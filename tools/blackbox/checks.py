@@ -11,7 +11,7 @@ from .keeper import STOPS
 from .outages import outages
 from .record import Request
 from .stations import RESEND_AFTER
-from .trace import MARGIN, Trace, stretch
+from .trace import MARGIN, Journey, Trace, stretch
 
 # The shortest cuts after which a node must refuse what the stations' TCP then delivers.
 NOTICED_CUT = {"cut-all": 0.3, "cut-floor": 3.0}
@@ -218,21 +218,40 @@ def a_healthy_cell_logs_every_frame(trace: Trace) -> Findings:
     """However much a frame looks like an earlier one, it is a new command.
 
     A node that is overloaded only counts some, and the chain then says how many and when. One
-    that is stalled until its station turns to another node may be taken for lost.
+    that is stalled until its station turns to another node may be taken for lost, and the chain
+    then has a `resend` record.
     """
-    counted = trace.refusals()
-    for key, requests in trace.sent.items():
-        records = len(trace.logged.get(key, []))
-        if records < len(requests) and all(trace.calm(request.time) for request in requests):
-            unanswered = [r for r in requests if r.answer is None or r.refused]
-            excused = sum(
-                r.style == "other-node"
-                or trace.may_lose_count(r)
-                or any(refusal.take(r) for refusal in counted)
-                for r in unanswered
+    counted, resent = sorted(trace.refusals(), key=lambda it: it.last), trace.resent()
+    # Those with the least choice of counts choose first.
+    for journeys, requests in sorted(
+        short_of_records(trace), key=lambda it: trace.read_by(it[1][0])
+    ):
+        unanswered = [r for r in requests if r.answer is None or r.refused]
+        resends = sum(each.logged.index in resent for each in journeys)
+        excused = min(resends, len(unanswered)) * (requests[0].style == "other-node")
+        for request in unanswered[excused:]:
+            if len(journeys) + excused >= len(requests):
+                break
+            read_by = trace.read_by(request)
+            excused += trace.may_lose_count(request) or any(
+                refusal.take(request, read_by) for refusal in counted
             )
-            if records + excused < len(requests):
-                yield f"{records} records for {requests}"
+        if len(journeys) + excused < len(requests):
+            yield f"{len(journeys)} records for {requests}"
+
+
+@check
+def a_cell_with_time_to_spare_logs_every_frame(trace: Trace) -> Findings:
+    for journeys, requests in short_of_records(trace):
+        yield f"{len(journeys)} records for {requests}"
+
+
+def short_of_records(trace: Trace) -> Iterator[tuple[list[Journey], list[Request]]]:
+    """The identical writes, all sent between faults, that have fewer records than frames."""
+    for key, requests in trace.sent.items():
+        journeys = trace.logged.get(key, [])
+        if len(journeys) < len(requests) and all(trace.calm(each.time) for each in requests):
+            yield journeys, requests
 
 
 @check
@@ -256,7 +275,7 @@ def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
         killed = {it["node"]: it["time"] for it in kills if abs(it["time"] - first.time) < 1}
         if (
             set(killed) == {first.node} != {trace.leader_of(logged)}
-            and killed[first.node] < first.time + RESEND_AFTER
+            and first.time < killed[first.node] < first.time + RESEND_AFTER
             and first.answer is None
             and logged.port == first.port
             and logged.answer is not None
@@ -316,7 +335,12 @@ def the_others_write_on(trace: Trace) -> Findings:
 
 
 # These hold only on machines that have CPU time to spare.
-TIMED = (polls_go_on_without_a_quorum, a_healthy_cell_serves, the_others_write_on)
+TIMED = (
+    a_cell_with_time_to_spare_logs_every_frame,
+    polls_go_on_without_a_quorum,
+    a_healthy_cell_serves,
+    the_others_write_on,
+)
 
 
 @check

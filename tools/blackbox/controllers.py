@@ -40,7 +40,8 @@ class Controllers:
     def receive(self) -> list[Arrival]:
         arrivals = []
         self.rounds.append(time.time())
-        for key, _ in self.selector.select(0.005):
+        # Short rounds keep a merged frame's earliest time close to the truth.
+        for key, _ in self.selector.select(0.001):
             controller, source = key.data
             if isinstance(source, socket.socket):
                 reader = wire.Reader(source.accept()[0])

@@ -70,10 +70,10 @@ def delay_last(record: Record, seconds: float) -> None:
     record.log[-1].time += seconds
 
 
-def resend_after_a_kill(record: Record, node: str) -> None:
+def resend_after_a_kill(record: Record, node: str, killed_at: float = 3) -> None:
     first = record.requests[-3 + NODE_NAMES.index(node)]
     first.style, first.answer = "other-node", None
-    fail(record, "kill", node, 3, 1)
+    fail(record, "kill", node, killed_at, 0.5)
     send(record, replace(first, time=START + 3.1, node="c", port=9, connection=9))
 
 
@@ -112,6 +112,16 @@ def count_unlogged(record: Record, writes: int, count: int, later_by: float) -> 
     record.requests += [replace(last, answer=None)] * writes
     time_us = round((last.time + later_by) * 1e6)
     append(record, "refused", bytes(17) + struct.pack(">qqQ", time_us, time_us, count))
+
+
+def absorb_a_resend(record: Record, is_logged: bool) -> None:
+    """On a healthy cell, a station turns to another node and gets its first frame's answer."""
+    first = record.requests[-1]
+    first.style = "other-node"
+    record.requests.append(replace(first, time=first.time + 0.15, node="a", port=9, connection=9))
+    first.answer = None
+    if is_logged:
+        append(record, "resend", bytes(24) + record.log[-1].index.to_bytes(8))
 
 
 def swap_receipts(record: Record) -> None:
@@ -156,7 +166,10 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.a_connection_takes_effect_in_order, [lambda r: passed_poll(r, 0)]),
     (checks.a_healthy_cell_logs_every_frame, [lambda r: r.requests.append(r.requests[0])]),
     (checks.a_healthy_cell_logs_every_frame, [lambda r: count_unlogged(r, 3, 2, 0)]),
-    (checks.a_healthy_cell_logs_every_frame, [lambda r: count_unlogged(r, 2, 2, 1.5)]),
+    (checks.a_healthy_cell_logs_every_frame, [lambda r: count_unlogged(r, 2, 2, 0.2)]),
+    (checks.a_healthy_cell_logs_every_frame, [lambda r: absorb_a_resend(r, False)]),
+    (checks.a_cell_with_time_to_spare_logs_every_frame, [lambda r: absorb_a_resend(r, True)]),
+    (checks.a_cell_with_time_to_spare_logs_every_frame, [lambda r: count_unlogged(r, 2, 2, 0)]),
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "b")]),
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
     (checks.times_are_those_of_arrival, [lambda r: delay_last(r, 0.2)]),
@@ -205,6 +218,10 @@ class EachCheck(unittest.TestCase):
         check = checks.a_resend_after_a_crash_is_not_carried_out
         self.assertEqual(findings(check, lambda r: resend_after_a_kill(r, "a")), [])
 
+    def test_a_repeat_of_a_write_that_came_after_the_restart_may_be_carried_out(self) -> None:
+        check = checks.a_resend_after_a_crash_is_not_carried_out
+        self.assertEqual(findings(check, lambda r: resend_after_a_kill(r, "b", 2.2)), [])
+
     def test_a_write_that_was_read_with_a_later_one_may_have_come_sooner(self) -> None:
         merged = change("receipts", 0, time=START + 0.2, doubt=0.19)
         self.assertEqual(findings(checks.on_time_or_never, merged), [])
@@ -212,6 +229,10 @@ class EachCheck(unittest.TestCase):
     def test_a_write_that_the_chain_counts_needs_no_record(self) -> None:
         check = checks.a_healthy_cell_logs_every_frame
         self.assertEqual(findings(check, lambda r: count_unlogged(r, 2, 2, 0)), [])
+
+    def test_a_resend_that_the_chain_notes_needs_no_record_of_its_own(self) -> None:
+        check = checks.a_healthy_cell_logs_every_frame
+        self.assertEqual(findings(check, lambda r: absorb_a_resend(r, True)), [])
 
     def test_a_write_that_its_station_still_held_arrives_later(self) -> None:
         held = change("requests", -1, held_at=START + 3.19)

@@ -103,8 +103,10 @@ class Station:
         for serial in range(1, 2**32):
             for attempt in range(1 + RESENDS):
                 if attempt and self.style == "other-node":
-                    # An answer that came while this process was stalled must be on record.
+                    # The answer may have come while this process was stalled.
                     self.floor.listen(0)
+                    if self.answered == self.transaction:
+                        break
                     self.close()
                     self.node = nodes[(nodes.index(self.node) + 1) % len(nodes)]
                     self.connect()

@@ -38,9 +38,10 @@ class Refusal:
     last: float
     count: int
 
-    def take(self, request: Request) -> bool:
+    def take(self, request: Request, read_by: float) -> bool:
         """Uses up one of the count for a request, if it can have been among them."""
-        fits = self.count > 0 and self.first - SCHEDULE_SLACK < request.time < self.last + MARGIN
+        in_time = self.first < read_by + MARGIN and request.time < self.last + MARGIN
+        fits = self.count > 0 and in_time
         self.count -= fits
         return fits
 
@@ -51,7 +52,9 @@ class Trace:
         self.sent: dict[Key, list[Request]] = defaultdict(list)
         self.received: dict[Key, list[Receipt]] = defaultdict(list)
         self.logged: dict[Key, list[Journey]] = defaultdict(list)
+        self.streams: dict[int, list[Request]] = defaultdict(list)
         for request in record.requests:
+            self.streams[request.connection].append(request)
             if request.kind == "write" and request.sent:
                 self.sent[request.station, request.pdu].append(request)
         for receipt in record.receipts:
@@ -73,16 +76,24 @@ class Trace:
         return max((term for term in self.terms if term[0] < logged.index), default=(0, ""))[1]
 
     def refusals(self) -> list[Refusal]:
-        lines = (line for line in next(iter(self.record.raw.values())) if '"refused"' in line)
-        bodies = (bytes.fromhex(json.loads(line)["body"]) for line in lines)
-        fields = (struct.unpack(">qqQ", body[-24:]) for body in bodies)
+        fields = (struct.unpack(">qqQ", body[-24:]) for body in self.bodies("refused"))
         return [Refusal(first / 1e6, last / 1e6, count) for first, last, count in fields]
+
+    def resent(self) -> set[int]:
+        """The indexes of the writes whose answer a resend was given."""
+        return {int.from_bytes(body[-8:]) for body in self.bodies("resend")}
+
+    def bodies(self, kind: str) -> Iterator[bytes]:
+        lines = (line for line in next(iter(self.record.raw.values())) if f'"{kind}"' in line)
+        return (bytes.fromhex(json.loads(line)["body"]) for line in lines)
 
     def request_of(self, logged: Logged) -> Request | None:
         wanted = (logged.port, logged.transaction, logged.controller)
         same = self.sent.get((logged.unit, logged.pdu), [])
         fitting = [r for r in same if (r.port, r.transaction, r.controller) == wanted]
-        return min(fitting, key=lambda request: abs(request.time - logged.time), default=None)
+        return min(
+            fitting, key=lambda r: max(r.time - logged.time, logged.time - r.left_by), default=None
+        )
 
     def clock_leads(self) -> dict[tuple[str, float], float]:
         """The usual time from a send on our clock to its arrival on the node's, for each stretch."""
@@ -111,10 +122,16 @@ class Trace:
                 return False
         return when > 0
 
+    def read_by(self, request: Request) -> float:
+        """When its node must have read a request. An overloaded one sets connections aside."""
+        later = [each for each in self.streams[request.connection] if each.time >= request.time]
+        answers = (each.answered for each in later if each.answer)
+        return min(answers, default=later[-1].left_by + SCHEDULE_SLACK)
+
     def may_lose_count(self, request: Request) -> bool:
         """Whether its node stopped so soon that a busy one may not have logged or counted it."""
         stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
-        return any(0 < down - request.time < RECOVERY for down in stops)
+        return any(request.time < down < self.read_by(request) + RECOVERY for down in stops)
 
     def outages(self, node: str) -> list[tuple[float, float, str]]:
         """When the node certainly counted for nothing in a quorum, and why."""
