@@ -138,3 +138,92 @@ impl Stations {
         self.close(slot);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::time::Duration;
+
+    use qgate_cell::{
+        Ballot, CellConfig, CellId, ControllerConfig, ControllerId, Engine, Identity, Journal,
+        Progress, Restored, Timing,
+    };
+    use qgate_chain::{Hash, WriteRef};
+
+    use super::super::connection::Arrived;
+    use super::super::port::{Listener, listen};
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_millis(50);
+
+    struct NoDisk;
+
+    impl Journal for NoDisk {
+        fn append(&mut self, _: CellId, _: u64, _: Hash, _: &[u8]) {}
+        fn truncate(&mut self, _: CellId, _: u64) {}
+        fn commit(&mut self, _: CellId, _: u64) {}
+        fn restart_at(&mut self, _: CellId, _: u64) {}
+        fn ballot(&mut self, _: CellId, _: &Ballot) {}
+        fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
+    }
+
+    /// Only an engine can number a controller.
+    fn some_controller() -> ControllerId {
+        let identity = Identity { name: "a".to_owned(), incarnation: 1, boot: 1 };
+        let mut engine = Engine::new(clock::now(), identity, Timing::new(DEADLINE), NoDisk);
+        let controllers = vec![ControllerConfig {
+            name: "oven".to_owned(),
+            deadline: DEADLINE,
+            transit_max: DEADLINE,
+            timeout: DEADLINE,
+            polls_without_leader: true,
+        }];
+        let members = ["a", "b", "c"].map(str::to_owned);
+        let config = CellConfig { name: "cell".to_owned(), members, controllers };
+        let cell = engine.add_cell(clock::now(), config, Restored::default());
+        engine.controller(cell, "oven").unwrap()
+    }
+
+    /// The backlog takes several turns to accept, and `epoll` reports the port again in each.
+    #[test]
+    fn writes_that_wait_to_be_accepted_are_dated_no_later_than_they_came() {
+        let (poll, opened_at) = (mio::Poll::new().unwrap(), clock::now());
+        let socket = listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
+        let address = socket.local_addr().unwrap();
+        let registry = poll.registry().try_clone().unwrap();
+        let mut node = Stations::new(registry, Arc::default(), DEADLINE, 100);
+        let plan = PortPlan {
+            listener: Arc::new(Listener { socket, is_floating: false, opened_at }),
+            cell: "cell".to_owned(),
+            controller: some_controller(),
+            settings: qgate_config::Controller::default(),
+            plant: Arc::default(),
+        };
+        node.set_ports(vec![plan]).unwrap();
+        node.accept(0, opened_at);
+
+        let quiet_at = clock::now();
+        let stations = [(); 3 * ACCEPTS_MAX].map(|()| {
+            let mut station = std::net::TcpStream::connect(address).unwrap();
+            station.write_all(&[0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1].repeat(2)).unwrap();
+            station
+        });
+        let sent_by = clock::instant();
+        node.handle_port_event(0, quiet_at);
+        while node.connections.len() < stations.len() {
+            node.handle_port_event(0, clock::now());
+            node.accept(0, clock::now());
+        }
+        for (_, connection) in &mut node.connections {
+            assert!(connection.queued_to_read, "the first read waits for no event");
+            connection.handle_readable(clock::now(), false);
+            while connection.outstanding < 2 {
+                let is_early = |Arrived { at, .. }: Arrived<'_>| {
+                    assert!(at.instant <= sent_by);
+                    true
+                };
+                connection.read(clock::now(), &mut node.reader, is_early).unwrap();
+            }
+        }
+    }
+}
