@@ -76,3 +76,20 @@ to read them one by one and get a stamp for each. With three segments 0.5 s apar
 had merged them and kept one stamp. Only an eBPF program on each packet could have the others, and not every node may load one.
 So the record states what is known: `time` is the latest that the write can have arrived, and `early_ms` how much earlier it
 may have. A search matches the whole span.
+
+## A first write that was dated 200 ms late
+In one black-box run, a station connected and sent two frames within 0.1 ms. It sent two more 200.7 ms later. The node read all four 0.3 ms after that, and forwarded both writes.
+Of the run's 110,000 writes, no other that was forwarded was dated over 20 ms after its send.
+
+| explanation | verdict |
+| --- | --- |
+| A dropped SYN | No. The socket was non-blocking and took both frames, so the station's handshake was complete |
+| A wait in the accept backlog | No. A later connection to the same port was served 9 ms after this one's send, and the backlog is in order. A test now shows that such a wait is counted |
+| A wait in the node's queue of reads | No. The record would have `early_ms`, and has none. The first frame was malformed, and its warning is also 200 ms late, so no earlier read had it |
+| The fence | No. It passes every packet without its mark, and a station's has none |
+| TCP's retransmission timer | No. In a trial on that kernel, it delivered after 204 to 216 ms |
+| The station's TCP held both frames, and its next send pushed them out | It fits. When the interface refused both segments, the next send delivered them in 8 trials of 8. When they were lost on receipt, a tail loss probe mostly repaired that in 7 ms, but in 2 trials of 16 it didn't |
+| `epoll` reported neither segment | It would leave the same record. But the node reads each new connection once without an event, and clears its readiness only on a read that empties it, so the kernel would have had to lose the event |
+
+A small program that accepts and reads as the node does, with random delays on both sides, had no such wait in 1.7 million connections.
+We found no way for the node's code to date a first write late, and conclude that the station's TCP had it. The record has no TCP counters, so that is an inference, and what stopped the two segments is unknown.

@@ -742,7 +742,7 @@ Of 121 writes that a stall made late, 29 have no mark. Each was under 120 ms old
 | A controller was held for all of `transit_max_ms`, although every write to it had been answered. | 12 holds in 40 uneven stalls of all three cables on 1357c5c. I found it through a fault in my own relay, which paused once a second. Even stalls never showed it. | Fixed in 65ac2d2. None in the same 40. |
 | A station that retries several times through a pause can have an answered write carried out again. | 2 of 4,720 resent writes. In one, the first resend went to the paused node and used up the one answer. In the other, the original was still in doubt at the first resend. | [Both follow the rule](resends.md#retries-through-a-pause). A fault beside the second was fixed. |
 | In a half-upgraded cell, a resend can be carried out again. | 3 cases in 4 upgrades. | Open |
-| With a source address, a stall sometimes costs far more than the usual 60 to 200 ms. | One controller was held for 1,064 ms after a stall of 200 ms. Earlier commits gave 688 and 747 ms. I did not find the cause, and starvation may be part of it. | Open |
+| With a source address, a stall sometimes costs far more than the usual 60 to 200 ms. | One controller was held for 1,064 ms after a stall of 200 ms. Earlier commits gave 688 and 747 ms. I did not find the cause, and starvation may be part of it. | A [fault that costs that much](order-across-connections.md#a-handshake-that-was-asked-for-only-once) is fixed. That run wasn't traced |
 
 The judge has 34 checks. I planted a fault for 33 of them in a run's records, and it noticed each. The other is the one that found the needless hold.
 In the records of a badly starved run it missed two of the 33, those for an outage and for a resend.

@@ -44,3 +44,12 @@ A cut costs less than a power cut because the leader comes back and says what be
 - **Polls go on**, with one exception that we first got wrong. The simulator showed a poll passing its own connection's write that lay in a stall, in 2 of 2,000 seeds. We reasoned that the station hadn't
   been answered and so could assume nothing, and had the checker excuse it. An independent check then saw 47 such polls in 12 stalls, and pointed out what we had missed: the write is *confirmed* afterwards, so the
   station holds a confirmed write and a later read without it. Now the relay flags a poll that reads what an unresolved write of its connection changes, and that poll waits for the hold.
+
+## A handshake that was asked for only once
+With a source address, a real run once had a controller held for 1,064 ms, which is about `transit_max_ms` and a deadline. A new leader asks for one handshake when its holds have expired,
+and it counts only if it began after that. But the old leader's word of its stall replaces the inherited hold, with an expiry that is about 10 ms later, since it allows for clock drift.
+If that word came just around the handshake, the handshake didn't count and no other was asked for.
+
+The window is narrow. Of 1,800 scripted runs with various delays, one hit it. The seeds could not have shown it, since no checker bounds a hold by less than `transit_max_ms`. Now any change
+to a hold asks again. So does an election, since a follower's handshake ends no peer's hold; that case was found by reading. We considered keeping the earlier of the two expiries, which would
+save the second handshake. It would make order depend on each estimate alone, for a gain of 10 ms in a rare case. The real run has no trace, so we can't show that this was its cause.

@@ -102,9 +102,18 @@ Counting at the append, or on the successor, would count some doubts twice. An e
 once `transit_max_ms` had passed. That cell had a source address, and so assumes no such limit. Only a leader has the handshake, so such a poll now waits for a leader or times out. Other polls go on.
 
 **Seed 4491433 ran for over six minutes.** It has a hundred times the load and stations that resend on new connections. A profile showed each turn searching the log again for each frame that waited to be told from a resend,
-which a real node would also do in a flood. A waiting frame now remembers what it waits for. The first write of a connection still costs one search of the writes in flight, and that seed is still slow.
-We stopped it unfinished.
+which a real node would also do in a flood. Having a waiting frame remember what it waits for wasn't enough. The first write of each connection still decoded the log back to each peer's mark, and that was over 80% of the time.
+The list of those writes is now kept between searches (cba07a1), and the seed passes in 9 s. Nothing is kept until a connection asks. With that change alone, 6,000 seeds gave exactly the same totals as before.
 
-On 8d50ec3, the 500,000 seeds from 6,000,000 had no wrong answer. **Seeds 6035682 and 6316979 fail `Progress`**, as they do on 515d270. Both are floods in which a node was unplugged.
-The modelled TCP hands over a backlog at one request for each link latency, so the stations' traffic goes on for 3 and 7 s after the last fault, and the checker's clock runs meanwhile.
-The fault is the model's, and we left the checker as it is. In 6035682, drops are also called `held` for a second while other writes to that controller go out. We didn't trace that.
+On 8d50ec3, the 500,000 seeds from 6,000,000 had no wrong answer. **Seeds 6035682 and 6316979 failed `Progress`.** Both are floods in which a node was unplugged.
+The modelled TCP handed over a backlog at one request for each link latency, so the stations' traffic went on for 3 and 7 s after the last fault. Real TCP starts again with one segment and doubles its flight
+each round trip. The model now does so (474699a), with one request to a segment, which is still slower than the real thing. Both seeds pass, and no checker changed.
+
+**In 6035682, drops were called `held` while other writes went out.** We guessed at a hold that outlived its failover, but it began in the first term, before the leader had ever changed. Behind a backlog, each write leaves at its last moment,
+and so is unacknowledged at its deadline. That makes a hold until the answer comes a few milliseconds later, and any recent hold took the blame. `qgate status` would have sent the operator to the nodes' links for a busy controller.
+
+| a hold is to blame | verdict |
+| --- | --- |
+| Always | 760 drops were `held` in 300 ms of backlog with no fault |
+| Unless its write is still in flight | No. A fenced connection stays open through a stall, which would then look like a busy controller |
+| Unless its write is in flight and expired less than a cutoff ago | Chosen. None is `held` in that run. The first 45 ms of a stall can now be put down to the controller |

@@ -69,6 +69,7 @@ the first on a new connection, and the node read it a moment after that station'
 suggests that it had stayed in the station's TCP, but the record couldn't prove it, and 183,000
 further connections didn't repeat it. Stations now note what their TCP has yet to deliver, so the
 check excuses such a write only on evidence. If it comes back without that evidence, suspect the node.
+[arrival-time.md](arrival-time.md#a-first-write-that-was-dated-200-ms-late) goes through that record.
 
 The one failure among the last twelve rounds of real nodes is unexplained too. None of the released
 plant's three nodes came up, and their output had been discarded. It is now kept. Another test's
