@@ -117,3 +117,5 @@ and so is unacknowledged at its deadline. That makes a hold until the answer com
 | Always | 760 drops were `held` in 300 ms of backlog with no fault |
 | Unless its write is still in flight | No. A fenced connection stays open through a stall, which would then look like a busy controller |
 | Unless its write is in flight and expired less than a cutoff ago | Chosen. None is `held` in that run. The first 45 ms of a stall can now be put down to the controller |
+
+On f8e27ee, the 200,000 seeds from 8,000,000 and the 30,000 from 7,000,000 had no failure.
