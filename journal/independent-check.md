@@ -5,7 +5,7 @@ from the customer's brief, the interface and the manual, without reading the sou
 Each check was made by a separate model, which is the "I" of its section. The first ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
 [The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
-[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) was the last on the first release. [The eleventh](#the-eleventh-check) has the latest results.
+[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) was the last on the first release. [The eleventh](#the-eleventh-check) has new tools, and [the thirteenth](#the-thirteenth-check) the latest results.
 
 ## The promises that a black box can test
 
@@ -781,3 +781,68 @@ At the same time the suite's own test of resends failed, for [another cause](res
 
 On the separate machines, 3 of 162 resent writes were carried out again, one each after a pause, a kill and a power cut. The judge counted none of them as one that had to be recognised, and we didn't trace them.
 The eleventh check's finding about a half-upgraded cell still stands, and so does its unexplained hold.
+
+## The thirteenth check
+
+This section is model-written, by a model that wrote none of the product. On d6a5862, **P1 to P5 held** through 247 faults and 330,672 writes in namespaces.
+**Three of the 15 schedules failed one check**, `resend after a crash carried out twice`, five times in all. The manual allows each of the five, but four show a weakness that is still there.
+Nothing was run twice.
+
+The tools are the eleventh check's. The judge gained two checks from the manual: no write has two `resend` records, and a `duplicate` follows the `resend` of the same write.
+It noticed all 35 faults that were planted in one run's records. Eight schedules ran at once, at a load average of up to 20 on 32 cores, so this says little about cost.
+
+| promise | evidence on d6a5862 |
+| --- | --- |
+| P1 | All 300,526 writes that controllers received are in the log. None arrived while two disks were frozen. |
+| P2 | Of 301,090 packets with a write, the slowest left 44.9 ms after it arrived. None of 22,963 dropped writes left a node. Stalls made 121 writes late, and 21 of those have no mark. The judge found none that had to have one. |
+| P3 | The links of 564,335 records recompute, all copies agree, and `verify` exited with 0 each time. |
+| P4 | No write was out of order, no record arrived twice, and none of 146,665 answered polls was stale. The 64 `resend` records and 13 `duplicate` drops follow the rule. |
+| P5 | No write arrived in 14 spells without a quorum, and polls went on. |
+| Station rules | None of 4,427 forbidden writes arrived. |
+
+Two separate scripts passed too. After a cut of 3 s, none of 6 abandoned commands ran. In 15 stalls of a link, no write arrived out of order.
+In the 6 without a source address the stalled write arrived late, by up to 903 ms, and in the 9 with one it never arrived.
+
+### Repeats that ran again
+
+Of 1,657 writes that a station sent again, 44 reached their controller twice, each time under a record of its own. I traced each through the chain.
+
+| cases | why the repeat was a new attempt |
+| --- | --- |
+| 20 | The station's own node was never lost. The leader failed, the controller hung, or the way to the controller or the station was cut or stalled. |
+| 6 | The original had the first transaction id of its connection. |
+| 6 | **The one answer had gone to an earlier resend, whose connection the station had already reset.** |
+| 5 | The original is in doubt for good. |
+| 4 | The original lay in a stalled cable, and reached its node only after the fault. |
+| 2 | The original was in doubt when the repeat came, and was amended later. |
+| 1 | The cell was half upgraded. |
+
+The judge's five failures are the last case and four of the six in bold. In those six, the leader was paused for 300 to 400 ms just after it had sent the write.
+The station resent every 150 ms, and reset its connection each time. When the leader woke, the oldest waiting resend got the answer, with nobody left to read it, and the station's fourth frame was carried out.
+That follows the rule, but the node has the evidence to do better, since it can know that the connection is gone. This is open.
+
+The manual said that every such repeat is labelled with `retry_of`. Ten of the 44 are not, because the chain has the controller's answer to the attempt before. The manual now says so.
+
+### The tests that were changed for noisy machines
+
+I read each of [those changes](tests-on-noisy-machines.md), and the product's changes from 515d270 to d6a5862. I found no wrong answer in the product.
+
+| test | as strict as before? |
+| --- | --- |
+| The line's tests on virtual time | Yes. Every old test is still there by name, and five are new. |
+| `cells_go_on…` | No. It misses slow failure detection. The simulator's failover tests catch a doubled wait, which is now a planted bug. |
+| The console's totals | They had never covered writes that were only counted. A test of the tallies now does, and catches a halved count. |
+| The flood | It depends on timing. A test of one connection now checks the limits without a clock. It and the queue's test catch three planted bugs. |
+| The plant's `late_unmarked` | Nearly. It excuses only time in which a station of the same machine was due to send and didn't. |
+| The black box's missing records | No. It excused every unanswered frame of a station that changes nodes, even on a quiet machine. That now takes a `resend` record. Without `--safety-only` the old rule applies again, with no excuse. |
+| The black box's merged timestamps | A frame could count as up to 15 ms earlier than it came, even on an idle machine. That is now 3 ms. |
+| The simulator's slow start (474699a) | Yes. No checker changed, and four planted bugs in backlogs, deadlines, order and resends are still caught. |
+
+With those changes, the black box failed 3 of 4 rounds under `tools/stress.py`. Each cause was older, and the checker's own:
+
+- An overloaded node read a connection up to 2.6 s late, and the check looked for the count within 1 s. It now looks until the next answer on that connection, and every missing record then had its count.
+- A kill just *before* a write passed for one that had lost its answer.
+- A station resent a write whose answer it had just read.
+- A send that stalled for 177 ms was paired with its repeat's record.
+
+After these corrections, 8 rounds of 8 passed.
