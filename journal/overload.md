@@ -37,3 +37,22 @@ polls stand before some write, so under a backlog every write left at about 34 m
 reserve is now three fifths for a quick device, and shrinks as the device gets slower.
 
 **Result.** With the slow controllers, 1 of 3,467 writes was dropped (0.03%), and 28 of 29,931 polls (0.09%) went unanswered.
+
+## What is left on one core
+A hall on one core, offered 80,000 writes and 320,000 polls a second, forwards far less than its best. The log of one such run shows why: the nodes
+admitted about 7,000 writes a second, and two thirds of those expired after they were logged. A write is admitted until a third of its deadline is gone,
+and with three nodes taking turns on the core, its six hops take the rest.
+
+We tried five remedies on a machine that was busy with other work, in a build without whole-program optimisation. Each figure is one run of 3 s, in writes forwarded a second.
+
+| offered | 8,000 | 16,000 | 80,000 |
+| --- | --- | --- | --- |
+| As it is | 3,800 | 330 and 2,300 | 80 and 1,500 |
+| Admit 24 requests a turn, in place of 64 | 3,000 | 5,000 and 5,200 | 5,300 and 2,000 |
+| Shrink that number while turns are over 1.5, 2.5 or 4 ms apart | 2,200-3,300 | 3,200-5,500 | 900-2,500 |
+| Limit a controller's writes under way as soon as any is refused | not run | 550 | 290 |
+| Set connections aside after a sixth of the deadline | not run | 2,000 | 3,200 |
+| Empty them a third as often | not run | 2,600 | 2,000 |
+
+The same code varied up to twentyfold between runs, so these rank nothing, and we kept and committed none. Admitting fewer looks the most promising, but a fixed 24 would cap a fast machine.
+The rule that is missing would admit a write only if its age and the cell's present commit time fit in the deadline.
