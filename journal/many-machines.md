@@ -93,7 +93,7 @@ The longer gaps added over a millisecond to that median, and in the third run ga
 ## The real flood
 No run above had the plant's four polls for each write. These have: 150,000 writes and 600,000 polls a second, on two-core machines with default settings, apart from
 how many requests a controller takes at once. Zipf 0.3, controllers at 50-150 µs, flush p50 0.15 ms. Each row is one run, and "late" means received over 50 ms after the send.
-[performance.md](../docs/performance.md#on-many-machines) has the last runs in full, and [plant-reports/](plant-reports) their merged reports.
+[plant-reports/7ec1128](plant-reports/7ec1128) has the merged reports of the last row, and of the runs beside it.
 
 | machines | commit | controllers take | seconds | writes lost | polls lost | p50, ms | median cell's p99.9 | late | cores busy |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -111,6 +111,23 @@ how many requests a controller takes at once. Zipf 0.3, controllers at 50-150 µ
 - **One deep connection beat three shallow ones**, probably because it needs fewer packets.
 - **Stalls still set off elections**: 1,615 in the long flood, and 231 in 30 s of normal load. We didn't find out how much of the loss they cause.
 
+The runs of 7ec1128 on 508 machines were these.
+
+| | normal, 30 s | flood, 180 s | HAProxy, the same flood | flood with faults, 170 s |
+| --- | --- | --- | --- | --- |
+| Writes and polls a second | 25,000 and 100,000 | 150,000 and 600,000 | the same | the same |
+| Writes lost | 0.09% | 0.40% | none | 0.42% |
+| Polls lost | 0.001% | 0.05% | none | 0.22% |
+| p50, ms | 7.7 | 9.3 | 2.8 | 9.3 |
+| p99, ms | 25 | 36 | 16 | 31 |
+| p99.9, ms | 63 | infinite | 31 | infinite |
+| The median cell's p99.9, ms | 22 | 28 | 18 | |
+| The worst cell | lost 3.8% | lost 17% | p99.9 of 80 ms | lost 8.3% |
+| Writes received late | 140 | 21,176 | 3,327 | 8,036 |
+| Elections | 231 | 1,615 | | 1,128 |
+| Busy cores on the median node's machine | 0.55 | 0.88 | 0.65 | 0.92 |
+| The median of all machines' CPU, by the hypervisor's count | | 74% | 55% | |
+
 ### Stopping sooner
 The gate had held the median late write for 30 ms or more, so a longer margin for the wire looked like the cure. Commit 7ec1128 leaves four of the path's shortest round trips in place of one.
 Its first short run had a third of the late writes, and we would have believed that. But the long run had 2,350 in each 20 s, as before, and a tenth of the late writes had still been held for over 40 ms.
@@ -120,6 +137,21 @@ The rule also cost something. In the simulator's seed 1971, with a wire of 4 ms,
 
 Its first build crashed every node, because the round trip of an unmeasured path is `Duration::MAX`. That cost one run of the whole plant, for want of a two-second run on one machine first.
 
-### Left
+### Left by those runs
 - Two machines were destroyed late in the flood with faults. The one replacement came up after the load had ended, and the reports of their six cells weren't finished. So replacing a machine wasn't shown at this size.
 - The last runs predate the two fixes in [the twelfth check](independent-check.md#the-twelfth-check).
+
+## The shipped code
+Commit d6a5862 ran on the dense layout of 305 machines, with one connection of 32 requests to each controller. [performance.md](../docs/performance.md#on-many-machines) has
+the figures, and [plant-reports/d6a5862](plant-reports/d6a5862) the merged reports.
+
+- **It lost 0.09% of the flood's writes, where 6d1d7d8 had lost 1.5% on that layout.** We can't give the credit to [the longer packet gap](stalling-machines.md), which changed no loss on a slice.
+  The connections differ too, and these hosts took 0.04 cores from the median machine.
+- **The same flood lost 0.22% outside its faults, five minutes later.** So one run of this plant says little beyond its order of magnitude.
+- **The busiest machines were the simulators', under HAProxy too.** The five busiest of each reading were at 100% of their quota, and all ran stations and controllers.
+  A stall there makes a write late or lost whatever the gate does. A next run should give them more machines, and the nodes fewer.
+- **A replaced machine rejoined under load.** Two were destroyed, and their cells went on with two nodes. One successor started on an empty disk and served its stations 59 s later, during the flood. The
+  other started as the flood ended. All 380 cells' logs were then checked.
+- **We again left the margin for the wire alone.** The gate had held the median late write for 26 ms. Stopping then would have spared 4,300 late writes, but dropped about 0.3% of all
+  writes, which is some 74,000. A better rule would hold a write only while an earlier request on its connection has gone unacknowledged for longer than the write has left. It must not
+  mistake a slow device's delayed acknowledgement for a stall, and we didn't build it.
