@@ -784,9 +784,9 @@ The eleventh check's finding about a half-upgraded cell still stands, and so doe
 
 ## The thirteenth check
 
-This section is model-written, by a model that wrote none of the product. On d6a5862, **P1 to P5 held** through 247 faults and 330,672 writes in namespaces.
-**Three of the 15 schedules failed one check**, `resend after a crash carried out twice`, five times in all. The manual allows each of the five, but four show a weakness that is still there.
-Nothing was run twice.
+This section is model-written, by a model that wrote none of the product. On d6a5862, **P1 to P5 held** through 247 faults and 330,672 writes in namespaces, and 12 faults and 137,714 writes on six machines.
+**Three of the 15 schedules and the six-machine run failed one check**, `resend after a crash carried out twice`, six times in all. The manual allows each of the six, but five show a weakness that is still there.
+No schedule was run twice.
 
 The tools are the eleventh check's. The judge gained two checks from the manual: no write has two `resend` records, and a `duplicate` follows the `resend` of the same write.
 It noticed all 35 faults that were planted in one run's records. Eight schedules ran at once, at a load average of up to 20 on 32 cores, so this says little about cost.
@@ -817,11 +817,21 @@ Of 1,657 writes that a station sent again, 44 reached their controller twice, ea
 | 2 | The original was in doubt when the repeat came, and was amended later. |
 | 1 | The cell was half upgraded. |
 
-The judge's five failures are the last case and four of the six in bold. In those six, the leader was paused for 300 to 400 ms just after it had sent the write.
+The judge's five failures in namespaces are the last case and four of the six in bold. In those six, the leader was paused for 300 to 400 ms just after it had sent the write.
 The station resent every 150 ms, and reset its connection each time. When the leader woke, the oldest waiting resend got the answer, with nobody left to read it, and the station's fourth frame was carried out.
 That follows the rule, but the node has the evidence to do better, since it can know that the connection is gone. This is open.
 
 The manual said that every such repeat is labelled with `retry_of`. Ten of the 44 are not, because the chain has the controller's answer to the attempt before. The manual now says so.
+
+### On six machines
+
+Three two-core machines ran the nodes, and three ran a cell's stations and controllers each. The round trip was 2 ms or more, and the judge allowed 50 ms for the tunnels. There was no packet capture.
+The faults were two pauses, a kill, a planned stop, a wipe, five cuts, and two power cuts, one of all three nodes.
+
+Of the 137,714 writes, 132,775 were received, and 8 are in doubt. None of the 64,334 that were sent between faults went unanswered. A pause, kill, stop or wipe cost the other nodes' stations at most 3 writes.
+One cut-off node cost them 37, with a gap of 1,067 ms at a controller, as is designed for a cell without a source address.
+
+Of 136 resent writes, one ran again, and that is the run's one failure. It is the case in bold above, after a pause of 310 ms.
 
 ### The tests that were changed for noisy machines
 
