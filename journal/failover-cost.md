@@ -51,3 +51,20 @@ All three fixes, and still two loops. A third costs 0.9 cores in a healthy flood
 - If a controller's answer is lost, its line waits for the device to repeat it. We can't tell that from a slow answer.
 - The mixed campaign, on 20 busy cores with 250 ms between faults, still has rare single faults that cost 100 to 800 writes. Those that we traced hit a node that was leading all 42 cells, and were 17 to 28 ms of that load.
   [The longer hold](deadline-as-lease.md#a-network-that-stalls) has since made the worst cases worse.
+
+## With one loop
+[One loop](one-loop.md) made a failover dearer than it was with two. In three runs of d6a5862 on an idle machine, the median pause cost 8 ms of the other stations' writes and the worst 242,
+where 36dc325 had 2 and 5. We laid each drop against the time since its fault, for ten pauses of 300 ms on a machine that was running tests too. The table counts all
+stations' drops but those that were late on arrival.
+
+| ms from the pause | drops | mostly | what was going on |
+| --- | --- | --- | --- |
+| -5 to 5 | 228 | `no_quorum` | These were in the old leader's hands, or held behind one that was. Their number follows the median latency. |
+| 5 to 100 | 250 | `no_quorum` | New terms began after 25 to 55 ms, and then commits were slow. |
+| 300 to 400 | 156 | `no_quorum` | The node woke, and relayed some 8,000 old requests as fast as it could read them. |
+| 550 to 650 | 167 | `held`, `no_quorum` | The lead of all its cells went back at once. |
+
+Four of those pauses cost under 20 writes and four over 140. With no other work on the machine, 32 of 36 pauses cost under 45, and nearly all of that was the first row.
+So we think that the cause is headroom. In a hall's flood the loop is about 70% busy, and any burst that fills it delays every commit on that node, also in cells whose leader is well.
+We tried only [elections that skip the gaps](cold-caches.md#what-we-got-wrong), which did nothing. Returning one cell at a time, and pacing
+a woken node's old polls, would spread two of the bursts. Only a second loop would add headroom.
