@@ -64,7 +64,7 @@ stations' drops but those that were late on arrival.
 | 300 to 400 | 156 | `no_quorum` | The node woke, and relayed some 8,000 old requests as fast as it could read them. |
 | 550 to 650 | 167 | `held`, `no_quorum` | The lead of all its cells went back at once. |
 
-Four of those pauses cost under 20 writes and four over 140. With no other work on the machine, 32 of 36 pauses cost under 45, and nearly all of that was the first row.
+Four of those pauses cost under 20 writes and four over 140. With no other work on the machine, 32 of 36 pauses cost under 45, and most of that was the first row.
 So we think that the cause is headroom. In a hall's flood the loop is about 70% busy, and any burst that fills it delays every commit on that node, also in cells whose leader is well.
 We tried only [elections that skip the gaps](cold-caches.md#what-we-got-wrong), which did nothing. Returning one cell at a time, and pacing
 a woken node's old polls, would spread two of the bursts. Only a second loop would add headroom.
