@@ -23,6 +23,18 @@ fn write_in_flight(world: &mut World) -> usize {
     request
 }
 
+/// A write through `B` that lies in a stalled controller, a moment after `B` was killed.
+fn open_write_of_a_killed_node(world: &mut World) -> usize {
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    world.inject(Fault::StallController(0), ms(25));
+    let request = world.write(B, 0).unwrap();
+    world.run_for(ms(5));
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(1));
+    request
+}
+
 /// Resends a write through `C`, and returns how often its bytes have reached the controller.
 fn runs_after_resend(mut world: World, first: usize) -> usize {
     let again = world.resend_through(C, first).unwrap();
@@ -89,13 +101,7 @@ fn resend_that_comes_before_the_loss_is_noticed_is_carried_out_once() {
 #[test]
 fn resend_waits_for_an_original_that_is_still_open() {
     on_one_cell(|mut world| {
-        world.poll(B, 0);
-        world.run_for(ms(20));
-        world.inject(Fault::StallController(0), ms(25));
-        let first = world.write(B, 0).unwrap();
-        world.run_for(ms(5));
-        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
-        world.run_for(ms(1));
+        let first = open_write_of_a_killed_node(&mut world);
         assert_eq!(runs_after_resend(world, first), 1);
     });
 }
@@ -182,13 +188,7 @@ fn node_that_is_back_from_a_long_pause_has_its_next_loss_noticed() {
 #[test]
 fn of_two_retries_that_wait_on_two_nodes_one_gets_the_answer_and_neither_runs() {
     on_one_cell(|mut world| {
-        world.poll(B, 0);
-        world.run_for(ms(20));
-        world.inject(Fault::StallController(0), ms(25));
-        let first = world.write(B, 0).unwrap();
-        world.run_for(ms(5));
-        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
-        world.run_for(ms(1));
+        let first = open_write_of_a_killed_node(&mut world);
         let retries = [A, C].map(|node| world.resend_through(node, first).unwrap());
         world.run_for(ms(100));
         let history = passes(world);

@@ -114,6 +114,12 @@ struct WaitingPoll {
     after: Turn,
 }
 
+impl QueuedWrite {
+    fn shows_in(&self, poll: &Poll) -> bool {
+        may_show((poll.unit, poll.span), (self.unit, &self.pdu))
+    }
+}
+
 impl Queue {
     pub(super) fn has_writes(&self) -> bool {
         !self.writes.is_empty()
@@ -232,12 +238,9 @@ impl Queue {
             return None;
         }
         let (turn, write) = self.writes.front()?;
-        let conflicts = |poll: &Poll| may_show((poll.unit, poll.span), (write.unit, &write.pdu));
-        let place =
-            own_polls(&self.polls, *turn, write).find(|&it| conflicts(&self.polls[it].queued.poll));
-        match place {
+        match first_conflict(&self.polls, *turn, write) {
             Some(place) => self.polls.remove(place).map(|waiting| waiting.queued.poll),
-            None => self.in_flight.pop_poll_elsewhere(write.requester, conflicts),
+            None => self.in_flight.pop_poll_elsewhere(write.requester, |it| write.shows_in(it)),
         }
     }
 
@@ -322,13 +325,9 @@ impl Queue {
     /// Whether the first write has waited long enough for earlier polls that can't show its effect.
     fn may_pass_own_polls(&self, at: Readiness) -> bool {
         let Some((turn, write)) = self.writes.front() else { return false };
-        let conflicts = |place: usize| {
-            let poll = &self.polls[place].queued.poll;
-            may_show((poll.unit, poll.span), (write.unit, &write.pdu))
-        };
         at.now >= write.deadline - at.timing.cutoff() * 9 / 10
             && self.in_flight.admits(write.requester, 0)
-            && !own_polls(&self.polls, *turn, write).any(conflicts)
+            && first_conflict(&self.polls, *turn, write).is_none()
     }
 
     /// The first poll that keeps the first write waiting, if it may go on `connection`.
@@ -387,6 +386,11 @@ fn own_polls(
     let earlier = polls.iter().map(|it| &it.queued.poll).take_while(move |poll| poll.turn < turn);
     let is_own = |poll: &Poll| poll.requester.shares_connection(write.requester);
     earlier.enumerate().filter(move |(_, poll)| is_own(poll)).map(|(place, _)| place)
+}
+
+/// The place of the first of those that may show the write's effect.
+fn first_conflict(polls: &VecDeque<WaitingPoll>, turn: Turn, write: &QueuedWrite) -> Option<usize> {
+    own_polls(polls, turn, write).find(|&place| write.shows_in(&polls[place].queued.poll))
 }
 
 /// Frees most of a queue's spare room, but leaves enough that ordinary traffic allocates nothing.
