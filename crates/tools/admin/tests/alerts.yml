@@ -1,0 +1,74 @@
+# For `promtool test rules`: a healthy plant raises no alert, and each fault raises its own.
+rule_files: [../../../../packaging/alerts.yml]
+tests:
+  - name: a healthy plant with one failover
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qgate"}', values: 1x70 }
+      - { series: 'qgate_cell_writable{node="a",cell="c"}', values: 1x70 }
+      - { series: 'qgate_cell_writable{node="b",cell="c"}', values: 0x70 }
+      - { series: 'qgate_controller_up{node="a",cell="c",controller="oven"}', values: 1x70 }
+      - { series: 'qgate_writes_total{node="a",cell="c"}', values: 0+6000x70 }
+      - { series: 'qgate_writes_dropped_total{node="a",cell="c",reason="held"}', values: 0x66 3x3 }
+      - { series: 'qgate_leader_changes_total{node="a",cell="c"}', values: 0x66 1x3 }
+      - { series: 'qgate_fence_info{node="a",mode="on"}', values: 1x70 }
+      - { series: 'qgate_disk_left_seconds{node="a"}', values: 9000000x70 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 70m, exp_samples: [] }
+
+  - name: every fault at once
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qgate"}', values: 0x70 }
+      - { series: 'qgate_cell_writable{node="a",cell="c"}', values: 0x70 }
+      - { series: 'qgate_cell_writable{node="a",cell="gone"}', values: 1x60 stale }
+      - { series: 'qgate_controller_path_open{node="a",cell="c",controller="oven"}', values: 0x70 }
+      - { series: 'qgate_controller_path_open{node="b",cell="c",controller="oven"}', values: 1x70 }
+      - { series: 'qgate_writes_dropped_total{node="a",cell="c",reason="denied"}', values: 0x66 1x3 }
+      - { series: 'qgate_writes_late_total{node="a",cell="c"}', values: 0x66 1x3 }
+      - { series: 'qgate_writes_overtaken_total{node="a",cell="c"}', values: 0x66 1x3 }
+      - { series: 'qgate_cell_halted{node="a",cell="c"}', values: 1x70 }
+      - { series: 'qgate_cell_damaged{node="a",cell="c"}', values: 1x70 }
+      - { series: 'qgate_cell_recovering{node="a",cell="c"}', values: 1x70 }
+      - { series: 'qgate_cell_lag_records{node="a",cell="c",peer="b"}', values: 20000x70 }
+      - { series: 'qgate_controller_up{node="a",cell="c",controller="oven"}', values: 0x70 }
+      - { series: 'qgate_disk_left_seconds{node="a"}', values: 3600x70 }
+      - { series: 'qgate_peer_connected{node="a",peer="b"}', values: 0x70 }
+      - { series: 'qgate_peer_plant_differs{node="a",peer="b"}', values: 1x70 }
+      - { series: 'qgate_writes_total{node="a",cell="c"}', values: 0+6000x70 }
+      - { series: 'qgate_writes_dropped_total{node="a",cell="c",reason="held"}', values: 0+60x70 }
+      - { series: 'qgate_writes_in_doubt_total{node="a",cell="c"}', values: 0x66 1x3 }
+      - { series: 'qgate_leader_changes_total{node="a",cell="c"}', values: 0+2x70 }
+      - { series: 'qgate_fence_info{node="a",mode="off"}', values: 1x70 }
+      - { series: 'qgate_write_wait_seconds_bucket{node="a",cell="c",le="0.05"}', values: 0+9x70 }
+      - { series: 'qgate_write_wait_seconds_bucket{node="a",cell="c",le="+Inf"}', values: 0+9x70 }
+      - { series: 'qgate_flush_seconds_bucket{node="a",le="0.05"}', values: 0+9x70 }
+      - { series: 'qgate_flush_seconds_bucket{node="a",le="+Inf"}', values: 0+9x70 }
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 70m
+        exp_samples: [{ labels: "{}", value: 22 }]
+
+  - name: a dead cell stays silent for hours, and a removed one does not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qgate",instance="a"}', values: 1x10 0x200 }
+      - { series: 'up{job="qgate",instance="b"}', values: 1x211 }
+      - { series: 'qgate_cell_writable{instance="a",cell="dead"}', values: 1x10 stale }
+      - { series: 'qgate_cell_writable{instance="b",cell="removed"}', values: 1x10 stale }
+    promql_expr_test:
+      - expr: count by (cell) (ALERTS{alertname="QgateCellSilent",alertstate="firing"})
+        eval_time: 200m
+        exp_samples: [{ labels: '{cell="dead"}', value: 1 }]
+
+  - name: doubts from before a first scrape are reported, for ten minutes
+    interval: 1m
+    input_series:
+      - { series: 'qgate_writes_in_doubt_total{instance="a",cell="new"}', values: _x20 2x40 }
+      - { series: 'qgate_writes_in_doubt_total{instance="b",cell="restarted"}', values: 2x60 }
+      - { series: 'qgate_start_time_seconds{instance="b"}', values: 0x19 1190x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QgateWritesInDoubt"})
+        eval_time: 22m
+        exp_samples: [{ labels: "{}", value: 2 }]
+      - { expr: ALERTS, eval_time: 40m, exp_samples: [] }

@@ -1,0 +1,61 @@
+//! Metrics, alert rules and their page of the docs.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use crate::rig::Rig;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
+
+fn metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let names = words.filter(|word| word.starts_with("qgate_"));
+    names
+        .map(|n| ["_bucket", "_sum", "_count"].iter().fold(n, |n, s| n.trim_end_matches(s)))
+        .collect()
+}
+
+#[test]
+fn metrics_carry_the_nodes_counts() {
+    let rig = Rig::start();
+    rig.edit(0, |node| {
+        node.cells[0].status.counters.dropped[3] = 7;
+        node.cells[0].waits.record(Duration::from_micros(400));
+        node.cells[0].waits.record(Duration::from_micros(900));
+    });
+    let (_, text) = rig.page("/metrics");
+    for line in [
+        r#"qgate_writes_dropped_total{node="a",cell="c1",reason="controller_busy"} 7"#,
+        r#"qgate_write_wait_seconds_bucket{node="a",cell="c1",le="0.0005"} 1"#,
+        r#"qgate_write_wait_seconds_bucket{node="a",cell="c1",le="0.001"} 2"#,
+        r#"qgate_write_wait_seconds_sum{node="a",cell="c1"} 0.0013"#,
+        r#"qgate_fence_info{node="a",mode="on"} 1"#,
+    ] {
+        assert!(text.lines().any(|found| found == line), "{line} is not in\n{text}");
+    }
+}
+
+#[test]
+fn the_docs_and_the_alerts_name_the_real_metrics() {
+    let rig = Rig::start();
+    rig.edit(0, |node| node.cells[0].controllers[0].path = qgate_admin::Path::Open);
+    let (_, served) = rig.page("/metrics");
+    let read = |path| fs::read_to_string(format!("{ROOT}/{path}")).unwrap();
+    assert_eq!(metric_names(&read("docs/monitoring.md")), metric_names(&served));
+    assert!(metric_names(&read("packaging/alerts.yml")).is_subset(&metric_names(&served)));
+}
+
+#[test]
+#[ignore = "needs promtool"]
+fn promtool_accepts_the_metrics_and_the_alerts_fire() {
+    let rig = Rig::start();
+    let path = rig.folder.path().join("metrics");
+    fs::write(&path, rig.page("/metrics").1).unwrap();
+    for arguments in ["check metrics", "test rules crates/tools/admin/tests/alerts.yml"] {
+        let mut promtool = Command::new("promtool");
+        promtool.args(arguments.split(' ')).current_dir(ROOT).stdin(fs::File::open(&path).unwrap());
+        assert!(promtool.status().unwrap().success(), "{arguments}");
+    }
+}
