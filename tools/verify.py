@@ -297,7 +297,7 @@ def read_keys(folder: Path, cell: str) -> Signers:
 def check_export(path: Path, key_folder: Path | None) -> Proof:
     with path.open(encoding="utf-8-sig") as lines:
         manifest = json.loads(next(lines, ""))
-        if manifest["format"] not in ("qgate export 1", "qgate export 2"):
+        if manifest["format"] not in ("qgate export 1", "qgate export 2", "qgate export 3"):
             raise NotIntact("this is not an export of a known version")
         keys = {node: list(map(bytes.fromhex, keys)) for node, keys in manifest["keys"].items()}
         plant, former = bytes.fromhex(manifest["plant"]), manifest.get("former", {})

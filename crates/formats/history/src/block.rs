@@ -107,9 +107,13 @@ impl Block {
     }
 }
 
-/// A block of format 1 records keeps the bytes that every release reads.
+/// A block is marked with the newest format among its records.
 fn kind_of(version: u16) -> Kind {
-    if version == 1 { Kind::Block } else { Kind::Block2 }
+    match version {
+        0 | 1 => Kind::Block,
+        2 => Kind::Block2,
+        _ => Kind::Block3,
+    }
 }
 
 impl<'a> BlockBuilder<'a> {

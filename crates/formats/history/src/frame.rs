@@ -11,8 +11,10 @@ pub(crate) const PREFIX_BYTES: usize = 8;
 pub(crate) enum Kind {
     /// A block whose records are all of format 1.
     Block = b'B',
-    /// A block with a record of format 2.
+    /// A block whose newest format is 2.
     Block2 = b'D',
+    /// A block with a record of format 3.
+    Block3 = b'E',
     /// The summary in a tail of version 1.
     OldCheckpoint = b'C',
     Checkpoint = b'K',

@@ -12,7 +12,7 @@ pub struct Records {
     first: u64,
     prev: Hash,
     writes: u64,
-    has_format_2: bool,
+    version: u16,
     bodies: Vec<u8>,
     /// Where each body ends, and its hash.
     links: Vec<(usize, Hash)>,
@@ -69,7 +69,7 @@ impl Records {
 
     /// The lowest record format that has all the records.
     pub fn version(&self) -> u16 {
-        if self.has_format_2 { 2 } else { 1 }
+        self.version.max(1)
     }
 
     /// What the first record links to.
@@ -106,7 +106,7 @@ impl Records {
             return Err(Flaw::Unlinked.at(self.range().end));
         }
         self.writes += next.writes;
-        self.has_format_2 |= next.has_format_2;
+        self.version = self.version.max(next.version);
         let offset = self.bodies.len();
         self.bodies.extend_from_slice(&next.bodies);
         self.links.extend(next.links.iter().map(|&(end, hash)| (offset + end, hash)));
@@ -129,7 +129,7 @@ impl Records {
     #[inline]
     fn end_body(&mut self, record: &Record<'_>, hash: Hash) {
         self.writes += u64::from(matches!(record, Record::Write(_)));
-        self.has_format_2 = self.has_format_2 || record.version() > 1;
+        self.version = self.version.max(record.version());
         self.links.push((self.bodies.len(), hash));
     }
 }

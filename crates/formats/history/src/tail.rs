@@ -17,7 +17,7 @@ const MAGIC: &[u8] = b"qgateTL2";
 /// Version 1 has one checkpoint, in two frames.
 const OLD_MAGIC: &[u8] = b"qgateTL1";
 
-const SKIPPED: [Kind; 3] = [Kind::Synced, Kind::Block, Kind::Block2];
+const SKIPPED: [Kind; 4] = [Kind::Synced, Kind::Block, Kind::Block2, Kind::Block3];
 
 /// The contents of a tail file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -60,4 +60,4 @@ pub use report::{CellStatus, Counters, DeclareError, MoveError, Phase, drop_coun
 pub use request::{Event, Reply, Request, Ticket};
 pub use time::{Instant, Now};
 pub use timing::{RESEND_WINDOW, Timing};
-pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, PacketError};
+pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PacketError};

@@ -86,12 +86,9 @@ pub mod drop_counts {
 
     type Counts = [u64; DropReason::ALL.len()];
 
-    /// Leaves out the newer reasons until one has been counted. The first release refuses a longer
-    /// list, and no cell that it guards has such a count.
+    /// Writes the counts as a list.
     pub fn serialize<S: Serializer>(counts: &Counts, out: S) -> Result<S::Ok, S::Error> {
-        let is_needed = |reason: &DropReason| reason.version() == 1 || counts[*reason as usize] > 0;
-        let len = DropReason::ALL.iter().rposition(is_needed).map_or(0, |last| last + 1);
-        out.collect_seq(&counts[..len])
+        out.collect_seq(counts)
     }
 
     /// Takes a missing count for zero, and ignores one for an unknown reason.
@@ -139,7 +136,4 @@ pub enum MoveError {
     /// The other node that stays must hold the whole log.
     #[error("{0} is silent or behind")]
     Behind(String),
-    /// A member couldn't read the record.
-    #[error("a node of the cell runs a release that can't move cells; upgrade it first")]
-    OldRelease,
 }

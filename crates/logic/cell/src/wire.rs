@@ -1,15 +1,9 @@
 //! The packets between peers: a [`Header`], then any number of `(CellId, Message)` pairs, all in
 //! postcard's encoding.
-//!
-//! Protocol 2 is protocol 1 with more kinds of message, and with records of format 2. A link uses
-//! the lower of its two ends' versions, so that a cell's nodes can be upgraded one at a time.
 
 use std::net::{IpAddr, SocketAddr};
 
-use qgate_chain::{
-    Answer, DecodeError, DropReason, Hash, LONG_PDU_BYTES_MAX, Origin, Outcome, PDU_BYTES_MAX,
-    Record, Topic, Write, WriteRef, WriteVersion,
-};
+use qgate_chain::{Answer, DecodeError, DropReason, Hash, LONG_PDU_BYTES_MAX, Outcome, WriteRef};
 use qgate_modbus::{Access, Dialect};
 use serde::{Deserialize, Serialize};
 
@@ -18,19 +12,14 @@ use crate::config::CellId;
 use crate::status::Status;
 use crate::time::Instant;
 
-/// The newest version of the packets between peers.
-pub const PROTOCOL_VERSION: u16 = 2;
-/// The oldest version that a node still speaks.
-pub const PROTOCOL_VERSION_MIN: u16 = 1;
+/// The version of all that peers say to each other. Nodes that differ in it refuse each other.
+pub const PROTOCOL_VERSION: u16 = 3;
 /// No packet is longer.
 pub const PACKET_BYTES_MAX: usize = 128 << 10;
 
 /// A peer sent something that no correct node sends. Close its connection.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PacketError {
-    /// The peer runs a release that this one can't talk to.
-    #[error("the peer speaks protocol version {0}, and this node {PROTOCOL_VERSION}")]
-    Version(u16),
     /// The bytes aren't a packet.
     #[error("malformed packet: {0}")]
     Malformed(#[from] postcard::Error),
@@ -44,7 +33,6 @@ pub enum PacketError {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
-    pub(crate) version: u16,
     /// The sender's current nonce.
     pub(crate) from: Nonce,
     /// The receiver's nonce, as the sender last heard it.
@@ -107,9 +95,6 @@ pub(crate) enum Message<'a> {
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
     },
-    /// Sent only by nodes of protocol 1, and ignored.
-    Obsolete(Origin),
-
     /// The sender's stations have been handed the replies to all its writes below `sequence`.
     Reported { sequence: u64 },
     /// A write of a lost node, which its station may resend.
@@ -230,23 +215,6 @@ pub(crate) struct UnansweredWrite<'a> {
 }
 
 impl Message<'_> {
-    /// The lowest protocol version that has this message.
-    pub(crate) fn version(&self) -> u16 {
-        match self {
-            Self::Reported { .. }
-            | Self::Unreported(_)
-            | Self::Unanswered(_)
-            | Self::Load(_)
-            | Self::Members { .. }
-            | Self::ProposeFloating { .. }
-            | Self::Candidacy { .. }
-            | Self::Station { .. }
-            | Self::PollBehindWrite(_)
-            | Self::ProposeResend { .. } => 2,
-            _ => 1,
-        }
-    }
-
     /// Refuses a PDU that no frame could hold, and a poll that would be an unlogged write.
     fn check(&self) -> Result<(), PacketError> {
         let pdu = match *self {
@@ -273,45 +241,6 @@ impl Message<'_> {
     }
 }
 
-/// Shows `act` a proposal in a form that nodes of protocol `version` can read, if it has one.
-pub(crate) fn in_version<T>(
-    version: u16,
-    proposal: Proposal<'_>,
-    act: impl FnOnce(Proposal<'_>) -> T,
-) -> Option<T> {
-    if version == PROTOCOL_VERSION {
-        return Some(act(proposal));
-    }
-    let record = match Record::decode(proposal.body).ok()? {
-        _ if proposal.deadline.is_err_and(|reason| reason.version() > version) => return None,
-        record if record.version() <= version => record,
-        Record::Write(write) if write.pdu.len() <= PDU_BYTES_MAX => {
-            let version = WriteVersion::V1 { retry_of: None, ids_advance: false };
-            Record::Write(Write { version, ..write })
-        }
-        Record::Note { origin, time, node, text, .. } => {
-            Record::Note { origin, time, topic: Topic::Operator, node, text }
-        }
-        _ => return None,
-    };
-    Some(act(Proposal { body: &record.to_body(), ..proposal }))
-}
-
-/// As much of an outcome as nodes of protocol `version` can read.
-pub(crate) fn outcome_in_version(version: u16, outcome: Outcome<&[u8]>) -> Outcome<&[u8]> {
-    match outcome {
-        Outcome::Forwarded { waited_us, answer: Answer::Pdu(pdu) }
-            if version == 1 && pdu.len() > PDU_BYTES_MAX =>
-        {
-            Outcome::Forwarded { waited_us, answer: Answer::Unknown }
-        }
-        Outcome::Dropped(reason) if reason.version() > version => {
-            Outcome::Dropped(DropReason::Late)
-        }
-        _ => outcome,
-    }
-}
-
 pub(crate) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, out).expect("writing to a vector can't fail");
 }
@@ -322,11 +251,7 @@ pub(crate) fn put_message(out: &mut Vec<u8>, cell: CellId, message: &Message<'_>
 
 /// Splits a packet into its header and its messages.
 pub(crate) fn take_header(packet: &[u8]) -> Result<(Header, &[u8]), PacketError> {
-    // The version comes first in every release, whatever follows it.
-    match postcard::take_from_bytes(packet)? {
-        (PROTOCOL_VERSION_MIN..=PROTOCOL_VERSION, _) => Ok(postcard::take_from_bytes(packet)?),
-        (other, _) => Err(PacketError::Version(other)),
-    }
+    Ok(postcard::take_from_bytes(packet)?)
 }
 
 /// Takes the next message off the front of `bytes`.

@@ -47,10 +47,6 @@ fn commit_36dc325_opens_whole_and_takes_more_writes() {
             other => Err(format!("{other:?}")),
         });
     }
-    // A released `qgate status` takes a node whose report has another length here for unreachable.
-    let report = qgate_admin::Client::new(&plant).unwrap().report("a").unwrap();
-    let counters = serde_json::to_value(report.snapshot.cells[0].status.counters).unwrap();
-    assert_eq!(counters["dropped"].as_array().unwrap().len(), 7);
     drop(running);
 
     output(dir, "verify plant.toml a b c export.jsonl");

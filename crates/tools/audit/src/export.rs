@@ -52,14 +52,11 @@ pub fn write(
     }
     let heads = heads.iter().map(HeadLine::from).collect();
     let (first, signers) = (wanted.start, signers.clone());
-    let mut is_format_2 = !signers.former.is_empty();
+    let mut version = if signers.former.is_empty() { 1 } else { 2 };
     for run in chain.walk(first..end) {
-        is_format_2 |= run?.iter().any(|linked| linked.record().version() > 1);
-        if is_format_2 {
-            break;
-        }
+        version = version.max(run?.version());
     }
-    let format = FORMATS[usize::from(is_format_2)].into();
+    let format = FORMATS[usize::from(version) - 1].into();
     jsonl::write(out, &Manifest { format, signers, first, heads })?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
@@ -122,7 +119,7 @@ pub(crate) struct Export {
 }
 
 /// Format 2 may have records of format 2, and signatures of former nodes.
-const FORMATS: [&str; 2] = ["qgate export 1", "qgate export 2"];
+const FORMATS: [&str; 3] = ["qgate export 1", "qgate export 2", "qgate export 3"];
 
 /// The first line.
 #[derive(Serialize, Deserialize)]

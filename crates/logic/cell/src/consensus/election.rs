@@ -8,7 +8,7 @@
 
 use std::cmp::Reverse;
 
-use qgate_chain::Record;
+use qgate_chain::{FORMAT_VERSION, Record};
 
 use super::{Change, Consensus, Lead, State};
 use crate::config::{PEERS, PeerIndex};
@@ -230,7 +230,7 @@ impl Consensus {
         let lead = Lead { tip, first, quorum_at: now.instant, successor: None };
         self.state = State::Leader(Box::new(lead));
         if self.log().len() == 0 {
-            let (version, cell) = (self.version(host), &self.name.clone());
+            let (version, cell) = (FORMAT_VERSION, &self.name.clone());
             self.propose_record(host, &Record::Genesis { version, cell });
         }
         let (term, leader) = (self.term(), &host.identity.name.clone());

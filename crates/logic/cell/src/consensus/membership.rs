@@ -72,9 +72,6 @@ impl Consensus {
         if self.possible_successor(host, stayer).is_none() {
             return Err(MoveError::Behind(self.peer_name(host, stayer).to_owned()));
         }
-        if self.version(host) < 2 {
-            return Err(MoveError::OldRelease);
-        }
         let members = self.members.nodes.clone();
         let nodes = members.each_ref().map(|node| if node == old { new } else { node });
         // It's never proposed again, so it stands outside this process's sequence of records.

@@ -28,7 +28,6 @@ use crate::journal::{PeerEpoch, Restored, Vote};
 use crate::report::Phase;
 use crate::status::{Health, RecoveryReport, Role, Status};
 use crate::time::Instant;
-use crate::wire::PROTOCOL_VERSION;
 
 /// How many of the latest terms' leaders are remembered.
 const LEADERS_MAX: usize = 8;
@@ -255,11 +254,6 @@ impl Consensus {
             _ => false,
         };
         has_leader && self.storage.flushed_ballot() == self.storage.ballot()
-    }
-
-    /// The newest protocol and record format that both peers can read.
-    pub(crate) fn version(&self, host: &Host) -> u16 {
-        self.peers.iter().map(|peer| host.link(peer.id).version).fold(PROTOCOL_VERSION, u16::min)
     }
 
     pub(crate) fn peer_id(&self, peer: PeerIndex) -> PeerId {

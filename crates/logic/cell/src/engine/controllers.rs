@@ -101,9 +101,7 @@ impl<J: Journal> Engine<J> {
         write: WriteRef,
         late_by: Duration,
     ) {
-        self.traffic(now, controller.cell, |Replica { consensus, gate, .. }, host| {
-            gate.handle_late(host, consensus, write, late_by);
-        });
+        self.traffic(now, controller.cell, |it, host| it.gate.handle_late(host, write, late_by));
     }
 
     /// Reports a change in whether this node's network path to a controller is cut, as found

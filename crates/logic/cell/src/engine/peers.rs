@@ -43,8 +43,8 @@ impl<J: Journal> Engine<J> {
         })
     }
 
-    /// Adds a further link to the node `name`. A node of protocol 1 runs several engines, each with
-    /// some of its cells and a link of its own.
+    /// Adds a further link to the node `name`. A node with several event loops runs an engine in each,
+    /// with some of its cells and a link of its own.
     pub fn add_link(&mut self, name: &str) -> PeerId {
         Host::add_link(&mut self.host, name)
     }
@@ -52,12 +52,6 @@ impl<J: Journal> Engine<J> {
     /// Has a cell use `link` for the member that it leads to.
     pub fn set_link(&mut self, now: Now, cell: CellId, link: PeerId) {
         self.control(now, cell, |replica, host| replica.set_link(host, link));
-    }
-
-    /// Reports a new connection to a peer, and the protocol version that its handshake agreed on.
-    pub fn handle_link_up(&mut self, now: Now, peer: PeerId, version: u16) {
-        self.set_time(now);
-        self.host.links[peer.0].version = version;
     }
 
     /// Reports that the connection to a peer broke, which saves waiting for its silence.

@@ -66,7 +66,7 @@ impl<J: Journal> Engine<J> {
         self.traffic(now, request.controller.cell, |Replica { consensus, gate, .. }, host| {
             // A node that is leaving would otherwise never be rid of its requests.
             if !consensus.is_leaving() {
-                gate.handle_request(host, consensus, access, request);
+                gate.handle_request(host, access, request);
             }
         });
     }

@@ -10,8 +10,7 @@ use super::Gate;
 use crate::config::{CellId, PEERS, PeerIndex};
 use crate::consensus::Consensus;
 use crate::host::Host;
-use crate::link::Link;
-use crate::wire::Message;
+use crate::wire::{self, Message};
 
 /// Small, so that during a failover no cell's status waits long behind other cells' briefings.
 const PIECE_BYTES: usize = 4 << 10;
@@ -40,8 +39,7 @@ impl Gate {
 
     pub(super) fn brief(&mut self, host: &Host, consensus: &Consensus, peer: PeerIndex) {
         let unreported = self.resends.unreported(host.instant()).map(Message::Unreported);
-        let link = host.link(consensus.peer_id(peer));
-        self.briefings[peer].unreported = into_pieces(link, self.cell, unreported);
+        self.briefings[peer].unreported = into_pieces(self.cell, unreported);
         self.tell_unanswered(host, consensus, peer);
     }
 
@@ -52,20 +50,15 @@ impl Gate {
 
     fn tell_unanswered(&mut self, host: &Host, consensus: &Consensus, peer: PeerIndex) {
         let unanswered = self.controllers.unanswered(host.instant(), consensus.log());
-        let link = host.link(consensus.peer_id(peer));
         self.briefings[peer].unanswered =
-            into_pieces(link, self.cell, unanswered.map(Message::Unanswered));
+            into_pieces(self.cell, unanswered.map(Message::Unanswered));
     }
 }
 
-fn into_pieces<'a>(
-    link: &Link,
-    cell: CellId,
-    messages: impl Iterator<Item = Message<'a>>,
-) -> VecDeque<Vec<u8>> {
+fn into_pieces<'a>(cell: CellId, messages: impl Iterator<Item = Message<'a>>) -> VecDeque<Vec<u8>> {
     let (mut pieces, mut piece) = (VecDeque::new(), Vec::new());
     for message in messages {
-        link.put(&mut piece, cell, &message);
+        wire::put_message(&mut piece, cell, &message);
         if piece.len() >= PIECE_BYTES {
             pieces.push_back(std::mem::take(&mut piece));
         }

@@ -38,7 +38,7 @@ use crate::consensus::{Consensus, Log};
 use crate::host::{Host, Priority};
 use crate::report::Counters;
 use crate::time::Instant;
-use crate::wire::{Message, PacketError, UnansweredWrite};
+use crate::wire::{self, Message, PacketError, UnansweredWrite};
 
 pub(crate) struct Gate {
     cell: CellId,
@@ -281,10 +281,10 @@ impl Gate {
     ) {
         let link = host.link(consensus.peer_id(peer));
         if let Some(sequence) = self.relay.reported.take_news_for(peer) {
-            link.put(out, self.cell, &Message::Reported { sequence });
+            wire::put_message(out, self.cell, &Message::Reported { sequence });
         }
         if let Some(term) = self.route().term_at(peer) {
-            self.outcomes.write_untold(link, self.cell, out);
+            self.outcomes.write_untold(self.cell, out);
             self.write_requests(host, link, term, out, limit);
         }
     }

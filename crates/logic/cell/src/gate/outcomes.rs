@@ -9,7 +9,6 @@ use qgate_chain::{BODY_BYTES_MAX, Outcome, Summary, WriteRef};
 
 use crate::config::CellId;
 use crate::consensus::Log;
-use crate::link::Link;
 use crate::time::Instant;
 use crate::wire::{self, Message};
 
@@ -64,19 +63,18 @@ impl KnownOutcomes {
     }
 
     /// Tells the leader some of the outcomes that it may lack.
-    pub(super) fn write_untold(&mut self, leader: &Link, cell: CellId, out: &mut Vec<u8>) {
+    pub(super) fn write_untold(&mut self, cell: CellId, out: &mut Vec<u8>) {
         self.untold.sort_unstable();
         for write in self.untold.drain(..TOLD_AT_ONCE.min(self.untold.len())) {
             if let Some(outcome) = self.known.get(&write) {
-                let outcome = wire::outcome_in_version(leader.version, outcome.borrowed());
-                leader.put(out, cell, &Message::Outcome { write, outcome });
+                let outcome = outcome.borrowed();
+                wire::put_message(out, cell, &Message::Outcome { write, outcome });
             }
         }
     }
 
-    /// Fills `list` with one record's worth of the outcomes that a leader's log lacks, in record
-    /// format `version`.
-    pub(super) fn list_untold(&mut self, tip: &Summary, version: u16, list: &mut Vec<u8>) {
+    /// Fills `list` with one record's worth of the outcomes that a leader's log lacks.
+    pub(super) fn list_untold(&mut self, tip: &Summary, list: &mut Vec<u8>) {
         self.untold.sort_unstable();
         self.untold.dedup();
         let mut listed = 0;
@@ -85,7 +83,7 @@ impl KnownOutcomes {
                 |it: &&Outcome| tip.is_open(*write) || it.is_final() && tip.is_in_doubt(*write);
             if let Some(outcome) = self.known.get(write).filter(is_lacking) {
                 let len = list.len();
-                wire::outcome_in_version(version, outcome.borrowed()).encode(write.index, list);
+                outcome.borrowed().encode(write.index, list);
                 if list.len() >= BODY_BYTES_MAX {
                     list.truncate(len);
                     break;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use qgate_chain::{Origin, PDU_BYTES_MAX};
+use qgate_chain::Origin;
 
 use super::Gate;
 use super::addresses::Source;
@@ -102,8 +102,6 @@ impl Gate {
         match requester.peer {
             None => self.relay.end_poll(host, term, sequence, answer),
             Some(peer) => {
-                let version = host.link(peer).version;
-                let answer = answer.filter(|pdu| version > 1 || pdu.len() <= PDU_BYTES_MAX);
                 let reply = Message::PollReply { term, sequence, answer };
                 host.link_mut(peer).reply(incarnation, self.cell, &reply);
             }

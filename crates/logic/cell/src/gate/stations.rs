@@ -31,7 +31,6 @@ impl Gate {
     pub(crate) fn handle_request(
         &mut self,
         host: &mut Host,
-        consensus: &Consensus,
         access: Access,
         request: &Request<'_>,
     ) {
@@ -39,7 +38,7 @@ impl Gate {
         if self.resends.must_screen(access, request) {
             self.resends.wait(now, access, request);
         } else {
-            self.admit(host, consensus, access, request, now);
+            self.admit(host, access, request, now);
         }
     }
 
@@ -99,16 +98,14 @@ impl Gate {
                 Payload::Record { deadline, body, condition } => {
                     let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
                     let proposal = Proposal { term, connection, deadline, body };
-                    wire::in_version(leader.version, proposal, |proposal| {
-                        let message = match *condition {
-                            Condition::Floating { epoch } if leader.version > 1 => {
-                                Message::ProposeFloating { proposal, epoch }
-                            }
-                            Condition::Resend { of } => Message::ProposeResend { proposal, of },
-                            _ => Message::Propose(proposal),
-                        };
-                        leader.put(out, self.cell, &message);
-                    });
+                    let message = match *condition {
+                        Condition::Floating { epoch } => {
+                            Message::ProposeFloating { proposal, epoch }
+                        }
+                        Condition::Resend { of } => Message::ProposeResend { proposal, of },
+                        Condition::None => Message::Propose(proposal),
+                    };
+                    wire::put_message(out, self.cell, &message);
                 }
                 &Payload::Poll { slot, unit, ref pdu } => {
                     let controller = &self.controllers[slot].config.name;
@@ -121,32 +118,24 @@ impl Gate {
                         unit,
                         pdu,
                     };
-                    let message = match outgoing.is_behind_write && leader.version > 1 {
+                    let message = match outgoing.is_behind_write {
                         true => Message::PollBehindWrite(poll),
                         false => Message::Poll(poll),
                     };
-                    leader.put(out, self.cell, &message);
+                    wire::put_message(out, self.cell, &message);
                 }
             }
         }
     }
 
-    fn admit(
-        &mut self,
-        host: &mut Host,
-        consensus: &Consensus,
-        access: Access,
-        request: &Request<'_>,
-        taken_at: Instant,
-    ) {
+    fn admit(&mut self, host: &mut Host, access: Access, request: &Request<'_>, taken_at: Instant) {
         let controller = &self.controllers[request.controller.slot].config;
         let forbidden = match access {
             Access::Poll => return self.relay.push_poll(host, request, controller),
             Access::Write => None,
             Access::Forbidden(reason) => Some(reason),
         };
-        let version = consensus.version(host);
-        self.relay.push_write(host, request, taken_at, controller, forbidden, version);
+        self.relay.push_write(host, request, taken_at, controller, forbidden);
     }
 
     fn screen_waiting(&mut self, host: &mut Host, consensus: &Consensus) {
@@ -168,7 +157,7 @@ impl Gate {
             };
             let (access, request) = (waiting.access, waiting.request());
             match screening {
-                Screening::New => self.admit(host, consensus, access, &request, waiting.since),
+                Screening::New => self.admit(host, access, &request, waiting.since),
                 Screening::Resend { of, answer } => {
                     self.relay.push_resend(host, &request, controller, of, answer);
                 }

@@ -55,20 +55,12 @@ impl Gate {
     }
 
     /// Has the chain say that a write reached its controller after its deadline.
-    pub(crate) fn handle_late(
-        &mut self,
-        host: &Host,
-        consensus: &Consensus,
-        write: WriteRef,
-        late_by: Duration,
-    ) {
+    pub(crate) fn handle_late(&mut self, host: &Host, write: WriteRef, late_by: Duration) {
         self.counters.late += 1;
         let (time, of, late_us) = (host.now.wall, write.index, micros(late_by));
-        if consensus.version(host) > 1 {
-            // Only the leader can tell whether it was overtaken.
-            let late = |origin| Record::Late { origin, time, of, late_us, overtaken: false };
-            self.relay.push_record(host, late);
-        }
+        // Only the leader can tell whether it was overtaken.
+        let late = |origin| Record::Late { origin, time, of, late_us, overtaken: false };
+        self.relay.push_record(host, late);
     }
 
     /// Learns what an earlier process of this node knew when it died.

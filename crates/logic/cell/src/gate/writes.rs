@@ -16,7 +16,7 @@ use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
 use crate::host::Host;
 use crate::journal::Progress;
 use crate::time::{Instant, micros};
-use crate::wire::{self, Message, PacketError, Proposal};
+use crate::wire::{Message, PacketError, Proposal};
 
 /// The end of a write whose record isn't committed yet. If the record is replaced, another leader
 /// may yet forward the write.
@@ -126,13 +126,13 @@ impl Gate {
 
     /// Appends the outcomes that the leader knows and its log lacks.
     pub(crate) fn log_outcomes(&mut self, host: &mut Host, consensus: &mut Consensus) {
-        let (version, mut list) = (consensus.version(host), Vec::with_capacity(64));
+        let mut list = Vec::with_capacity(64);
         while consensus.is_open_in(consensus.term())
             && self.outcomes.has_untold()
             && let Some(tip) = consensus.tip()
         {
             list.clear();
-            self.outcomes.list_untold(tip, version, &mut list);
+            self.outcomes.list_untold(tip, &mut list);
             if !list.is_empty() {
                 let outcomes = Outcomes::parse(&list).expect("just encoded");
                 consensus.propose_record(host, &Record::Outcomes(outcomes));
@@ -149,43 +149,39 @@ impl Gate {
         proposal: Proposal<'_>,
         condition: Condition,
     ) -> Result<(), PacketError> {
-        wire::in_version(consensus.version(host), proposal, |proposal| {
-            let Proposal { term, connection, deadline, body } = proposal;
-            let record = Record::decode(body)?;
-            let origin = record.origin();
-            let origin =
-                origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
-            match record {
-                _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
-                Record::Write(Write { time, station, .. })
-                    if let Condition::Resend { of } = condition
-                        && consensus.tip().is_some_and(|tip| !tip.is_resent(of)) =>
-                {
-                    consensus.propose_record(host, &Record::Resend { origin, time, station, of });
-                }
-                Record::Write(write) => {
-                    let requester = Requester { peer, origin, connection };
-                    let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
-                    let deadline = match condition {
-                        Condition::Floating { epoch }
-                            if self.has_moved(consensus, write.controller, node, epoch) =>
-                        {
-                            deadline.and(Err(DropReason::AddressMoved))
-                        }
-                        _ => deadline,
-                    };
-                    self.log_write(host, consensus, (write, body), requester, deadline);
-                }
-                Record::Late { time, of, late_us, .. } => {
-                    let overtaken = self.was_overtaken(consensus.log(), of);
-                    let record = Record::Late { origin, time, of, late_us, overtaken };
-                    consensus.propose_record(host, &record);
-                }
-                _ => consensus.propose_record(host, &record),
+        let Proposal { term, connection, deadline, body } = proposal;
+        let record = Record::decode(body)?;
+        let origin = record.origin();
+        let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
+        match record {
+            _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
+            Record::Write(Write { time, station, .. })
+                if let Condition::Resend { of } = condition
+                    && consensus.tip().is_some_and(|tip| !tip.is_resent(of)) =>
+            {
+                consensus.propose_record(host, &Record::Resend { origin, time, station, of });
             }
-            Ok(())
-        })
-        .unwrap_or(Ok(()))
+            Record::Write(write) => {
+                let requester = Requester { peer, origin, connection };
+                let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
+                let deadline = match condition {
+                    Condition::Floating { epoch }
+                        if self.has_moved(consensus, write.controller, node, epoch) =>
+                    {
+                        deadline.and(Err(DropReason::AddressMoved))
+                    }
+                    _ => deadline,
+                };
+                self.log_write(host, consensus, (write, body), requester, deadline);
+            }
+            Record::Late { time, of, late_us, .. } => {
+                let overtaken = self.was_overtaken(consensus.log(), of);
+                let record = Record::Late { origin, time, of, late_us, overtaken };
+                consensus.propose_record(host, &record);
+            }
+            _ => consensus.propose_record(host, &record),
+        }
+        Ok(())
     }
 
     /// Takes an outcome that is true. `tell` says whether the leader may not know it.
@@ -336,7 +332,6 @@ impl Gate {
             None => self.relay.end_write(host, sequence, outcome),
             Some(peer) => {
                 let link = host.link_mut(peer);
-                let outcome = wire::outcome_in_version(link.version, outcome);
                 let reply = Message::WriteReply { sequence, write, outcome };
                 link.reply(requester.origin.incarnation, self.cell, &reply);
             }

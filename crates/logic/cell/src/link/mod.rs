@@ -19,7 +19,7 @@ use self::liveness::Liveness;
 use crate::config::CellId;
 use crate::time::Instant;
 use crate::timing::Timing;
-use crate::wire::{self, Header, Message, Nonce, PROTOCOL_VERSION};
+use crate::wire::{self, Header, Message, Nonce};
 
 /// The outbox is kept in pieces of about this size, one to a packet.
 const PIECE_BYTES: usize = 32 << 10;
@@ -28,8 +28,6 @@ const PIECES_MAX: usize = 64;
 
 pub(crate) struct Link {
     pub(crate) name: String,
-    /// The protocol version in which the peer last connected.
-    pub(crate) version: u16,
     pub(crate) liveness: Liveness,
     pub(crate) probes: Probes,
     /// Cells that have something to say, each at most once.
@@ -74,7 +72,6 @@ impl Link {
         Self {
             name: name.to_owned(),
             liveness: Liveness::default(),
-            version: PROTOCOL_VERSION,
             probes: Probes::default(),
             listed: VecDeque::new(),
             outbox: VecDeque::new(),
@@ -151,13 +148,6 @@ impl Link {
         self.urgent = true;
     }
 
-    /// Adds a message to the packet that is being written, if the peer can read it.
-    pub(crate) fn put(&self, out: &mut Vec<u8>, cell: CellId, message: &Message<'_>) {
-        if message.version() <= self.version {
-            wire::put_message(out, cell, message);
-        }
-    }
-
     /// Posts the end of a request that the peer relayed in this `incarnation`. In a later one, the
     /// same sequence is another station's request.
     pub(crate) fn reply(&mut self, incarnation: u64, cell: CellId, message: &Message<'_>) {
@@ -166,11 +156,8 @@ impl Link {
         }
     }
 
-    /// Has a message sent at once, if the peer can read it.
+    /// Has a message sent at once.
     pub(crate) fn post(&mut self, cell: CellId, message: &Message<'_>) {
-        if message.version() > self.version {
-            return;
-        }
         if self.outbox.back().is_none_or(|piece| piece.len() >= PIECE_BYTES) {
             if self.outbox.len() == PIECES_MAX {
                 // The peer sees the gap, and ends the session.
@@ -207,7 +194,6 @@ impl Link {
     pub(crate) fn start_packet(&mut self, now: Instant, out: &mut Vec<u8>) -> bool {
         self.serial += 1;
         let header = Header {
-            version: self.version,
             from: self.nonce,
             to: self.remote.as_ref().map(|remote| remote.nonce),
             serial: self.serial,

@@ -18,7 +18,7 @@ use crate::request::Event;
 use crate::status::{Connectivity, Fitness, Health, Status};
 use crate::time::Instant;
 use crate::timing::{PATIENCE, RETRY_GAP};
-use crate::wire::{Message, PacketError};
+use crate::wire::{self, Message, PacketError};
 
 /// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
 const SHARE_BYTES: usize = 16 << 10;
@@ -223,9 +223,8 @@ impl Replica {
     pub(crate) fn write_to(&mut self, host: &Host, peer: PeerIndex, out: &mut Vec<u8>) {
         let (now, limit) = (host.instant(), out.len() + SHARE_BYTES);
         self.is_listed[peer] = false;
-        let link = host.link(self.consensus.peer_id(peer));
         if std::mem::take(&mut self.has_missed[peer]) {
-            link.put(out, self.id, &Message::Gone);
+            wire::put_message(out, self.id, &Message::Gone);
         }
         self.gate.write_briefing(peer, out);
         // A peer takes writes once it knows who leads, so its first status ends the briefing.
@@ -239,9 +238,9 @@ impl Replica {
             let members = self.consensus.members();
             // A peer whose disk is old must not recover from a node that has been replaced.
             if members.since > 0 {
-                link.put(out, self.id, &members_message(members));
+                wire::put_message(out, self.id, &members_message(members));
             }
-            link.put(out, self.id, &Message::Status(status));
+            wire::put_message(out, self.id, &Message::Status(status));
         }
         self.consensus.write_upstream(now, peer, out);
         self.gate.write_to(host, &self.consensus, peer, out, limit);

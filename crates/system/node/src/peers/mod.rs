@@ -92,9 +92,6 @@ impl Peers {
             count if count == lane.count => {}
             _ => self.open_lanes(engine, peer, lane.count)?,
         }
-        for (&id, _) in self.links.iter().filter(|(_, link)| link.name == peer) {
-            engine.handle_link_up(clock::now(), id, channel.version());
-        }
         let id = self.id_of(engine, peer, lane.index);
         let link = self.links.get_mut(&id).expect("each lane is open");
         let registered = channel.register(&self.registry, Source::Peer(id.0).into());

@@ -146,7 +146,6 @@ impl Peer {
                     }
                 }
                 Message::Redial => self.dialer.iter_mut().for_each(Dialer::dial),
-                Message::Unknown => {}
             }
             Ok(())
         };

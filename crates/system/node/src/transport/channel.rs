@@ -7,7 +7,6 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use qgate_config::Tls;
 
-use super::handshake;
 use super::wire::{self, Message};
 
 /// How often one turn reads one connection.
@@ -39,11 +38,6 @@ impl Channel {
 
     pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
-    }
-
-    /// The protocol version that both ends speak.
-    pub(crate) fn version(&self) -> u16 {
-        handshake::version(&self.tls)
     }
 
     /// The address of the far end.

@@ -1,17 +1,14 @@
 //! Opens connections between nodes: TCP, mutual TLS, then a greeting each way.
 //!
-//! TLS settles the protocol version: each side lists the versions after the first that it speaks
-//! (ALPN), and with none in common it is version 1.
-//!
 //! All of this blocks, so it never runs on an event loop.
 
+use std::cmp::Ordering;
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
-use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_cell::PROTOCOL_VERSION;
-use rustls::{CertificateError, ClientConnection, CommonState, ServerConnection, StreamOwned};
+use rustls::{CertificateError, ClientConnection, ServerConnection, StreamOwned};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::setup::Setup;
@@ -37,16 +34,11 @@ pub(crate) enum Purpose {
     History,
 }
 
-/// One of the links to a peer. A node of protocol 1 has a link for each of its event loops, with
-/// some of the cells on each. Later nodes have one link.
+/// One of the links to a peer, which carries some of the cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lane {
     pub(crate) index: u16,
     pub(crate) count: u16,
-}
-
-impl Lane {
-    pub(crate) const ONLY: Self = Self { index: 0, count: 1 };
 }
 
 /// Why two nodes could not connect.
@@ -62,8 +54,10 @@ pub(crate) enum HandshakeError {
     KeyRefused,
     #[error("the plant file has no such node")]
     UnknownNode,
-    #[error("the peer speaks protocol {0} and this node {PROTOCOL_VERSION}; upgrade the older")]
-    Version(u16),
+    #[error("the peer runs an older release of qgate, which can't work with this one; upgrade it")]
+    OlderRelease,
+    #[error("the peer runs a newer release of qgate, which can't work with this one; upgrade this")]
+    NewerRelease,
     #[error("the peer now has {0} links")]
     Lanes(u16),
 }
@@ -82,12 +76,10 @@ pub(crate) fn connect(
     let socket = TcpStream::from(socket);
     set_options(&socket, STEP_TIME_MAX)?;
 
-    let mut config = Arc::unwrap_or_clone(setup.tls.client_config(peer));
-    config.alpn_protocols = later_protocols();
-    let tls = ClientConnection::new(config.into(), address.ip().into());
+    let tls = ClientConnection::new(setup.tls.client_config(peer), address.ip().into());
     let mut stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
     stream.conn.complete_io(&mut stream.sock)?;
-    let ours = Greeting::new(&stream.conn, purpose);
+    let ours = Greeting::new(purpose);
     ours.write(&mut stream)?;
     ours.agree(Greeting::read(&mut stream)?)?;
     set_options(&stream.sock, STALL_TIME_MAX)?;
@@ -100,20 +92,17 @@ pub(crate) fn accept(
     socket: TcpStream,
 ) -> Result<(String, Purpose, Inbound), HandshakeError> {
     set_options(&socket, STEP_TIME_MAX)?;
-    let mut config = Arc::unwrap_or_clone(setup.tls.server_config());
-    config.alpn_protocols = later_protocols();
-    let tls = ServerConnection::new(config.into()).map_err(io::Error::other)?;
+    let tls = ServerConnection::new(setup.tls.server_config()).map_err(io::Error::other)?;
     let mut stream = StreamOwned::new(tls, socket);
     let theirs = Greeting::read(&mut stream)?;
     let peer = setup.tls.peer_name(&stream.conn).ok_or(HandshakeError::UnknownKey)?.to_owned();
     let purpose = match theirs.purpose {
         HISTORY => Purpose::History,
-        _ if version(&stream.conn) > 1 => Purpose::Link(Lane::ONLY),
         index if index < theirs.lanes => Purpose::Link(Lane { index, count: theirs.lanes }),
         _ => return Err(HandshakeError::Lanes(theirs.lanes)),
     };
     // The peer gets a greeting even if the two disagree, so that it can say why.
-    let ours = Greeting::new(&stream.conn, purpose);
+    let ours = Greeting::new(purpose);
     ours.write(&mut stream)?;
     ours.agree(theirs)?;
     set_options(&stream.sock, STALL_TIME_MAX)?;
@@ -127,21 +116,6 @@ pub(crate) fn socket(own: IpAddr, address: SocketAddr) -> io::Result<Socket> {
         socket.bind(&SocketAddr::new(own, 0).into())?;
     }
     Ok(socket)
-}
-
-/// The protocol version that a finished TLS handshake has settled on.
-pub(crate) fn version(tls: &CommonState) -> u16 {
-    let is_chosen = |&version: &u16| tls.alpn_protocol() == Some(&protocol_name(version));
-    (1..=PROTOCOL_VERSION).find(is_chosen).unwrap_or(1)
-}
-
-/// Newest first, which is the order of preference.
-fn later_protocols() -> Vec<Vec<u8>> {
-    (1..=PROTOCOL_VERSION).skip(1).rev().map(protocol_name).collect()
-}
-
-fn protocol_name(version: u16) -> Vec<u8> {
-    format!("qgate/{version}").into()
 }
 
 fn set_options(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
@@ -160,12 +134,12 @@ struct Greeting {
 }
 
 impl Greeting {
-    fn new(tls: &CommonState, purpose: Purpose) -> Self {
+    fn new(purpose: Purpose) -> Self {
         let (lanes, purpose) = match purpose {
             Purpose::Link(Lane { index, count }) => (count, index),
             Purpose::History => (1, HISTORY),
         };
-        Self { version: version(tls), lanes, purpose }
+        Self { version: PROTOCOL_VERSION, lanes, purpose }
     }
 
     fn write(self, stream: &mut impl Write) -> io::Result<()> {
@@ -182,8 +156,10 @@ impl Greeting {
     }
 
     fn agree(self, theirs: Self) -> Result<(), HandshakeError> {
-        if theirs.version != self.version {
-            return Err(HandshakeError::Version(theirs.version));
+        match theirs.version.cmp(&self.version) {
+            Ordering::Less => return Err(HandshakeError::OlderRelease),
+            Ordering::Greater => return Err(HandshakeError::NewerRelease),
+            Ordering::Equal => {}
         }
         // With different numbers of lanes, the two would look for a cell on different links.
         if theirs.lanes != self.lanes && self.purpose != HISTORY {

@@ -17,8 +17,6 @@ pub(crate) enum Message<'a> {
     Plant(Fingerprint),
     /// The peer has a new key, and wants a connection that uses it.
     Redial,
-    /// A kind that a later version added.
-    Unknown,
 }
 
 /// Why a stream is not made of messages.
@@ -45,7 +43,7 @@ pub(crate) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<Message<'a>>, Wir
         PACKET => Message::Packet(body),
         PLANT => Message::Plant(Fingerprint(body.try_into().or(Err(error))?)),
         REDIAL => Message::Redial,
-        _ => Message::Unknown,
+        _ => return Err(error),
     }))
 }
 

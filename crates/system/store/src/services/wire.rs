@@ -4,8 +4,7 @@
 //! version u8 | length u32 | postcard message
 //! ```
 //!
-//! Each message has the lowest version that can hold it, so that an older node is served for as long
-//! as its chain has only records that it knows.
+//! The version is that of the summary in the message, or 1 if it has none.
 
 use std::io::{self, Read, Write};
 
@@ -15,7 +14,7 @@ use qgate_history::{Block, FRAME_BYTES_MAX, SignedHead};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const VERSION_MAX: u8 = 2;
+const VERSION_MAX: u8 = qgate_chain::FORMAT_VERSION as u8;
 const MESSAGE_BYTES_MAX: usize = FRAME_BYTES_MAX + 64;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -86,7 +86,7 @@ impl Gate {
     /// Appends the moves that are due, and brings this node's claims up to date. It follows
     /// [`Self::serve_stations`], so a leader's log has all of its own earlier records.
     pub(crate) fn advance_addresses(&mut self, host: &mut Host, consensus: &mut Consensus) {
-        let decides = consensus.is_open_in(consensus.term()) && consensus.version(host) > 1;
+        let decides = consensus.is_open_in(consensus.term());
         if decides {
             let moves = self
                 .floating

@@ -13,7 +13,7 @@ mod reported;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qgate_chain::{DropReason, Origin, PDU_BYTES_MAX, Record, WallTime, Write, WriteVersion};
+use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 use qgate_modbus::Span;
 
 use self::admission::{ForbiddenQuota, LoadShedder, Refusals};
@@ -145,7 +145,7 @@ impl Relay {
     }
 
     /// Keeps a station's write, or only counts it if there is no room. A `forbidden` one is to be
-    /// logged as dropped. The cell's nodes all read record format `version`.
+    /// logged as dropped.
     pub(super) fn push_write(
         &mut self,
         host: &mut Host,
@@ -153,14 +153,11 @@ impl Relay {
         taken_at: Instant,
         controller: &ControllerConfig,
         forbidden: Option<DropReason>,
-        version: u16,
     ) {
         let (now, timing, ticket) = (host.instant(), controller.timing(), request.ticket);
         let (slot, cutoff) = (request.controller.slot, request.arrival.instant + timing.cutoff());
-        let is_readable = version > 1 || forbidden.is_none() && request.pdu.len() <= PDU_BYTES_MAX;
         let has_leader = self.route.has_leader();
-        let is_kept = is_readable
-            && self.has_room_for_write()
+        let is_kept = self.has_room_for_write()
             && match forbidden {
                 Some(_) => self.forbidden.admit(now),
                 None => {
