@@ -8,6 +8,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use etherparse::{ArpEthIpv4Packet, ArpOperation, ArpPacket, EtherType};
+use qgate_config::FLOATING_PORT;
 
 use crate::tickle;
 
@@ -43,14 +44,30 @@ pub(crate) enum Packet {
     Tickle {
         from: SocketAddrV4,
         to: SocketAddrV4,
+        sequence: u32,
     },
+}
+
+/// A packet on its way out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Frame {
+    pub(crate) interface: u32,
+    pub(crate) to: Mac,
+    pub(crate) packet: Packet,
+}
+
+/// One of this machine's Ethernet interfaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Link {
+    pub(crate) interface: u32,
+    pub(crate) mac: Mac,
 }
 
 /// Makes packets on behalf of one address.
 pub(crate) struct Outbox<'a> {
     pub(crate) address: Ipv4Addr,
-    pub(crate) mac: Mac,
-    pub(crate) packets: &'a mut Vec<(Mac, Packet)>,
+    pub(crate) link: Link,
+    pub(crate) frames: &'a mut Vec<Frame>,
 }
 
 impl Mac {
@@ -64,6 +81,20 @@ impl fmt::Display for Mac {
 }
 
 impl Arp {
+    /// Asks who has `target`, and changes no host's cache. Nodes give their probes an `epoch`.
+    pub(crate) fn probe(sender_mac: Mac, target: Ipv4Addr, epoch: Option<u64>) -> Self {
+        let operation = Operation::Request { epoch };
+        Self { sender_mac, sender: Ipv4Addr::UNSPECIFIED, target, operation }
+    }
+
+    /// The epoch that a node has put in it.
+    pub(crate) fn epoch(&self) -> Option<u64> {
+        match self.operation {
+            Operation::Request { epoch } => epoch,
+            Operation::Reply { .. } => None,
+        }
+    }
+
     pub(crate) fn parse(bytes: &[u8]) -> Option<Self> {
         let packet = ArpPacket::from_slice(bytes).ok()?.try_eth_ipv4().ok()?;
         let operation = match packet.operation {
@@ -100,29 +131,49 @@ impl Packet {
     pub(crate) fn encode(&self) -> (EtherType, Vec<u8>) {
         match self {
             Self::Arp(arp) => (EtherType::ARP, arp.encode()),
-            Self::Tickle { from, to } => (EtherType::IPV4, tickle::packet(*from, *to)),
+            &Self::Tickle { from, to, sequence } => {
+                (EtherType::IPV4, tickle::packet(from, to, sequence))
+            }
         }
     }
 }
 
 impl Outbox<'_> {
+    /// Asks who has the address. An epoch above zero also has the holder announce it again.
+    pub(crate) fn probe(&mut self, epoch: u64) {
+        self.send(
+            Mac::BROADCAST,
+            Packet::Arp(Arp::probe(self.link.mac, self.address, Some(epoch))),
+        );
+    }
+
+    /// Asks a neighbour for its hardware address, which teaches it ours.
+    pub(crate) fn request(&mut self, neighbour: Ipv4Addr) {
+        self.push(Mac::BROADCAST, Operation::Request { epoch: None }, neighbour);
+    }
+
+    pub(crate) fn tickle(&mut self, hop: Mac, station: SocketAddrV4) {
+        let from = SocketAddrV4::new(self.address, FLOATING_PORT);
+        for sequence in tickle::SEQUENCES {
+            self.send(hop, Packet::Tickle { from, to: station, sequence });
+        }
+    }
+
     pub(crate) fn reply(&mut self, to: Mac, target: Ipv4Addr) {
-        self.push(to, Operation::Reply { target_mac: to }, self.address, target);
+        self.push(to, Operation::Reply { target_mac: to }, target);
     }
 
     pub(crate) fn announce(&mut self, to: Mac, epoch: u64) {
-        self.push(to, Operation::Request { epoch: Some(epoch) }, self.address, self.address);
+        self.push(to, Operation::Request { epoch: Some(epoch) }, self.address);
     }
 
-    pub(crate) fn push(
-        &mut self,
-        to: Mac,
-        operation: Operation,
-        sender: Ipv4Addr,
-        target: Ipv4Addr,
-    ) {
-        self.packets
-            .push((to, Packet::Arp(Arp { sender_mac: self.mac, sender, target, operation })));
+    fn push(&mut self, to: Mac, operation: Operation, target: Ipv4Addr) {
+        let (sender_mac, sender) = (self.link.mac, self.address);
+        self.send(to, Packet::Arp(Arp { sender_mac, sender, target, operation }));
+    }
+
+    fn send(&mut self, to: Mac, packet: Packet) {
+        self.frames.push(Frame { interface: self.link.interface, to, packet });
     }
 }
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use crate::arp::{Arp, Mac, Operation, Outbox};
 use crate::introduction::Introduction;
 
-/// The pauses between a holder's announcements. The last one repeats.
-const ANNOUNCEMENT_GAPS_MS: [u64; 4] = [20, 200, 1000, 10_000];
+/// The pauses between a new holder's announcements.
+const ANNOUNCEMENT_GAPS_MS: [u64; 3] = [20, 200, 1000];
 /// Two hosts that each defend an address must not flood the network (RFC 5227, section 2.4).
 const DEFENCE_GAP: Duration = Duration::from_secs(10);
 /// How long a node gives another to answer a probe.
@@ -19,7 +19,7 @@ const REQUESTS_MAX: usize = 256;
 pub(crate) struct Holding {
     pub(crate) epoch: u64,
     announcements: usize,
-    announce_at: Instant,
+    announce_at: Option<Instant>,
     defend_from: Instant,
     silent_until: Instant,
     /// Requests are answered only after all that came with them has been heard.
@@ -46,7 +46,7 @@ impl Holding {
         Self {
             epoch,
             announcements: 0,
-            announce_at: now,
+            announce_at: Some(now),
             defend_from: now,
             silent_until: now,
             requests: Vec::new(),
@@ -77,7 +77,8 @@ impl Holding {
     /// Announces the address again, after a host that isn't a node has used it.
     pub(crate) fn defend(&mut self, now: Instant) {
         if now >= self.defend_from {
-            (self.announce_at, self.defend_from) = (now, now + DEFENCE_GAP);
+            self.remind(now);
+            self.defend_from = now + DEFENCE_GAP;
         }
     }
 
@@ -85,10 +86,10 @@ impl Holding {
         if now < self.silent_until {
             return;
         }
-        if now >= self.announce_at {
+        if self.announce_at.is_some_and(|at| now >= at) {
             outbox.announce(Mac::BROADCAST, self.epoch);
-            let gap = ANNOUNCEMENT_GAPS_MS[self.announcements.min(ANNOUNCEMENT_GAPS_MS.len() - 1)];
-            self.announce_at = now + Duration::from_millis(gap);
+            let gap = ANNOUNCEMENT_GAPS_MS.get(self.announcements);
+            self.announce_at = gap.map(|&gap| now + Duration::from_millis(gap));
             self.announcements += 1;
         }
         for request in self.requests.drain(..) {
@@ -103,17 +104,22 @@ impl Holding {
         self.is_introduced |= self.introductions.values().all(Introduction::is_settled);
     }
 
-    /// Says everything again, after a former holder has spoken.
+    /// Has the address announced once more.
+    pub(crate) fn remind(&mut self, now: Instant) {
+        self.announce_at = Some(now);
+    }
+
+    /// Says everything again, after a node with a lower epoch has spoken.
     pub(crate) fn repeat(&mut self, now: Instant) {
-        self.announce_at = now;
+        self.remind(now);
         self.introductions.values_mut().for_each(|it| it.restart(now));
     }
 
-    pub(crate) fn wake_at(&self) -> Instant {
+    pub(crate) fn wake_at(&self) -> Option<Instant> {
         let due = self.introductions.values().filter_map(Introduction::due_at);
         match self.requests.is_empty() {
-            true => due.fold(self.announce_at, Ord::min).max(self.silent_until),
-            false => self.silent_until,
+            true => due.chain(self.announce_at).min().map(|at| at.max(self.silent_until)),
+            false => Some(self.silent_until),
         }
     }
 }

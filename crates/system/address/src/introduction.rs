@@ -6,9 +6,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use qgate_config::FLOATING_PORT;
-
-use crate::arp::{Mac, Operation, Outbox, Packet};
+use crate::arp::{Mac, Outbox};
 
 /// The pauses between requests to a silent neighbour. One that is still silent after them is down
 /// or cut off, and asks for the address itself when its entry proves stale.
@@ -57,14 +55,10 @@ impl Introduction {
             return;
         }
         let gaps: &[u64] = if let Some(mac) = self.mac {
-            let from = SocketAddrV4::new(outbox.address, FLOATING_PORT);
-            outbox
-                .packets
-                .extend(self.stations.iter().map(|&to| (mac, Packet::Tickle { from, to })));
+            self.stations.iter().for_each(|&station| outbox.tickle(mac, station));
             &TICKLE_GAPS_MS
         } else {
-            let request = Operation::Request { epoch: None };
-            outbox.push(Mac::BROADCAST, request, outbox.address, self.neighbour);
+            outbox.request(self.neighbour);
             &REQUEST_GAPS_MS
         };
         self.due_at = gaps.get(self.sent).map(|&gap| now + Duration::from_millis(gap));

@@ -11,14 +11,15 @@ use qgate_netlink::address::{AddressAttribute, AddressMessage, AddressScope};
 use qgate_netlink::route::{
     RouteAttribute, RouteHeader, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
-use qgate_netlink::rule::{RuleAction, RuleAttribute, RuleMessage};
+use qgate_netlink::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
 use qgate_netlink::{
-    AddressFamily, IpProtocol, LOOPBACK_INDEX, Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL,
-    Netlink,
+    AddressFamily, LOOPBACK_INDEX, Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, Netlink,
 };
 
 /// The number of our routing table, the priority of our rules, and the owner of our routes.
 const NUMBER: u8 = 183;
+/// The table and the rule's priority for what this machine would otherwise forward.
+const FORWARDING: u8 = NUMBER + 1;
 const LOCAL_TABLE: u8 = 255;
 /// Behind any route that an operator would add.
 const LAST_RESORT: u32 = 1 << 16;
@@ -28,6 +29,10 @@ const LAST_RESORT: u32 = 1 << 16;
 pub(crate) enum Setting {
     /// Packets of a protocol that arrive by an interface look in our table.
     Rule { interface: String, protocol: u8 },
+    /// Every other packet from outside looks in a second table.
+    ForwardingRule,
+    /// That table discards what is for a controller, since it would get there unlogged.
+    NoForwarding(Ipv4Addr),
     /// Our table delivers the address locally.
     Deliver(Ipv4Addr),
     /// The kernel may send from the address without a socket. It can then refuse a station while
@@ -71,7 +76,12 @@ impl Setting {
     /// Takes the setting away if it's there.
     pub(crate) fn remove(&self, netlink: &Netlink) {
         // Another node on this machine may still need the rules.
-        if !matches!(self, Self::Rule { .. }) || is_table_empty(netlink) {
+        let is_needed = match self {
+            Self::Rule { .. } => !is_empty(netlink, NUMBER),
+            Self::ForwardingRule => !is_empty(netlink, FORWARDING),
+            _ => false,
+        };
+        if !is_needed {
             let [_, delete] = self.messages();
             _ = netlink.request(delete, 0);
         }
@@ -83,8 +93,17 @@ impl Setting {
         let both = |it: RouteMessage| [Message::NewRoute(it.clone()), Message::DelRoute(it)];
         match *self {
             Self::Rule { ref interface, protocol } => {
-                let rule = rule(interface, protocol.into());
+                let mut rule = rule(interface, NUMBER);
+                rule.attributes.push(RuleAttribute::IpProtocol(protocol.into()));
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
+            }
+            Self::ForwardingRule => {
+                let mut rule = rule("lo", FORWARDING);
+                rule.header.flags = RuleFlags::Invert;
+                [Message::NewRule(rule.clone()), Message::DelRule(rule)]
+            }
+            Self::NoForwarding(address) => {
+                both(route(address, FORWARDING, RouteType::BlackHole, None))
             }
             Self::Own(address) => {
                 let assignment = on_loopback(address);
@@ -105,15 +124,14 @@ impl Setting {
     }
 }
 
-fn rule(interface: &str, protocol: IpProtocol) -> RuleMessage {
+fn rule(interface: &str, table: u8) -> RuleMessage {
     let mut rule = RuleMessage::default();
     rule.header.family = AddressFamily::Inet;
-    rule.header.table = NUMBER;
+    rule.header.table = table;
     rule.header.action = RuleAction::ToTable;
     rule.attributes = vec![
-        RuleAttribute::Priority(NUMBER.into()),
+        RuleAttribute::Priority(table.into()),
         RuleAttribute::IifName(interface.to_owned()),
-        RuleAttribute::IpProtocol(protocol),
         // systemd-networkd deletes every other kind of rule that it didn't add.
         RuleAttribute::Protocol(RouteProtocol::Kernel),
     ];
@@ -147,10 +165,10 @@ fn on_loopback(address: Ipv4Addr) -> AddressMessage {
     message
 }
 
-fn is_table_empty(netlink: &Netlink) -> bool {
+fn is_empty(netlink: &Netlink, table: u8) -> bool {
     let mut query = RouteMessage::default();
     query.header.address_family = AddressFamily::Inet;
-    let is_ours = |it: &Message| matches!(it, Message::NewRoute(it) if it.header.table == NUMBER);
+    let is_ours = |it: &Message| matches!(it, Message::NewRoute(it) if it.header.table == table);
     netlink.request(Message::GetRoute(query), NLM_F_DUMP).is_ok_and(|all| !all.iter().any(is_ours))
 }
 

@@ -9,14 +9,17 @@
 //! it each [`Claim`](qgate_cell::Claim), and reads back each [`State`].
 
 mod arp;
+mod hearing;
 mod holding;
 mod introduction;
+mod isolation;
 mod kernel;
 mod packet_socket;
 mod plan;
 mod responder;
 mod service;
 mod speaker;
+mod speakers;
 mod survey;
 mod tickle;
 mod trouble;

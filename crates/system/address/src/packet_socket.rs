@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use socket2::{Domain, SockAddr, SockAddrStorage, Socket, Type};
 
-use crate::arp::{Arp, Mac, Packet};
+use crate::arp::{Arp, Frame};
 
 /// Room for a hall's announcements, which all come at once.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
@@ -23,7 +23,7 @@ impl PacketSocket {
         Ok(Self(socket))
     }
 
-    pub(crate) fn send(&self, interface: u32, to: Mac, packet: &Packet) -> io::Result<()> {
+    pub(crate) fn send(&self, Frame { interface, to, packet }: Frame) -> io::Result<()> {
         let (protocol, bytes) = packet.encode();
         let mut storage = SockAddrStorage::zeroed();
         // SAFETY: `sockaddr_ll` is one of the platform's address types, and zeros are valid in it.

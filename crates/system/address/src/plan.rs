@@ -1,6 +1,6 @@
 //! The part of the plant file that concerns one node's addresses.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use qgate_config::{Address, Plant};
 
@@ -20,6 +20,8 @@ pub(crate) struct Plan {
     pub(crate) addresses: Vec<(IpAddr, Purpose)>,
     /// Other nodes' hosts. Stations reach those too, so the way there is the stations' interface.
     pub(crate) peers: Vec<IpAddr>,
+    /// The controllers on other machines, to which this one must forward nothing.
+    pub(crate) controllers: Vec<Ipv4Addr>,
 }
 
 impl Plan {
@@ -29,9 +31,13 @@ impl Plan {
         let mut plan = Self::default();
         for cell in plant.cells_of(node) {
             for controller in &cell.controllers {
+                let device = ip(&controller.address);
+                if let Some(IpAddr::V4(device)) = device.filter(|it| !it.is_loopback()) {
+                    plan.controllers.push(device);
+                }
                 let Some(floating) = controller.floating_address else { continue };
                 let floating = floating.to_canonical();
-                let is_shared = ip(&controller.address) == Some(floating);
+                let is_shared = device == Some(floating);
                 let purpose = if is_shared { Purpose::Retrofit } else { Purpose::Floating };
                 plan.addresses.push((floating, purpose));
             }
@@ -42,7 +48,7 @@ impl Plan {
                 plan.addresses.push((source.to_canonical(), Purpose::Source { controllers }));
             }
         }
-        if plan.addresses.iter().any(|(_, purpose)| *purpose == Purpose::Retrofit) {
+        if !plan.addresses.is_empty() {
             let peers = plant.peers_of(node);
             plan.peers.extend(peers.filter_map(|peer| ip(&peer.address(peer.peer_port))));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -16,7 +16,7 @@ use qgate_netlink::Netlink;
 use crate::Trouble;
 use crate::packet_socket::PacketSocket;
 use crate::service::Board;
-use crate::speaker::Speaker;
+use crate::speakers::Speakers;
 use crate::survey::Sites;
 
 /// The longest that the thread sleeps while it has addresses.
@@ -39,13 +39,20 @@ pub(crate) struct Responder {
     netlink: Netlink,
     /// Opened for the first address, since a node that has none needs no privilege.
     socket: Option<Result<PacketSocket, Trouble>>,
-    speakers: BTreeMap<IpAddr, Speaker>,
+    speakers: Speakers,
 }
 
 impl Responder {
     pub(crate) fn new(poll: Poll, orders: Receiver<Order>, board: Arc<Board>) -> io::Result<Self> {
         let netlink = Netlink::open()?;
-        Ok(Self { poll, orders, board, netlink, socket: None, speakers: BTreeMap::new() })
+        Ok(Self {
+            poll,
+            orders,
+            board,
+            netlink,
+            socket: None,
+            speakers: Speakers::new(Instant::now()),
+        })
     }
 
     pub(crate) fn run(mut self) {
@@ -53,13 +60,14 @@ impl Responder {
         loop {
             let now = Instant::now();
             if now - std::mem::replace(&mut ran_at, now) >= PAUSE_MIN {
-                self.speakers.values_mut().for_each(|speaker| speaker.handle_pause(now));
+                self.speakers.handle_pause(now);
             }
             while let Ok(order) = self.orders.try_recv() {
                 match order {
                     Order::Sites(sites) => self.set_sites(now, sites),
                     Order::Claim { address, claim, stations } => {
-                        self.set_claim(now, address, claim, &stations);
+                        let stations = self.with_next_hops(&stations);
+                        self.speakers.set_claim(address, claim, stations);
                     }
                     Order::Stop => return,
                 }
@@ -67,27 +75,20 @@ impl Responder {
             let has_more = self.listen(now);
             self.speak(now);
 
-            let timers = self.speakers.values().map(|it| it.wake_at().unwrap_or(now + TICK));
-            let wait =
-                timers.min().map(|at| at.saturating_duration_since(Instant::now()).min(TICK));
+            let wake_at = self.speakers.wake_at(now + TICK);
+            let wait = wake_at.map(|at| at.saturating_duration_since(Instant::now()));
             // Only a signal makes this fail.
             _ = self.poll.poll(&mut events, if has_more { Some(Duration::ZERO) } else { wait });
         }
     }
 
-    fn set_sites(&mut self, now: Instant, sites: Sites) {
-        self.speakers.retain(|address, _| sites.contains_key(address));
-        for (address, mut site) in sites {
-            if let (Ok(_), Err(trouble)) = (&site.port, self.socket()) {
+    fn set_sites(&mut self, now: Instant, mut sites: Sites) {
+        for site in sites.values_mut().filter(|site| site.port.is_ok()) {
+            if let Err(trouble) = self.socket() {
                 site.port = Err(trouble.clone());
             }
-            let speaker = self.speakers.entry(address).or_insert_with(|| match address {
-                IpAddr::V4(address) => Speaker::new(now, address, site.clone()),
-                // It has no port, so it never speaks.
-                IpAddr::V6(_) => Speaker::new(now, Ipv4Addr::UNSPECIFIED, site.clone()),
-            });
-            speaker.set_site(now, site);
         }
+        self.speakers.set_sites(now, sites);
     }
 
     fn socket(&mut self) -> &Result<PacketSocket, Trouble> {
@@ -99,8 +100,7 @@ impl Responder {
         })
     }
 
-    fn set_claim(&mut self, now: Instant, address: IpAddr, claim: Claim, stations: &[SocketAddr]) {
-        let Some(speaker) = self.speakers.get_mut(&address) else { return };
+    fn with_next_hops(&self, stations: &[SocketAddr]) -> Vec<(Ipv4Addr, SocketAddrV4)> {
         let mut hops = BTreeMap::new();
         let with_hop = |station: &SocketAddr| {
             let ip = station.ip();
@@ -110,37 +110,25 @@ impl Responder {
                 _ => None,
             }
         };
-        speaker.set_claim(now, claim, stations.iter().filter_map(with_hop).collect());
+        stations.iter().filter_map(with_hop).collect()
     }
 
-    /// Hands each waiting packet to the speakers that it concerns, and says if more are waiting.
+    /// Hands each waiting packet to the speakers, and says if more are waiting.
     fn listen(&mut self, now: Instant) -> bool {
         let Some(Ok(socket)) = &self.socket else { return false };
         for _ in 0..PACKETS_MAX {
             let Some((interface, arp)) = socket.receive() else { return false };
-            for address in [Some(arp.sender), (arp.target != arp.sender).then_some(arp.target)] {
-                if let Some(speaker) = address.and_then(|ip| self.speakers.get_mut(&ip.into()))
-                    && speaker.port().is_some_and(|port| port.interface == interface)
-                {
-                    speaker.handle_arp(now, arp);
-                }
-            }
+            self.speakers.handle_arp(now, interface, arp);
         }
         true
     }
 
     fn speak(&mut self, now: Instant) {
-        let mut packets = Vec::new();
-        for speaker in self.speakers.values_mut() {
-            let said = speaker.advance(now);
-            packets.extend(speaker.port().map(|port| (port.interface, said)));
-        }
+        let frames = self.speakers.advance(now);
         // The event loop must know that an address is held before its first station connects.
-        self.board.publish(self.speakers.iter().map(|(&address, it)| (address, it.state())));
+        self.board.publish(self.speakers.states());
         let Some(Ok(socket)) = &self.socket else { return };
-        for (interface, said) in packets {
-            // A packet that can't be sent is like one that is lost, and all that matter are repeated.
-            said.iter().for_each(|(to, packet)| drop(socket.send(interface, *to, packet)));
-        }
+        // A packet that can't be sent is like one that is lost, and all that matter are repeated.
+        frames.into_iter().for_each(|frame| drop(socket.send(frame)));
     }
 }

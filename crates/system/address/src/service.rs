@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use qgate_cell::{Claim, Readiness};
 use qgate_config::Plant;
 
-use crate::State;
 use crate::plan::Plan;
 use crate::responder::{Order, Responder};
 use crate::survey::Surveyor;
+use crate::{State, Trouble};
 
 /// How often interfaces are looked at. The kernel's own reports of a lost carrier can take a second.
 const LOOK_GAP: Duration = Duration::from_millis(40);
@@ -149,6 +149,13 @@ impl Drop for Shared {
 }
 
 impl Board {
+    fn joined(&self) -> BTreeMap<IpAddr, Trouble> {
+        let joined = |(&address, state): (&IpAddr, &State)| {
+            Some((address, state.trouble.clone().filter(|it| matches!(it, Trouble::Joined(_)))?))
+        };
+        self.states.lock().iter().filter_map(joined).collect()
+    }
+
     pub(crate) fn publish(&self, states: impl Iterator<Item = (IpAddr, State)>) {
         let new = BTreeMap::from_iter(states);
         let old = std::mem::replace(&mut *self.states.lock(), new.clone());
@@ -180,9 +187,10 @@ fn keep_up(shared: &Weak<Shared>) {
         thread::sleep(LOOK_GAP);
         let Some(shared) = shared.upgrade() else { return };
         let mut surveyor = shared.surveyor.lock();
-        if surveyor.has_addresses()
-            && (surveyed_at.elapsed() >= SURVEY_GAP || surveyor.is_outdated())
-        {
+        let has_news = surveyor.has_addresses()
+            && (surveyor.set_joined(shared.board.joined()) || surveyor.is_outdated());
+        let is_in_use = surveyor.has_addresses() || surveyor.has_controllers();
+        if has_news || is_in_use && surveyed_at.elapsed() >= SURVEY_GAP {
             shared.order(Order::Sites(surveyor.survey()));
             surveyed_at = Instant::now();
         }

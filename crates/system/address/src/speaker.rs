@@ -1,7 +1,8 @@
 //! What a node says on the network about one address. This has no I/O and reads no clock.
 //!
 //! A node holds an address while it claims it and hears no node with a higher epoch. While it
-//! claims it and doesn't hold it, it probes, and the holder answers. So silence is evidence.
+//! claims it and doesn't hold it, it probes, and the holder answers. An unanswered probe counts
+//! only if the node heard other hosts after it, since a node that hears nothing knows nothing.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
@@ -9,18 +10,23 @@ use std::time::{Duration, Instant};
 use qgate_cell::{Claim, Readiness, Standing, Tenure};
 
 use crate::Trouble;
-use crate::arp::{Arp, Mac, Operation, Outbox, Packet};
+use crate::arp::{Arp, Frame, Mac, Outbox};
 use crate::holding::{Holding, NODE_ANSWER_TIME};
+use crate::isolation::Isolation;
 use crate::survey::{Port, Site};
 
-const PROBE_GAP: Duration = Duration::from_secs(1);
-/// A host that has missed two probes has gone.
-const GONE_AFTER: Duration = Duration::from_millis(2500);
+pub(crate) const PROBE_GAP: Duration = Duration::from_secs(1);
+/// A host that has missed this many probes has gone.
+pub(crate) const MISSED_PROBES: u32 = 3;
+/// A holder announces its address this often, for hosts that missed the move.
+const REMINDER_GAP: Duration = Duration::from_secs(10);
 /// On a new network a node sends this many probes, this far apart, before it uses an address.
 const FIRST_PROBES: u32 = 3;
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(60);
 /// Epochs below this are those of stand-ins, and zero marks a probe that asks for no broadcast.
 const HOLDER_EPOCH_MIN: u64 = 4;
+/// A stand-in takes a holder for granted until probes have gone unanswered.
+const UNHEARD_HOLDER: u64 = u64::MAX;
 
 /// How one address stands on this node.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,24 +44,38 @@ pub(crate) struct Speaker {
     /// The former holder's connections, each with its next hop.
     stations: Vec<(Ipv4Addr, SocketAddrV4)>,
     holding: Option<Holding>,
-    /// The epoch of the last other node to claim the address, and when it did.
-    rival: Option<(u64, Instant)>,
-    /// A host that uses the address and isn't a node, and when it last did.
-    stranger: Option<(Mac, Instant)>,
+    isolation: Option<Isolation>,
+    /// The last other node to claim the address, by its epoch.
+    rival: Option<User<u64>>,
+    /// A host that uses the address and isn't a node.
+    stranger: Option<User<Mac>>,
     /// The last nodes that were heard to claim it.
     nodes: [Option<Mac>; 2],
     /// Some node has held it. A stranger that comes later doesn't get to keep it from the cell.
     is_the_cells: bool,
     first_probes_left: u32,
     is_probed: bool,
+    /// When the next of the first probes is due.
     probe_at: Instant,
-    packets: Vec<(Mac, Packet)>,
+    /// When it last probed or reminded the network.
+    asked_at: Instant,
+    frames: Vec<Frame>,
+}
+
+/// Another host that has used the address.
+#[derive(Clone, Copy)]
+struct User<T> {
+    id: T,
+    /// When the last probe was sent, unless it has answered that.
+    probed_at: Option<Instant>,
+    missed: u32,
 }
 
 impl Speaker {
     pub(crate) fn new(now: Instant, address: Ipv4Addr, site: Site) -> Self {
         Self {
             address,
+            isolation: site.isolated.clone().map(Isolation::new),
             site,
             claim: Claim::None,
             stations: Vec::new(),
@@ -67,7 +87,8 @@ impl Speaker {
             first_probes_left: FIRST_PROBES,
             is_probed: false,
             probe_at: now,
-            packets: Vec::new(),
+            asked_at: now,
+            frames: Vec::new(),
         }
     }
 
@@ -77,26 +98,28 @@ impl Speaker {
 
     pub(crate) fn set_site(&mut self, now: Instant, site: Site) {
         if self.port().is_none() && site.port.is_ok() {
-            // It may have missed announcements. One probe finds a node, but other hosts can be slow.
-            self.first_probes_left = if self.is_the_cells { 1 } else { FIRST_PROBES };
-            (self.is_probed, self.probe_at) = (false, now);
+            self.probe_afresh(now);
         }
-        if site != self.site {
-            (self.site, self.holding) = (site, None);
+        if (&site.port, site.is_assigned) != (&self.site.port, self.site.is_assigned) {
+            self.holding = None;
         }
+        match (&mut self.isolation, &site.isolated) {
+            (Some(known), Some(port)) if known.port == *port => {}
+            // Its cable may now lead somewhere else.
+            (Some(known), Some(port)) if known.port.link == port.link => {
+                known.port = port.clone();
+                known.probe(self.address, &mut self.frames);
+            }
+            (_, port) => self.isolation = port.clone().map(Isolation::new),
+        }
+        self.site = site;
     }
 
-    pub(crate) fn set_claim(
-        &mut self,
-        now: Instant,
-        claim: Claim,
-        stations: Vec<(Ipv4Addr, SocketAddrV4)>,
-    ) {
+    pub(crate) fn set_claim(&mut self, claim: Claim, stations: Vec<(Ipv4Addr, SocketAddrV4)>) {
         if matches!(claim, Claim::StandIn { .. }) && claim != self.claim && self.holding.is_none() {
-            // A holder is taken for granted until probes have gone unanswered.
-            self.rival = Some((u64::MAX, now));
-        } else if self.rival.is_some_and(|(epoch, _)| epoch == u64::MAX) {
-            self.rival = None;
+            self.rival = Some(User::new(UNHEARD_HOLDER));
+        } else {
+            self.rival.take_if(|rival| rival.id == UNHEARD_HOLDER);
         }
         (self.claim, self.stations) = (claim, stations);
     }
@@ -107,58 +130,80 @@ impl Speaker {
             holding.doubt(now);
             self.probe(0);
         }
-        // Silence meanwhile was no evidence.
-        self.rival.iter_mut().for_each(|(_, heard_at)| *heard_at = now);
+        self.rival = self.rival.map(|it| User::new(it.id));
+        self.stranger = self.stranger.map(|it| User::new(it.id));
     }
 
-    /// Takes a packet that came by this address's interface, and is from it or for it.
-    pub(crate) fn handle_arp(&mut self, now: Instant, arp: Arp) {
-        let Some(mac) = self.port().map(|port| port.mac).filter(|&mac| mac != arp.sender_mac)
-        else {
-            return;
-        };
-        if arp.sender == self.address {
-            return self.handle_use(now, arp);
+    /// Takes a packet that is from the address or for it.
+    pub(crate) fn handle_arp(&mut self, now: Instant, interface: u32, arp: Arp) {
+        let Some(link) = self.port().map(|port| port.link) else { return };
+        let is_from_gate = arp.sender_mac == link.mac
+            || arp.sender == self.address
+                && (arp.epoch().is_some() || self.nodes.contains(&Some(arp.sender_mac)));
+        if let Some(isolation) = &mut self.isolation {
+            let isolated = isolation.port.link;
+            let has_crossed = interface == isolated.interface && is_from_gate
+                || interface == link.interface && arp.sender_mac == isolated.mac;
+            if has_crossed && isolated.mac != link.mac {
+                return isolation.handle_crossing();
+            }
+            let is_answer = interface == isolated.interface && arp.sender == self.address;
+            if is_answer && !is_from_gate && isolation.handle_answer(arp.sender_mac) {
+                // It must be absent from the stations' network while it's known to be running.
+                self.stranger.take_if(|stranger| stranger.id == arp.sender_mac);
+                self.probe_afresh(now);
+            }
         }
-        let Some(holding) = &mut self.holding else { return };
-        let mut outbox = Outbox { address: self.address, mac, packets: &mut self.packets };
-        holding.handle_arp(now, arp, &mut outbox);
+        if interface != link.interface || arp.sender_mac == link.mac {
+            return;
+        }
+        if arp.sender == self.address {
+            self.handle_use(now, arp);
+        } else if let Some(holding) = &mut self.holding {
+            let (address, frames) = (self.address, &mut self.frames);
+            holding.handle_arp(now, arp, &mut Outbox { address, link, frames });
+        }
     }
 
     /// Another host has used the address as its own.
     fn handle_use(&mut self, now: Instant, arp: Arp) {
-        let is_known = self.nodes.contains(&Some(arp.sender_mac));
-        if let Operation::Request { epoch: Some(epoch) } = arp.operation {
+        let (mac, ours) = (arp.sender_mac, self.holding.as_ref().map(|holding| holding.epoch));
+        let is_known = self.nodes.contains(&Some(mac));
+        if arp.epoch().is_some() {
             if !is_known {
-                self.nodes = [Some(arp.sender_mac), self.nodes[0]];
+                self.nodes = [Some(mac), self.nodes[0]];
             }
-            self.stranger.take_if(|(mac, _)| *mac == arp.sender_mac);
+            self.stranger.take_if(|stranger| stranger.id == mac);
             self.is_the_cells = true;
-            match &mut self.holding {
-                Some(holding) if epoch < holding.epoch => return holding.repeat(now),
-                Some(holding) if epoch == holding.epoch => {}
-                _ => return self.rival = Some((epoch, now)),
-            }
-        } else if is_known {
-            return;
         }
-        self.stranger = Some((arp.sender_mac, now));
-        self.holding.iter_mut().for_each(|holding| holding.defend(now));
+        match arp.epoch() {
+            Some(theirs) if Some(theirs) > ours => self.rival = Some(User::new(theirs)),
+            theirs if theirs.map_or(is_known, |theirs| Some(theirs) < ours) => {
+                self.holding.iter_mut().for_each(|holding| holding.repeat(now));
+            }
+            _ => {
+                self.stranger = Some(User::new(mac));
+                self.holding.iter_mut().for_each(|holding| holding.defend(now));
+                // A controller that has been moved back gets its address again.
+                if let Some(isolation) = &mut self.isolation {
+                    isolation.controller.take_if(|controller| *controller == mac);
+                }
+            }
+        }
     }
 
     /// Acts on what has been heard, and gives the packets to send.
-    pub(crate) fn advance(&mut self, now: Instant) -> Vec<(Mac, Packet)> {
-        self.rival.take_if(|(_, heard_at)| now >= *heard_at + GONE_AFTER);
-        self.stranger.take_if(|(_, heard_at)| now >= *heard_at + GONE_AFTER);
-        if self.is_asking() && now >= self.probe_at {
+    pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
+        if self.is_probing() && now >= self.probe_at {
             self.is_probed = self.first_probes_left == 0;
             self.first_probes_left = self.first_probes_left.saturating_sub(1);
-            self.probe_at = match (self.is_probed, self.is_the_cells) {
-                (true, _) => now + PROBE_GAP,
-                (false, true) => now + NODE_ANSWER_TIME,
-                (false, false) => now + FIRST_PROBE_GAP,
-            };
-            self.probe(0);
+            self.probe_at =
+                now + if self.is_the_cells { NODE_ANSWER_TIME } else { FIRST_PROBE_GAP };
+            self.asked_at = now;
+            if !self.is_probed {
+                self.probe(0);
+                self.probe_isolated();
+            }
         }
         let epoch = self.epoch_to_hold();
         if self.holding.as_ref().map(|holding| holding.epoch) != epoch {
@@ -173,16 +218,53 @@ impl Speaker {
             }
         }
         if let (Some(holding), Ok(port)) = (&mut self.holding, &self.site.port) {
-            let (address, packets) = (self.address, &mut self.packets);
-            holding.speak(now, &mut Outbox { address, mac: port.mac, packets });
+            let (address, frames) = (self.address, &mut self.frames);
+            holding.speak(now, &mut Outbox { address, link: port.link, frames });
         }
-        std::mem::take(&mut self.packets)
+        std::mem::take(&mut self.frames)
     }
 
-    /// When [`Self::advance`] is next due. Slower timers are met by calling it a few times a second.
+    /// When [`Self::check`] is next due.
+    pub(crate) fn check_at(&self) -> Option<Instant> {
+        let is_isolated = self.isolation.as_ref().is_none_or(|it| it.controller.is_some());
+        match self.port().filter(|_| self.is_probed)? {
+            _ if self.is_waiting() || !is_isolated => Some(self.asked_at + PROBE_GAP),
+            _ => self.holding.as_ref().map(|_| self.asked_at + REMINDER_GAP),
+        }
+    }
+
+    /// Probes for what it waits for, or else announces the address. Another host on its network was
+    /// last heard at `heard_at`.
+    pub(crate) fn check(&mut self, now: Instant, heard_at: Option<Instant>) {
+        self.asked_at = now;
+        self.probe_isolated();
+        if self.is_waiting() {
+            self.rival.take_if(|rival| rival.has_gone(now, heard_at));
+            self.stranger.take_if(|stranger| stranger.has_gone(now, heard_at));
+            self.probe(0);
+        } else if let Some(holding) = &mut self.holding {
+            holding.remind(now);
+        }
+    }
+
+    /// Whether stations may be waiting for its next check, since no node is known to hold the address.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.rival.is_some_and(|rival| rival.id == UNHEARD_HOLDER || rival.missed > 0)
+    }
+
+    /// While it waits for another user to go, the hosts whose answers would show that it can hear.
+    pub(crate) fn witnesses(&self) -> impl Iterator<Item = Ipv4Addr> {
+        let port = self.port().filter(|_| self.is_waiting());
+        port.into_iter().flat_map(|port| {
+            let stations = self.stations.iter().map(|(hop, _)| hop);
+            port.peers.iter().chain(&port.neighbours).chain(stations).copied()
+        })
+    }
+
+    /// When [`Self::advance`] is next due.
     pub(crate) fn wake_at(&self) -> Option<Instant> {
-        let speech = self.holding.iter().map(Holding::wake_at);
-        speech.chain(self.is_asking().then_some(self.probe_at)).min()
+        let speech = self.holding.iter().filter_map(Holding::wake_at);
+        speech.chain(self.is_probing().then_some(self.probe_at)).min()
     }
 
     pub(crate) fn state(&self) -> State {
@@ -193,25 +275,36 @@ impl Speaker {
             None if self.site.is_assigned => Tenure::Held,
             None => Tenure::None,
         };
-        let taken = self.stranger.map(|(mac, _)| Trouble::Taken(mac));
-        let trouble = self.site.port.clone().err().filter(|_| !self.site.is_assigned).or(taken);
+        let taken = self.stranger.map(|stranger| Trouble::Taken(stranger.id));
+        let trouble = match self.isolation.as_ref().and_then(Isolation::trouble) {
+            joined @ Some(Trouble::Joined(_)) => joined,
+            absent => taken.or(absent.filter(|_| self.is_probed)),
+        };
+        let trouble = self.site.port.clone().err().filter(|_| !self.site.is_assigned).or(trouble);
         State { standing: Standing { readiness: self.readiness(), tenure }, trouble }
     }
 
     fn readiness(&self) -> Readiness {
+        let isolation = self.isolation.as_ref();
         match &self.site.port {
             _ if self.site.is_assigned => Readiness::Assigned,
             Err(Trouble::NoCarrier(_) | Trouble::NoRoute) => Readiness::Waiting,
             Err(_) => Readiness::Unable,
             Ok(_) if self.stranger.is_some() && !self.is_the_cells => Readiness::Unable,
+            Ok(_) if isolation.is_some_and(Isolation::is_joined) => Readiness::Unable,
+            Ok(_) if isolation.is_some_and(|it| it.controller.is_none()) => Readiness::Waiting,
             Ok(_) if self.is_probed => Readiness::Ready,
             Ok(_) => Readiness::Waiting,
         }
     }
 
-    fn is_asking(&self) -> bool {
-        let is_waiting = self.claim != Claim::None && self.holding.is_none();
-        self.port().is_some() && (!self.is_probed || self.stranger.is_some() || is_waiting)
+    fn is_probing(&self) -> bool {
+        self.port().is_some() && !self.is_probed
+    }
+
+    /// Whether it wants to know when another user of the address has gone.
+    fn is_waiting(&self) -> bool {
+        self.stranger.is_some() || self.is_outranked()
     }
 
     fn claimed_epoch(&self) -> Option<u64> {
@@ -223,7 +316,7 @@ impl Speaker {
     }
 
     fn is_outranked(&self) -> bool {
-        self.claimed_epoch().zip(self.rival).is_some_and(|(ours, (theirs, _))| theirs > ours)
+        self.claimed_epoch().zip(self.rival).is_some_and(|(ours, rival)| rival.id > ours)
     }
 
     fn epoch_to_hold(&self) -> Option<u64> {
@@ -231,15 +324,36 @@ impl Speaker {
         self.claimed_epoch().filter(|_| is_ready && !self.is_outranked())
     }
 
-    /// Asks who has the address. A probe with an epoch also has the holder announce it again.
+    /// It may have missed announcements. One probe finds a node, but other hosts can be slow.
+    fn probe_afresh(&mut self, now: Instant) {
+        self.first_probes_left = if self.is_the_cells { 1 } else { FIRST_PROBES };
+        (self.is_probed, self.probe_at) = (false, now);
+    }
+
     fn probe(&mut self, epoch: u64) {
-        let Ok(port) = &self.site.port else { return };
-        let mut outbox =
-            Outbox { address: self.address, mac: port.mac, packets: &mut self.packets };
-        let request = Operation::Request { epoch: Some(epoch) };
-        outbox.push(Mac::BROADCAST, request, Ipv4Addr::UNSPECIFIED, self.address);
+        if let Ok(port) = &self.site.port {
+            Outbox { address: self.address, link: port.link, frames: &mut self.frames }
+                .probe(epoch);
+        }
+    }
+
+    /// Looks for a retrofitted controller that has yet to answer.
+    fn probe_isolated(&mut self) {
+        if let Some(isolation) = self.isolation.as_mut().filter(|it| it.controller.is_none()) {
+            isolation.probe(self.address, &mut self.frames);
+        }
     }
 }
 
-#[cfg(test)]
-mod tests;
+impl<T> User<T> {
+    fn new(id: T) -> Self {
+        Self { id, probed_at: None, missed: 0 }
+    }
+
+    /// Counts the last probe, as the next is sent.
+    fn has_gone(&mut self, now: Instant, heard_at: Option<Instant>) -> bool {
+        let was_missed = self.probed_at.replace(now).is_some_and(|at| heard_at >= Some(at));
+        self.missed += u32::from(was_missed);
+        self.missed >= MISSED_PROBES
+    }
+}

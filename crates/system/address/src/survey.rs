@@ -9,7 +9,7 @@ use qgate_netlink::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use qgate_netlink::{LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
 
 use crate::Trouble;
-use crate::arp::Mac;
+use crate::arp::{Link, Mac};
 use crate::kernel::Setting;
 use crate::plan::{Plan, Purpose};
 
@@ -19,15 +19,26 @@ pub(crate) struct Site {
     pub(crate) port: Result<Port, Trouble>,
     /// Other software has assigned it to an interface, so the kernel answers ARP for it.
     pub(crate) is_assigned: bool,
+    /// In a retrofit, where the controller should be.
+    pub(crate) isolated: Option<IsolatedPort>,
+}
+
+/// The interface on a retrofit's isolated network.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct IsolatedPort {
+    pub(crate) link: Link,
+    pub(crate) name: String,
+    pub(crate) has_carrier: bool,
 }
 
 /// An interface that can carry an address.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Port {
-    pub(crate) interface: u32,
-    pub(crate) mac: Mac,
+    pub(crate) link: Link,
     /// The controllers, or their routers, that must hear of each move.
     pub(crate) neighbours: Vec<Ipv4Addr>,
+    /// The other nodes, or their routers, as far as they are on this network.
+    pub(crate) peers: Vec<Ipv4Addr>,
 }
 
 pub(crate) type Sites = BTreeMap<IpAddr, Site>;
@@ -39,6 +50,8 @@ pub(crate) struct Surveyor {
     settings: BTreeSet<Setting>,
     /// The interfaces as the last survey found them.
     interfaces: Vec<Interface>,
+    /// The retrofitted controllers whose isolated interface is on the stations' network.
+    joined: BTreeMap<IpAddr, Trouble>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,8 +68,8 @@ struct Interface {
 
 impl Surveyor {
     pub(crate) fn new() -> io::Result<Self> {
-        let (plan, settings, interfaces) = Default::default();
-        Ok(Self { netlink: Netlink::open()?, plan, settings, interfaces })
+        let (plan, settings, interfaces, joined) = Default::default();
+        Ok(Self { netlink: Netlink::open()?, plan, settings, interfaces, joined })
     }
 
     pub(crate) fn set_plan(&mut self, plan: Plan) {
@@ -65,6 +78,15 @@ impl Surveyor {
 
     pub(crate) fn has_addresses(&self) -> bool {
         !self.plan.addresses.is_empty()
+    }
+
+    /// Says whether this is news, which the next survey will act on.
+    pub(crate) fn set_joined(&mut self, joined: BTreeMap<IpAddr, Trouble>) -> bool {
+        std::mem::replace(&mut self.joined, joined) != self.joined
+    }
+
+    pub(crate) fn has_controllers(&self) -> bool {
+        !self.plan.controllers.is_empty()
     }
 
     /// Whether an interface has changed since the last survey. This is much cheaper than a survey.
@@ -78,19 +100,26 @@ impl Surveyor {
             self.interfaces = interfaces;
         }
         let (mut sites, mut wanted) = (Sites::new(), BTreeSet::new());
+        self.forbid_forwarding(&mut wanted);
+        let peers = Vec::from_iter(self.plan.peers.iter().filter_map(|&it| self.neighbour(it)));
         for (address, purpose) in &self.plan.addresses {
             let has_it = |it: &Interface| it.addresses.iter().any(|(own, _)| own == address);
             let is_assigned = self.interfaces.iter().any(has_it);
             let port = match address {
-                IpAddr::V4(address) => self.prepare(*address, purpose, &mut wanted),
+                IpAddr::V4(address) => self.prepare(*address, purpose, &peers, &mut wanted),
                 IpAddr::V6(_) => Err(Trouble::Ipv6),
             };
-            sites.insert(*address, Site { port, is_assigned });
+            let isolated = match (address, purpose) {
+                (&IpAddr::V4(address), Purpose::Retrofit) => self.isolated_port(address).ok(),
+                _ => None,
+            };
+            sites.insert(*address, Site { port, is_assigned, isolated });
         }
         // A site that is lost for a moment keeps its settings, since its connections may outlast that.
         let is_planned = |address: &Ipv4Addr| sites.contains_key(&(*address).into());
         let is_unwanted = |setting: &Setting| match setting {
             Setting::Rule { .. } => sites.is_empty(),
+            Setting::ForwardingRule | Setting::NoForwarding(_) => !wanted.contains(setting),
             Setting::Deliver(address) | Setting::Own(address) => !is_planned(address),
             Setting::Device { address, .. } | Setting::NowhereElse(address) => {
                 !self.plan.addresses.contains(&((*address).into(), Purpose::Retrofit))
@@ -103,10 +132,21 @@ impl Surveyor {
         sites
     }
 
+    fn forbid_forwarding(&self, done: &mut BTreeSet<Setting>) {
+        let rule = self.has_controllers().then_some(Setting::ForwardingRule);
+        for setting in self.plan.controllers.iter().map(|&it| Setting::NoForwarding(it)).chain(rule)
+        {
+            // This fails only where the fence and the addresses do, and those report it.
+            _ = setting.ensure(&self.netlink, false);
+            done.insert(setting);
+        }
+    }
+
     fn prepare(
         &self,
         address: Ipv4Addr,
         purpose: &Purpose,
+        peers: &[(u32, Ipv4Addr)],
         done: &mut BTreeSet<Setting>,
     ) -> Result<Port, Trouble> {
         let mut ensure = |setting: Setting| match done.insert(setting.clone()) {
@@ -117,28 +157,33 @@ impl Surveyor {
         let interface = match purpose {
             Purpose::Floating => self.on_link(address)?,
             Purpose::Retrofit => {
-                let stations = self.towards_stations()?;
-                let interface = self.towards_device(address, stations)?.index;
-                ensure(Setting::Device { address, interface })?;
+                let interface = self.isolated_port(address)?.link.interface;
+                let route = Setting::Device { address, interface };
                 ensure(Setting::NowhereElse(address))?;
-                stations
+                // By that interface the node would reach the gate, and take it for the controller.
+                match self.joined.contains_key(&address.into()) {
+                    true => route.remove(&self.netlink),
+                    false => ensure(route)?,
+                }
+                self.towards_stations()?
             }
             Purpose::Source { controllers } => {
                 let interface = self.towards_controllers(controllers, &mut neighbours)?;
-                interface.mac()?;
+                interface.link()?;
                 self.on_link(address)?;
                 interface
             }
         };
-        let mac = interface.mac()?;
+        let link = interface.link()?;
         ensure(Setting::Deliver(address))?;
         Setting::rules(&interface.name).into_iter().try_for_each(&mut ensure)?;
         // A former leader's kernel must not be able to reset its successor's connections.
         if !matches!(purpose, Purpose::Source { .. }) {
             ensure(Setting::Own(address))?;
         }
+        let peers = peers.iter().filter(|it| it.0 == link.interface).map(|it| it.1).collect();
         match interface.has_carrier {
-            true => Ok(Port { interface: interface.index, mac, neighbours }),
+            true => Ok(Port { link, neighbours, peers }),
             false => Err(Trouble::NoCarrier(interface.name.clone())),
         }
     }
@@ -160,19 +205,18 @@ impl Surveyor {
         hops.find_map(|hop| self.interface(hop.interface)).ok_or(Trouble::NotOnLink)
     }
 
-    /// The interface of a controller whose address is also in use on that of the `stations`.
-    fn towards_device(
-        &self,
-        device: Ipv4Addr,
-        stations: &Interface,
-    ) -> Result<&Interface, Trouble> {
+    /// The interface of a controller whose address is also in use on the stations' network.
+    fn isolated_port(&self, device: Ipv4Addr) -> Result<IsolatedPort, Trouble> {
+        let stations = self.towards_stations()?;
         let routed = self.next_hop(device.into()).map(|hop| hop.interface);
         let is_other = |it: &&Interface| it.index != stations.index && it.is_up && it.mac.is_some();
         let others = Vec::from_iter(self.interfaces.iter().filter(is_other));
         let by_route = others.iter().find(|it| Some(it.index) == routed);
         let by_subnet = others.iter().find(|it| it.has_on_link(device));
         let only_one = others.first().filter(|_| others.len() == 1);
-        by_route.or(by_subnet).or(only_one).copied().ok_or(Trouble::NoSecondInterface)
+        let found = by_route.or(by_subnet).or(only_one).ok_or(Trouble::NoSecondInterface)?;
+        let (name, has_carrier) = (found.name.clone(), found.has_carrier);
+        Ok(IsolatedPort { link: found.link()?, name, has_carrier })
     }
 
     /// The one interface that leads to `controllers`. Their next hops are added to `neighbours`.
@@ -183,6 +227,9 @@ impl Surveyor {
     ) -> Result<&Interface, Trouble> {
         let mut found: Option<&Interface> = None;
         for &controller in controllers {
+            if let Some(trouble) = self.joined.get(&controller) {
+                return Err(trouble.clone());
+            }
             let Some(hop) = self.next_hop(controller) else { continue };
             if hop.interface == LOOPBACK_INDEX {
                 return Err(Trouble::NotEthernet("lo".to_owned()));
@@ -197,6 +244,13 @@ impl Surveyor {
             }
         }
         found.ok_or(Trouble::NoRoute)
+    }
+
+    /// The interface that leads to `host`, and the next hop there.
+    fn neighbour(&self, host: IpAddr) -> Option<(u32, Ipv4Addr)> {
+        let hop = self.next_hop(host)?;
+        let IpAddr::V4(neighbour) = hop.gateway.unwrap_or(host) else { return None };
+        Some((hop.interface, neighbour))
     }
 
     fn next_hop(&self, address: IpAddr) -> Option<NextHop> {
@@ -226,8 +280,9 @@ impl Interface {
         Self { index: link.header.index, name, mac, is_up, has_carrier, addresses: Vec::new() }
     }
 
-    fn mac(&self) -> Result<Mac, Trouble> {
-        self.mac.ok_or_else(|| Trouble::NotEthernet(self.name.clone()))
+    fn link(&self) -> Result<Link, Trouble> {
+        let mac = self.mac.ok_or_else(|| Trouble::NotEthernet(self.name.clone()))?;
+        Ok(Link { interface: self.index, mac })
     }
 
     fn has_on_link(&self, address: Ipv4Addr) -> bool {

@@ -4,6 +4,9 @@
 //! that gets this answer has no such connection, its kernel resets it. Linux gives only one such
 //! answer in half a second to empty segments and SYNs, and a keepalive probe or a reordered packet
 //! uses that up. A FIN is exempt, and can't be taken for a command even if its numbers happen to fit.
+//!
+//! FreeRTOS+TCP answers only half of all sequence numbers, and which half depends on the connection.
+//! So tickles go in pairs, half the sequence space apart.
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -12,19 +15,22 @@ use etherparse::PacketBuilder;
 use socket2::{Domain, Protocol, Socket, Type};
 
 const TIME_TO_LIVE: u8 = 64;
+pub(crate) const SEQUENCES: [u32; 2] = [0, 1 << 31];
 
-/// Sends `to` a tickle for its connection with `from`. This needs `CAP_NET_RAW`, and doesn't block.
+/// Tickles `to` for its connection with `from`. This needs `CAP_NET_RAW`, and doesn't block.
 pub fn tickle(from: SocketAddrV4, to: SocketAddrV4) -> io::Result<()> {
     let protocol = Protocol::from(libc::IPPROTO_RAW);
     let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
-    socket.send_to(&packet(from, to), &SocketAddrV4::new(*to.ip(), 0).into()).map(drop)
+    let host = SocketAddrV4::new(*to.ip(), 0).into();
+    let send = |sequence| socket.send_to(&packet(from, to, sequence), &host).map(drop);
+    SEQUENCES.into_iter().try_for_each(send)
 }
 
 /// A tickle, with its IP header.
-pub(crate) fn packet(from: SocketAddrV4, to: SocketAddrV4) -> Vec<u8> {
+pub(crate) fn packet(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> Vec<u8> {
     let mut bytes = Vec::new();
     let ip = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), TIME_TO_LIVE);
-    let segment = ip.tcp(from.port(), to.port(), 0, u16::MAX).ack(0).fin();
+    let segment = ip.tcp(from.port(), to.port(), sequence, u16::MAX).ack(0).fin();
     segment.write(&mut bytes, &[]).expect("an empty segment fits in a packet");
     bytes
 }

@@ -40,6 +40,16 @@ pub enum Trouble {
     )]
     NoSecondInterface,
     #[error(
+        "is also the controller's own address, and the controller has not answered on {0}. Move \
+         its cable to the isolated switch, or check that it is running"
+    )]
+    NotIsolated(String),
+    #[error(
+        "can't be used, since {0} is on the stations' network. Plug it into the isolated switch, \
+         and remove any link between the two networks"
+    )]
+    Joined(String),
+    #[error(
         "would have to serve controllers behind both {0} and {1}. Put them in separate cells, or \
          behind one interface"
     )]

@@ -110,6 +110,7 @@ fn a_retrofit_takes_the_controllers_address_once_it_has_left_the_stations_networ
     let mut switch = Switch::new("10.0.0.250/24").unwrap();
     let (gate, station, controller) =
         (host(&mut switch, 1), host(&mut switch, 20), host(&mut switch, 10));
+    let _peer = host(&mut switch, 2);
     gate.plug("isolated", &controller, "isolated");
     gate.sh("ip addr add 10.0.0.201/32 dev isolated; sysctl -w net.ipv4.conf.all.rp_filter=1");
     let before = gate.sh("ip rule; ip -4 route show table all; ip -4 addr");
@@ -131,6 +132,66 @@ fn a_retrofit_takes_the_controllers_address_once_it_has_left_the_stations_networ
 
     node.addresses.clear();
     assert_eq!(node.host.sh("ip rule; ip -4 route show table all; ip -4 addr"), before);
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_node_whose_second_cable_leads_to_the_stations_cannot_reach_the_gate_by_it() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let (holder, odd, controller) = (host(&mut switch, 1), host(&mut switch, 2), Host::new());
+    holder.plug("isolated", &controller, "isolated");
+    holder.sh("ip addr add 10.0.0.201/32 dev isolated");
+    controller.sh("ip addr add 10.0.0.10/24 dev isolated");
+    odd.plug("isolated", switch.host(), "wrong");
+    switch.host().sh("ip link set wrong master switch");
+    odd.sh("ip addr add 10.0.0.202/32 dev isolated");
+    let mut plant = plant(CONTROLLER, Some(SOURCE));
+    let holder = Node::start(holder, &plant);
+    let _port = holder.listen(CONTROLLER);
+    holder.hold(CONTROLLER, 1, Vec::new());
+
+    plant.nodes[1].host = "10.0.0.1".to_owned();
+    let odd = Node::start(odd, &plant);
+    for address in [CONTROLLER, SOURCE] {
+        odd.await_state(address, |state| state.trouble == Some(Trouble::Joined("isolated".into())));
+    }
+    assert_eq!(
+        odd.host.run(|| connect(CONTROLLER)).unwrap_err().kind(),
+        ErrorKind::HostUnreachable
+    );
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_machine_that_forwards_packets_forwards_none_to_a_controller() {
+    let ((gate, controller), station) = (Host::pair(), Host::new());
+    controller.sh("ip addr add 10.0.0.10/24 dev wire; ip route add default via 10.0.0.1");
+    gate.plug("front", &station, "wire");
+    gate.sh("ip addr add 10.0.5.1/24 dev front; sysctl -w net.ipv4.ip_forward=1");
+    station.sh("ip addr add 10.0.5.20/24 dev wire; ip route add default via 10.0.5.1");
+    let device = controller.run(|| UdpSocket::bind((CONTROLLER, FLOATING_PORT))).unwrap();
+    device.set_read_timeout(Some(PATIENCE)).unwrap();
+    let send = |host: &Host, byte: u8| {
+        let socket = host.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+        socket.send_to(&[byte], (CONTROLLER, FLOATING_PORT)).unwrap();
+    };
+    let receive = || {
+        let mut byte = [0];
+        device.recv(&mut byte).unwrap();
+        byte[0]
+    };
+    send(&station, 1);
+    assert_eq!(receive(), 1);
+
+    let mut plant = plant(FLOATING, None);
+    plant.cells[0].controllers[0].floating_address = None;
+    let node = Node::start(gate, &plant);
+    send(&station, 2);
+    send(&node.host, 3);
+    assert_eq!(receive(), 3);
+    node.addresses.clear();
+    send(&station, 4);
+    assert_eq!(receive(), 4);
 }
 
 #[test]

@@ -1,0 +1,104 @@
+//! All that a node says on its networks about its addresses. This has no I/O and reads no clock.
+//!
+//! A move is announced at once. Routine checks take turns, because a switch with dynamic ARP
+//! inspection shuts a port that sends more than 15 ARP packets a second.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+use std::time::{Duration, Instant};
+
+use qgate_cell::Claim;
+
+use crate::arp::{Arp, Frame};
+use crate::hearing::Hearing;
+use crate::speaker::{PROBE_GAP, Speaker, State};
+use crate::survey::Sites;
+
+/// The least time between two routine checks. Each sends one packet by each interface, and a holder
+/// also answers those of its two peers.
+const CHECK_GAP: Duration = Duration::from_millis(250);
+
+pub(crate) struct Speakers {
+    speakers: BTreeMap<IpAddr, Speaker>,
+    /// By interface.
+    hearing: BTreeMap<u32, Hearing>,
+    check_from: Instant,
+}
+
+impl Speakers {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { speakers: BTreeMap::new(), hearing: BTreeMap::new(), check_from: now }
+    }
+
+    pub(crate) fn set_sites(&mut self, now: Instant, sites: Sites) {
+        self.speakers.retain(|address, _| sites.contains_key(address));
+        for (address, site) in sites {
+            let speaker = self.speakers.entry(address).or_insert_with(|| match address {
+                IpAddr::V4(address) => Speaker::new(now, address, site.clone()),
+                // It has no port, so it never speaks.
+                IpAddr::V6(_) => Speaker::new(now, Ipv4Addr::UNSPECIFIED, site.clone()),
+            });
+            speaker.set_site(now, site);
+        }
+    }
+
+    /// Each of the former holder's `stations` comes with its next hop.
+    pub(crate) fn set_claim(
+        &mut self,
+        address: IpAddr,
+        claim: Claim,
+        stations: Vec<(Ipv4Addr, SocketAddrV4)>,
+    ) {
+        self.speakers.entry(address).and_modify(|speaker| speaker.set_claim(claim, stations));
+    }
+
+    /// Notes that this process has not run for a while, and so may have missed packets.
+    pub(crate) fn handle_pause(&mut self, now: Instant) {
+        self.speakers.values_mut().for_each(|speaker| speaker.handle_pause(now));
+    }
+
+    pub(crate) fn handle_arp(&mut self, now: Instant, interface: u32, arp: Arp) {
+        self.hearing.entry(interface).or_default().handle_heard(now, arp.sender);
+        for address in [Some(arp.sender), (arp.target != arp.sender).then_some(arp.target)] {
+            if let Some(speaker) = address.and_then(|ip| self.speakers.get_mut(&ip.into())) {
+                speaker.handle_arp(now, interface, arp);
+            }
+        }
+    }
+
+    /// Acts on what has been heard, and gives the packets to send.
+    pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
+        let due = self.speakers.iter().filter_map(|(&address, it)| Some((it.check_at()?, address)));
+        let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
+        due.sort_unstable();
+        let mut frames = Vec::new();
+        for speaker in due.iter().map(|(_, address)| address) {
+            let speaker = self.speakers.get_mut(speaker).expect("it was just listed");
+            let link = speaker.port().expect("only a speaker with a port has checks").link;
+            let hearing = self.hearing.entry(link.interface).or_default();
+            let hears = hearing.heard_at.is_some_and(|at| now <= at + 2 * PROBE_GAP);
+            if !(hears && speaker.is_urgent()) {
+                if now < self.check_from {
+                    continue;
+                }
+                self.check_from = now + CHECK_GAP;
+            }
+            speaker.check(now, hearing.heard_at);
+            frames.extend(hearing.ask(now, link, speaker.witnesses()));
+        }
+        frames.extend(self.speakers.values_mut().flat_map(|speaker| speaker.advance(now)));
+        frames
+    }
+
+    /// When [`Self::advance`] is next due, if there are any addresses. Checks wait for `at_latest`.
+    pub(crate) fn wake_at(&self, at_latest: Instant) -> Option<Instant> {
+        self.speakers.values().map(|it| it.wake_at().unwrap_or(at_latest).min(at_latest)).min()
+    }
+
+    pub(crate) fn states(&self) -> impl Iterator<Item = (IpAddr, State)> {
+        self.speakers.iter().map(|(&address, speaker)| (address, speaker.state()))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,338 @@
+//! Nodes and other hosts on switches that deliver at once.
+
+use qgate_cell::Tenure;
+
+use super::*;
+use crate::Trouble;
+use crate::arp::{Link, Mac, Operation, Packet};
+use crate::survey::{IsolatedPort, Port, Site};
+
+const ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 50);
+const STATION: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 20);
+const STATION_MAC: Mac = Mac([8; 6]);
+const OTHER_MAC: Mac = Mac([9; 6]);
+/// The two switches, and each node's interfaces that belong on them.
+const FRONT: u32 = 2;
+const ISOLATED: u32 = 3;
+
+struct Network {
+    now: Instant,
+    nodes: [Speakers; 3],
+    /// A paused node hears and says nothing.
+    paused: [bool; 3],
+    deaf: [bool; 3],
+    /// The switch that each node's isolated interface is plugged into.
+    cables: [u32; 3],
+    /// The switch on which a host that isn't a node answers for the address.
+    other_host: Option<u32>,
+    /// The hardware address that the station has learnt for the address.
+    station_cache: Option<Mac>,
+    /// What the nodes have sent, each packet with its sender.
+    sent: Vec<(usize, Frame)>,
+}
+
+fn link(node: usize, interface: u32) -> Link {
+    Link { interface, mac: Mac([2, 0, 0, 0, interface as u8, node as u8]) }
+}
+
+fn site(node: usize) -> Site {
+    let port = Port { link: link(node, FRONT), neighbours: Vec::new(), peers: vec![STATION] };
+    Site { port: Ok(port), is_assigned: false, isolated: None }
+}
+
+impl Network {
+    fn new() -> Self {
+        Self::with(|node| [(ADDRESS.into(), site(node))].into())
+    }
+
+    fn retrofit() -> Self {
+        Self::with(|node| {
+            let (link, name) = (link(node, ISOLATED), "eth1".to_owned());
+            let isolated = Some(IsolatedPort { link, name, has_carrier: true });
+            [(ADDRESS.into(), Site { isolated, ..site(node) })].into()
+        })
+    }
+
+    fn with(sites: impl Fn(usize) -> Sites) -> Self {
+        let now = Instant::now();
+        let nodes = [0, 1, 2].map(|node| {
+            let mut speakers = Speakers::new(now);
+            speakers.set_sites(now, sites(node));
+            speakers
+        });
+        let (paused, deaf, other_host, station_cache, sent) = Default::default();
+        Self { now, nodes, paused, deaf, cables: [ISOLATED; 3], other_host, station_cache, sent }
+    }
+
+    fn claim(&mut self, node: usize, claim: Claim) {
+        self.nodes[node].set_claim(ADDRESS.into(), claim, Vec::new());
+    }
+
+    fn take_over(&mut self, node: usize, claim: Claim) {
+        let stations = vec![(STATION, SocketAddrV4::new(STATION, 40_000))];
+        self.nodes[node].set_claim(ADDRESS.into(), claim, stations);
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now += Duration::from_millis(1);
+            for node in (0..3).filter(|&node| !self.paused[node]).collect::<Vec<_>>() {
+                for frame in self.nodes[node].advance(self.now) {
+                    self.sent.push((node, frame));
+                    if let Packet::Arp(arp) = frame.packet {
+                        self.deliver(self.switch(node, frame.interface), frame.to, arp);
+                    }
+                }
+            }
+        }
+    }
+
+    fn switch(&self, node: usize, interface: u32) -> u32 {
+        if interface == FRONT { FRONT } else { self.cables[node] }
+    }
+
+    fn deliver(&mut self, switch: u32, to: Mac, arp: Arp) {
+        let is_for = |mac| mac != arp.sender_mac && [Mac::BROADCAST, mac].contains(&to);
+        for (node, interface) in (0..3).flat_map(|node| [(node, FRONT), (node, ISOLATED)]) {
+            let hears = !self.paused[node] && !self.deaf[node];
+            if hears && self.switch(node, interface) == switch && is_for(link(node, interface).mac)
+            {
+                self.nodes[node].handle_arp(self.now, interface, arp);
+            }
+        }
+        if switch == FRONT && is_for(STATION_MAC) && arp.sender == ADDRESS {
+            self.station_cache = Some(arp.sender_mac);
+        }
+        let hosts = [(Some(FRONT), STATION, STATION_MAC), (self.other_host, ADDRESS, OTHER_MAC)];
+        for (place, sender, sender_mac) in hosts {
+            let is_asked =
+                matches!(arp.operation, Operation::Request { .. }) && arp.target == sender;
+            if place == Some(switch) && is_for(sender_mac) && is_asked {
+                let operation = Operation::Reply { target_mac: arp.sender_mac };
+                let reply = Arp { sender_mac, sender, target: arp.sender, operation };
+                self.deliver(switch, arp.sender_mac, reply);
+            }
+        }
+    }
+
+    fn other_host_asks(&mut self, sender: Ipv4Addr, target: Ipv4Addr) {
+        let operation = Operation::Request { epoch: None };
+        self.deliver(
+            FRONT,
+            Mac::BROADCAST,
+            Arp { sender_mac: OTHER_MAC, sender, target, operation },
+        );
+    }
+
+    fn state(&self, node: usize) -> State {
+        self.nodes[node].states().next().unwrap().1
+    }
+
+    fn holders(&self) -> Vec<usize> {
+        (0..3).filter(|&node| self.state(node).standing.tenure == Tenure::Held).collect()
+    }
+
+    /// The nodes that have used the address as their own since the last call.
+    fn speakers(&mut self) -> Vec<usize> {
+        let uses = |it: Frame| matches!(it.packet, Packet::Arp(Arp { sender: ADDRESS, .. }));
+        let mut nodes = Vec::from_iter(self.sent.drain(..).filter(|it| uses(it.1)).map(|it| it.0));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+}
+
+#[test]
+fn a_former_holder_yields_to_its_successor_without_being_told() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 7 });
+    network.run(500);
+    assert_eq!(network.speakers(), [0]);
+    network.claim(1, Claim::Holder { epoch: 8 });
+    network.run(30_000);
+    assert_eq!((network.holders(), network.speakers()), (vec![1], vec![1]));
+
+    network.paused[1] = true;
+    network.run(4000);
+    assert_eq!(network.speakers(), [0], "it comes back when its successor has gone");
+}
+
+#[test]
+fn a_former_holder_that_lets_go_late_does_not_unsettle_its_successor() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 7 });
+    network.run(500);
+    network.paused[0] = true;
+    network.take_over(1, Claim::Holder { epoch: 8 });
+    network.run(5000);
+    network.speakers();
+
+    network.paused[0] = false;
+    network.claim(0, Claim::None);
+    network.run(1);
+    assert_eq!((network.holders(), network.speakers()), (vec![1], vec![1]));
+}
+
+#[test]
+fn a_holder_that_missed_its_successor_asks_before_it_answers() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 7 });
+    network.run(500);
+    network.paused[0] = true;
+    network.claim(1, Claim::Holder { epoch: 8 });
+    network.run(2000);
+    network.speakers();
+
+    network.paused[0] = false;
+    network.nodes[0].handle_pause(network.now);
+    network.other_host_asks(STATION, ADDRESS);
+    network.run(100);
+    assert_eq!((network.holders(), network.speakers()), (vec![1], vec![1]));
+}
+
+#[test]
+fn one_stand_in_holds_the_address_and_only_while_no_holder_does() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 0 });
+    network.claim(1, Claim::StandIn { rank: 1 });
+    network.claim(2, Claim::StandIn { rank: 2 });
+    network.run(20_000);
+    assert_eq!(network.speakers(), [0]);
+    network.claim(0, Claim::None);
+    network.run(4100);
+    assert_eq!(network.holders(), [1]);
+    network.claim(0, Claim::Holder { epoch: 0 });
+    network.run(2);
+    assert_eq!(network.holders(), [0]);
+}
+
+#[test]
+fn an_address_in_use_is_left_alone_until_its_host_has_gone() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 1 });
+    network.other_host = Some(FRONT);
+    network.run(10_000);
+    network.deaf[0] = true;
+    network.run(10_000);
+    network.deaf[0] = false;
+    network.run(1000);
+    assert_eq!(network.speakers(), []);
+    assert_eq!(network.state(0).trouble, Some(Trouble::Taken(OTHER_MAC)));
+    network.other_host = None;
+    network.run(4000);
+    assert_eq!((network.holders(), network.state(0).trouble), (vec![0], None));
+}
+
+#[test]
+fn a_host_that_comes_later_is_reported_and_stops_no_failover() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 1 });
+    network.run(500);
+    network.other_host_asks(ADDRESS, STATION);
+    network.claim(1, Claim::Holder { epoch: 2 });
+    network.run(5);
+    assert_eq!(network.holders(), [1]);
+    assert_eq!(network.state(1).trouble, Some(Trouble::Taken(OTHER_MAC)));
+}
+
+#[test]
+fn a_node_that_hears_nothing_does_not_stand_in() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 7 });
+    network.run(500);
+    network.deaf[1] = true;
+    network.take_over(1, Claim::StandIn { rank: 1 });
+    network.run(30_000);
+    assert_eq!(network.speakers(), [0]);
+
+    (network.paused[0], network.deaf[1]) = (true, false);
+    network.run(4100);
+    assert_eq!(network.station_cache, Some(link(1, FRONT).mac));
+}
+
+#[test]
+fn a_holder_wins_its_stations_back_from_a_former_holder_that_cannot_hear_it() {
+    let mut network = Network::new();
+    network.run(500);
+    network.deaf[0] = true;
+    network.take_over(0, Claim::Holder { epoch: 7 });
+    network.take_over(1, Claim::Holder { epoch: 8 });
+    for _ in 0..30_000 {
+        network.run(1);
+        assert_eq!(network.station_cache, Some(link(1, FRONT).mac));
+    }
+}
+
+#[test]
+fn a_retrofit_holds_the_address_only_while_the_controller_was_last_heard_on_the_isolated_side() {
+    let mut network = Network::retrofit();
+    network.claim(0, Claim::Holder { epoch: 1 });
+    for place in [Some(FRONT), None, Some(FRONT), None] {
+        network.other_host = place;
+        network.run(20_000);
+    }
+    assert_eq!(network.speakers(), []);
+    assert_eq!(network.state(0).trouble, Some(Trouble::NotIsolated("eth1".to_owned())));
+
+    for place in [Some(ISOLATED), None] {
+        network.other_host = place;
+        network.run(2000);
+        assert_eq!((network.holders(), network.state(0).trouble), (vec![0], None));
+    }
+    network.other_host = Some(FRONT);
+    network.other_host_asks(ADDRESS, STATION);
+    network.run(1);
+    assert_eq!(network.holders(), []);
+}
+
+#[test]
+fn a_node_whose_second_cable_leads_to_the_stations_says_so_until_it_is_moved() {
+    for place in [FRONT, ISOLATED] {
+        let mut network = Network::retrofit();
+        (network.cables[1], network.other_host) = (FRONT, Some(place));
+        network.claim(0, Claim::Holder { epoch: 1 });
+        network.claim(1, Claim::Holder { epoch: 2 });
+        network.run(20_000);
+        assert!(!network.speakers().contains(&1));
+        assert_eq!(network.state(1).trouble, Some(Trouble::Joined("eth1".to_owned())));
+
+        (network.cables[1], network.other_host) = (ISOLATED, Some(ISOLATED));
+        network.run(6000);
+        assert_eq!(network.holders(), [1]);
+    }
+}
+
+#[test]
+fn one_tickle_lies_in_each_half_of_the_sequence_space_whatever_the_station_expects() {
+    let mut network = Network::new();
+    network.take_over(0, Claim::Holder { epoch: 1 });
+    network.run(200);
+    let sequences = Vec::from_iter(network.sent.iter().filter_map(|(_, frame)| {
+        let Packet::Tickle { .. } = frame.packet else { return None };
+        let bytes = frame.packet.encode().1;
+        Some(etherparse::TcpSlice::from_slice(&bytes[20..]).unwrap().sequence_number())
+    }));
+    for expected in (0..=u32::MAX).step_by(65_521) {
+        let is_behind = |sequence: &u32| sequence.wrapping_sub(expected).cast_signed() < 0;
+        assert!(sequences.iter().any(is_behind) && !sequences.iter().all(is_behind));
+    }
+}
+
+#[test]
+fn a_node_with_a_halls_addresses_sends_under_15_packets_a_second_between_moves() {
+    let addresses = || (1..=168).map(|number| IpAddr::from([10, 0, 1, number]));
+    let mut network = Network::with(|node| addresses().map(|it| (it, site(node))).collect());
+    let claims =
+        [Claim::Holder { epoch: 1 }, Claim::StandIn { rank: 1 }, Claim::StandIn { rank: 2 }];
+    network.deaf[2] = true;
+    for (node, claim) in network.nodes.iter_mut().zip(claims) {
+        addresses().for_each(|address| node.set_claim(address, claim, Vec::new()));
+    }
+    network.run(3000);
+    for _ in 0..12 {
+        network.sent.clear();
+        network.run(1000);
+        let count = |node| network.sent.iter().filter(|(sender, _)| *sender == node).count();
+        assert!((0..3).all(|node| count(node) < 15), "{:?}", [0, 1, 2].map(count));
+    }
+}
