@@ -53,6 +53,12 @@ pub struct Plant {
 }
 
 impl Plant {
+    /// Whether some cell's leader talks to its controllers from `address`.
+    pub fn is_source_address(&self, address: IpAddr) -> bool {
+        let mut sources = self.cells.iter().filter_map(|cell| cell.source_address);
+        sources.any(|source| source.to_canonical() == address.to_canonical())
+    }
+
     /// The node of this name.
     pub fn node(&self, name: &str) -> Option<&Node> {
         self.nodes.iter().find(|node| node.name == name)

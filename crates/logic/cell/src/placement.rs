@@ -50,6 +50,7 @@ enum Reason {
     ReachesMoreControllers,
     /// It alone can reach both other nodes.
     Bridges,
+    CanHoldTheSourceAddress,
     LeaderIsLeaving,
 }
 
@@ -57,9 +58,9 @@ enum Reason {
 pub(crate) fn preferred_leader(cell: &Situation) -> Option<PeerIndex> {
     let merit = |peer: PeerIndex| {
         let follower = cell.followers[peer]?;
-        let Health { connectivity, rank, .. } = follower.health;
+        let Health { connectivity, rank, lacks_source, .. } = follower.health;
         let reason = reason_for(cell, peer, &follower)?;
-        Some((reason, connectivity.min(Connectivity::Both), Reverse(rank), peer))
+        Some((reason, !lacks_source, connectivity.min(Connectivity::Both), Reverse(rank), peer))
     };
     PEERS.into_iter().filter_map(merit).max().map(|(.., peer)| peer)
 }
@@ -71,6 +72,8 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         None
     } else if cell.is_leaving {
         Some(Reason::LeaderIsLeaving)
+    } else if theirs.lacks_source != ours.lacks_source {
+        ours.lacks_source.then_some(Reason::CanHoldTheSourceAddress)
     } else if theirs.bridges && !follower.third_is_alive {
         Some(Reason::Bridges)
     } else if theirs.unreached.len() > ours.unreached.len() {
@@ -121,6 +124,7 @@ mod tests {
             connectivity: Connectivity::Steady,
             has_leader: true,
             bridges: false,
+            lacks_source: false,
             unreached: ControllerSet::default(),
             reached: ControllerSet::default(),
         }

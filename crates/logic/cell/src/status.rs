@@ -76,6 +76,8 @@ pub(crate) struct Health {
     pub(crate) has_leader: bool,
     /// The sender hears the third node, which has no leader.
     pub(crate) bridges: bool,
+    /// The sender can't hold the cell's source address at present.
+    pub(crate) lacks_source: bool,
     /// The controllers that the sender failed to reach while it led.
     pub(crate) unreached: ControllerSet,
     /// Of those that the leader can't reach, the ones that the sender can.

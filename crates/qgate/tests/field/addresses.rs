@@ -138,7 +138,7 @@ fn a_retrofit_needs_no_new_address_and_can_be_undone() {
 
 #[test]
 #[ignore = "needs root and nft"]
-fn a_controller_that_refuses_the_source_address_is_served_from_the_nodes_own() {
+fn a_controller_that_refuses_the_source_address_gets_no_write_until_it_accepts_it() {
     let lan = Lan::new();
     let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
     lan.floor.lose(&format!("ip saddr {SOURCE}"));
@@ -147,13 +147,34 @@ fn a_controller_that_refuses_the_source_address_is_served_from_the_nodes_own() {
     (0..3).for_each(|node| rig.start(node));
     await_problem(&rig, "source_address gets no connection to oven");
     let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
-    station.wait_until_working();
+    eventually("a write is dropped", || {
+        rig.writes(0).iter().find(|it| it["outcome"] == "dropped").cloned()
+    });
+    assert!(device.received().is_empty());
 
     rig.lan().floor.heal();
-    (0..3).for_each(|node| rig.reload(node));
     holder(&rig, SOURCE);
     station.wait_until_working();
     assert_logged(&rig, 0, &station.finish());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_node_serves_no_connection_from_a_source_address() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    let mut rig = addressed(lan, device.address);
+    rig.lan().floor.sh(&format!("ip addr add {SOURCE}/32 dev switch"));
+    rig.start_all();
+    holder(&rig, FLOATING);
+    let poll = || {
+        let mut stream = std::net::TcpStream::connect(GATE)?;
+        send(&mut stream, &(7, 1, vec![3, 0, 0, 0, 1]))?;
+        receive(&mut stream)
+    };
+    rig.lan().floor.run(poll).unwrap();
+    rig.lan().floor.sh(&format!("ip route add {FLOATING} dev switch src {SOURCE}"));
+    assert!(rig.lan().floor.run(poll).is_err());
 }
 
 /// That is how things stand in an upgrade, until keepalived has been stopped.

@@ -136,7 +136,8 @@ impl World {
 
     /// Keeps a node from holding the cells' source addresses, for good or for the moment.
     pub fn withhold_source(&mut self, node: NodeIndex, readiness: Readiness) {
-        self.env.addresses.source_readiness[node] = Some(readiness);
+        self.env.addresses.source_readiness[node] =
+            Some(readiness).filter(|&it| it < Readiness::Ready);
         for address in (0..self.env.settings.cells).map(|cell| Shared::Source { cell }) {
             let standing = self.env.addresses.standing(node, address, Tenure::None);
             self.give_to_machine(node, Input::Standing { address, standing });

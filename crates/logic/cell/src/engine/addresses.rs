@@ -12,7 +12,7 @@ use crate::time::Now;
 impl<J: Journal> Engine<J> {
     /// Replaces a cell's addresses. Call it straight after giving the cell its controllers.
     pub fn set_addresses(&mut self, now: Now, cell: CellId, config: AddressConfig) {
-        self.control(now, cell, |it, host| it.gate.set_addresses(host, &it.consensus, config));
+        self.control(now, cell, |it, host| it.gate.set_addresses(host, config));
     }
 
     /// Reports a change in how one of a cell's addresses stands on this node.

@@ -92,10 +92,6 @@ impl Controllers {
         self.slots[slot].queue.next_deadline()
     }
 
-    pub(crate) fn handle_reach(&mut self, slot: usize, is_connected: bool) {
-        self.slots[slot].reach.report(is_connected);
-    }
-
     pub(crate) fn handle_path(&mut self, slot: usize, is_cut: bool) {
         self.slots[slot].reach.report_path(is_cut);
     }
@@ -163,6 +159,11 @@ impl Controllers {
     pub(crate) fn unreached_names(&self, now: Instant) -> Vec<String> {
         let unreached = self.slots.iter().filter(|it| it.reach.has_failed(now));
         unreached.map(|controller| controller.config.name.clone()).collect()
+    }
+
+    /// A controller that this node connects to as a follower, though it couldn't as the leader.
+    pub(super) fn refusing_leaders(&self) -> Option<&str> {
+        self.slots.iter().find(|it| it.reach.refuses_leaders()).map(|it| it.config.name.as_str())
     }
 
     /// The controllers that this node has connected to in the leader's stead.

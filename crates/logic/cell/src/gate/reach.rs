@@ -2,6 +2,8 @@
 //!
 //! Every node checks its path, but only the leader is connected. When the leader can't reach a
 //! controller, its followers try to connect for a moment, to see whether one of them should lead.
+//! A trial comes from the node's own address, so it can pass where the source address will fail.
+//! It therefore counts for less each time that the node has led in vain.
 
 use crate::time::Instant;
 use crate::timing::{MEMORY, PATIENCE, RETRY_GAP};
@@ -12,6 +14,8 @@ pub(super) struct Reach {
     is_connected: Option<bool>,
     /// When this node last led without reaching the controller.
     failed_at: Option<Instant>,
+    /// How often it has led without reaching the controller, since it last led and did.
+    failed_leads: u32,
     /// The node's own check of the path has failed.
     is_path_cut: bool,
     trial: Trial,
@@ -24,6 +28,7 @@ enum Trial {
     Idle,
     Trying {
         until: Instant,
+        succeeded_before: bool,
     },
     /// The device may take only one connection, and the leader must be able to get it.
     Resting {
@@ -33,11 +38,13 @@ enum Trial {
 }
 
 impl Reach {
-    pub(super) fn report(&mut self, is_connected: bool) {
+    pub(super) fn report(&mut self, now: Instant, is_connected: bool, is_for_writes: bool) {
         self.is_connected = Some(is_connected);
-        if is_connected {
-            self.failed_at = None;
+        if is_connected && is_for_writes {
+            self.failed_leads = 0;
         }
+        let back_off = RETRY_GAP * ((1 << self.failed_leads.saturating_sub(1).min(6)) - 1);
+        self.failed_at.take_if(|at| is_connected && now.since(*at) >= back_off);
     }
 
     pub(super) fn report_path(&mut self, is_cut: bool) {
@@ -58,8 +65,8 @@ impl Reach {
     /// Notes that this node leads and has a peer. One that is cut off from everything learns
     /// nothing about its path to a controller.
     pub(super) fn lead(&mut self, now: Instant) {
-        if self.is_down() {
-            self.failed_at = Some(now);
+        if self.is_down() && self.failed_at.replace(now).is_none() {
+            self.failed_leads = self.failed_leads.saturating_add(1);
         }
     }
 
@@ -77,15 +84,25 @@ impl Reach {
         matches!(self.trial, Trial::Resting { succeeded: true, .. })
     }
 
+    /// Whether trials pass, while both this node and its leader have failed to connect as leaders.
+    pub(super) fn refuses_leaders(&self) -> bool {
+        let passes = self.has_passed_trial()
+            || matches!(self.trial, Trial::Trying { succeeded_before: true, .. });
+        passes && self.failed_leads > 0
+    }
+
     /// Says whether to hold a connection, for the sake of a leader that may lack one.
     pub(super) fn advance_trial(&mut self, now: Instant, leader_lacks: bool) -> bool {
         let succeeded = self.is_connected == Some(true);
         self.trial = match self.trial {
             Trial::Resting { until, .. } if now < until => self.trial,
             _ if !leader_lacks => Trial::Idle,
-            Trial::Trying { until } if now < until && !succeeded => self.trial,
+            Trial::Trying { until, .. } if now < until && !succeeded => self.trial,
             Trial::Trying { .. } => Trial::Resting { until: now + RETRY_GAP, succeeded },
-            Trial::Idle | Trial::Resting { .. } => Trial::Trying { until: now + 2 * PATIENCE },
+            Trial::Idle | Trial::Resting { .. } => Trial::Trying {
+                until: now + 2 * PATIENCE,
+                succeeded_before: self.has_passed_trial(),
+            },
         };
         matches!(self.trial, Trial::Trying { .. })
     }

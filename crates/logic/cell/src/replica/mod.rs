@@ -357,6 +357,7 @@ impl Replica {
             bridges: third_is_stranded
                 && route.term_at(peer).is_some()
                 && controllers.could_bridge(host, &self.consensus),
+            lacks_source: self.gate.lacks_source(),
             unreached: controllers.unreached(now),
             reached: controllers.reached(),
         }

@@ -99,6 +99,15 @@ impl Stations {
         (socket, station): (std::net::TcpStream, SocketAddr),
         empty_at: Now,
     ) -> io::Result<()> {
+        // A wrong cable or address has led a leader back to the gate, which would then answer for
+        // a controller that has received nothing.
+        if self.ports[port].plan.plant.is_source_address(station.ip()) {
+            socket2::SockRef::from(&socket).set_linger(Some(std::time::Duration::ZERO))?;
+            if let Some(count) = self.crowding_log.admit(empty_at.instant) {
+                tracing::error!(%station, count, "refused a connection from a cell's source_address");
+            }
+            return Ok(());
+        }
         self.make_room(port, empty_at.instant);
         socket.set_nonblocking(true)?;
         let mut socket = TcpStream::from_std(socket);

@@ -26,6 +26,11 @@ fn moves(history: &History) -> usize {
     records(history).filter(|&(_, record)| is_move(record)).count() - 1
 }
 
+fn source_records(history: &History) -> usize {
+    let is_its = |record| matches!(record, Record::Address { address, .. } if address.to_string() == "192.168.0.0");
+    records(history).filter(|&(_, record)| is_its(record)).count()
+}
+
 #[test]
 fn a_successor_ends_a_stalled_connection_and_waits_for_no_transit() {
     for one_connection in [false, true] {
@@ -73,24 +78,36 @@ fn word_of_a_stall_that_comes_during_the_handshake_leads_to_another() {
 fn a_handshake_proves_nothing_about_a_write_from_a_nodes_own_address() {
     let settings = Settings { source_addresses: true, ..Settings::default() };
     for seed in 0..8 {
-        let mut world = plant(settings.clone(), seed);
-        world.withhold_source(A, Readiness::Unable);
-        world.run_for(ms(20));
+        let mut world = World::new(settings.clone(), seed);
+        [A, B, C].into_iter().for_each(|node| world.withhold_source(node, Readiness::Unable));
+        assert!(world.run_until(ms(30_000), |it| it.is_writable() && it.leader(0) == Some(A)));
+        world.run_for(ms(100));
         let stalled = write_into(&mut world, Fault::StallCable(A), 600);
+        [B, C].into_iter().for_each(|node| world.withhold_source(node, Readiness::Ready));
         (0..20).for_each(|_| _ = write(&mut world, C));
         assert_eq!(deliveries(&passes(world), stalled), 1);
     }
 }
 
 #[test]
-fn a_leader_sends_no_write_from_its_own_address_until_the_chain_says_so() {
-    on_addressed_cell(&Settings::default(), |mut world| {
-        world.withhold_source(A, Readiness::Waiting);
-        assert!(!forwards(&mut world, A));
-        world.withhold_source(A, Readiness::Unable);
-        assert!(forwards(&mut world, A));
-        passes(world);
-    });
+fn a_leader_that_cannot_hold_the_source_address_hands_over_and_the_last_sends_no_write() {
+    for readiness in [Readiness::Waiting, Readiness::Unable] {
+        on_addressed_cell(&Settings::default(), |mut world| {
+            for (node, successor) in [(A, B), (B, C)] {
+                world.withhold_source(node, readiness);
+                world.run_for(ms(20));
+                assert_eq!(world.leader(0), Some(successor));
+                assert!(forwards(&mut world, A));
+            }
+            world.withhold_source(C, readiness);
+            world.run_for(ms(10_000));
+            assert!(!forwards(&mut world, A));
+            world.withhold_source(B, Readiness::Ready);
+            world.run_for(ms(100));
+            assert!(forwards(&mut world, A));
+            assert_eq!(source_records(&passes(world)), 1);
+        });
+    }
 }
 
 #[test]

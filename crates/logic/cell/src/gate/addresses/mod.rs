@@ -4,7 +4,6 @@
 //! [`Record::Address`]. Every node then makes its claims from the committed records.
 
 mod floating;
-mod refusal;
 mod source;
 
 use std::net::{IpAddr, SocketAddr};
@@ -29,13 +28,8 @@ struct Assignment {
 }
 
 impl Gate {
-    pub(crate) fn set_addresses(
-        &mut self,
-        host: &mut Host,
-        consensus: &Consensus,
-        config: AddressConfig,
-    ) {
-        self.source.configure(host, consensus.log().len(), config.source);
+    pub(crate) fn set_addresses(&mut self, host: &mut Host, config: AddressConfig) {
+        self.source.configure(host, config.source);
         let mut former = std::mem::take(&mut self.floating);
         for (address, controller) in config.floating {
             let Some(slot) = self.controllers.slot_of(&controller) else { continue };
@@ -59,13 +53,9 @@ impl Gate {
         slot: usize,
         is_reached: bool,
     ) {
-        self.controllers.handle_reach(slot, is_reached);
-        self.source.handle_reach(
-            host.instant(),
-            slot,
-            self.write_source(consensus, slot),
-            is_reached,
-        );
+        let is_for_writes =
+            consensus.is_leader() && self.write_source(consensus, slot) != WriteSource::Pending;
+        self.controllers[slot].reach.report(host.instant(), is_reached, is_for_writes);
     }
 
     /// Notes that a station's connection to a controller's floating address has opened or closed.
@@ -93,7 +83,7 @@ impl Gate {
                 .iter_mut()
                 .filter_map(|it| it.decide(host, consensus, &self.controllers));
             let mut due = Vec::from_iter(moves);
-            due.extend(self.source.decide(host, consensus, &self.controllers));
+            due.extend(self.source.decide(consensus));
             for Assignment { address, holder } in due {
                 let (origin, time) = (host.origin(self.relay.take_sequence()), host.now.wall);
                 let record = Record::Address { origin, time, address, holder: &holder };
@@ -125,6 +115,11 @@ impl Gate {
         self.controllers.wants_line(slot) && !self.source.is_being_taken()
     }
 
+    /// Whether this node lacks something that it needs to write from the cell's source address.
+    pub(crate) fn lacks_source(&self) -> bool {
+        self.source.is_lacking()
+    }
+
     pub(crate) fn holds_floating_address(&self) -> bool {
         self.floating.iter().any(Floating::is_claimed)
     }
@@ -141,7 +136,7 @@ impl Gate {
     ) -> Vec<AddressStatus> {
         let name = |slot: usize| self.controllers[slot].config.name.clone();
         let floating = self.floating.iter().map(|it| it.status(name(it.slot)));
-        self.source.status(host, consensus).into_iter().chain(floating).collect()
+        self.source.status(host, consensus, &self.controllers).into_iter().chain(floating).collect()
     }
 
     /// On the leader, whether `controller`'s floating address has left `node` since `epoch`.

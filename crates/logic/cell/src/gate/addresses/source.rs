@@ -2,13 +2,13 @@
 //!
 //! A handshake from the source address ends only connections that came from it too. So the chain
 //! says when leaders use it: every write after a record that gives it to [`LEADER`] is sent from
-//! there or not at all, until a record that takes it away has been committed.
+//! there or not at all, until a record that takes it away has been committed. Only a change
+//! to the plant file takes it away, since no run of failures shows that the path isn't merely stalled.
 
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Hash, Holder, Summary};
 
-use super::refusal::Refusal;
 use super::{Assignment, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
 use crate::config::PEERS;
@@ -21,9 +21,6 @@ use crate::timing::RETRY_GAP;
 /// No node can have such a name.
 const LEADER: &str = "(leader)";
 const NOBODY: &str = "(nobody)";
-/// Like [`NOBODY`], and no leader tries again until it has read its plant file anew. The name of
-/// the controller follows, and a closing bracket.
-const REFUSED_BY: &str = "(refused by ";
 /// The ports that writes come from. Linux chooses none of them by itself.
 const PORTS: std::ops::Range<u16> = 16_384..32_768;
 
@@ -35,13 +32,9 @@ pub(in crate::gate) struct Source {
     /// Until then, a leader that is about to hold the address makes no connection without it.
     taking_until: Option<Instant>,
     /// What the lines were last told to go by.
-    told: (Option<u64>, Standing, Claim, bool, usize),
+    told: (Option<u64>, Standing, Claim, bool),
     /// Since when this leader has heard another node claim the address with a later epoch.
     outranked_since: Option<Instant>,
-    /// By controller slot.
-    refusals: Vec<Refusal>,
-    /// The log's length when the plant file was last read. A refusal before that is tried again.
-    configured_at: u64,
 }
 
 impl Source {
@@ -50,15 +43,13 @@ impl Source {
         in_use(chain).map(|holder| holder.since)
     }
 
-    pub(super) fn configure(&mut self, host: &mut Host, log_len: u64, address: Option<IpAddr>) {
+    pub(super) fn configure(&mut self, host: &mut Host, address: Option<IpAddr>) {
         if address != self.address {
             self.address
                 .into_iter()
                 .for_each(|former| claim(host, former, Claim::None, Vec::new()));
             *self = Self { address, ..Self::default() };
         }
-        self.refusals.clear();
-        (self.configured_at, self.outranked_since) = (log_len, None);
     }
 
     pub(super) fn handle_standing(&mut self, address: IpAddr, standing: Standing) {
@@ -67,50 +58,18 @@ impl Source {
         }
     }
 
-    pub(super) fn handle_reach(
-        &mut self,
-        now: Instant,
-        slot: usize,
-        source: WriteSource,
-        is_reached: bool,
-    ) {
-        if self.address.is_some() {
-            self.refusals.resize(self.refusals.len().max(slot + 1), Refusal::default());
-            self.refusals[slot].handle_reach(
-                now,
-                matches!(source, WriteSource::Shared(_)),
-                is_reached,
-            );
-        }
+    pub(super) fn is_lacking(&self) -> bool {
+        self.address.is_some() && self.standing.readiness < Readiness::Ready
     }
 
     /// On the leader, the record that starts or ends the use of an address.
-    pub(super) fn decide(
-        &mut self,
-        host: &Host,
-        consensus: &Consensus,
-        controllers: &Controllers,
-    ) -> Option<Assignment> {
-        let tip = consensus.tip()?;
-        let is_usable = self.standing.readiness != Readiness::Unable && !self.is_anothers(host);
-        let wanted = self.address.filter(|_| is_usable);
-        let Some(&Holder { address, .. }) = in_use(tip) else {
-            let may_try = self.refusal(tip).is_none_or(|(since, _)| since < self.configured_at);
-            let is_due = may_try && self.standing.readiness >= Readiness::Ready;
-            return Some(Assignment {
-                address: wanted.filter(|_| is_due)?,
-                holder: LEADER.to_owned(),
-            });
+    pub(super) fn decide(&self, consensus: &Consensus) -> Option<Assignment> {
+        let (address, holder) = match in_use(consensus.tip()?) {
+            Some(used) if Some(used.address) != self.address => (used.address, NOBODY),
+            None if !self.is_lacking() => (self.address?, LEADER),
+            _ => return None,
         };
-        if wanted != Some(address) {
-            return Some(Assignment { address, holder: NOBODY.to_owned() });
-        }
-        let slot = self.refusals.iter().position(Refusal::is_proved)?;
-        self.refusals.clear();
-        Some(Assignment {
-            address,
-            holder: format!("{REFUSED_BY}{})", controllers[slot].config.name),
-        })
+        Some(Assignment { address, holder: holder.to_owned() })
     }
 
     /// Brings the claim up to date, and says whether any line must look at its source again.
@@ -121,12 +80,8 @@ impl Source {
         controllers: &Controllers,
     ) -> bool {
         let now = host.instant();
-        let holds = self.is_held() && consensus.is_leader();
-        self.refusals.iter_mut().for_each(|refusal| refusal.advance(now, holds));
-        if !self.is_anothers(host) {
-            let is_outranked = consensus.is_leader() && self.standing.tenure == Tenure::Outranked;
-            self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
-        }
+        let is_outranked = consensus.is_leader() && self.standing.tenure == Tenure::Outranked;
+        self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         let tip = consensus.tip().and_then(in_use).map(|holder| holder.address);
         let committed = in_use(consensus.log().committed());
         let is_in_use =
@@ -157,9 +112,8 @@ impl Source {
             }
             _ => None,
         };
-        let trying_own = self.refusals.iter().filter(|refusal| refusal.tries_own()).count();
         let since = committed.map(|holder| holder.since);
-        let state = (since, self.standing, self.claim, self.is_being_taken(), trying_own);
+        let state = (since, self.standing, self.claim, self.is_being_taken());
         std::mem::replace(&mut self.told, state) != state
     }
 
@@ -176,8 +130,7 @@ impl Source {
         let Some(&Holder { address, .. }) = in_use(consensus.log().committed()) else {
             return WriteSource::Own;
         };
-        let tries_own = self.refusals.get(slot).is_some_and(Refusal::tries_own);
-        if self.address != Some(address) || !self.is_held() || tries_own {
+        if self.address != Some(address) || !self.is_held() {
             return WriteSource::Pending;
         }
         // Every leader must choose the same port, whatever its plant file lists beside this controller.
@@ -186,11 +139,17 @@ impl Source {
         WriteSource::Shared(SocketAddr::new(address, port))
     }
 
-    pub(super) fn status(&self, host: &Host, consensus: &Consensus) -> Option<AddressStatus> {
-        let trouble = match self.refusal(consensus.log().committed()) {
-            Some((_, name)) => Some(format!(
-                "gets no connection to {name}, though the nodes' own addresses do. Let it through \
-                 any firewall or list of allowed hosts, and reload the nodes"
+    pub(super) fn status(
+        &self,
+        host: &Host,
+        consensus: &Consensus,
+        controllers: &Controllers,
+    ) -> Option<AddressStatus> {
+        let is_in_use = in_use(consensus.log().committed()).is_some();
+        let trouble = match controllers.refusing_leaders().filter(|_| is_in_use) {
+            Some(name) => Some(format!(
+                "gets no connection to {name}, though the nodes' own addresses do, so its requests \
+                 wait. Let the address through any firewall or list of allowed hosts"
             )),
             None => self.is_anothers(host).then(|| {
                 "is held by a node of another plant. Give this cell a free address".to_owned()
@@ -205,15 +164,8 @@ impl Source {
     }
 
     /// A deposed leader soon learns of its successor, so a lasting rival belongs to another plant.
-    /// The finding stands until the plant file is read again.
     fn is_anothers(&self, host: &Host) -> bool {
         self.outranked_since.is_some_and(|since| host.instant().since(since) >= 4 * RETRY_GAP)
-    }
-
-    /// The index of the record that says a controller refuses the address, and that one's name.
-    fn refusal<'a>(&self, chain: &'a Summary) -> Option<(u64, &'a str)> {
-        let Holder { node, since, .. } = chain.holder(self.address?)?;
-        Some((*since, node.strip_prefix(REFUSED_BY)?.strip_suffix(')')?))
     }
 }
 

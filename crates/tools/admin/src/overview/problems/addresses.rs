@@ -33,8 +33,8 @@ impl Found {
                 problem.controllers.insert(format!("{cell}/{controller}"));
             } else if views.has_quorum() {
                 let title = "The leader isn't using the cell's source_address";
-                let advice = "Another problem here says why. Until it does, the order of writes \
-                              rests on transit_max_ms, and an unplugged leader costs that long.";
+                let advice = "Another problem here says why. Writes wait for the address, unless the \
+                              cell has never used it.";
                 self.add(Warning, title, advice).cell(cell);
             }
         }
