@@ -27,7 +27,7 @@ impl Address {
     }
 
     /// The one spelling of all that surely mean this address, for comparing them.
-    pub(crate) fn canonical(&self) -> Self {
+    pub fn canonical(&self) -> Self {
         Self { host: canonical_host(&self.host), port: self.port }
     }
 }

@@ -154,6 +154,7 @@ impl Hall {
 fn config(cell: usize) -> CellConfig {
     let controller = |name: &str| ControllerConfig {
         name: name.into(),
+        device: name.into(),
         deadline: DEADLINE,
         transit_max: Duration::ZERO,
         timeout: Duration::from_secs(1),

@@ -48,6 +48,9 @@ pub struct CellConfig {
 pub struct ControllerConfig {
     /// The controller's name.
     pub name: String,
+    /// What tells its device from the cell's others, under any name and on every node. Its holds
+    /// and its source port go by this.
+    pub device: String,
     /// A write reaches this controller within this time of its arrival, or never.
     pub deadline: Duration,
     /// The longest that a packet may lie in the network on its way there. It's zero on loopback

@@ -207,7 +207,7 @@ pub(crate) struct UnreportedWrite<'a> {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct UnansweredWrite<'a> {
-    pub(crate) controller: &'a str,
+    pub(crate) device: &'a str,
     pub(crate) write: WriteRef,
     pub(crate) unit: u8,
     /// How much longer it may be lying in a path that is known to have stalled.

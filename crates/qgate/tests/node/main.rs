@@ -8,6 +8,7 @@ mod moves;
 mod one_chain;
 mod peers;
 mod released;
+mod renames;
 mod rig;
 mod rules;
 mod stations;

@@ -3,6 +3,7 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -151,20 +152,26 @@ pub(crate) fn frame(transaction: u16, pdu: &[u8]) -> Vec<u8> {
 /// A controller that echoes writes, and whose registers all read as zero.
 pub(crate) struct Device {
     received: Arc<Mutex<Vec<Vec<u8>>>>,
+    is_mute: Arc<AtomicBool>,
 }
 
 impl Device {
     pub(crate) fn start(controller: &Controller) -> Self {
         let listener = TcpListener::bind(controller.address.resolve().unwrap()).unwrap();
-        let device = Self { received: Arc::default() };
-        let received = device.received.clone();
+        let device = Self { received: Arc::default(), is_mute: Arc::default() };
+        let (received, is_mute) = (device.received.clone(), device.is_mute.clone());
         thread::spawn(move || {
             for socket in listener.incoming() {
-                let received = received.clone();
-                thread::spawn(move || Self::serve(socket?, &received));
+                let (received, is_mute) = (received.clone(), is_mute.clone());
+                thread::spawn(move || Self::serve(socket?, &received, &is_mute));
             }
         });
         device
+    }
+
+    /// Has it take requests without answering them, or answer again.
+    pub(crate) fn set_mute(&self, is_mute: bool) {
+        self.is_mute.store(is_mute, Ordering::SeqCst);
     }
 
     /// The values of the writes that have reached it, in order.
@@ -177,11 +184,18 @@ impl Device {
         self.received.lock().unwrap().clone()
     }
 
-    fn serve(mut socket: TcpStream, received: &Mutex<Vec<Vec<u8>>>) -> std::io::Result<()> {
+    fn serve(
+        mut socket: TcpStream,
+        received: &Mutex<Vec<Vec<u8>>>,
+        is_mute: &AtomicBool,
+    ) -> std::io::Result<()> {
         socket.set_nodelay(true)?;
         loop {
             let (transaction, pdu) = read_frame(&mut socket)?;
             received.lock().unwrap().push(pdu.clone());
+            if is_mute.load(Ordering::SeqCst) {
+                continue;
+            }
             let answer = match pdu[..] {
                 [3, _, _, 0, count] => {
                     [vec![3, 2 * count], vec![0; 2 * usize::from(count)]].concat()

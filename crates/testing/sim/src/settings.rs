@@ -216,6 +216,7 @@ impl Settings {
         self.controllers_of(cell)
             .map(|number| ControllerConfig {
                 name: controller_name(number),
+                device: format!("device{number}"),
                 deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
                 transit_max: self.transit_max,
                 timeout: self.controller_timeout,

@@ -76,9 +76,12 @@ impl<J: Journal> Engine<J> {
         id
     }
 
-    /// Replaces a cell's list of controllers. What is queued for a removed one runs out of time.
+    /// Replaces a cell's list of controllers. A renamed one keeps its number and its state. What
+    /// is queued for a removed one runs out of time.
     pub fn set_controllers(&mut self, cell: CellId, controllers: Vec<ControllerConfig>) {
-        self.control(self.host.now, cell, |it, _| it.gate.controllers_mut().configure(controllers));
+        self.control(self.host.now, cell, |it, _| {
+            it.gate.controllers_mut().configure(controllers, it.consensus.log().len());
+        });
     }
 
     /// Stops guarding a cell, at once.

@@ -24,6 +24,7 @@ use crate::wire::UnansweredWrite;
 pub(crate) struct Controllers {
     cell: CellId,
     slots: Vec<Controller>,
+    former_names: Vec<FormerName>,
 }
 
 pub(crate) struct Controller {
@@ -34,37 +35,91 @@ pub(crate) struct Controller {
     pub(super) held_at: Instant,
     pub(super) reach: Reach,
     pub(super) permits_out: u32,
+    /// The writes before this index may have come from another source port than the present one.
+    pub(super) same_port_from: u64,
     /// Its place in the plant file, or none once it has been removed.
     place: Option<usize>,
     /// Whether this node should hold a connection to it.
     is_wanted: bool,
 }
 
+/// A name that a controller has lost, and that records still bear.
+struct FormerName {
+    name: String,
+    slot: usize,
+    /// The log's length when it lost the name.
+    until: u64,
+}
+
+impl Controller {
+    fn new(config: ControllerConfig) -> Self {
+        Self {
+            config,
+            queue: Queue::default(),
+            holds: Holds::default(),
+            reach: Reach::default(),
+            held_at: Instant::default(),
+            permits_out: 0,
+            same_port_from: 0,
+            place: None,
+            is_wanted: false,
+        }
+    }
+}
+
 impl Controllers {
     pub(super) fn new(cell: CellId, configs: Vec<ControllerConfig>) -> Self {
-        let mut controllers = Self { cell, slots: Vec::new() };
-        controllers.configure(configs);
+        let mut controllers = Self { cell, slots: Vec::new(), former_names: Vec::new() };
+        controllers.configure(configs, 0);
         controllers
     }
 
-    pub(crate) fn configure(&mut self, configs: Vec<ControllerConfig>) {
-        self.slots.iter_mut().for_each(|controller| controller.place = None);
-        for (place, config) in configs.into_iter().enumerate() {
-            let place = Some(place);
-            match self.slots.iter_mut().find(|known| known.config.name == config.name) {
-                Some(known) => (known.config, known.place) = (config, place),
-                None => self.slots.push(Controller {
-                    config,
-                    queue: Queue::default(),
-                    holds: Holds::default(),
-                    reach: Reach::default(),
-                    held_at: Instant::default(),
-                    permits_out: 0,
-                    place,
-                    is_wanted: false,
-                }),
+    /// Takes a new list, at a time when the log has `log_len` records.
+    pub(crate) fn configure(&mut self, configs: Vec<ControllerConfig>, log_len: u64) {
+        let kept = self.match_slots(&configs);
+        for (slot, known) in self.slots.iter_mut().enumerate() {
+            let new = kept.iter().position(|&it| it == Some(slot)).map(|place| &configs[place]);
+            if known.place.take().is_some() && new.is_none_or(|it| it.name != known.config.name) {
+                let name = known.config.name.clone();
+                self.former_names.push(FormerName { name, slot, until: log_len });
             }
         }
+        for (place, (config, slot)) in configs.into_iter().zip(kept).enumerate() {
+            let slot = slot.unwrap_or_else(|| {
+                self.slots.push(Controller::new(config.clone()));
+                self.slots.len() - 1
+            });
+            let known = &mut self.slots[slot];
+            if known.config.device != config.device {
+                known.same_port_from = log_len;
+            }
+            (known.config, known.place) = (config, Some(place));
+        }
+    }
+
+    /// The slot that each of `configs` keeps. A slot follows its device. Failing that it follows
+    /// its name, since a new address may be another way to write the old one.
+    fn match_slots(&self, configs: &[ControllerConfig]) -> Vec<Option<usize>> {
+        let mut kept = Vec::from_iter(configs.iter().map(|it| self.slot_of_device(&it.device)));
+        for (place, config) in configs.iter().enumerate() {
+            let is_free_namesake = |&slot: &usize| {
+                self.slots[slot].config.name == config.name && !kept.contains(&Some(slot))
+            };
+            kept[place] = kept[place].or_else(|| self.slots().find(is_free_namesake));
+        }
+        kept
+    }
+
+    fn slot_of_device(&self, device: &str) -> Option<usize> {
+        self.slots.iter().position(|known| known.config.device == device)
+    }
+
+    /// The controller that the log's write at `index` means by `name`, if this process has known it.
+    pub(super) fn slot_of_logged(&self, index: u64, name: &str) -> Option<usize> {
+        let mut former = self.former_names.iter().filter(|it| it.name == name);
+        let at_the_time = former.clone().find(|it| index < it.until).map(|it| it.slot);
+        // A leader that reloads later than this node goes on using the former name.
+        at_the_time.or_else(|| self.slot_of(name)).or_else(|| Some(former.next_back()?.slot))
     }
 
     pub(crate) fn slot_of(&self, name: &str) -> Option<usize> {
@@ -232,9 +287,10 @@ impl Controllers {
             return;
         }
         let logged = log.write_at(index);
-        for Controller { config, queue, holds, .. } in &mut self.slots {
+        let target = logged.and_then(|(_, write)| self.slot_of_logged(index, write.controller));
+        for (slot, Controller { queue, holds, .. }) in self.slots.iter_mut().enumerate() {
             holds.resolve(index, outcome);
-            match (logged.filter(|(_, write)| write.controller == config.name), outcome) {
+            match (logged.filter(|_| target == Some(slot)), outcome) {
                 (None, _) | (_, Outcome::Dropped(_)) => {}
                 (Some((at, write)), _) if is_unanswered(outcome) => {
                     holds.mark_unanswered(at, write.unit)
@@ -246,7 +302,7 @@ impl Controllers {
     }
 
     pub(super) fn handle_unanswered(&mut self, host: &mut Host, told: UnansweredWrite<'_>) {
-        let Some(slot) = self.slot_of(told.controller) else { return };
+        let Some(slot) = self.slot_of_device(told.device) else { return };
         let Controller { config, holds, .. } = &mut self.slots[slot];
         if told.in_transit_us == 0 {
             return holds.mark_unanswered(told.write, told.unit);
@@ -269,15 +325,16 @@ impl Controllers {
         let known = self.slots.iter().flat_map(move |Controller { config, holds, .. }| {
             holds.to_tell().map(move |(write, unit, over_at)| {
                 let in_transit_us = micros(over_at.since(now));
-                UnansweredWrite { controller: &config.name, write, unit, in_transit_us }
+                UnansweredWrite { device: &config.device, write, unit, in_transit_us }
             })
         });
         // A peer that has restarted knows of these only that they are open.
         let is_sealed = |write: &WriteRef| write.index < log.sealed_len();
         let open = log.committed().open().take_while(is_sealed).filter_map(|write| {
             let (_, record) = log.write_at(write.index)?;
-            let (controller, unit) = (record.controller, record.unit);
-            Some(UnansweredWrite { controller, write, unit, in_transit_us: 0 })
+            let slot = self.slot_of_logged(write.index, record.controller)?;
+            let device = &self.slots[slot].config.device;
+            Some(UnansweredWrite { device, write, unit: record.unit, in_transit_us: 0 })
         });
         known.chain(open)
     }

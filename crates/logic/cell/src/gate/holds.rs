@@ -35,7 +35,7 @@ pub(super) struct Holds {
 #[derive(Clone, Copy)]
 pub(super) struct Hold {
     pub(super) write: WriteRef,
-    /// Its unit id, if its record is in memory.
+    /// Its unit id, if its record is in memory and names a known controller.
     pub(super) unit: Option<u8>,
     /// Its appender can't send it after this.
     pub(super) expires: Instant,
@@ -172,18 +172,13 @@ impl Holds {
         self.end_where(Hold::is_own)
     }
 
-    /// The same after a handshake from the source address, which the writes after index `since`
-    /// came from. Peers' writes are included only if `of_peers`.
-    pub(super) fn end_shared(
-        &mut self,
-        began_at: Instant,
-        since: u64,
-        of_peers: bool,
-    ) -> Vec<Hold> {
+    /// The same after a handshake from the source address, and the port that the writes from index
+    /// `from` on came from. Peers' writes are included only if `of_peers`.
+    pub(super) fn end_shared(&mut self, began_at: Instant, from: u64, of_peers: bool) -> Vec<Hold> {
         // Until its last write has expired, an old leader may connect again and send it.
         let counts_for_all =
             of_peers && self.holds.iter().all(|hold| hold.is_own() || hold.expires <= began_at);
-        self.end_where(|hold| hold.write.index > since && (counts_for_all || hold.is_own()))
+        self.end_where(|hold| hold.write.index >= from && (counts_for_all || hold.is_own()))
     }
 
     /// Ends the holds that time or a probe has settled, and returns them.

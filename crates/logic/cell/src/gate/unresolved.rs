@@ -43,13 +43,16 @@ impl Gate {
         began_at: Instant,
         proof: Supersedes,
     ) {
-        let (log, holds) = (consensus.log(), &mut self.controllers[slot].holds);
+        let log = consensus.log();
+        let Controller { holds, same_port_from, .. } = &mut self.controllers[slot];
         let shared_since = Source::in_use_since(consensus.tip().unwrap_or(log.committed()));
         let ended = match (proof, shared_since) {
             (Supersedes::OwnConnections, _) => holds.end_own(),
             (Supersedes::AllConnections, None) => return,
             // Only a leader's log shows whether a peer has stopped using the source address.
-            (_, Some(since)) => holds.end_shared(began_at, since, consensus.is_leader()),
+            (_, Some(since)) => {
+                holds.end_shared(began_at, (since + 1).max(*same_port_from), consensus.is_leader())
+            }
         };
         self.doubt_ended_holds(host, log, slot, ended);
     }
@@ -65,6 +68,8 @@ impl Gate {
 
     /// Learns what an earlier process of this node knew when it died.
     pub(crate) fn recall(&mut self, host: &Host, log: &Log, notes: &[(WriteRef, Progress)]) {
+        // It may have run another release or another plant file, and so have used other ports.
+        self.controllers.iter_mut().for_each(|it| it.same_port_from = log.len());
         let all_expired_at = host.instant() + self.controllers.deadline_max(host);
         for &(write, ref progress) in notes {
             match progress {
@@ -96,10 +101,15 @@ impl Gate {
             let (record, expires) = (log.write_at(write.index), log.expires_at(write.index));
             let cause = Cause::Inherited { appender: consensus.appender_of(write.index) };
             let mut over_at = expires;
-            for Controller { config, holds, .. } in self.controllers.iter_mut() {
-                if record.is_none_or(|(_, record)| record.controller == config.name) {
+            // Without its record, or under a name that is unknown here, it may be for any device.
+            let target = record.and_then(|(_, it)| {
+                Some((self.controllers.slot_of_logged(write.index, it.controller)?, it.unit))
+            });
+            for (slot, Controller { config, holds, .. }) in self.controllers.iter_mut().enumerate()
+            {
+                if target.is_none_or(|(its, _)| its == slot) {
                     let hold =
-                        Hold::new(write, record.map(|(_, it)| it.unit), expires, cause, config);
+                        Hold::new(write, target.map(|(_, unit)| unit), expires, cause, config);
                     over_at = over_at.max(hold.over_at);
                     holds.add(hold);
                 }
@@ -117,14 +127,14 @@ impl Gate {
         slot: usize,
         ended: Vec<Hold>,
     ) {
-        for Hold { write, expires, cause, .. } in ended {
+        for Hold { write, unit, expires, cause, .. } in ended {
             self.controllers[slot].queue.wake();
             match cause {
                 Cause::StalledHere => {
                     self.outcomes.learn(log, write, Outcome::InDoubt, true);
                 }
-                // Without its record, the write holds other controllers too.
-                _ if log.write_at(write.index).is_none() => {}
+                // A write whose device is unknown holds other controllers too.
+                _ if unit.is_none() || log.write_at(write.index).is_none() => {}
                 _ => self.outcomes.doubt_from(expires + host.timing.doubt_delay(), write),
             }
         }
@@ -132,11 +142,10 @@ impl Gate {
 
     /// Whether a later leader has forwarded a write to the controller of the one at `index`.
     pub(super) fn was_overtaken(&self, log: &Log, index: u64) -> bool {
-        let Some((_, late)) = log.write_at(index) else { return true };
-        let is_rival = |other: u64| {
-            log.term_at(other) > log.term_at(index)
-                && log.write_at(other).is_some_and(|(_, it)| it.controller == late.controller)
-        };
+        let slot_at = |at| self.controllers.slot_of_logged(at, log.write_at(at)?.1.controller);
+        let Some(slot) = slot_at(index) else { return true };
+        let is_rival =
+            |other| log.term_at(other) > log.term_at(index) && slot_at(other) == Some(slot);
         let was_sent = |outcome: Outcome<&[u8]>| !matches!(outcome, Outcome::Dropped(_));
         (index..).zip(log.since(index)).any(|(at, entry)| match entry.record() {
             Record::Outcomes(mut list) => list.any(|(of, it)| was_sent(it) && is_rival(of)),

@@ -61,7 +61,7 @@ impl EventLoop {
         let mut removed = std::mem::take(&mut self.cells);
         for CellPlan { cell, restored, rule_notes, .. } in &mut cells {
             let id = CellId::of(&cell.name);
-            let configure = |it| engine_controller(&setup.plant, &self.fence, it);
+            let configure = |it| engine_controller(&setup.plant, &self.fence, cell, it);
             let controllers = cell.controllers.iter().map(configure).collect();
             let members = placement::succession(&cell.name, cell.nodes.clone());
             let rank = members.iter().position(|member| *member == setup.name).unwrap_or(0) as u8;
@@ -199,14 +199,32 @@ impl EventLoop {
     }
 }
 
-fn engine_controller(plant: &Plant, fence: &Fence, controller: &Controller) -> ControllerConfig {
+fn engine_controller(
+    plant: &Plant,
+    fence: &Fence,
+    cell: &Cell,
+    controller: &Controller,
+) -> ControllerConfig {
     let is_fenced_loopback =
         controller.address.host.parse().is_ok_and(|ip| fence.is_fenced_loopback(ip));
     ControllerConfig {
         name: controller.name.clone(),
+        device: device_of(cell, controller),
         deadline: plant.deadline_of(controller),
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
         timeout: controller.timeout,
         polls_without_leader: controller.max_connections != Some(1),
+    }
+}
+
+/// A device is known by its address. Controllers that share one have a connection each, so all but
+/// the first are told apart by their stations' port.
+fn device_of(cell: &Cell, controller: &Controller) -> String {
+    let address = controller.address.canonical();
+    let comes_first =
+        |it: &Controller| it.port < controller.port && it.address.canonical() == address;
+    match cell.controllers.iter().any(comes_first) {
+        true => format!("{address}/{}", controller.port),
+        false => address.to_string(),
     }
 }

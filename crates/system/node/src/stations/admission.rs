@@ -182,6 +182,7 @@ mod tests {
         let mut engine = Engine::new(clock::now(), identity, Timing::new(DEADLINE), NoDisk);
         let controllers = vec![ControllerConfig {
             name: "oven".to_owned(),
+            device: "oven".to_owned(),
             deadline: DEADLINE,
             transit_max: DEADLINE,
             timeout: DEADLINE,

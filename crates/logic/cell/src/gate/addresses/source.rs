@@ -134,7 +134,7 @@ impl Source {
             return WriteSource::Pending;
         }
         // Every leader must choose the same port, whatever its plant file lists beside this controller.
-        let hash = Hash::ZERO.link(controllers[slot].config.name.as_bytes()).tag();
+        let hash = Hash::ZERO.link(controllers[slot].config.device.as_bytes()).tag();
         let port = PORTS.start + (hash % PORTS.len() as u64) as u16;
         WriteSource::Shared(SocketAddr::new(address, port))
     }
