@@ -201,3 +201,27 @@ fn nothing_moves_to_a_node_that_is_not_ready() {
     }
     site.rig.station(0, 0).set(2);
 }
+
+#[test]
+fn a_node_that_cannot_save_its_roster_turns_stations_away_and_says_why() {
+    let site = Site::start(1);
+    let roster = site.data(0).join("roster");
+    std::fs::remove_file(&roster).unwrap();
+    std::fs::create_dir(&roster).unwrap();
+    site.move_cell();
+    site.await_cells(0, 0);
+    let port = site.rig.address(0, site.rig.plant.cells[0].controllers[0].port);
+    eventually(|| std::net::TcpStream::connect(port).map_or(Ok(()), |_| Err("it's open".into())));
+    let status = String::from_utf8(site.qgate("status").output().unwrap().stdout).unwrap();
+    assert!(status.contains("can't finish a move") && status.contains("roster"), "{status}");
+    site.rig.station(1, 0).set(2);
+
+    std::fs::remove_dir(&roster).unwrap();
+    site.rig.await_snapshot(0, |it| it.move_error.is_none());
+    assert_succeeds(site.move_cell());
+    let saved = Roster::load(&site.data(0)).unwrap().unwrap();
+    let placement = saved.placement(&site.rig.plant.cells[0].name).unwrap();
+    assert!(!placement.has(&site.rig.plant.nodes[0].name));
+    site.rig.station(3, 0).set(3);
+    assert_eq!(site.rig.devices[0].values(), [1, 2, 3]);
+}

@@ -28,6 +28,7 @@ pub(crate) struct AdminBackend {
     /// Until the loop has its cells, the node would look as if none of them were recovering.
     is_open: AtomicBool,
     reload_error: Mutex<Option<String>>,
+    move_error: Mutex<Option<String>>,
 }
 
 impl AdminBackend {
@@ -37,8 +38,8 @@ impl AdminBackend {
         supervisor: Sender<Order>,
     ) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
-        let (is_open, reload_error) = Default::default();
-        Self { surroundings, event_loop, supervisor, started_ms, is_open, reload_error }
+        let (is_open, reload_error, move_error) = Default::default();
+        Self { surroundings, event_loop, supervisor, started_ms, is_open, reload_error, move_error }
     }
 
     pub(crate) fn open(&self) {
@@ -47,6 +48,10 @@ impl AdminBackend {
 
     pub(crate) fn set_reload_error(&self, error: Option<String>) {
         *self.reload_error.lock() = error;
+    }
+
+    pub(crate) fn set_move_error(&self, error: Option<String>) {
+        *self.move_error.lock() = error;
     }
 }
 
@@ -65,6 +70,7 @@ impl Backend for AdminBackend {
             started_ms: self.started_ms,
             plant_digest: setup.fingerprint.to_string(),
             reload_error: self.reload_error.lock().clone(),
+            move_error: self.move_error.lock().clone(),
             fence: match fence.mode() {
                 Mode::On => FenceMode::On,
                 Mode::Loopback => FenceMode::Loopback,

@@ -3,7 +3,6 @@
 //! The engine decides who the members are. The node follows it: it notes each move in its roster,
 //! connects to a new member, and opens or closes the cell's ports and folder.
 
-use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -25,19 +24,18 @@ const ABSENCE_MAX: Duration = Duration::from_secs(5);
 pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement, BackendError> {
     let MoveOrder { cell, placement, step } = order;
     let (id, failed) = (CellId::of(&cell), |error: Error| BackendError::Failed(error.to_string()));
-    follow_engine(node).map_err(failed)?;
+    follow_engine(node);
     let mut setup = (*node.setup()).clone();
     if setup.file.cell(&cell).is_none() {
         return Err(BackendError::Refused(format!("its plant file has no cell {cell}")));
     }
     setup.roster.note_placement(&cell, placement);
+    let is_leaving = matches!(step, MoveStep::Leave);
+    let must_finish = matches!(step, MoveStep::Stay | MoveStep::Prepare);
     match step {
         MoveStep::Stay => _ = setup.left.remove(&cell),
         MoveStep::Prepare => node.check_ports(&setup, &cell).map_err(failed)?,
-        MoveStep::Leave => {
-            drain(node, &cell);
-            setup.left.insert(cell.clone(), Instant::now());
-        }
+        MoveStep::Leave => _ = setup.left.insert(cell.clone(), Instant::now()),
         MoveStep::Replace { old, new } => {
             setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
             let asked = node
@@ -49,13 +47,24 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
     }
     let current = node.setup();
     if setup.left != current.left || setup.roster != current.roster {
-        node.take_up(&Arc::new(setup.placed().map_err(failed)?)).map_err(failed)?;
+        let mut setup = setup.placed().map_err(failed)?;
+        // A drained cell takes no more requests, so nothing may stop it from being closed.
+        if is_leaving {
+            drain(node, &cell);
+            setup.left.entry(cell.clone()).and_modify(|left_at| *left_at = Instant::now());
+        }
+        node.take_up_move(setup);
+    }
+    // Leaving and replacing need no disk, so a cell can be moved off a node whose disk is bad.
+    if let Some(error) = node.move_error().filter(|_| must_finish) {
+        return Err(BackendError::Failed(error.to_owned()));
     }
     Ok(node.setup().roster.placement(&cell).expect("it was just noted").clone())
 }
 
-/// Catches up with the moves that the engine knows of, even if `qgate move` has been interrupted.
-pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
+/// Catches up with the moves that the engine knows of, even if `qgate move` has been interrupted,
+/// and tries again what has failed.
+pub(crate) fn follow_engine(node: &mut Supervisor) {
     let current = node.setup();
     let setup = current.clone();
     let asked = node.event_loop().with_engine(move |engine, _| {
@@ -68,8 +77,8 @@ pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
     });
     let news = asked.recv().unwrap_or_default();
     let is_brief = |left_at: &Instant| left_at.elapsed() < ABSENCE_MAX;
-    if news.is_empty() && current.left.values().all(is_brief) {
-        return Ok(());
+    if news.is_empty() && current.left.values().all(is_brief) && node.move_error().is_none() {
+        return;
     }
     let mut setup = (*current).clone();
     setup.left.retain(|_, left_at| is_brief(left_at));
@@ -77,7 +86,10 @@ pub(crate) fn follow_engine(node: &mut Supervisor) -> Result<(), Error> {
         tracing::info!(%cell, nodes = nodes.join(", "), since, "the cell has moved");
         setup.roster.note_placement(&cell, Placement::new(nodes, since));
     }
-    node.take_up(&Arc::new(setup.placed()?))
+    match setup.placed() {
+        Ok(setup) => node.take_up_move(setup),
+        Err(error) => node.set_move_error(Some(error.to_string())),
+    }
 }
 
 fn drain(node: &Supervisor, cell: &str) {

@@ -1,11 +1,11 @@
 //! The plant file and keys that a node runs on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use qgate_cell::Timing;
+use qgate_cell::{CellId, Timing};
 use qgate_config::keys::{PendingMove, Roster};
 use qgate_config::{Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
 
@@ -67,6 +67,18 @@ impl Setup {
             .retain(|cell, _| self.roster.placement(cell).is_some_and(|it| it.has(&self.name)));
         plant.cells.retain(|cell| !self.left.contains_key(&cell.name));
         Ok(Self { plant: Arc::new(plant), ..self })
+    }
+
+    /// The same, without those of this node's cells that aren't among `cells`.
+    pub(crate) fn with_only(&self, cells: &HashSet<CellId>) -> Self {
+        let mut plant = (*self.plant).clone();
+        plant.cells.retain(|it| !it.has_node(&self.name) || cells.contains(&CellId::of(&it.name)));
+        Self { plant: Arc::new(plant), ..self.clone() }
+    }
+
+    /// This node's cells.
+    pub(crate) fn cell_ids(&self) -> HashSet<CellId> {
+        self.plant.cells_of(&self.name).map(|cell| CellId::of(&cell.name)).collect()
     }
 
     /// This node's entry in the plant file.

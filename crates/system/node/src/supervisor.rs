@@ -47,6 +47,8 @@ pub(crate) struct Supervisor {
     listeners: Listeners,
     /// The cells that the loop runs.
     cells: HashSet<CellId>,
+    /// Why the node can't yet run all of its present setup, which a move has given it.
+    move_error: Option<String>,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
     _path_checks: qgate_paths::Watch,
@@ -99,6 +101,7 @@ impl Supervisor {
             thread,
             listeners,
             cells,
+            move_error: None,
             backend,
             admin,
             _path_checks,
@@ -131,11 +134,7 @@ impl Supervisor {
                 }
                 Ok(Order::Move(order, answer)) => drop(answer.send(moves::obey(&mut self, order))),
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),
-                Err(RecvTimeoutError::Timeout) => {
-                    if let Err(error) = moves::follow_engine(&mut self) {
-                        self.backend.set_reload_error(Some(error.to_string()));
-                    }
-                }
+                Err(RecvTimeoutError::Timeout) => moves::follow_engine(&mut self),
             }
             if let Some(step_us) = wall_clock.step_us(clock::slewed_now) {
                 let text = format!("the wall clock stepped by {:+.3} s", step_us as f64 / 1e6);
@@ -160,12 +159,45 @@ impl Supervisor {
         cell.controllers.iter().try_for_each(listen)
     }
 
+    pub(crate) fn move_error(&self) -> Option<&str> {
+        self.move_error.as_deref()
+    }
+
+    pub(crate) fn set_move_error(&mut self, error: Option<String>) {
+        if let Some(error) = error.as_ref().filter(|_| error != self.move_error) {
+            tracing::error!("can't finish its part in a move, and keeps trying: {error}");
+        }
+        self.backend.set_move_error(error.clone());
+        self.move_error = error;
+    }
+
+    /// Has the running node change over to `new`, which a move has led to.
+    ///
+    /// Unlike a reload, a move can't be refused: a cell that has left this node would take
+    /// requests here and answer none. So if `new` fails, the node still closes the cells that it
+    /// has lost, and opens no new one. [`Self::move_error`] then says why.
+    pub(crate) fn take_up_move(&mut self, new: Setup) {
+        let new = Arc::new(new);
+        let Err(error) = self.take_up(&new) else { return };
+        self.set_move_error(Some(error.to_string()));
+        let reduced = Arc::new(new.with_only(&self.cells));
+        let current = self.setup();
+        if reduced.roster != current.roster || reduced.left != current.left {
+            let noted = NotedRules::load(&self.options.data);
+            match self.plan(&reduced, &noted) {
+                Ok((plan, listeners)) => self.run_plan(plan, listeners),
+                Err(error) => self.set_move_error(Some(error.to_string())),
+            }
+        }
+    }
+
     /// Has the running node change over to `new`, or else leaves it as it is.
-    pub(crate) fn take_up(&mut self, new: &Arc<Setup>) -> Result<(), Error> {
+    fn take_up(&mut self, new: &Arc<Setup>) -> Result<(), Error> {
         room_for_stations(new, crate::make_room_for_files()?)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
         self.apply(new)?;
+        self.set_move_error(None);
         if let Err(error) = self.admin.reload(new.plant.clone()) {
             tracing::error!("the admin port keeps its old keys: {error}");
         }
@@ -190,30 +222,36 @@ impl Supervisor {
 
     /// Has the loop run `setup`, or else leaves it as it is.
     fn apply(&mut self, setup: &Arc<Setup>) -> Result<(), Error> {
-        let wanted = setup.plant.cells_of(&setup.name).map(|cell| CellId::of(&cell.name)).collect();
-        let store = self.surroundings.store.clone();
         let pin = |planned| {
             setup.roster.save_in(&self.options.data, setup.keys.plant_id())?;
             Ok::<_, Error>(planned)
         };
         let noted = NotedRules::load(&self.options.data);
         let (plan, listeners) = self.plan(setup, &noted).and_then(pin).inspect_err(|_| {
-            HashSet::difference(&wanted, &self.cells).for_each(|&cell| store.release(cell));
+            let store = &self.surroundings.store;
+            setup.cell_ids().difference(&self.cells).for_each(|&cell| store.release(cell));
         })?;
-        self.surroundings.setup.replace(setup.clone());
-        self.surroundings.addresses.set_plant(&setup.plant, &setup.name);
-        // A loop that hangs up instead has failed, and says so itself.
-        self.event_loop.ask(|done| Command::Apply(plan, done)).recv().unwrap_or_default();
+        self.run_plan(plan, listeners);
         if let Err(error) = noted.replace(&self.options.data, &setup.plant) {
             tracing::warn!(
                 "can't remember the station rules, so they will be noted again: {error}"
             );
         }
-        self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
-        (self.cells, self.listeners) = (wanted, listeners);
         setup.plant.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
         setup.moves.iter().for_each(|pending| tracing::warn!("{pending}"));
         Ok(())
+    }
+
+    /// Gives the loop a plan, and closes what the plan leaves out.
+    fn run_plan(&mut self, plan: Plan, listeners: Listeners) {
+        let Surroundings { setup, addresses, store, .. } = &self.surroundings;
+        let wanted = plan.setup.cell_ids();
+        setup.replace(plan.setup.clone());
+        addresses.set_plant(&plan.setup.plant, &plan.setup.name);
+        // A loop that hangs up instead has failed, and says so itself.
+        self.event_loop.ask(|done| Command::Apply(plan, done)).recv().unwrap_or_default();
+        self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
+        (self.cells, self.listeners) = (wanted, listeners);
     }
 
     /// Opens the sockets and the cells that are new in `setup`.

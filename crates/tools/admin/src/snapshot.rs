@@ -23,6 +23,8 @@ pub struct Snapshot {
     pub plant_digest: String,
     /// Why the node refused the last change to the plant file, until it takes one up.
     pub reload_error: Option<String>,
+    /// Why the node can't finish its part in a cell's move, until it has.
+    pub move_error: Option<String>,
     /// Whether it is handing over its cells in order to stop.
     pub leaving: bool,
     /// What stops a late write from leaving the machine.

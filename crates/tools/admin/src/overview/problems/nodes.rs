@@ -61,6 +61,11 @@ impl Found {
             let advice = "The node runs on the file that it had before. Correct the new one.";
             flag(Warning, &format!("A changed plant file was refused: {error}"), advice);
         }
+        if let Some(error) = &snapshot.move_error {
+            let advice = "The node tries again every second. Until it succeeds, it refuses the \
+                          stations of any cell that it has left or has yet to join.";
+            flag(Warning, &format!("The node can't finish a move: {error}"), advice);
+        }
         if !has_this_file {
             let advice = "Give every machine the same file, and have the nodes reload it. Until \
                           then each node applies its own station rules.";
