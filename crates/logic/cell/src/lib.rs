@@ -57,7 +57,7 @@ pub use engine::{Engine, ReplyMark};
 pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};
 pub use report::{CellStatus, Counters, DeclareError, MoveError, Phase, drop_counts};
-pub use request::{Event, Reply, Request, Ticket};
+pub use request::{Event, LoggedResend, Reply, Request, Ticket};
 pub use time::{Instant, Now};
 pub use timing::{RESEND_WINDOW, Timing};
 pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PacketError};

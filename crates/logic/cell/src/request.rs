@@ -56,6 +56,18 @@ pub enum Reply {
     Silence,
 }
 
+/// A committed resend of one of this node's stations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LoggedResend {
+    /// The connection that its answer is for.
+    pub connection: u64,
+    pub(crate) cell: CellId,
+    /// Where its record is.
+    pub(crate) index: u64,
+    /// The index of the write that it repeats.
+    pub(crate) of: u64,
+}
+
 /// Something that the node must act on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
@@ -66,6 +78,9 @@ pub enum Event {
         /// What to tell the station.
         reply: Reply,
     },
+    /// A resend is about to get its original's answer. If its connection is no longer open, call
+    /// [`Engine::handle_unheard`](crate::Engine::handle_unheard).
+    Resent(LoggedResend),
     /// [`Engine::wants_line`](crate::Engine::wants_line) may have changed for this controller, or
     /// [`Engine::next_request`](crate::Engine::next_request) may have something new.
     Attend(ControllerId),

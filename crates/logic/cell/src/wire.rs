@@ -201,6 +201,8 @@ pub(crate) struct UnreportedWrite<'a> {
     /// The controller's answer, unless the write has no final outcome yet.
     #[serde(borrow, with = "serde_bytes")]
     pub(crate) answer: Option<&'a [u8]>,
+    /// The index of its newest `Resend` record whose answer found the connection closed, or 0.
+    pub(crate) unheard: u64,
     /// How much longer a resend is recognised.
     pub(crate) remaining_us: u32,
 }

@@ -30,12 +30,21 @@ pub(crate) struct Connection {
     pub(crate) requests: Vec<usize>,
     /// Whether the station still reads from it.
     pub(crate) is_read: bool,
+    /// Whether the station has sent its FIN.
+    pub(crate) has_hung_up: bool,
     /// Whether the node has reset it.
     pub(crate) is_reset: bool,
     /// What the station's TCP has yet to deliver. Closing the connection doesn't discard it.
     backlog: VecDeque<usize>,
     /// How many requests the backlog's next flight carries.
     window: usize,
+}
+
+impl Connection {
+    /// Whether its node takes it for open.
+    pub(crate) fn is_open(&self) -> bool {
+        !self.has_hung_up && !self.is_reset
+    }
 }
 
 impl Env {
@@ -87,6 +96,7 @@ impl World {
             opened_at: caller.clock.read(now).instant,
             requests: Vec::new(),
             is_read: true,
+            has_hung_up: false,
             is_reset: false,
             backlog: VecDeque::new(),
             window: 1,

@@ -75,6 +75,8 @@ pub struct Request {
     pub replies: Vec<(Time, Reply)>,
     /// Whether an answer reached the station.
     pub heard: bool,
+    /// Whether its node knew, when it answered, that the connection was no longer open.
+    pub found_closed: bool,
     /// Whether the station stopped waiting for an answer.
     pub given_up: bool,
 }

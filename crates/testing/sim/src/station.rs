@@ -125,6 +125,7 @@ impl World {
         let connection = self.env.history.requests[request].connection();
         let state = &mut self.env.connections[connection];
         state.is_read &= parting != Parting::Closes;
+        state.has_hung_up |= parting != Parting::Stays;
         let current = &mut self.env.stations[state.station].connection;
         current.take_if(|current| *current == connection && parting != Parting::Stays);
     }
@@ -284,6 +285,7 @@ impl World {
             taken: false,
             replies: Vec::new(),
             heard: false,
+            found_closed: false,
             given_up: false,
         };
         trace!(self.env, "request {number} is sent as {ticket:?}");

@@ -7,7 +7,7 @@ use crate::config::{CellId, ControllerId};
 use crate::gate::Access;
 use crate::journal::Journal;
 use crate::replica::Replica;
-use crate::request::{Event, Request};
+use crate::request::{Event, LoggedResend, Request};
 use crate::time::Now;
 
 /// Stands for the replies that had been taken at some moment.
@@ -34,6 +34,13 @@ impl<J: Journal> Engine<J> {
     /// Counts requests for a controller that an overloaded node refused as it read them.
     pub fn handle_overload(&mut self, now: Now, controller: ControllerId, writes: u64, polls: u64) {
         self.traffic(now, controller.cell, |it, _| it.gate.count_refused(now.wall, writes, polls));
+    }
+
+    /// Reports that the connection of an [`Event::Resent`] is no longer open.
+    pub fn handle_unheard(&mut self, now: Now, resend: LoggedResend) {
+        self.control(now, resend.cell, |it, host| {
+            it.gate.handle_unheard(host, &it.consensus, resend)
+        });
     }
 
     /// Reports that every [`Event::Reply`] taken so far has been written to its station's socket.

@@ -7,11 +7,12 @@ use qgate_chain::{DropReason, Record, Topic, WallTime};
 use super::Gate;
 use super::relay::{Condition, Outgoing, Payload, Route};
 use super::resends::Screening;
+use crate::config::PEERS;
 use crate::consensus::Consensus;
 use crate::dispatch::Requester;
 use crate::host::Host;
 use crate::link::Link;
-use crate::request::Request;
+use crate::request::{LoggedResend, Request};
 use crate::time::Instant;
 use crate::wire::{self, Message, Proposal, RelayedPoll};
 
@@ -51,6 +52,17 @@ impl Gate {
 
     pub(crate) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
         self.relay.count_refused(time, writes, polls);
+    }
+
+    /// Keeps an answer for the next resend, on whichever node that arrives.
+    pub(crate) fn handle_unheard(
+        &mut self,
+        host: &Host,
+        consensus: &Consensus,
+        resend: LoggedResend,
+    ) {
+        self.resends.handle_unheard(resend);
+        PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
     }
 
     pub(crate) fn mark_replies(&mut self) -> u64 {

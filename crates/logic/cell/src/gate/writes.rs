@@ -157,7 +157,7 @@ impl Gate {
             _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
             Record::Write(Write { time, station, .. })
                 if let Condition::Resend { of } = condition
-                    && consensus.tip().is_some_and(|tip| !tip.is_resent(of)) =>
+                    && self.has_answer_to_give(host, consensus, of) =>
             {
                 consensus.propose_record(host, &Record::Resend { origin, time, station, of });
             }
@@ -259,6 +259,12 @@ impl Gate {
             let ended = holds.advance(host, config);
             self.doubt_ended_holds(host, log, slot, ended);
         }
+    }
+
+    /// Whether a resend may have the answer of the write at index `of`.
+    fn has_answer_to_give(&mut self, host: &Host, consensus: &Consensus, of: u64) -> bool {
+        consensus.tip().is_some_and(|tip| !tip.is_resent(of))
+            || self.resends.is_still_owed(host.instant(), consensus.log(), of)
     }
 
     fn log_write(

@@ -284,6 +284,8 @@ impl EventLoop {
         while let Some(event) = self.engine.poll_event() {
             match event {
                 Event::Reply { ticket, reply } => self.stations.reply(ticket, &reply),
+                Event::Resent(resend) if self.stations.is_open(resend.connection) => {}
+                Event::Resent(resend) => self.engine.handle_unheard(clock::now(), resend),
                 Event::ProbePeer(peer) => {
                     self.peers.probe(&mut self.probes, clock::instant(), peer)
                 }

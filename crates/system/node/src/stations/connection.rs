@@ -257,6 +257,12 @@ impl Connection {
         self.unsent.len()
     }
 
+    /// Whether neither end has begun to close it. The kernel may know more than `epoll` has said.
+    pub(super) fn is_open(&self) -> bool {
+        const TCP_ESTABLISHED: u8 = 1;
+        self.input != Input::Ended && tcp_info(&*self.stream.socket()).tcpi_state == TCP_ESTABLISHED
+    }
+
     /// Whether nothing is left to read, to wait for or to send.
     pub(super) fn is_finished(&self) -> bool {
         self.input == Input::Ended

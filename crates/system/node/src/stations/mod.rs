@@ -155,6 +155,11 @@ impl Stations {
         self.schedule(slot);
     }
 
+    /// Whether neither end has begun to close a connection.
+    pub(crate) fn is_open(&self, connection: u64) -> bool {
+        self.slot_of(connection).is_some_and(|slot| self.connections[slot].is_open())
+    }
+
     /// Sends each connection's replies in one call, and closes the connections that are over.
     pub(crate) fn write(&mut self) {
         let mut to_write = std::mem::take(&mut self.to_write);

@@ -39,7 +39,7 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             "though its connection had carried a new request"
         } else if was_reported(history, original) {
             "whose answer its node had reported"
-        } else if answered_by.insert(original, number).is_some_and(|it| was_reported(history, it)) {
+        } else if answered_by.insert(original, number).is_some_and(|it| was_given(history, it)) {
             "whose answer a resend had been given already"
         } else {
             continue;
@@ -108,6 +108,12 @@ fn was_answered_before(first: &Logged<'_>, again: &Logged<'_>) -> bool {
         [.., Outcome::Forwarded { answer, .. }] if answer != Answer::Unknown
     );
     is_answered && first.settled_at < Some(again.id.index)
+}
+
+/// Whether a resend's answer went to an open connection, and its node's peers were sure of that.
+fn was_given(history: &History, resend: usize) -> bool {
+    let request = &history.requests[resend];
+    !request.found_closed && was_reported(history, resend)
 }
 
 /// Whether a node replied to a write and to all before it, and its peers were sure to hear so.

@@ -229,6 +229,11 @@ impl Process {
     fn next_event(&mut self, env: &mut Env) -> Stage {
         match self.engine.poll_event() {
             Some(Event::Reply { ticket, reply }) => self.reply(env, ticket, reply),
+            Some(Event::Resent(resend)) => {
+                if !env.connections[resend.connection as usize].is_open() {
+                    self.engine.handle_unheard(self.now, resend);
+                }
+            }
             Some(Event::ProbePeer(id)) => {
                 if let Some(peer) = self.peers.name_of(id) {
                     let purpose = Purpose::SilentPeer { peer, sent_at: self.now.instant };
@@ -287,6 +292,7 @@ impl Process {
             let open = &env.connections[request.connection()];
             let is_cut = env.network.are_stations_cut(self.caller.node, env.now);
             request.heard = open.is_read && !open.is_reset && !is_cut;
+            request.found_closed = !open.is_open();
         }
         request.replies.push((env.now, reply));
     }

@@ -131,6 +131,25 @@ fn only_the_first_repeat_is_a_resend() {
 }
 
 #[test]
+fn answer_that_finds_its_connection_closed_is_kept_for_the_next_resend() {
+    for [closed_on, next_on] in [[A, A], [A, C], [C, A], [C, C]] {
+        on_one_cell(|mut world| {
+            let first = open_write_of_a_killed_node(&mut world);
+            for _ in 0..2 {
+                let closed = world.resend_through(closed_on, first).unwrap();
+                world.part(closed, Parting::Closes);
+                world.run_for(ms(60));
+            }
+            let answered = world.resend_through(next_on, first).unwrap();
+            world.run_for(ms(100));
+            assert!(world.history().requests[answered].heard);
+            assert_eq!(deliveries(world.history(), first), 1);
+            assert_eq!(runs_after_resend(world, answered), 2, "the answer is given once");
+        });
+    }
+}
+
+#[test]
 fn repeat_of_a_reported_write_is_a_new_command() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);

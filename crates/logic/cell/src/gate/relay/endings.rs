@@ -10,7 +10,7 @@ use qgate_chain::{DropReason, Origin, Outcome, Record, Summary};
 use super::pending::{Awaits, Payload, Pending};
 use super::{EXPIRED_MAX, Relay};
 use crate::host::Host;
-use crate::request::{Event, Reply, Ticket};
+use crate::request::{Event, LoggedResend, Reply, Ticket};
 use crate::timing::MEMORY;
 
 /// A long backlog is swept less often, so that sweeping takes little of a core.
@@ -29,10 +29,13 @@ impl Relay {
         match self.pending.get(&sequence).map(|pending| &pending.awaits) {
             Some(Awaits::Outcome { .. }) => self.committed.push_back((index, sequence)),
             Some(Awaits::Resend(_) | Awaits::Commit) => {
-                if let Some(Pending { ticket, awaits: Awaits::Resend(answer), .. }) =
-                    self.pending.remove(&sequence)
+                if let Some(Pending {
+                    ticket, connection, awaits: Awaits::Resend(answer), ..
+                }) = self.pending.remove(&sequence)
                 {
-                    let reply = if let Record::Resend { .. } = record {
+                    let reply = if let Record::Resend { of, .. } = *record {
+                        let resend = LoggedResend { connection, cell: self.cell, index, of };
+                        host.events.push_back(Event::Resent(resend));
                         self.counters.resends += 1;
                         Reply::Answer(answer)
                     } else {

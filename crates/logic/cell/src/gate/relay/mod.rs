@@ -46,6 +46,7 @@ pub(crate) enum Route {
 }
 
 pub(super) struct Relay {
+    cell: CellId,
     route: Route,
     pending: BTreeMap<u64, Pending>,
     next_sequence: u64,
@@ -96,6 +97,7 @@ impl Route {
 impl Relay {
     pub(super) fn new(cell: CellId, now: Instant, first_sequence: u64) -> Self {
         Self {
+            cell,
             route: Route::Waiting { since: now },
             pending: BTreeMap::new(),
             next_sequence: first_sequence,

@@ -5,7 +5,8 @@
 //! *unreported*, and only these can be resent.
 //!
 //! Several frames can be resends of one write at once, on different nodes. The leader gives the
-//! answer to the first that it logs, and drops the others.
+//! answer to the first that it logs, and drops the others. If that frame's connection has closed by
+//! the commit, its node tells the peers, and the answer is there for the next resend.
 
 mod beyond_mark;
 mod screening;
@@ -22,6 +23,7 @@ pub(super) use self::screening::Screening;
 use self::screening::Waiting;
 use crate::config::PeerIndex;
 use crate::consensus::Log;
+use crate::request::LoggedResend;
 use crate::time::{Instant, micros};
 use crate::timing::RESEND_WINDOW;
 use crate::wire::{PacketError, UnreportedWrite};
@@ -50,6 +52,10 @@ struct Unreported {
     body: Box<[u8]>,
     state: State,
     until: Instant,
+    /// The index of its newest `Resend` record, or 0.
+    last_resend: u64,
+    /// The same, of those whose answers found their connections closed.
+    unheard: u64,
 }
 
 #[derive(PartialEq)]
@@ -94,21 +100,41 @@ impl Resends {
         if let (State::Open, Some(answer)) = (&known.state, told.answer) {
             known.state = State::Answered(answer.into());
         }
+        known.mark_unheard(told.unheard);
         self.searched = self.searched.min(told.write.index);
         Ok(())
     }
 
+    /// Takes back the answer of a resend whose connection had closed.
+    pub(super) fn handle_unheard(&mut self, LoggedResend { index, of, .. }: LoggedResend) {
+        self.unreported.range_mut(at_index(of)).for_each(|(_, it)| it.mark_unheard(index));
+    }
+
+    /// Whether the log's resends of the write at `index` all went unheard.
+    pub(super) fn is_still_owed(&mut self, now: Instant, log: &Log, index: u64) -> bool {
+        self.follow_log(now, log);
+        self.unreported.range(at_index(index)).any(|(_, it)| it.is_still_owed())
+    }
+
     /// The writes that may yet be resent, for a peer.
     pub(super) fn unreported(&self, now: Instant) -> impl Iterator<Item = UnreportedWrite<'_>> {
-        self.unreported.iter().filter_map(move |(write, Unreported { body, state, until })| {
-            let answer = match state {
-                State::Open => None,
-                State::Answered(answer) => Some(&**answer),
-                State::Resent(..) | State::Closed => return None,
-            };
-            let remaining_us = micros(until.since(now));
-            Some(UnreportedWrite { write: *write, body, answer, remaining_us })
-        })
+        self.unreported.iter().filter_map(
+            move |(write, Unreported { body, state, until, unheard, .. })| {
+                let answer = match state {
+                    State::Open => None,
+                    State::Answered(answer) => Some(&**answer),
+                    State::Resent(..) | State::Closed => return None,
+                };
+                let remaining_us = micros(until.since(now));
+                Some(UnreportedWrite {
+                    write: *write,
+                    body,
+                    answer,
+                    unheard: *unheard,
+                    remaining_us,
+                })
+            },
+        )
     }
 
     /// Looks through the log's new records, while there is anything to look for.
@@ -126,7 +152,12 @@ impl Resends {
                 }
                 Record::Outcomes(list) => list.for_each(|(of, it)| self.settle(log, of, it)),
                 Record::Resend { of, .. } => {
-                    self.unreported.range_mut(at_index(of)).for_each(|(_, it)| it.mark_resent(now));
+                    for (_, it) in self.unreported.range_mut(at_index(of)) {
+                        if index > it.unheard {
+                            it.last_resend = it.last_resend.max(index);
+                            it.mark_resent(now);
+                        }
+                    }
                 }
                 _ => {}
             }
@@ -171,7 +202,13 @@ impl Resends {
         if self.unreported.len() == UNREPORTED_MAX && !self.unreported.contains_key(&write) {
             self.unreported.pop_first();
         }
-        let anew = || Unreported { body: body.into(), state: State::Open, until };
+        let anew = || Unreported {
+            body: body.into(),
+            state: State::Open,
+            until,
+            last_resend: 0,
+            unheard: 0,
+        };
         self.unreported.entry(write).or_insert_with(anew)
     }
 
@@ -203,6 +240,22 @@ impl Unreported {
             State::Open => State::Closed,
             over => over,
         };
+    }
+
+    fn mark_unheard(&mut self, index: u64) {
+        if index <= self.unheard {
+            return;
+        }
+        self.unheard = index;
+        if let State::Resent(answer, _) = &mut self.state
+            && self.last_resend <= index
+        {
+            self.state = State::Answered(std::mem::take(answer));
+        }
+    }
+
+    fn is_still_owed(&self) -> bool {
+        self.unheard > 0 && self.last_resend <= self.unheard
     }
 
     fn record(&self) -> Write<'_> {
@@ -258,7 +311,8 @@ mod tests {
         let (log, tag) = (Log::new(sealed.clone(), Instant(0)), sealed.head().tag());
         for (tag, is_answered) in [(tag, true), (!tag, false)] {
             let (mut resends, write) = (Resends::default(), WriteRef { index: 0, tag });
-            let told = UnreportedWrite { write, body, answer: None, remaining_us: 1_000 };
+            let told =
+                UnreportedWrite { write, body, answer: None, unheard: 0, remaining_us: 1_000 };
             resends.handle_unreported(Instant(0), told).unwrap();
             resends.settle(&log, 0, Outcome::Forwarded { waited_us: 0, answer: Answer::Echo });
             assert_eq!(resends.unreported(Instant(0)).any(|it| it.answer.is_some()), is_answered);

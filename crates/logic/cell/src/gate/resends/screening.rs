@@ -154,8 +154,9 @@ impl Unreported {
         let chain = log.committed();
         match self.state {
             State::Open => !chain.is_in_doubt(write) && !chain.is_resent(write.index),
-            State::Answered(_) => !chain.is_resent(write.index),
-            State::Resent(_, at) => arrival <= at,
+            State::Answered(_) => !chain.is_resent(write.index) || self.is_still_owed(),
+            // Nobody has been given the answer until the resend's record is committed.
+            State::Resent(_, at) => arrival <= at || self.last_resend >= chain.len(),
             State::Closed => false,
         }
     }
