@@ -60,7 +60,8 @@ pub struct Counters {
     pub refused: u64,
     /// Writes that this node forwarded.
     pub forwarded: u64,
-    /// Of this node's stations' writes, how many were logged as dropped, in the order of [`DropReason::ALL`].
+    /// Of this node's stations' writes, how many were dropped, in the order of [`DropReason::ALL`].
+    /// The chain has a record of each, except that it only counts a flood of denied ones.
     #[serde(with = "drop_counts")]
     pub dropped: [u64; DropReason::ALL.len()],
     /// Writes that this node marked as in doubt.

@@ -2,7 +2,9 @@
 
 use std::io::Write;
 use std::process::Command;
+use std::time::Instant;
 
+use qgate_chain::{DropReason, Record};
 use qgate_config::{OnDrop, Station as Listed};
 use serde_json::Value;
 
@@ -97,4 +99,40 @@ fn new_rules_reach_open_connections_and_the_chain() {
     await_notes(&rig, "panel gains host");
     rig.station_at("127.0.9.1", 0, 0).set(3);
     assert_eq!(rig.devices[0].values(), [1, 3]);
+}
+
+#[test]
+fn a_flood_of_long_forbidden_writes_is_logged_within_a_budget_and_counted_in_full() {
+    const SENT: u64 = 1_000;
+    let mut rig = Rig::start_with(|plant| {
+        plant.stations = vec![listed("batch", "127.0.9.1", &["*/*"])];
+        plant.cells[0].controllers[0].on_drop = OnDrop::Exception;
+    });
+    let (mut intruder, began) = (rig.station_at("127.0.9.2", 1, 0), Instant::now());
+    let long = [VENDOR, &[7; 1_990]].concat();
+    (0..SENT).for_each(|_| assert_denied(&mut intruder, &long));
+    // The node's third of a gigabyte a day, after its burst.
+    let bytes_max = 65_536.0 + began.elapsed().as_secs_f64() * 1e9 / 3.0 / 86_400.0;
+    rig.await_snapshot(1, |node| {
+        let counters = node.cells[0].status.counters;
+        counters.dropped[DropReason::Denied as usize] + counters.refused == SENT
+    });
+
+    // A node that stops by plan logs its count, whether that is due or not.
+    rig.cluster.nodes[1].stop().unwrap();
+    eventually(|| {
+        let (mut logged, mut counted) = (0, 0);
+        for line in log(&rig, "raw").lines() {
+            let line: Value = serde_json::from_str(line).unwrap();
+            let Some(body) = line["body"].as_str() else { continue };
+            match Record::decode(&hex::decode(body).unwrap()).unwrap() {
+                Record::Write(_) => logged += 1,
+                Record::Refused { count, .. } => counted += count,
+                _ => {}
+            }
+        }
+        assert!((logged * long.len() as u64) as f64 <= bytes_max, "{logged} were logged whole");
+        let is_complete = logged > 0 && logged + counted == SENT;
+        is_complete.then_some(()).ok_or(format!("{logged} logged, {counted} counted"))
+    });
 }

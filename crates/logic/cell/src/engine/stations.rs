@@ -20,10 +20,15 @@ impl<J: Journal> Engine<J> {
         self.handle_request(now, Access::Write, &request);
     }
 
-    /// Takes a write that the plant's rules forbid. It's logged as dropped, or past a hundred a
-    /// second in one cell only counted.
+    /// Takes a write that the plant's rules forbid. It's logged as dropped, or only counted once
+    /// such writes have used up the cell's share of the disk.
     pub fn handle_denied(&mut self, now: Now, request: Request<'_>) {
         self.handle_request(now, Access::Forbidden(DropReason::Denied), &request);
+    }
+
+    /// Says how many cells the busiest of a cell's nodes guards, which sets that share.
+    pub fn share_disk_among(&mut self, cell: CellId, cells: u32) {
+        self.cells.get_mut(cell).into_iter().for_each(|it| it.gate.share_disk_among(cells));
     }
 
     /// Takes a read.

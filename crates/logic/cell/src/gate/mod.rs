@@ -239,7 +239,8 @@ impl Gate {
             self.expire(host, consensus, slot);
         }
         self.controllers.wake_all();
-        self.relay.sweep(host, log.committed());
+        let is_leaving = host.is_leaving || consensus.is_leaving();
+        self.relay.sweep(host, log.committed(), is_leaving);
         let is_running = |incarnation| {
             let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));
             links.any(|link| link.liveness.is_alive() && link.incarnation() == Some(incarnation))

@@ -50,6 +50,10 @@ impl Gate {
         self.relay.push_record(host, |origin| Record::Note { origin, time, topic, node, text });
     }
 
+    pub(crate) fn share_disk_among(&mut self, cells: u32) {
+        self.relay.share_disk_among(cells);
+    }
+
     pub(crate) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
         self.relay.count_refused(time, writes, polls);
     }
@@ -142,12 +146,13 @@ impl Gate {
 
     fn admit(&mut self, host: &mut Host, access: Access, request: &Request<'_>, taken_at: Instant) {
         let controller = &self.controllers[request.controller.slot].config;
-        let forbidden = match access {
-            Access::Poll => return self.relay.push_poll(host, request, controller),
-            Access::Write => None,
-            Access::Forbidden(reason) => Some(reason),
-        };
-        self.relay.push_write(host, request, taken_at, controller, forbidden);
+        match access {
+            Access::Poll => self.relay.push_poll(host, request, controller),
+            Access::Write => self.relay.push_write(host, request, taken_at, controller),
+            Access::Forbidden(reason) => {
+                self.relay.push_forbidden(host, request, controller, reason)
+            }
+        }
     }
 
     fn screen_waiting(&mut self, host: &mut Host, consensus: &Consensus) {

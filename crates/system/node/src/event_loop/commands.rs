@@ -59,6 +59,10 @@ impl EventLoop {
 
     fn apply(&mut self, now: Now, Plan { setup, mut cells }: Plan) -> io::Result<()> {
         let mut removed = std::mem::take(&mut self.cells);
+        let mut cells_on = HashMap::<&String, u32>::default();
+        for node in setup.plant.cells.iter().flat_map(|cell| &cell.nodes) {
+            *cells_on.entry(node).or_default() += 1;
+        }
         for CellPlan { cell, restored, rule_notes, .. } in &mut cells {
             let id = CellId::of(&cell.name);
             let configure = |it| engine_controller(&setup.plant, &self.fence, cell, it);
@@ -72,6 +76,8 @@ impl EventLoop {
                 }
                 None => self.engine.set_controllers(id, controllers),
             }
+            let most_cells = cell.nodes.iter().map(|node| cells_on[node]).max();
+            self.engine.share_disk_among(id, most_cells.unwrap_or(1));
             if let Some(Placement { nodes, since, .. }) =
                 setup.roster.placement(&cell.name).cloned()
             {

@@ -15,8 +15,6 @@ const OVERLOAD_DEADLINES: u32 = 2;
 const EIGHTHS: usize = 8;
 const LIMIT_MIN: usize = 3 * EIGHTHS;
 const LIMIT_AT_FIRST: usize = 8 * EIGHTHS;
-/// A node logs this many forbidden writes a second for each cell, after a burst of ten times that.
-const FORBIDDEN_PER_SECOND: u32 = 100;
 
 /// Sheds one controller's excess writes where they arrive, while that is still cheap.
 ///
@@ -40,13 +38,6 @@ pub(super) struct LoadShedder {
 struct Limit {
     eighths: usize,
     needed_at: Instant,
-}
-
-/// Keeps a station that may not write from filling the chain.
-#[derive(Default)]
-pub(super) struct ForbiddenQuota {
-    /// When the whole burst is available again.
-    full_at: Instant,
 }
 
 /// Writes that there was no room for, until they become a `Refused` record.
@@ -111,17 +102,6 @@ impl LoadShedder {
     }
 }
 
-impl ForbiddenQuota {
-    pub(super) fn admit(&mut self, now: Instant) -> bool {
-        let second = Duration::from_secs(1);
-        let has_room = self.full_at.since(now) < 10 * second;
-        if has_room {
-            self.full_at = self.full_at.max(now) + second / FORBIDDEN_PER_SECOND;
-        }
-        has_room
-    }
-}
-
 impl Refusals {
     pub(super) fn and(earlier: Option<Self>, time: WallTime, more: u64) -> Self {
         let Self { first, last, count } =
@@ -171,12 +151,5 @@ mod tests {
     fn bursts_that_overrun_the_deadline_bring_on_no_limit() {
         let bursts = (0..20).flat_map(|burst| (0..800).map(move |write| burst * 200_000 + write));
         assert_eq!(offer(bursts).1, 0);
-    }
-
-    #[test]
-    fn a_flood_of_forbidden_writes_gets_one_burst_and_then_the_steady_rate() {
-        let mut quota = ForbiddenQuota::default();
-        let logged = (0..50_000).filter(|tick| quota.admit(Instant(tick * 100_000))).count();
-        assert_eq!(logged, 1_000 + 5 * 100);
     }
 }

@@ -125,7 +125,7 @@ impl Relay {
     }
 
     /// Gives up on overdue requests, and forgets finished ones.
-    pub(in crate::gate) fn sweep(&mut self, host: &mut Host, chain: &Summary) {
+    pub(in crate::gate) fn sweep(&mut self, host: &mut Host, chain: &Summary, is_leaving: bool) {
         let now = host.instant();
         if now < self.sweep_at {
             return;
@@ -162,8 +162,11 @@ impl Relay {
         let oldest = oldest.map_or(u64::MAX, |(&sequence, _)| sequence);
         self.last_writes.sweep(now, oldest);
         self.committed.retain(|(_, sequence)| self.pending.contains_key(sequence));
-        if let Some(refusals) = self.refusals.take_if(|_| self.expired < EXPIRED_MAX) {
-            self.push_record(host, |origin| refusals.record(origin));
+        if self.expired < EXPIRED_MAX {
+            let counts = [self.refusals.take(), self.forbidden.take_count(now, is_leaving)];
+            for refusals in counts.into_iter().flatten() {
+                self.push_record(host, |origin| refusals.record(origin));
+            }
         }
     }
 

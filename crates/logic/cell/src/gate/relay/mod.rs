@@ -6,6 +6,7 @@
 
 mod admission;
 mod endings;
+mod forbidden;
 mod neighbours;
 mod pending;
 mod reported;
@@ -16,7 +17,8 @@ use std::sync::Arc;
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 use qgate_modbus::Span;
 
-use self::admission::{ForbiddenQuota, LoadShedder, Refusals};
+use self::admission::{LoadShedder, Refusals};
+use self::forbidden::ForbiddenBudget;
 use self::neighbours::LastWrites;
 use self::pending::{Awaits, Deadline, Pending};
 pub(super) use self::pending::{Condition, Payload};
@@ -60,7 +62,7 @@ pub(super) struct Relay {
     sweep_at: Instant,
     /// By controller slot.
     shedders: Vec<LoadShedder>,
-    forbidden: ForbiddenQuota,
+    forbidden: ForbiddenBudget,
     refusals: Option<Refusals>,
     pub(super) reported: Reported,
     counters: Counters,
@@ -107,7 +109,7 @@ impl Relay {
             expired: 0,
             sweep_at: now,
             shedders: Vec::new(),
-            forbidden: ForbiddenQuota::default(),
+            forbidden: ForbiddenBudget::new(),
             refusals: None,
             reported: Reported::new(cell, first_sequence),
             counters: Counters::default(),
@@ -143,49 +145,35 @@ impl Relay {
     pub(super) fn is_idle(&self) -> bool {
         let is_over =
             |it: &Pending| it.ticket.is_none() && matches!(it.awaits, Awaits::Outcome { .. });
-        self.refusals.is_none() && self.expired == 0 && self.pending.values().all(is_over)
+        self.refusals.is_none()
+            && !self.forbidden.has_count()
+            && self.expired == 0
+            && self.pending.values().all(is_over)
     }
 
-    /// Keeps a station's write, or only counts it if there is no room. A `forbidden` one is to be
-    /// logged as dropped.
+    /// Keeps a station's write, or only counts it if there is no room.
     pub(super) fn push_write(
         &mut self,
         host: &mut Host,
         request: &Request<'_>,
         taken_at: Instant,
         controller: &ControllerConfig,
-        forbidden: Option<DropReason>,
     ) {
         let (now, timing, ticket) = (host.instant(), controller.timing(), request.ticket);
         let (slot, cutoff) = (request.controller.slot, request.arrival.instant + timing.cutoff());
         let has_leader = self.route.has_leader();
+        let sequence = self.next_sequence;
         let is_kept = self.has_room_for_write()
-            && match forbidden {
-                Some(_) => self.forbidden.admit(now),
-                None => {
-                    let sequence = self.next_sequence;
-                    !has_leader || self.shedder(slot).admit(now, &timing, sequence, cutoff)
-                }
-            };
+            && (!has_leader || self.shedder(slot).admit(now, &timing, sequence, cutoff));
         if !is_kept {
             self.count_refused(request.arrival.wall, 1, 0);
             let reason = if has_leader { DropReason::Overload } else { DropReason::NoQuorum };
-            let reply = Reply::Dropped(forbidden.unwrap_or(reason));
+            let reply = Reply::Dropped(reason);
             return host.events.push_back(Event::Reply { ticket, reply });
         }
 
         self.counters.writes += 1;
         let body = self.encode(&write_record(host.origin(self.next_sequence), request, controller));
-        if let Some(reason) = forbidden {
-            self.counters.dropped[reason as usize] += 1;
-            host.events.push_back(Event::Reply { ticket, reply: Reply::Dropped(reason) });
-            let payload = Payload::Record {
-                deadline: Deadline { reason, ..Deadline::NONE },
-                body,
-                condition: Condition::None,
-            };
-            return self.push(None, Awaits::Commit, payload);
-        }
         // A write that may be a resend waits for a leader after the gate has taken it.
         let came_late = cutoff <= if has_leader { now } else { taken_at };
         let reason = if came_late { DropReason::Late } else { DropReason::NoQuorum };
@@ -194,6 +182,31 @@ impl Relay {
             request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch });
         let payload = Payload::Record { deadline: Deadline { cutoff, reason }, body, condition };
         self.push(Some((request, controller)), awaits, payload);
+    }
+
+    /// Drops a station's write for `reason`. It's logged if the budget allows, and else counted.
+    pub(super) fn push_forbidden(
+        &mut self,
+        host: &mut Host,
+        request: &Request<'_>,
+        controller: &ControllerConfig,
+        reason: DropReason,
+    ) {
+        self.counters.writes += 1;
+        self.counters.dropped[reason as usize] += 1;
+        host.events
+            .push_back(Event::Reply { ticket: request.ticket, reply: Reply::Dropped(reason) });
+        let body = self.encode(&write_record(host.origin(self.next_sequence), request, controller));
+        if !self.has_room_for_write() || !self.forbidden.admit(host.instant(), body.len()) {
+            return self.forbidden.count(request.arrival.wall);
+        }
+        let deadline = Deadline { reason, ..Deadline::NONE };
+        let payload = Payload::Record { deadline, body, condition: Condition::None };
+        self.push(None, Awaits::Commit, payload);
+    }
+
+    pub(super) fn share_disk_among(&mut self, cells: u32) {
+        self.forbidden.share_among(cells);
     }
 
     /// Counts requests that there was no room for.
