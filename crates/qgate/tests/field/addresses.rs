@@ -160,6 +160,28 @@ fn a_controller_that_refuses_the_source_address_gets_no_write_until_it_accepts_i
 
 #[test]
 #[ignore = "needs root"]
+fn a_renamed_controller_is_written_to_from_the_same_port() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    let mut rig = addressed(lan, device.address);
+    let writers = ["oven", "kiln"].map(|name| {
+        rig.plant.cells[0].controllers[0].name = name.into();
+        rig.start_all();
+        holder(&rig, SOURCE);
+        let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
+        let writer = eventually("a write from the source address", || {
+            device.take_writer().filter(|writer| writer.ip() == SOURCE)
+        });
+        station.finish();
+        (0..3).for_each(|node| rig.stop(node));
+        device.take_writer();
+        writer
+    });
+    assert_eq!(writers[0], writers[1]);
+}
+
+#[test]
+#[ignore = "needs root"]
 fn a_node_serves_no_connection_from_a_source_address() {
     let lan = Lan::new();
     let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));

@@ -20,6 +20,7 @@ pub(crate) struct Recorder {
 #[derive(Default)]
 struct State {
     received: Vec<Message>,
+    last_writer: Option<SocketAddr>,
     /// A request's PDU, and the PDU that answers it.
     script: Option<(Vec<u8>, Vec<u8>)>,
 }
@@ -48,6 +49,11 @@ impl Recorder {
 
     pub(crate) fn answer(&self, request: &[u8], reply: &[u8]) {
         self.state.lock().unwrap().script = Some((request.to_vec(), reply.to_vec()));
+    }
+
+    /// Where the latest write came from, if one has come since the last call.
+    pub(crate) fn take_writer(&self) -> Option<SocketAddr> {
+        self.state.lock().unwrap().last_writer.take()
     }
 
     pub(crate) fn received(&self) -> Vec<Message> {
@@ -79,6 +85,9 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
             _ if classify(&pdu) == Ok(Access::Write) => pdu.clone(),
             _ => Exception::ILLEGAL_ADDRESS.reply_to(pdu[0]).to_vec(),
         };
+        if classify(&pdu) == Ok(Access::Write) {
+            state.last_writer = Some(stream.peer_addr()?);
+        }
         state.received.push((transaction, unit, pdu));
         send(&mut stream, &(transaction, unit, reply))?;
     }
