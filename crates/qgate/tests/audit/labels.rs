@@ -73,6 +73,23 @@ fn a_late_mark_and_a_reason_are_on_their_writes_line() {
 }
 
 #[test]
+fn dropped_writes_are_found_by_their_reason() {
+    let mut bodies = traffic(0);
+    let denied = Outcome::Dropped(DropReason::Denied);
+    let indexes = [CONFIRMED, denied, DROPPED, Outcome::InDoubt, denied]
+        .map(|end| settle(&mut bodies, command("oven", 0, SET_40), end));
+    let site = Site::honest(&["a"], &bodies);
+    let lines = site.qgate("log a --reason denied --format jsonl").json();
+    assert!(lines.iter().map(|line| &line["index"]).eq(&[indexes[1], indexes[4]]));
+    let served = site.serve("log", "cell=paint&reason=no_quorum").unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&served).unwrap()["index"], indexes[2]);
+
+    site.qgate("log a --reason forbidden").expect(2, "controller_busy");
+    site.qgate("log a --reason denied --outcome forwarded").expect(2, "only a dropped write");
+    assert!(site.serve("log", "cell=paint&reason=x").unwrap_err().contains("not one of late, "));
+}
+
+#[test]
 fn changes_are_those_that_a_scan_from_the_start_finds() {
     let (mut bodies, mut rng) = (traffic(0), fastrand::Rng::with_seed(1));
     let (mut values, mut expected) = (HashMap::new(), Vec::new());

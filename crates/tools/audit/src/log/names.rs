@@ -69,6 +69,7 @@ pub(super) fn resolve(
             registers: writes.register,
             coils: writes.coil,
             outcome: writes.outcome,
+            reason: writes.reason,
             changes: writes.changes,
         },
         last: query.last,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::error::Error;
-use crate::search::{Addresses, Fate, Kinds};
+use crate::search::{Addresses, Fate, Kinds, Reason};
 
 /// Which records of a chain.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
@@ -56,6 +56,9 @@ pub struct Writes {
     /// Only writes that ended this way
     #[arg(long)]
     pub outcome: Option<Fate>,
+    /// Only writes that were dropped for this reason
+    #[arg(long)]
+    pub reason: Option<Reason>,
     /// Leave out writes that repeat the last forwarded value, and show the old value beside the new
     #[arg(long)]
     pub changes: bool,
@@ -141,8 +144,17 @@ impl Query {
     pub fn from_url_query(text: &str) -> Result<Self, Error> {
         // `serde_urlencoded` can't read numbers in flattened groups, so each is read on its own.
         const WINDOW: &[&str] = &["from", "to", "start", "before"];
-        const WRITES: &[&str] =
-            &["controller", "unit", "station", "register", "coil", "tag", "outcome", "changes"];
+        const WRITES: &[&str] = &[
+            "controller",
+            "unit",
+            "station",
+            "register",
+            "coil",
+            "tag",
+            "outcome",
+            "reason",
+            "changes",
+        ];
         Ok(Self {
             window: fields(text, |name| WINDOW.contains(&name))?,
             writes: fields(text, |name| WRITES.contains(&name))?,
@@ -151,12 +163,14 @@ impl Query {
     }
 
     pub(super) fn check(&self) -> Result<(), Error> {
-        let Writes { register, coil, tag, .. } = &self.writes;
+        let Writes { register, coil, tag, outcome, reason, .. } = &self.writes;
         let targets = [register.is_some(), coil.is_some(), tag.is_some()];
         let problem = if self.kinds() != Kinds::Writes && self.writes != Writes::default() {
             "filters on writes don't go with events or the raw format"
         } else if targets.into_iter().filter(|&given| given).count() > 1 {
             "search for a register, a coil or a tag, and not for two of these"
+        } else if reason.is_some() && outcome.is_some_and(|fate| fate != Fate::Dropped) {
+            "only a dropped write has a reason; leave out the outcome"
         } else if self.partial && matches!(self.format, Format::Table | Format::Csv) {
             "partial goes only with the formats jsonl and raw"
         } else if self.format == Format::Raw && self.cell.is_none() {

@@ -22,7 +22,7 @@ pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::reaches_archive;
 pub use remote::{Nodes, Remote, Replica};
-pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Request};
+pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request};
 pub use running::RunningTallies;
 pub(crate) use scan::extent;
 pub use tally::{Tallies, Tally};

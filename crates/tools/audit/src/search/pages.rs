@@ -113,7 +113,7 @@ impl Pages {
             entries
                 .iter_mut()
                 .for_each(|entry| entry.resolution = resolved.of(entry.index).clone());
-            entries.retain(|entry| filter.admits_fate(Fate::of(entry.resolution.outcome.as_ref())));
+            entries.retain(|entry| filter.admits_outcome(entry.resolution.outcome.as_ref()));
             retries::label(&self.resolver, &run, &mut entries)?;
         }
         if kinds.has_events() && self.request.times.is_none() {

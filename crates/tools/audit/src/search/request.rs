@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
+use std::sync::LazyLock;
 
-use qgate_chain::{Outcome, Record, WallTime, Write};
+use clap::builder::PossibleValue;
+use qgate_chain::{DropReason, Outcome, Record, WallTime, Write};
 use qgate_config::Subnet;
 use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
@@ -81,6 +83,8 @@ pub struct Filter {
     pub coils: Option<Addresses>,
     /// How it ended.
     pub outcome: Option<Fate>,
+    /// It was dropped for this reason.
+    pub reason: Option<Reason>,
     /// It doesn't just repeat the last forwarded values.
     pub changes: bool,
 }
@@ -99,6 +103,10 @@ pub enum Fate {
     /// No outcome is committed yet
     Pending,
 }
+
+/// Why a write was dropped, by the name that a line shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
+pub struct Reason(pub DropReason);
 
 /// The first and the last of some Modbus addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
@@ -197,6 +205,11 @@ impl Filter {
     pub(super) fn admits_fate(&self, fate: Fate) -> bool {
         self.outcome.is_none_or(|wanted| wanted == fate)
     }
+
+    pub(super) fn admits_outcome(&self, outcome: Option<&Outcome>) -> bool {
+        self.admits_fate(Fate::of(outcome))
+            && self.reason.is_none_or(|Reason(wanted)| outcome == Some(&Outcome::Dropped(wanted)))
+    }
 }
 
 impl Fate {
@@ -207,6 +220,33 @@ impl Fate {
             Some(Outcome::InDoubt) => Self::InDoubt,
             None => Self::Pending,
         }
+    }
+}
+
+impl clap::ValueEnum for Reason {
+    fn value_variants<'a>() -> &'a [Self] {
+        static ALL: LazyLock<Vec<Reason>> = LazyLock::new(|| DropReason::ALL.map(Reason).into());
+        &ALL
+    }
+
+    fn to_possible_value(&self) -> Option<PossibleValue> {
+        Some(self.0.name().into())
+    }
+}
+
+impl FromStr for Reason {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let names = DropReason::ALL.map(DropReason::name);
+        clap::ValueEnum::from_str(text, false)
+            .map_err(|_| format!("{text:?} is not one of {}", names.join(", ")))
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0.name())
     }
 }
 
