@@ -73,3 +73,40 @@ that state, so the exception went.
 
 IPv6 needs neighbour discovery in place of ARP, and nothing else would change. Addresses aren't spread
 again after a rolling restart, since that costs every station a second broken connection.
+
+# Silence proves nothing
+
+## The problem
+
+Five faults on running nodes had one cause: silence, or a count of failures, was taken for evidence.
+
+| fault | what was taken for evidence |
+| --- | --- |
+| A link that flapped for 25 s cost a cell its source address, and a later stall reordered writes. | Three failures from the source address, each just after a success from the node's own |
+| A follower that could send but not hear drew all stations away for 8 to 10 s. | 2.5 s without an answer to its probes |
+| A controller that rebooted before its cable was moved lost its address for good. | The same |
+| A node with its second cable in the stations' switch wrote to the gate, and logged `forwarded`. | An answer from whoever had the address |
+| With `ip_forward=1`, Modbus over UDP reached a controller unlogged. | That a node's machine isn't a router |
+
+## Choices
+
+- **The fallback from the source address is gone.** No threshold separates a flapping link from a
+  firewall. Only an operator can exempt a device, and the chain says so in a record of its own, because
+  a successor must know which writes its handshake ends.
+- **Without the fallback, the lead would go round for ever** when a firewall blocks the source address,
+  since each follower's trial from its own address passes. A passed trial now clears a node's failure only
+  after 0, 1, 3, 7 and up to 63 s, by the number of times that it has led in vain. Never clearing it would
+  have shut a node out for a minute after one glitch.
+- **A probe counts as missed only if another host was heard after it.** Any ARP packet will do. On a
+  quiet network the node asks two of its peers, controllers or stations. Demanding a reply to our own
+  request would prove more, but the last node of three may know no host that is still running.
+- **A holder answers every use of its address by a lesser node.** It used to answer only announcements.
+  The deaf node won with its requests to each station, which carry no epoch and which it repeated ten times.
+- **A wrong cable shows itself:** the node hears its own probe on its other interface. It then withdraws
+  its route to the controller. Refusing connections from source addresses alone would have missed a
+  cell that has none, since the plant file doesn't list the nodes' second addresses.
+- **Forwarding is stopped by a rule for packets that didn't start on this machine,** and a table of
+  blackhole routes. Turning `ip_forward` off would fight with whatever software turned it on.
+
+After these changes the deaf follower's stations had a longest gap of 90 ms on a busy machine, and none
+of four cells lost its source address under the flapping link.
