@@ -26,7 +26,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 WRITE_1, WRITE_2, OUTCOMES, NOTE = 2, 7, 3, 6
 LOSS_ACCEPTED = 8
 # Where the time lies in each kind of record that has one.
-TIME_OFFSETS = {1: 9} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10), 17)
+TIME_OFFSETS = {1: 9} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11), 17)
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE = 16, 17, 18
 
@@ -220,7 +220,7 @@ def archived_records(folder: Path) -> Iterator[Record]:
     length, head = 0, bytes(32)
     for path in sorted(folder.glob("*.seg")):
         data = path.read_bytes()
-        if not data.startswith((b"qgateSG1", b"qgateSG2")):
+        if not data.startswith((b"qgateSG1", b"qgateSG2", b"qgateSG3")):
             raise NotIntact(f"{path.name} is not a segment")
         for block in frames(data[8:], b"BD"):
             first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)

@@ -1,4 +1,5 @@
-//! Which nodes make up the cell, and which of them holds each floating address.
+//! Which nodes make up the cell, which of them holds each address, and which devices are exempt
+//! from the source address.
 
 use std::net::IpAddr;
 
@@ -8,7 +9,7 @@ use crate::record::Record;
 
 /// Floating addresses whose holder is remembered. This is far more than a cell may have, so only
 /// addresses that have left the plant file are ever forgotten.
-const ADDRESSES_MAX: usize = 4096;
+pub(crate) const ADDRESSES_MAX: usize = 4096;
 
 /// The cell's nodes, as the newest [`Record::Members`] names them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +27,17 @@ pub struct Holder {
     pub address: IpAddr,
     /// The node's name.
     pub node: String,
+    /// The index of that record.
+    pub since: u64,
+}
+
+/// What the newest [`Record::Exemption`] says of a device.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exemption {
+    /// The device.
+    pub device: String,
+    /// Whether its writes come from the leader's own address.
+    pub is_exempt: bool,
     /// The index of that record.
     pub since: u64,
 }

@@ -16,7 +16,7 @@ mod summary;
 mod topic;
 mod write;
 
-pub use assignments::{Holder, Members};
+pub use assignments::{Exemption, Holder, Members};
 pub use bytes::DecodeError;
 pub use link::{Hash, WriteRef};
 pub use outcome::{Answer, DropReason, Outcome, Outcomes};

@@ -128,6 +128,17 @@ pub enum Record<'a> {
         /// The names of the cell's nodes from here on.
         nodes: [&'a str; 3],
     },
+    /// An operator has exempted a device from the cell's source address, or has ended that.
+    Exemption {
+        /// The node's id for this record.
+        origin: Origin,
+        /// When the leader took up the change.
+        time: WallTime,
+        /// Whether its writes come from the leader's own address from here on.
+        is_exempt: bool,
+        /// The device's address, as the plant file gives it.
+        device: &'a str,
+    },
 }
 
 /// What a reader can tell from a body's first byte, and so pass over a record without decoding it.
@@ -152,6 +163,7 @@ pub(crate) const WRITE_V2: u8 = 7;
 const LATE: u8 = 8;
 const ADDRESS: u8 = 9;
 const MEMBERS: u8 = 10;
+const EXEMPTION: u8 = 11;
 
 impl Category {
     /// The category of a valid body.
@@ -223,6 +235,13 @@ impl<'a> Record<'a> {
                 time: time(reader)?,
                 nodes: [reader.name()?, reader.name()?, reader.name()?],
             },
+            EXEMPTION => Self::Exemption {
+                origin: origin(reader)?,
+                time: time(reader)?,
+                is_exempt: reader.bool()?,
+                device: str::from_utf8(reader.rest())
+                    .map_err(|_| DecodeError::Invalid("device"))?,
+            },
             _ => return Err(DecodeError::Invalid("kind")),
         };
         if reader.0.is_empty() { Ok(record) } else { Err(DecodeError::Surplus) }
@@ -278,6 +297,11 @@ impl<'a> Record<'a> {
                 put_head(out, MEMBERS, origin, time);
                 nodes.iter().for_each(|node| put_counted(out, node.as_bytes()));
             }
+            Self::Exemption { origin, time, is_exempt, device } => {
+                put_head(out, EXEMPTION, origin, time);
+                out.push(is_exempt.into());
+                out.extend(device.as_bytes());
+            }
         }
     }
 
@@ -290,6 +314,7 @@ impl<'a> Record<'a> {
             | Self::Resend { .. }
             | Self::Refused { .. } => 1,
             Self::Write(_) | Self::Late { .. } | Self::Address { .. } | Self::Members { .. } => 2,
+            Self::Exemption { .. } => 3,
             Self::Note { topic, .. } => topic.version(),
             Self::Outcomes(outcomes) => {
                 outcomes.map(|(_, outcome)| outcome.version()).fold(1, u16::max)
@@ -317,6 +342,7 @@ impl<'a> Record<'a> {
             Self::Late { .. } => "late",
             Self::Address { .. } => "address",
             Self::Members { .. } => "members",
+            Self::Exemption { .. } => "exemption",
         }
     }
 
@@ -329,6 +355,7 @@ impl<'a> Record<'a> {
             | Self::Note { origin, .. }
             | Self::Late { origin, .. }
             | Self::Address { origin, .. }
+            | Self::Exemption { origin, .. }
             | Self::Members { origin, .. } => Some(origin),
             Self::Genesis { .. } | Self::Term { .. } | Self::Outcomes(_) => None,
         }
@@ -344,6 +371,7 @@ impl<'a> Record<'a> {
             | Self::Note { time, .. }
             | Self::Late { time, .. }
             | Self::Address { time, .. }
+            | Self::Exemption { time, .. }
             | Self::Members { time, .. } => Some(time),
             Self::Genesis { .. } | Self::Outcomes(_) => None,
         }

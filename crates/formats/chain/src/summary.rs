@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::assignments::{Assignments, Holder, Members};
+use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Members};
 use crate::link::{Hash, WriteRef};
 use crate::record::{Origin, Record};
 
@@ -38,6 +38,9 @@ pub struct Summary {
     /// The indexes of the newest writes that have a resend record, in chain order. Format 2 only.
     #[serde(skip)]
     resent: VecDeque<u64>,
+    /// In chain order. Format 3 only.
+    #[serde(skip)]
+    exemptions: Vec<Exemption>,
 }
 
 impl Summary {
@@ -50,6 +53,15 @@ impl Summary {
                 outcomes.for_each(|(index, outcome)| self.settle(index, outcome.is_final()));
             }
             Record::Resend { of, .. } if self.version() > 1 => self.note_resent(of),
+            Record::Exemption { device, is_exempt, .. } => {
+                self.exemptions.retain(|earlier| earlier.device != device);
+                self.exemptions.push(Exemption {
+                    device: device.into(),
+                    is_exempt,
+                    since: self.len,
+                });
+                self.exemptions.drain(..self.exemptions.len().saturating_sub(ADDRESSES_MAX));
+            }
             _ => {}
         }
         if self.assignments.is_some() || record.version() > 1 {
@@ -82,9 +94,13 @@ impl Summary {
         self.term
     }
 
-    /// The lowest record format that has all the records so far.
+    /// The lowest format in which it can be stored.
     pub fn version(&self) -> u16 {
-        if self.assignments.is_some() { 2 } else { 1 }
+        match self.assignments {
+            None => 1,
+            Some(_) if self.exemptions.is_empty() => 2,
+            Some(_) => 3,
+        }
     }
 
     /// The cell's nodes, if any record has named them.
@@ -102,11 +118,21 @@ impl Summary {
         self.holders().iter().find(|holder| holder.address == address)
     }
 
+    /// What the chain last said of each device that has ever been exempt from the source address.
+    pub fn exemptions(&self) -> &[Exemption] {
+        &self.exemptions
+    }
+
     /// Appends the summary to `out`, in the format that [`version`](Self::version) gives.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let encoded = match &self.assignments {
             None => postcard::to_io(self, out),
-            Some(assignments) => postcard::to_io(&(self, assignments, &self.resent), out),
+            Some(assignments) if self.exemptions.is_empty() => {
+                postcard::to_io(&(self, assignments, &self.resent), out)
+            }
+            Some(assignments) => {
+                postcard::to_io(&(self, assignments, &self.resent, &self.exemptions), out)
+            }
         };
         encoded.expect("a vector takes any summary");
     }
@@ -118,11 +144,14 @@ impl Summary {
         let (mut summary, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match version {
             1 => {}
-            2 => {
+            2 | 3 => {
                 let ((assignments, resent), after) = postcard::take_from_bytes(rest).ok()?;
                 (summary.assignments, summary.resent, rest) = (Some(assignments), resent, after);
             }
             _ => return None,
+        }
+        if version > 2 {
+            (summary.exemptions, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)

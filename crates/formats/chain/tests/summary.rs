@@ -58,6 +58,21 @@ fn an_incarnation_in_use_outlasts_any_number_of_restarts_of_others() {
 }
 
 #[test]
+fn exemptions_are_remembered_across_storage() {
+    let summary = &mut Summary::default();
+    let (origin, time) = (Origin { incarnation: 1, sequence: 1 }, WallTime(0));
+    for (device, is_exempt) in [("a:502", true), ("b:502", true), ("a:502", false)] {
+        apply(summary, &Record::Exemption { origin, time, is_exempt, device });
+    }
+    let mut bytes = Vec::new();
+    summary.encode(&mut bytes);
+    let stored = Summary::decode(summary.version(), &mut &bytes[..]).unwrap();
+    let said = stored.exemptions().iter().map(|it| (it.device.as_str(), it.is_exempt, it.since));
+    assert_eq!(Vec::from_iter(said), [("b:502", true, 1), ("a:502", false, 2)]);
+    assert_eq!((stored.version(), &stored), (3, &*summary));
+}
+
+#[test]
 fn the_newest_resent_writes_are_remembered_across_storage() {
     let summary = &mut Summary::default();
     let (origin, time) = (Origin { incarnation: 1, sequence: 1 }, WallTime(0));

@@ -218,6 +218,8 @@ pub struct Controller {
     /// Stations also reach it on [`FLOATING_PORT`] of this address, which moves between the nodes.
     /// It may be the device's own address, if stations and controllers are on separate networks.
     pub floating_address: Option<IpAddr>,
+    /// Whether its writes come from the cell's source address, if the cell has one.
+    pub use_source_address: bool,
     /// How the device frames its messages.
     pub protocol: Protocol,
     /// Requests outstanding on one connection.
@@ -308,6 +310,7 @@ impl Default for Controller {
             answers_reads: true,
             reuse_connections: true,
             back_off_dead_units: true,
+            use_source_address: true,
             enron: false,
             baud: None,
             match_replies: MatchReplies::Id,

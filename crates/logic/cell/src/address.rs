@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub struct AddressConfig {
     /// The address from which the leader talks to the controllers.
     pub source: Option<IpAddr>,
+    /// The controllers that get their writes from the leader's own address all the same.
+    pub exempt: Vec<String>,
     /// Each floating address, with the name of its controller.
     pub floating: Vec<(IpAddr, String)>,
 }

@@ -74,7 +74,8 @@ impl Settings {
     }
 
     pub(crate) fn address_config(&self, cell: usize) -> AddressConfig {
-        let mut config = AddressConfig::default();
+        let exempt = self.exempt_controllers.iter().map(|&it| controller_name(it)).collect();
+        let mut config = AddressConfig { exempt, ..AddressConfig::default() };
         for address in self.addresses().filter(|address| address.cell(self) == cell) {
             match address {
                 Shared::Source { .. } => config.source = Some(address.ip()),
@@ -141,7 +142,21 @@ impl World {
         for address in (0..self.env.settings.cells).map(|cell| Shared::Source { cell }) {
             let standing = self.env.addresses.standing(node, address, Tenure::None);
             self.give_to_machine(node, Input::Standing { address, standing });
+            for (&(claimed, process), claimant) in &mut self.env.addresses.claims {
+                if claimed == address && self.env.history.processes[process].node == node {
+                    claimant.tenure = Tenure::None;
+                }
+            }
         }
+    }
+
+    /// Has the running nodes reload a plant file that exempts a controller from its cell's source
+    /// address, or doesn't.
+    pub fn set_exempt(&mut self, controller: usize, is_exempt: bool) {
+        let exempt = &mut self.env.settings.exempt_controllers;
+        exempt.retain(|&other| other != controller);
+        exempt.extend(is_exempt.then_some(controller));
+        (0..3).for_each(|node| self.give_to_machine(node, Input::Reload { without: None }));
     }
 
     /// Has a process speak for its claims, unless it's paused.

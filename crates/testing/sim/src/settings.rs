@@ -57,6 +57,8 @@ pub struct Settings {
     pub controller_deadline: Option<Duration>,
     /// Whether each cell has a source address.
     pub source_addresses: bool,
+    /// The controllers that are exempt from it.
+    pub exempt_controllers: Vec<usize>,
     /// Whether each controller has a floating address, and a station that knows only that.
     pub floating_addresses: bool,
     /// How long a process talks to its peers before it's given its cells, as by a reload.
@@ -122,6 +124,7 @@ impl Default for Settings {
             retransmit_after: Some(ms(8)),
             controller_deadline: None,
             source_addresses: false,
+            exempt_controllers: Vec::new(),
             floating_addresses: false,
             cells_added_after: Duration::ZERO,
             fence: true,

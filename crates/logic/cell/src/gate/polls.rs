@@ -76,7 +76,8 @@ impl Gate {
             }
             // Nothing commits, so only the time keeps the order.
             Route::Direct if self.controllers[slot].config.polls_without_leader => {
-                let over_at = match Source::in_use_since(consensus.log().committed()) {
+                let device = &self.controllers[slot].config.device;
+                let over_at = match Source::in_use_since(consensus.log().committed(), device) {
                     _ if !is_behind_write => neighbour_over_at,
                     // Such a cell assumes no limit on transit, and only a leader has the handshake.
                     Some(_) => Instant::NEVER,

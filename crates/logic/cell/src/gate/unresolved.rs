@@ -44,8 +44,9 @@ impl Gate {
         proof: Supersedes,
     ) {
         let log = consensus.log();
-        let Controller { holds, same_port_from, .. } = &mut self.controllers[slot];
-        let shared_since = Source::in_use_since(consensus.tip().unwrap_or(log.committed()));
+        let Controller { config, holds, same_port_from, .. } = &mut self.controllers[slot];
+        let shared_since =
+            Source::in_use_since(consensus.tip().unwrap_or(log.committed()), &config.device);
         let ended = match (proof, shared_since) {
             (Supersedes::OwnConnections, _) => holds.end_own(),
             (Supersedes::AllConnections, None) => return,

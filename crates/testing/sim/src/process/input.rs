@@ -120,6 +120,9 @@ impl Process {
                     let mut listed = env.settings.controller_configs(number);
                     listed.retain(|plc| without.map(controller_name).as_ref() != Some(&plc.name));
                     self.engine.set_controllers(cell, listed);
+                    if without.is_none() {
+                        self.engine.set_addresses(now, cell, env.settings.address_config(number));
+                    }
                 }
             }
         }

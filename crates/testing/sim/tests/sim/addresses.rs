@@ -111,6 +111,42 @@ fn a_leader_that_cannot_hold_the_source_address_hands_over_and_the_last_sends_no
 }
 
 #[test]
+fn an_exemption_takes_effect_once_no_write_from_the_source_address_can_be_in_transit() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        [A, B, C].into_iter().for_each(|node| world.withhold_source(node, Readiness::Unable));
+        world.set_exempt(0, true);
+        world.run_for(Settings::default().transit_max - ms(60));
+        assert!(!forwards(&mut world, A));
+        world.run_for(ms(100));
+        assert!(forwards(&mut world, A));
+
+        world.set_exempt(0, false);
+        world.run_for(ms(20));
+        assert!(!forwards(&mut world, A));
+        world.withhold_source(A, Readiness::Ready);
+        let history = passes(world);
+        let said = records(&history).filter_map(|(_, record)| match record {
+            Record::Exemption { is_exempt, .. } => Some(is_exempt),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(said), [true, false]);
+    });
+}
+
+#[test]
+fn a_handshake_proves_nothing_about_a_write_from_the_time_of_an_exemption() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        world.set_exempt(0, true);
+        world.run_for(ms(2_000));
+        let stalled = write_into(&mut world, Fault::StallCable(A), 600);
+        world.set_exempt(0, false);
+        (0..40).for_each(|_| _ = write(&mut world, C));
+        assert!(forwards(&mut world, C));
+        assert_eq!(deliveries(&passes(world), stalled), 1);
+    });
+}
+
+#[test]
 fn a_station_with_one_address_is_served_again_within_two_deadlines() {
     let now = Moment::Now;
     for fault in [Fault::Pause(A, now), Fault::Kill(A, now), Fault::Unplug(A), Fault::Shutdown(A)] {

@@ -46,6 +46,10 @@ impl<'a> EventLine<'a> {
             }
             Record::Address { address, holder, .. } => (Some(holder), format!("holds {address}")),
             Record::Members { nodes, .. } => (None, format!("the nodes are {}", nodes.join(", "))),
+            Record::Exemption { device, is_exempt, .. } => {
+                let verb = if is_exempt { "is" } else { "is no longer" };
+                (None, format!("{device} {verb} exempt from the source address"))
+            }
             Record::Outcomes(outcomes) => (None, amendments(outcomes, &entry.amended)),
             Record::Write(_) => unreachable!("a write is not an event"),
         };

@@ -3,6 +3,7 @@
 //! The chain is the authority for both kinds. The leader decides, and appends a
 //! [`Record::Address`]. Every node then makes its claims from the committed records.
 
+mod exemptions;
 mod floating;
 mod source;
 
@@ -30,6 +31,8 @@ struct Assignment {
 impl Gate {
     pub(crate) fn set_addresses(&mut self, host: &mut Host, config: AddressConfig) {
         self.source.configure(host, config.source);
+        let exempt = config.exempt.iter().filter_map(|name| self.controllers.slot_of(name));
+        self.source.exemptions.wanted = exempt.collect();
         let mut former = std::mem::take(&mut self.floating);
         for (address, controller) in config.floating {
             let Some(slot) = self.controllers.slot_of(&controller) else { continue };
@@ -88,6 +91,11 @@ impl Gate {
                 let (origin, time) = (host.origin(self.relay.take_sequence()), host.now.wall);
                 let record = Record::Address { origin, time, address, holder: &holder };
                 consensus.propose_record(host, &record);
+            }
+            for (device, is_exempt) in self.source.exemptions.decide(consensus, &self.controllers) {
+                let (origin, time) = (host.origin(self.relay.take_sequence()), host.now.wall);
+                consensus
+                    .propose_record(host, &Record::Exemption { origin, time, is_exempt, device });
             }
         }
         if self.source.advance(host, consensus, &self.controllers) {

@@ -9,6 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Hash, Holder, Summary};
 
+use super::exemptions::{self, Exemptions};
 use super::{Assignment, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
 use crate::config::PEERS;
@@ -27,6 +28,7 @@ const PORTS: std::ops::Range<u16> = 16_384..32_768;
 #[derive(Default)]
 pub(in crate::gate) struct Source {
     address: Option<IpAddr>,
+    pub(super) exemptions: Exemptions,
     standing: Standing,
     claim: Claim,
     /// Until then, a leader that is about to hold the address makes no connection without it.
@@ -38,9 +40,13 @@ pub(in crate::gate) struct Source {
 }
 
 impl Source {
-    /// The index after which every write in `chain` comes from a source address.
-    pub(in crate::gate) fn in_use_since(chain: &Summary) -> Option<u64> {
-        in_use(chain).map(|holder| holder.since)
+    /// The index after which every write to `device` in `chain` comes from a source address.
+    pub(in crate::gate) fn in_use_since(chain: &Summary, device: &str) -> Option<u64> {
+        let since = in_use(chain)?.since;
+        match exemptions::latest(chain, device) {
+            Some(exemption) => (!exemption.is_exempt).then_some(since.max(exemption.since)),
+            None => Some(since),
+        }
     }
 
     pub(super) fn configure(&mut self, host: &mut Host, address: Option<IpAddr>) {
@@ -114,7 +120,8 @@ impl Source {
         };
         let since = committed.map(|holder| holder.since);
         let state = (since, self.standing, self.claim, self.is_being_taken());
-        std::mem::replace(&mut self.told, state) != state
+        let has_exemption_changed = self.exemptions.advance(host, consensus, controllers);
+        std::mem::replace(&mut self.told, state) != state || has_exemption_changed
     }
 
     pub(super) fn is_being_taken(&self) -> bool {
@@ -130,6 +137,11 @@ impl Source {
         let Some(&Holder { address, .. }) = in_use(consensus.log().committed()) else {
             return WriteSource::Own;
         };
+        let exemption =
+            exemptions::latest(consensus.log().committed(), &controllers[slot].config.device);
+        if let Some(exemption) = exemption.filter(|it| it.is_exempt) {
+            return self.exemptions.write_source(exemption);
+        }
         if self.address != Some(address) || !self.is_held() {
             return WriteSource::Pending;
         }
@@ -149,7 +161,8 @@ impl Source {
         let trouble = match controllers.refusing_leaders().filter(|_| is_in_use) {
             Some(name) => Some(format!(
                 "gets no connection to {name}, though the nodes' own addresses do, so its requests \
-                 wait. Let the address through any firewall or list of allowed hosts"
+                 wait. Let the address through any firewall or list of allowed hosts, or set \
+                 use_source_address = false for that controller"
             )),
             None => self.is_anothers(host).then(|| {
                 "is held by a node of another plant. Give this cell a free address".to_owned()
