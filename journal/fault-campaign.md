@@ -110,3 +110,21 @@ still spreading back after the fault before. That may be the cause; it was not e
 p99.9 12.3 ms, with 4.72 cores and 155 MiB for the nodes. Nothing was lost for 409 s. Then 2,695 of
 9,955,694 writes were dropped, in six separate seconds. There were 13 leader changes, where the target
 is none. The generator was never more than 8.4 ms late. The cause was not found.
+
+## A deaf node and flapping links
+Release 0.2.0 had two faults that the campaign could not have found. A node that heard nothing took its peers' floating
+addresses after 3 s, and the only one-way cut lasted 350 ms. A flapping link made a cell give up its source address,
+and the order then broke only if a long stall happened to follow.
+
+New kinds alone would not have been enough, because neither fault breaks P1 to P5 by itself. So each got a check.
+
+| check | rule | 0.2.0, with three cells and the default load |
+| --- | --- | --- |
+| Source address | The controllers count writes by sender. One from another address is a finding. | 4 of `flap-controllers`: all three cells wrote from all three nodes' own addresses. |
+| Service | One failed node may not keep the others' stations out for over 2 s. | 3 of `deaf` on a follower: 5 outages of 3.7 to 4.1 s. |
+
+With 2.5 s of `flap-controllers` mixed with stalls, 0.2.0 also delivered 3 writes out of chain order in 12 faults.
+It passed 6 of `flap` on nodes, and all three kinds without addresses.
+
+The limit of 2 s is coarse on purpose. It has to hold on a busy machine, and lie above one hold of `transit_max_ms`.
+Without a source address, an unplugged or deaf leader did leave gaps of 1.0 to 1.1 s.

@@ -140,7 +140,7 @@ fn cells_go_on_after_a_leader_is_paused_and_after_one_is_killed() {
 #[ignore = "needs root, FUSE, loop devices, nft and cc"]
 fn no_kind_of_fault_breaks_a_promise() {
     let dir = temporary_dir().unwrap();
-    for (aims, faults) in [("leader", 24), ("two,all", 29)] {
+    for (aims, faults) in [("leader", 26), ("two,all", 32)] {
         let report =
             report(&mut qgate(dir.path(), &format!("plant faults --aims {aims} --calm-ms 100")));
         assert_eq!(report["faults"].as_array().unwrap().len(), faults);
@@ -167,5 +167,15 @@ fn no_takeover_or_move_of_an_address_breaks_a_promise() {
     let faults = format!("plant faults --addresses both --aims leader --kinds {kinds}");
     let report = report(&mut qgate(dir.path(), &faults));
     assert_eq!(report["faults"].as_array().unwrap().len(), 8);
+    assert!(report["counts"]["forwarded"].as_u64() > Some(100));
+}
+
+#[test]
+#[ignore = "needs root, FUSE, loop devices and nft"]
+fn a_deaf_node_or_a_flapping_link_costs_a_cell_none_of_its_addresses() {
+    let dir = temporary_dir().unwrap();
+    let faults = "plant faults --addresses both --kinds deaf,flap,flap-controllers";
+    let report = report(&mut qgate(dir.path(), &format!("{faults} --aims leader,follower,all")));
+    assert_eq!(report["faults"].as_array().unwrap().len(), 5);
     assert!(report["counts"]["forwarded"].as_u64() > Some(100));
 }

@@ -38,6 +38,12 @@ pub enum Kind {
     CutControllers,
     /// Cut off in one direction, either way
     OneWay,
+    /// Hears nothing for 6 s or more, while all that it sends arrives
+    Deaf,
+    /// Its link goes off and on every 100 to 400 ms
+    Flap,
+    /// The controllers' link does the same
+    FlapControllers,
     /// Loses 1% of the packets to and from its peers and the controllers
     PacketLoss,
     /// Its cable is pulled, or goes silent, for 300 ms or more
@@ -83,11 +89,21 @@ impl Kind {
     pub(crate) fn noticeable_cut(self) -> Option<Duration> {
         match self {
             Self::Unplug => Some(Duration::from_millis(300)),
-            Self::CutStations | Self::LongCutStations | Self::StallNode => {
+            Self::CutStations | Self::LongCutStations | Self::StallNode | Self::Deaf => {
                 Some(Duration::from_secs(3))
             }
+            // However long it lasts, each of its cuts may be too short.
+            Self::Flap => Some(Duration::MAX),
             _ => None,
         }
+    }
+
+    /// Whether a cell must go on serving its stations when this hits one of its nodes.
+    ///
+    /// A floating address stays on a node that its peers can reach, and without a source address
+    /// a stall or a flap can start one hold after another.
+    pub(crate) fn must_be_survived(self) -> bool {
+        !self.stalls() && !matches!(self, Self::CutStations | Self::LongCutStations | Self::Flap)
     }
 
     /// How many seconds after a cut of `seconds` TCP has tried again. It doubles its wait each

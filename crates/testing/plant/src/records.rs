@@ -1,9 +1,11 @@
 //! What stations and controllers write down: for each cell, a file of fixed-size records and one
 //! of totals. The totals come last, so their presence shows that the records are whole.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::marker::PhantomData;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
@@ -107,6 +109,9 @@ pub(crate) struct ControllerTotals {
     #[serde(default)]
     pub(crate) requests: u64,
     pub(crate) malformed: u64,
+    /// How many writes came from each address. Records before 0.3.0 lack it.
+    #[serde(default)]
+    pub(crate) writes_from: BTreeMap<IpAddr, u64>,
     pub(crate) connections_peak: usize,
 }
 

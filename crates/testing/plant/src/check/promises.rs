@@ -15,6 +15,7 @@ impl Inquiry<'_> {
         self.match_arrivals();
         self.check_commands();
         self.check_chain_order();
+        self.check_source();
         let copied_len = evidence.logs.as_ref().map(CellLogs::copied_len);
         for sequence in 0..self.traces.len() {
             let trace = self.traces[sequence];
@@ -124,6 +125,18 @@ impl Inquiry<'_> {
             let last = &mut last_index[usize::from(trace.sent.controller)];
             if trace.logged.is_some_and(|logged| last.replace(logged.index) > Some(logged.index)) {
                 self.blame(Rule::OutOfChainOrder, &trace);
+            }
+        }
+    }
+
+    /// The order through a stall rests on the source address, so one write from another is a finding.
+    fn check_source(&mut self) {
+        let Some(source) = self.cell.source_address else { return };
+        for (&sender, count) in &self.evidence.controllers.writes_from {
+            if sender != source {
+                self.find(Rule::WrongSource, || {
+                    format!("{count} came from {sender}, not {source}")
+                });
             }
         }
     }

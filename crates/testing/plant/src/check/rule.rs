@@ -24,6 +24,7 @@ pub enum Rule {
     OutOfStationOrder,
     ForwardedTwice,
     ResendCarriedOut,
+    WrongSource,
     NoQuorum,
     FalseForwarded,
     FalseDropped,
@@ -33,6 +34,7 @@ pub enum Rule {
     FakeAnswer,
     WrongAnswer,
     StaleAnswer,
+    Outage,
     Stray,
     NodeFailed,
 }
@@ -77,6 +79,7 @@ impl fmt::Display for Rule {
             Self::OutOfStationOrder => "P4: a station's writes arrived out of the order sent",
             Self::ForwardedTwice => "P4: a controller received a write twice",
             Self::ResendCarriedOut => "P4: a command was carried out again after its node crashed",
+            Self::WrongSource => "P4: writes did not come from their cell's source address",
             Self::NoQuorum => "P5: a write was forwarded without a quorum",
             Self::FalseForwarded => "outcomes: a write marked forwarded never arrived",
             Self::FalseDropped => "outcomes: a write marked dropped arrived",
@@ -86,6 +89,7 @@ impl fmt::Display for Rule {
             Self::FakeAnswer => "answers: a write that never arrived was confirmed",
             Self::WrongAnswer => "answers: a station got a wrong or repeated answer",
             Self::StaleAnswer => "answers: a screen got values that were read before it asked",
+            Self::Outage => "service: one failed node kept the other nodes' stations out",
             Self::Stray => "a controller received a malformed frame, or a write not sent to it",
             Self::NodeFailed => "a node ended, or a cell stayed down, when nothing was wrong",
         })

@@ -2,11 +2,16 @@
 
 use std::ops::Range;
 
-use super::{Inquiry, Trace};
-use crate::clock::{MILLISECOND, from_seconds};
+use super::{Inquiry, Rule, Trace};
+use crate::clock::{MILLISECOND, SECOND, from_seconds};
+use crate::kind::Kind;
 use crate::logs::Outcome;
 use crate::records::Sent;
 use crate::report::{Fault, FaultScore, Harm, Loss};
+
+/// The longest that one failed node may keep the others' stations from a controller, besides the
+/// deadline. It allows for a hold of the default `transit_max_ms`, and for a station's timeout.
+const OUTAGE_MAX_NS: u64 = 2 * SECOND;
 
 impl Inquiry<'_> {
     pub(super) fn score_faults(&mut self) {
@@ -23,7 +28,12 @@ impl Inquiry<'_> {
             let earliest_ns = start_ns.saturating_sub(deadline_ns);
             let during = self.scheduled_between(earliest_ns, from_seconds(fault.end));
             explained[during.clone()].fill(true);
-            let mut harm = self.harm(&self.traces[during], &hit, fault);
+            let mut harm = self.harm(&self.traces[during.clone()], &hit, fault);
+            let [survivors_ns, own_ns] = self.longest_outages_ns(&self.traces[during], &hit);
+            harm.outage_ms = survivors_ns.max(own_ns) as f64 / MILLISECOND as f64;
+            if survivors_ns > OUTAGE_MAX_NS + deadline_ns {
+                self.check_outage(fault, survivors_ns);
+            }
             let polls = &self.evidence.lost_polls;
             let first_at = |ns| polls.partition_point(|poll| poll.0.scheduled_ns < ns);
             let end = first_at(from_seconds(fault.end).max(earliest_ns));
@@ -41,6 +51,16 @@ impl Inquiry<'_> {
             outside.record(trace.arrived_us());
         }
         self.report.counts.lost_outside_faults = outside.never();
+    }
+
+    fn check_outage(&mut self, fault: &Fault, outage_ns: u64) {
+        let is_survivable = fault.known_kind().is_some_and(Kind::must_be_survived);
+        if is_survivable && self.nodes_hit_by(fault).len() == 1 {
+            let (Fault { kind, nodes, start, .. }, ms) = (fault, outage_ns / MILLISECOND);
+            self.find(Rule::Outage, || {
+                format!("for {ms} ms, in {kind} of {nodes:?} at {start:.3}")
+            });
+        }
     }
 
     /// The fault's nodes that are this cell's.
@@ -77,21 +97,21 @@ impl Inquiry<'_> {
                 harm.longest_gap_ms = harm.longest_gap_ms.max(gap_ns as f64 / MILLISECOND as f64);
             }
         }
-        harm.outage_ms = self.longest_outage_ns(traces, hit) as f64 / MILLISECOND as f64;
         harm
     }
 
-    /// The longest run of lost writes to one controller, from the fault's nodes or from the others.
-    fn longest_outage_ns(&self, traces: &[Trace], hit: &[usize]) -> u64 {
-        let mut began_ns = vec![[None; 2]; self.cell.controllers.len()];
-        let outages = traces.iter().map(|trace| {
+    /// The longest runs of lost writes to one controller: from other nodes, and from the fault's.
+    fn longest_outages_ns(&self, traces: &[Trace], hit: &[usize]) -> [u64; 2] {
+        let (mut began_ns, mut longest_ns) = (vec![[None; 2]; self.cell.controllers.len()], [0; 2]);
+        for trace in traces {
             let Sent { controller, scheduled_ns, .. } = trace.sent;
-            let began_ns =
-                &mut began_ns[usize::from(controller)][usize::from(self.is_on(trace, hit))];
+            let side = usize::from(self.is_on(trace, hit));
+            let began_ns = &mut began_ns[usize::from(controller)][side];
             *began_ns = began_ns.or(Some(scheduled_ns)).filter(|_| trace.arrived_ns.is_none());
-            began_ns.map_or(0, |began_ns| scheduled_ns - began_ns)
-        });
-        outages.max().unwrap_or(0)
+            longest_ns[side] =
+                longest_ns[side].max(scheduled_ns - began_ns.unwrap_or(scheduled_ns));
+        }
+        longest_ns
     }
 
     fn is_on(&self, trace: &Trace, nodes: &[usize]) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -48,6 +48,7 @@ pub(super) struct Device<'a> {
 struct Connection {
     token: u64,
     stream: TcpStream,
+    sender: IpAddr,
     input: Vec<u8>,
     output: Vec<u8>,
     /// Answers that wait for their time to come; their bytes are in `answer_bytes`.
@@ -141,7 +142,7 @@ impl<'a> Device<'a> {
         scratch: &mut Scratch,
         ledger: &mut Ledger,
     ) -> io::Result<()> {
-        let (stream, _) = self.listener.accept()?;
+        let (stream, sender) = self.listener.accept()?;
         stream.set_nonblocking(true)?;
         self.accepted += 1;
         let token = self.token + u64::from(self.accepted);
@@ -150,6 +151,7 @@ impl<'a> Device<'a> {
         self.connections.push(Connection {
             token,
             stream,
+            sender: sender.ip(),
             input,
             output,
             answers,
@@ -178,7 +180,7 @@ impl<'a> Device<'a> {
         let (len, at_ns) = receive(&connection.stream, scratch)?;
         let mut input = std::mem::take(&mut connection.input);
         input.extend_from_slice(&scratch.bytes[..len]);
-        let mut used = 0;
+        let (sender, mut used) = (connection.sender, 0);
         while let Some(frame) = Frame::parse(&input[used..]).transpose() {
             let Some((frame, access)) = frame.ok().and_then(|f| Some((f, classify(f.pdu).ok()?)))
             else {
@@ -189,6 +191,7 @@ impl<'a> Device<'a> {
             if access != Access::Read {
                 let id = WriteId::of(frame.pdu);
                 ledger.recorder.push(&Arrival { at_ns, id, controller: self.position });
+                *ledger.totals.writes_from.entry(sender).or_default() += 1;
             }
             self.serve(frame, position, at_ns, scratch);
         }

@@ -15,14 +15,14 @@ pub enum Aim {
     Follower,
     /// Two of its nodes
     Two,
-    /// All three; only for kill, power-loss, slow-disk, stall-controllers and restart
+    /// All three; only for kill, power-loss, slow-disk, restart and the controllers' own faults
     All,
 }
 
 impl Kind {
     pub(super) fn suits(self, aim: Aim) -> bool {
         match self {
-            Self::StallControllers => aim == Aim::All,
+            Self::StallControllers | Self::FlapControllers => aim == Aim::All,
             Self::SlewAndPause => aim == Aim::Two,
             Self::CutLink => matches!(aim, Aim::Leader | Aim::Follower),
             Self::Kill | Self::PowerLoss | Self::SlowDisk | Self::Restart => true,
@@ -47,6 +47,8 @@ impl Kind {
                 | Self::LongCutStations
                 | Self::StallPath
                 | Self::StallControllers
+                | Self::Flap
+                | Self::FlapControllers
                 | Self::PacketLoss
                 | Self::ClockStep
                 | Self::ClockSlew
@@ -57,6 +59,10 @@ impl Kind {
     /// Whether a node may rightly end by itself.
     pub(super) fn may_end_node(self) -> bool {
         matches!(self, Self::FullDisk | Self::FailingDisk)
+    }
+
+    pub(super) fn flaps(self) -> bool {
+        matches!(self, Self::Flap | Self::FlapControllers)
     }
 
     pub(super) fn changes_clocks(self) -> bool {
@@ -71,6 +77,10 @@ impl Kind {
             Self::Kill | Self::Wipe | Self::Rollback | Self::PowerLoss | Self::Restart => 0..=150,
             Self::Unplug => 300..=1500,
             Self::LongCutStations => 3000..=3500,
+            // A node that hears no peer waits 3 s before it considers taking their addresses.
+            Self::Deaf => 6000..=7000,
+            Self::Flap => 2000..=3000,
+            Self::FlapControllers => 10_000..=12_000,
             Self::ClockSlew => 500..=2000,
             Self::SlewAndPause => 100..=500,
             _ if self.stalls() && has_source_address => 20..=2500,

@@ -1,7 +1,10 @@
 //! A plant whose network, disks and clocks can be made to fail.
 
 use std::fs;
-use std::time::Duration;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
 
 use super::archiver::Archiver;
 use super::drive::{Flushes, Order};
@@ -16,6 +19,8 @@ use crate::spec::Spec;
 
 /// Long enough for a slewed clock to be off by five deadlines.
 const SLEW_BEFORE_PAUSE: Duration = Duration::from_secs(3);
+/// How long a link that flaps stays off, or on.
+const FLAP_MS: RangeInclusive<u64> = 100..=400;
 
 /// A plant in namespaces. They belong to the thread that built it, and end with that thread and
 /// its processes, however the campaign ends.
@@ -74,7 +79,11 @@ impl Lab {
         }
         self.inflict(strike)?;
         let from = to_seconds(now_ns());
-        clock::sleep(strike.duration)?;
+        if strike.kind.flaps() {
+            self.flap(strike)?;
+        } else {
+            clock::sleep(strike.duration)?;
+        }
         let until = to_seconds(now_ns());
         fault.disabled = strike.kind.disables().then_some([from, until]);
         self.mend(strike)?;
@@ -114,6 +123,20 @@ impl Lab {
 
     fn network(&self) -> &Network {
         self.cluster.network.as_ref().expect("a lab is in namespaces")
+    }
+
+    /// Switches a link that is off on and off again, for as long as the fault lasts.
+    fn flap(&self, strike: &Strike) -> Result<()> {
+        let (began, mut random) = (Instant::now(), Rng::with_seed(strike.variant.into()));
+        let mut wait = || clock::sleep(Duration::from_millis(random.u64(FLAP_MS)));
+        wait()?;
+        while began.elapsed() < strike.duration {
+            self.network().mend(strike)?;
+            wait()?;
+            self.network().inflict(strike)?;
+            wait()?;
+        }
+        Ok(())
     }
 
     fn restart_in_turn(&mut self, strike: &Strike) -> Result<()> {
@@ -215,6 +238,11 @@ impl Drop for Lab {
 impl Strike {
     pub(super) fn loss_percent(&self) -> u8 {
         if self.kind == Kind::PacketLoss { 1 } else { 100 }
+    }
+
+    /// Whether a link loses its carrier, as against going silent.
+    pub(super) fn pulls_cable(&self) -> bool {
+        (self.kind == Kind::Unplug || self.kind.flaps()) && self.variant.is_multiple_of(2)
     }
 
     fn slew_ppm(&self) -> i64 {

@@ -71,7 +71,7 @@ impl Network {
         let (paths, percent) = (self.paths(strike), strike.loss_percent());
         let result = match strike.kind {
             _ if paths.is_empty() => Ok(()),
-            Kind::Unplug if strike.variant.is_multiple_of(2) => self.set_plugged(strike, false),
+            _ if strike.pulls_cable() => self.set_plugged(strike, false),
             kind if kind.stalls() => self.switch.stall(&paths),
             _ => self.switch.cut(&paths, percent),
         };
@@ -81,16 +81,18 @@ impl Network {
     pub(super) fn mend(&self, strike: &Strike) -> Result<()> {
         let result = match strike.kind {
             _ if self.paths(strike).is_empty() => Ok(()),
-            Kind::Unplug if strike.variant.is_multiple_of(2) => self.set_plugged(strike, true),
+            _ if strike.pulls_cable() => self.set_plugged(strike, true),
             _ => self.switch.heal(),
         };
         result.or_cannot("mend the network")
     }
 
     fn set_plugged(&self, strike: &Strike, plugged: bool) -> std::io::Result<()> {
-        self.ports(&strike.victims)
-            .into_iter()
-            .try_for_each(|p| self.switch.set_plugged(p, plugged))
+        let ports = match strike.kind {
+            Kind::FlapControllers => vec![self.controllers.1],
+            _ => self.ports(&strike.victims),
+        };
+        ports.into_iter().try_for_each(|port| self.switch.set_plugged(port, plugged))
     }
 
     /// The paths that a fault cuts or stalls. Most kinds leave the stations alone, because a node
@@ -111,7 +113,9 @@ impl Network {
             Kind::CutLink => both_ways(&others[..1]),
             Kind::CutControllers => both_ways(&controllers),
             Kind::CutStations | Kind::LongCutStations => both_ways(&[self.stations.1]),
-            Kind::Unplug => both_ways(everyone),
+            Kind::Unplug | Kind::Flap => both_ways(everyone),
+            Kind::FlapControllers => Paths::between(&controllers, everyone).to_vec(),
+            Kind::Deaf => one_way(everyone, 1),
             Kind::StallNode => one_way(everyone, 0),
             Kind::StallPath | Kind::StallAndPause | Kind::StallAndKill => one_way(&controllers, 0),
             Kind::StallControllers => match strike.variant % 3 {

@@ -50,7 +50,17 @@ fn flawless() -> Evidence {
 }
 
 fn check(faults: &[Fault], stations_cut: bool, spoil: impl FnOnce(&mut Evidence)) -> Report {
-    let (dir, spec) = (tempfile::tempdir().unwrap(), Spec::from_options("--cells 1").unwrap());
+    check_plant("", faults, stations_cut, spoil)
+}
+
+fn check_plant(
+    options: &str,
+    faults: &[Fault],
+    stations_cut: bool,
+    spoil: impl FnOnce(&mut Evidence),
+) -> Report {
+    let spec = Spec::from_options(&format!("--cells 1 {options}")).unwrap();
+    let dir = tempfile::tempdir().unwrap();
     let scenario = &Scenario::generate(dir.path(), spec, Hosts::default()).unwrap();
     let records = dir.path();
     let checker = Checker { scenario, host: None, records, logs: None, faults, stations_cut };

@@ -19,6 +19,9 @@ fn a_backlog_may_run_only_after_a_cut_that_is_too_short_to_notice() {
     assert_eq!(rules("cut-stations", "g1-c", 3.0, |_| ()), [Rule::Backlog]);
     assert_eq!(rules("unplug", "g1-c", 0.25, |_| ()), []);
     assert_eq!(rules("unplug", "g1-c", 0.31, |_| ()), [Rule::Backlog]);
+    assert_eq!(rules("deaf", "g1-c", 6.0, |_| ()), [Rule::Backlog]);
+    assert_eq!(rules("flap", "g1-c", 6.0, |_| ()), []);
+    assert_eq!(rules("flap-controllers", "g1-c", 6.0, |_| ()), [Rule::Late]);
 }
 
 #[test]
@@ -55,4 +58,36 @@ fn nothing_else_is_excused() {
     assert_eq!(rules("cut-stations", "g1-a", 0.2, |_| ()), [Rule::Late]);
     assert_eq!(rules("stall-path", "g1-a", 0.04, |write| write.is_late = true), [Rule::Late]);
     assert_eq!(rules("pause", "g1-c", 0.2, |_| ()), [Rule::Late]);
+}
+
+#[test]
+fn every_write_comes_from_the_source_address_if_the_cell_has_one() {
+    let found = |options, sender: &str| {
+        let report = check_plant(options, &[], false, |e| {
+            e.controllers.writes_from.insert(sender.parse().unwrap(), 9);
+        });
+        report.findings.into_keys().collect::<Vec<_>>()
+    };
+    assert_eq!(found("--addresses source", "10.0.0.1"), [Rule::WrongSource]);
+    assert_eq!(found("--addresses source", "10.0.1.1"), []);
+    assert_eq!(found("", "10.0.0.1"), []);
+}
+
+#[test]
+fn one_failed_node_may_not_keep_the_other_nodes_stations_out() {
+    // The writes are a second apart, and each third one goes through `g1-a`.
+    let found = |kind: &str, nodes: &[&str], lost: &[usize]| {
+        let fault = Fault { kind: kind.to_owned(), start: 0.5, end: 10.0, ..fault(nodes, None) };
+        let report = check(&[fault], false, |e| {
+            for (n, (sent, arrival)) in (1..).zip(e.sent.iter_mut().zip(&mut e.arrivals)) {
+                (sent.scheduled_ns, arrival.at_ns) = (n * SECOND, n * SECOND + MILLISECOND);
+            }
+            lost.iter().for_each(|&sequence| e.lose(sequence, Outcome::Dropped));
+        });
+        report.findings.into_keys().collect::<Vec<_>>()
+    };
+    assert_eq!(found("deaf", &["g1-a"], &[1, 2, 4]), [Rule::Outage]);
+    assert_eq!(found("deaf", &["g1-a"], &[0, 2, 3, 4, 6]), []);
+    assert_eq!(found("deaf", &["g1-a", "g1-b"], &[2, 5, 8]), []);
+    assert_eq!(found("long-cut-stations", &["g1-a"], &[1, 2, 4]), []);
 }
