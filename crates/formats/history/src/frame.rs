@@ -1,5 +1,7 @@
 //! Every file is made of frames: a length, a CRC-32, a kind and its fields.
 
+use qgate_durable::SECTOR_BYTES;
+
 /// No frame, and so no [`Block`](crate::Block), is longer.
 pub const FRAME_BYTES_MAX: usize = 32 << 20;
 /// The length and the checksum.
@@ -20,6 +22,8 @@ pub(crate) enum Kind {
     Checkpoint = b'K',
     Head = b'H',
     Index = b'I',
+    /// Fills a sector, so that what is added later doesn't touch it.
+    Padding = b'P',
     Released = b'R',
     Start = b'S',
     Synced = b'Y',
@@ -35,6 +39,14 @@ pub(crate) fn put(out: &mut Vec<u8>, kind: Kind, fill: impl FnOnce(&mut Vec<u8>)
     let len = u32::try_from(content.len()).expect("a frame holds at most one block");
     prefix[..4].copy_from_slice(&len.to_be_bytes());
     prefix[4..].copy_from_slice(&crc32fast::hash(content).to_be_bytes());
+}
+
+/// The frame that leads from `offset` to the start of a sector.
+pub(crate) fn padding(offset: u64) -> Vec<u8> {
+    let end = (offset + PREFIX_BYTES as u64 + 1).next_multiple_of(SECTOR_BYTES as u64);
+    let mut frame = Vec::new();
+    put(&mut frame, Kind::Padding, |out| out.resize((end - offset) as usize, 0));
+    frame
 }
 
 /// The length that the frame at the start of `bytes` claims, prefix included.

@@ -5,7 +5,10 @@ use qgate_chain::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, Fields, Kind};
-use crate::segment_of;
+use crate::{block_of, segment_of};
+
+/// A block's first index and a node. One head is kept for good in each.
+pub(crate) type Slot = (u64, String);
 
 /// A node's statement that a cell's first `len` records are committed, and end in `hash`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,8 +59,17 @@ impl SignedHead {
         segment_of(self.last_index())
     }
 
+    /// The first index of the block that it ends in.
+    pub(crate) fn block(&self) -> u64 {
+        block_of(self.last_index())
+    }
+
+    pub(crate) fn slot(&self) -> Slot {
+        (self.block(), self.node.clone())
+    }
+
     /// The index of the last record that it vouches for.
-    pub(crate) fn last_index(&self) -> u64 {
+    fn last_index(&self) -> u64 {
         self.len.saturating_sub(1)
     }
 

@@ -1,5 +1,5 @@
-//! A file of signed heads. It's appended to without a flush, since any later head vouches for the
-//! same records. So a power cut may leave it short or with holes, and only other flaws are damage.
+//! A file of signed heads. Releases up to 0.2.0 appended to it without a flush. So a power cut may
+//! have left it short or with holes, and only other flaws are damage.
 
 use crate::SEGMENT_RECORDS;
 use crate::error::{Damage, Flaw};

@@ -4,10 +4,11 @@ use qgate_chain::{Hash, Summary};
 
 use crate::block::Block;
 use crate::error::{Damage, Error, Flaw};
+use crate::frame::{Fields, Kind};
 use crate::heads_file::HeadsFile;
 use crate::segment::{Index, read_frame, read_start};
 use crate::snapshot::{Snapshot, segments_on};
-use crate::storage::{FileName, Folder, Storage};
+use crate::storage::{Blob, FileName, Folder, Storage};
 use crate::tail::Tail;
 use crate::writer::History;
 use crate::{BLOCK_RECORDS, SEGMENT_RECORDS, segment_of};
@@ -96,21 +97,43 @@ impl History {
             let FileName::Segment(first) = name else { continue };
             let Some(blob) = folder.open(name)? else { continue };
             folder.keep_as_evidence(name)?;
-            let Ok((start, mut offset)) = read_start(first, &*blob) else { continue };
-            let mut blocks = Vec::new();
-            while let Some(block) = Block::from_bytes(read_frame(&*blob, offset)?) {
-                offset += block.as_bytes().len() as u64;
-                blocks.push(block);
-            }
+            let Ok((start, offset)) = read_start(first, &*blob) else { continue };
             history = Self::new(folder, Tail { start, ..Tail::default() });
-            match blocks.iter().try_for_each(|block| history.install(block)) {
-                Ok(()) | Err(Error::Damaged(_)) => break,
-                Err(error) => return Err(error),
-            }
+            history.adopt_blocks(&*blob, offset)?;
+            break;
         }
         history.sync()?;
         let damage = Flaw::Corrupt("tail").at(history.summary().len());
         Ok((history, (!names.is_empty()).then_some(damage)))
+    }
+
+    /// Takes the sound blocks from `offset` on, and leaves only those in their segment.
+    fn adopt_blocks(&mut self, segment: &dyn Blob, mut offset: u64) -> Result<(), Error> {
+        let (start, mut file) = (self.tail.start.clone(), Vec::new());
+        while !self.tail.index.is_full() {
+            let frame = read_frame(segment, offset)?;
+            offset += frame.len() as u64;
+            if Fields(&frame).frame(Kind::Padding).is_some() {
+                continue;
+            }
+            let (len, head) = (self.summary().len(), self.summary().head());
+            let Some(Ok(checked)) = Block::from_bytes(frame).map(Block::check) else { break };
+            let records = checked.records();
+            if records.range() != (len..len + BLOCK_RECORDS) || records.prev() != head {
+                break;
+            }
+            self.fold(records);
+            self.tail.index.add(&start, checked.block(), &mut file);
+        }
+        if self.tail.index.is_full() {
+            self.tail.index = Index::default();
+        }
+        self.tail.start = self.summary().clone();
+        if file.is_empty() {
+            Ok(())
+        } else {
+            self.folder.put(FileName::Segment(start.len()), &file)
+        }
     }
 }
 

@@ -1,8 +1,11 @@
 //! A segment file: the chain's summary at its start, whole blocks, and once sealed an index.
+//!
+//! Each block is padded to the end of a sector, so that adding the next one can't tear it.
 
 use std::ops::Range;
 
 use qgate_chain::Summary;
+use qgate_durable::SECTOR_BYTES;
 
 use crate::block::{Block, Scope};
 use crate::error::{Error, Flaw};
@@ -52,7 +55,8 @@ impl Segment {
         let entry = entry.filter(|entry| entry.end() <= self.blob.size());
         let entry = entry.ok_or_else(|| damage(Flaw::Missing))?;
         let bytes = self.blob.read(entry.offset, entry.len as usize)?;
-        let block = Block::from_bytes(bytes).ok_or_else(|| damage(Flaw::Corrupt("block")))?;
+        let block = Block::from_bytes(unpadded(bytes));
+        let block = block.ok_or_else(|| damage(Flaw::Corrupt("block")))?;
         if block.range() != records {
             return Err(damage(Flaw::Misplaced));
         }
@@ -85,6 +89,7 @@ pub(crate) struct Index(Vec<Entry>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Entry {
     offset: u64,
+    /// With the padding.
     len: u32,
     scope: Scope,
 }
@@ -108,8 +113,25 @@ impl Index {
         let offset = self.end() + (out.len() - before) as u64;
         self.0.push(Entry { offset, len: block.as_bytes().len() as u32, scope: block.scope() });
         out.extend(block.as_bytes());
+        self.pad(out);
         if self.is_full() {
             frame::put(out, Kind::Index, |out| self.put(out));
+        }
+    }
+
+    /// Whether the last block shares its sector with what follows, as those of 0.2.0 do.
+    pub(crate) fn needs_padding(&self) -> bool {
+        !self.end().is_multiple_of(SECTOR_BYTES as u64)
+    }
+
+    /// Appends to `out` what the file gains at [`end`](Self::end) for its last sector to be full.
+    pub(crate) fn pad(&mut self, out: &mut Vec<u8>) {
+        if self.needs_padding()
+            && let Some(last) = self.0.last_mut()
+        {
+            let padding = frame::padding(last.end());
+            last.len += padding.len() as u32;
+            out.extend(padding);
         }
     }
 
@@ -143,6 +165,18 @@ impl Index {
         }
         Some(Self(entries))
     }
+}
+
+/// Takes sound padding off the end of a block. Any other bytes stay, for the block's own check.
+fn unpadded(mut bytes: Vec<u8>) -> Vec<u8> {
+    if let Some(len) = frame::claimed_len(&bytes)
+        && let Some(mut rest) = bytes.get(len..).map(Fields)
+        && rest.frame(Kind::Padding).is_some()
+        && rest.0.is_empty()
+    {
+        bytes.truncate(len);
+    }
+    bytes
 }
 
 fn take_start(header: &[u8]) -> Option<Summary> {

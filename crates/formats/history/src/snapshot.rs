@@ -154,7 +154,7 @@ impl Snapshot {
     /// The stored heads that end in the segment that starts at `first`, signatures unchecked.
     pub fn heads(&self, first: u64) -> Result<Vec<SignedHead>, Error> {
         let mut heads = self.heads_file(first)?.heads;
-        heads.extend_from_slice(self.newest_heads());
+        heads.extend(self.tail.iter().flat_map(Tail::all_heads).cloned());
         heads.retain(|head| head.segment() == first);
         heads.sort_by(|a, b| (a.len, &a.node).cmp(&(b.len, &b.node)));
         heads.dedup();

@@ -1,23 +1,28 @@
 //! The `tail` file: how far the segments reach, then the newer records and heads as they came.
 //!
 //! Each checkpoint frame supersedes the blocks before it. So the file is nearly always appended to,
-//! which takes one flush, where replacing it takes two and frees space on the disk.
+//! which takes one flush, where replacing it takes two and frees space on the disk. Each flush
+//! ends in padding, and the mark that it succeeded starts the next sector.
+
+use std::collections::BTreeMap;
 
 use qgate_chain::Summary;
 
 use crate::block::Block;
 use crate::error::{Damage, Flaw};
 use crate::frame::{self, Fields, Kind};
-use crate::head::SignedHead;
+use crate::head::{SignedHead, Slot};
 use crate::records::Records;
 use crate::segment::Index;
 use crate::{BLOCK_RECORDS, SEGMENT_RECORDS};
 
-const MAGIC: &[u8] = b"qgateTL2";
+const MAGIC: &[u8] = b"qgateTL3";
+/// Version 2 has no padding.
+const UNPADDED_MAGIC: &[u8] = b"qgateTL2";
 /// Version 1 has one checkpoint, in two frames.
 const OLD_MAGIC: &[u8] = b"qgateTL1";
 
-const SKIPPED: [Kind; 4] = [Kind::Synced, Kind::Block, Kind::Block2, Kind::Block3];
+const SKIPPED: [Kind; 5] = [Kind::Synced, Kind::Padding, Kind::Block, Kind::Block2, Kind::Block3];
 
 /// The contents of a tail file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,6 +35,8 @@ pub(crate) struct Tail {
     pub(crate) pieces: Vec<Block>,
     /// Each node's newest head.
     pub(crate) heads: Vec<SignedHead>,
+    /// Each node's last head in earlier blocks, until there are enough to move to the heads files.
+    pub(crate) older_heads: BTreeMap<Slot, SignedHead>,
 }
 
 /// A tail file, as far as it could be read.
@@ -40,6 +47,8 @@ pub(crate) struct Parsed {
     pub(crate) sound: usize,
     /// How many of those are known to have reached the disk.
     pub(crate) synced: usize,
+    /// Whether a flush was begun after those. It may have succeeded, and lost only its mark.
+    pub(crate) has_unmarked_flush: bool,
     /// What is wrong with the rest, unless it's only a write that was cut short.
     pub(crate) damage: Option<Damage>,
 }
@@ -49,13 +58,16 @@ impl Tail {
     pub(crate) fn parse(file: &[u8]) -> Option<Parsed> {
         let (tail, mut frames) = Self::take_checkpoint(file)?;
         let records = Records::new(tail.start.len(), tail.start.head());
-        let mut parsed = Parsed { tail, records, sound: 0, synced: 0, damage: None };
+        let mut parsed =
+            Parsed { tail, records, sound: 0, synced: 0, has_unmarked_flush: false, damage: None };
         loop {
             parsed.sound = file.len() - frames.0.len();
             if let Some(head) = SignedHead::take(&mut frames) {
                 parsed.tail.note_head(&head);
             } else if frames.frame(Kind::Synced).is_some() {
-                parsed.synced = file.len() - frames.0.len();
+                (parsed.synced, parsed.has_unmarked_flush) = (file.len() - frames.0.len(), false);
+            } else if frames.frame(Kind::Padding).is_some() {
+                parsed.has_unmarked_flush = true;
             } else {
                 let len = frame::claimed_len(frames.0).unwrap_or(0);
                 if let Err(damage) = parsed.add_piece(frames.bytes(len).unwrap_or_default()) {
@@ -75,6 +87,7 @@ impl Tail {
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         let mut file = MAGIC.to_vec();
         self.put(&mut file);
+        file.extend(frame::padding(file.len() as u64));
         file.extend(synced_mark(file.len() as u64));
         file
     }
@@ -87,7 +100,7 @@ impl Tail {
             self.index.put(out);
         });
         self.pieces.iter().for_each(|piece| out.extend(piece.as_bytes()));
-        self.heads.iter().for_each(|head| head.put(out));
+        self.all_heads().for_each(|head| head.put(out));
     }
 
     /// The state at the last checkpoint that only sound frames precede, and the frames after it.
@@ -97,7 +110,8 @@ impl Tail {
             let mut frames = Fields(old);
             (1, frames.frame(Kind::OldCheckpoint)?.0, Some(frames.frame(Kind::Index)?), frames)
         } else {
-            let mut frames = Fields(file.strip_prefix(MAGIC)?);
+            let mut frames =
+                Fields(file.strip_prefix(MAGIC).or(file.strip_prefix(UNPADDED_MAGIC))?);
             let (mut last, mut rest) = (frames.frame(Kind::Checkpoint)?, frames);
             loop {
                 if let Some(head) = SignedHead::take(&mut frames) {
@@ -114,13 +128,24 @@ impl Tail {
         (tail.index.records() == tail.start.len() % SEGMENT_RECORDS).then_some((tail, rest))
     }
 
-    /// Keeps `head` if it's the newest of its node.
-    pub(crate) fn note_head(&mut self, head: &SignedHead) {
-        match self.heads.iter_mut().find(|newest| newest.node == head.node) {
-            Some(newest) if newest.len >= head.len => {}
-            Some(newest) => newest.clone_from(head),
-            None => self.heads.push(head.clone()),
+    pub(crate) fn all_heads(&self) -> impl Iterator<Item = &SignedHead> {
+        self.older_heads.values().chain(&self.heads)
+    }
+
+    /// Keeps `head` if it's its node's last in its block, and says whether it was.
+    pub(crate) fn note_head(&mut self, head: &SignedHead) -> bool {
+        let Some(newest) = self.heads.iter_mut().find(|newest| newest.node == head.node) else {
+            self.heads.push(head.clone());
+            return true;
+        };
+        let is_newest = newest.len < head.len;
+        let older = if is_newest { std::mem::replace(newest, head.clone()) } else { head.clone() };
+        let is_kept = older.block() != newest.block()
+            && self.older_heads.get(&older.slot()).is_none_or(|kept| kept.len < older.len);
+        if is_kept {
+            self.older_heads.insert(older.slot(), older);
         }
+        is_newest || is_kept
     }
 }
 

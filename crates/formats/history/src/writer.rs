@@ -1,6 +1,5 @@
 //! The one writer of a cell's history.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -11,6 +10,7 @@ use qgate_chain::{Hash, Record, Summary};
 
 use crate::block::{Block, BlockBuilder, Checked};
 use crate::error::{Damage, Error, Flaw, at};
+use crate::frame;
 use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
 use crate::records::Records;
@@ -21,6 +21,8 @@ use crate::{BLOCK_RECORDS, block_of, segment_of};
 
 /// The tail file is replaced once this much of it is superseded, since every reader reads it whole.
 const SUPERSEDED_BYTES_MAX: u64 = 512 << 10;
+/// A heads file is replaced whole, so older heads wait in the tail until there are this many.
+const OLDER_HEADS_MAX: usize = 48;
 
 /// A cell's history, open for adding to. The caller sees to it that a folder has only one.
 ///
@@ -59,7 +61,11 @@ impl History {
         if parsed.damage.is_some() {
             history.folder.keep_as_evidence(FileName::Tail)?;
         }
-        if parsed.sound == file.len() && Tail::is_current_version(&file) {
+        // A file that might be torn by writing to it is replaced.
+        if parsed.sound == file.len()
+            && Tail::is_current_version(&file)
+            && !parsed.has_unmarked_flush
+        {
             history.tail_bytes = Some(file.len() as u64);
             // What follows the last mark may be in the page cache alone. Flushing it is not enough:
             // if a flush has failed, Linux takes those pages for clean. So it's written again.
@@ -148,7 +154,8 @@ impl History {
         }
         self.folder.mark_released(start.len())?;
         self.summary = start.clone();
-        self.tail = Tail { start, heads: std::mem::take(&mut self.tail.heads), ..Tail::default() };
+        let Tail { heads, older_heads, .. } = std::mem::take(&mut self.tail);
+        self.tail = Tail { start, heads, older_heads, ..Tail::default() };
         self.tail_bytes = None;
         self.sync()
     }
@@ -159,17 +166,13 @@ impl History {
     /// Each node's last head in each block is kept. Later heads cover earlier records, so more
     /// would only narrow down where a rewrite began.
     pub fn add_heads(&mut self, heads: &[SignedHead]) -> Result<(), Error> {
-        let before = self.tail.heads.clone();
-        heads.iter().for_each(|head| self.tail.note_head(head));
-        let mut older: Vec<&SignedHead> = before.iter().chain(heads).collect();
-        older.retain(|head| self.tail.heads.iter().all(|newest| slot(newest) != slot(head)));
-        older.sort_by_key(|head| Reverse(head.len));
-        for heads in older.chunk_by(|a, b| a.segment() == b.segment()) {
-            self.add_lasting_heads(heads[0].segment(), heads)?;
+        let mut news: Vec<_> = heads.iter().filter(|head| self.tail.note_head(head)).collect();
+        if self.tail.older_heads.len() >= OLDER_HEADS_MAX {
+            self.move_older_heads()?;
+            news.retain(|head| self.tail.heads.contains(head));
         }
         let mut frames = Vec::new();
-        let newer = self.tail.heads.iter().filter(|head| !before.contains(head));
-        newer.for_each(|head| head.put(&mut frames));
+        news.iter().for_each(|head| head.put(&mut frames));
         if frames.is_empty() { Ok(()) } else { self.append_to_tail(&frames) }
     }
 
@@ -212,9 +215,11 @@ impl History {
                 self.tail_bytes = Some(file.len() as u64);
             }
             (Some(len), Some(file)) => {
+                let padding = frame::padding(len);
+                self.append_to_tail(&padding)?;
                 file.sync_data().map_err(at(self.folder.path(FileName::Tail).display()))?;
                 // The mark tells damage from a torn write. It needn't be durable itself.
-                self.append_to_tail(&synced_mark(len))?;
+                self.append_to_tail(&synced_mark(len + padding.len() as u64))?;
                 self.unsynced.clear();
             }
             (Some(_), None) => {}
@@ -266,15 +271,19 @@ impl History {
         Ok(())
     }
 
-    fn fold(&mut self, records: &Records) {
+    pub(crate) fn fold(&mut self, records: &Records) {
         records.iter().for_each(|linked| self.summary.apply(&linked.record(), linked.hash));
     }
 
     /// Writes the block that ends where the summary does, and starts a new tail behind it.
-    pub(crate) fn add_whole(&mut self, block: &Block) -> Result<(), Error> {
+    fn add_whole(&mut self, block: &Block) -> Result<(), Error> {
+        let name = FileName::Segment(segment_of(block.range().start));
+        if self.tail.index.needs_padding() {
+            self.pad_segment(name)?;
+        }
         let (offset, mut bytes) = (self.tail.index.end(), Vec::new());
         self.tail.index.add(&self.tail.start, block, &mut bytes);
-        self.write(FileName::Segment(segment_of(block.range().start)), offset, &bytes)?;
+        self.write(name, offset, &bytes)?;
         self.tail.start.clone_from(&self.summary);
         self.tail.pieces = Vec::new();
         self.needs_checkpoint = true;
@@ -286,17 +295,33 @@ impl History {
         Ok(())
     }
 
-    fn add_lasting_heads(&mut self, first: u64, heads: &[&SignedHead]) -> Result<(), Error> {
-        let name = FileName::Heads(first);
-        let stored = HeadsFile::parse(&self.folder.read(name)?.unwrap_or_default());
-        let mut slots: foldhash::HashSet<_> = stored.heads.iter().map(slot).collect();
-        let mut frames = Vec::new();
-        heads.iter().filter(|head| slots.insert(slot(head))).for_each(|head| head.put(&mut frames));
-        if frames.is_empty() {
-            return Ok(());
+    /// Replaces a segment that an older release began with a copy that is safe to add to.
+    fn pad_segment(&mut self, name: FileName) -> Result<(), Error> {
+        let mut file = self.folder.read(name)?.unwrap_or_default();
+        file.resize(self.tail.index.end() as usize, 0);
+        self.tail.index.pad(&mut file);
+        self.folder.put(name, &file)
+    }
+
+    /// Moves the older heads from the tail into their segments' files, durably.
+    fn move_older_heads(&mut self) -> Result<(), Error> {
+        let released = self.folder.released()?;
+        let mut older: Vec<_> = self.tail.older_heads.values().collect();
+        older.retain(|head| head.segment() >= released);
+        for heads in older.chunk_by(|a, b| a.segment() == b.segment()) {
+            let name = FileName::Heads(heads[0].segment());
+            let mut file = self.folder.read(name)?.unwrap_or_default();
+            let stored = HeadsFile::parse(&file);
+            let slots: foldhash::HashSet<_> = stored.heads.iter().map(SignedHead::slot).collect();
+            file.truncate(stored.end);
+            let news = heads.iter().filter(|head| !slots.contains(&head.slot()));
+            news.for_each(|head| head.put(&mut file));
+            if file.len() > stored.end {
+                self.folder.put(name, &file)?;
+            }
         }
-        // Losing these in a power cut costs little, so they aren't worth a flush.
-        self.folder.write_at(name, stored.end as u64, &frames).map(drop)
+        self.tail.older_heads.clear();
+        Ok(())
     }
 
     fn append_to_tail(&mut self, frames: &[u8]) -> Result<(), Error> {
@@ -311,9 +336,4 @@ impl History {
         self.folder_unsynced |= offset == 0;
         Ok(())
     }
-}
-
-/// One head is kept for good in each slot.
-fn slot(head: &SignedHead) -> (&str, u64) {
-    (&head.node, block_of(head.last_index()))
 }

@@ -1,6 +1,8 @@
 //! A history through its public interface: writing, crashing, catching up and repairing.
 
 use std::fs;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use ed25519_dalek::SigningKey;
@@ -11,6 +13,8 @@ use qgate_history::{
     SignedHead, Snapshot,
 };
 use tempfile::TempDir;
+
+const LAST_MARK_BYTES: usize = 17;
 
 #[test]
 fn reads_back_what_was_appended_however_it_was_cut() {
@@ -123,13 +127,69 @@ fn a_torn_tail_is_no_damage_but_any_flip_in_synced_records_is() {
             assert!(snapshot.range().end >= 10);
         }
     }
-    const LAST_MARK_BYTES: usize = 17;
     for at in 0..synced.len() - LAST_MARK_BYTES {
         let mut flipped = synced.clone();
         flipped[at] ^= 0x10;
         fs::write(&tail, flipped).unwrap();
         assert!(Snapshot::open(folder.path()).unwrap().damage().is_some(), "byte {at}");
     }
+}
+
+#[test]
+fn no_change_touches_a_sector_that_holds_synced_records_or_heads() {
+    const SECTOR_BYTES: usize = 4096;
+    let (bodies, key) = (bodies(40_000, 3), SigningKey::from_bytes(&[7; 32]));
+    let (folder, mut history) = empty();
+    let mut len = 0;
+    for count in [1, 1, 30, 4_100, 1].into_iter().chain([4_096; 17]) {
+        let (torn, mut synced) = (TempDir::new().unwrap(), Vec::new());
+        let heads = Snapshot::open(folder.path()).unwrap().heads(0).unwrap();
+        for name in [FileName::Tail, FileName::Segment(0), FileName::Heads(0)] {
+            // An open file shows what is written in place, and not what replaces it.
+            let file = fs::File::open(path(&folder, name));
+            synced.extend(file.map(|file| (name, fs::read(path(&folder, name)).unwrap(), file)));
+        }
+        history.append(&bodies[len..][..count]).unwrap();
+        let head = |node| SignedHead::sign(&key, b"p", "c", node, (len + count) as u64, Hash::ZERO);
+        history.add_heads(&["a", "b", "c"].map(head)).unwrap();
+        history.sync().unwrap();
+
+        for (name, mut before, mut file) in synced {
+            let mut after = Vec::new();
+            file.read_to_end(&mut after).unwrap();
+            let sectors = before.chunks_mut(SECTOR_BYTES).zip(after.chunks(SECTOR_BYTES));
+            sectors.filter(|(old, new)| old != new).for_each(|(old, _)| old.fill(0xa5));
+            fs::write(path(&torn, name), before).unwrap();
+        }
+        let snapshot = Snapshot::open(torn.path()).unwrap();
+        assert_eq!((snapshot.damage(), snapshot.check_heads(0).unwrap()), (None, None));
+        assert_eq!(snapshot.heads(0).unwrap(), heads);
+        assert_eq!(snapshot.range().end, len as u64);
+        let last_block = snapshot.blocks(snapshot.blocks_end().saturating_sub(1)).next();
+        assert!(last_block.is_none_or(|block| block.unwrap().decode().is_ok()));
+        len += count;
+    }
+    assert!(path(&folder, FileName::Heads(0)).exists());
+}
+
+#[test]
+fn a_flush_that_lost_only_its_mark_is_not_written_over() {
+    let bodies = bodies(8, 3);
+    let (folder, history) = filled(&bodies);
+    drop(history);
+    let tail = path(&folder, FileName::Tail);
+    let file = fs::File::options().write(true).open(&tail).unwrap();
+    file.set_len(file.metadata().unwrap().len() - LAST_MARK_BYTES as u64).unwrap();
+    assert_eq!(*reopen(folder.path()).summary(), fold(&bodies));
+    assert_ne!(tail.metadata().unwrap().ino(), file.metadata().unwrap().ino());
+}
+
+#[test]
+fn a_flip_in_a_segments_padding_is_damage() {
+    let (folder, _history) = filled(&bodies(2_200, 3));
+    let segment = path(&folder, FileName::Segment(0));
+    flip(&segment, segment.metadata().unwrap().len() as usize - 1);
+    damage(Snapshot::open(folder.path()).unwrap().check(0, || ()));
 }
 
 #[test]

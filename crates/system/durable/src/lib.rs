@@ -8,6 +8,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path};
 use std::time::Duration;
 
+/// A disk rewrites this much at once, however little was changed, and a power cut can destroy all of
+/// it. So nothing is ever added to a sector that holds flushed data.
+pub const SECTOR_BYTES: usize = 4096;
+
 /// The mode of a file that only the umask keeps anyone from.
 pub const ORDINARY: u32 = 0o666;
 /// The mode of a file that only its owner can open.

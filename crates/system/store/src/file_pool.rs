@@ -15,7 +15,8 @@ use crate::log_file::LogFile;
 pub(crate) const FILE_BYTES: u64 = 4 << 20;
 
 const SPARES_MIN: u64 = 2;
-const SPARES_MAX: u64 = 10;
+/// More than a round of the sealer frees, since filling a new file wears the disk as much as using it.
+const SPARES_MAX: u64 = 24;
 /// Zeros are flushed in pieces this small, so that no flush of the log queues behind many.
 const FILL_BYTES: usize = 256 << 10;
 
@@ -34,20 +35,25 @@ impl FilePool {
 
     /// Reuses or removes the files before `first_needed`, while `current` is being written.
     pub(crate) fn recycle(&mut self, first_needed: u64, current: u64) -> Result<(), Error> {
+        let mut renamed = self.next..self.next;
         for number in self.folder.file_numbers()?.into_iter().filter(|&old| old < first_needed) {
             let old = self.folder.file(number);
             let found = fs::metadata(&old).context("read", &old)?;
             // A file with a second name is evidence, or part of someone's snapshot.
-            if found.len() == FILE_BYTES && found.nlink() == 1 && self.next <= current + SPARES_MAX
+            if found.len() == FILE_BYTES
+                && found.nlink() == 1
+                && renamed.end <= current + SPARES_MAX
             {
-                let path = self.folder.file(self.next);
-                folder::rename(&old, &path)?;
-                self.offer(LogFile::open(&path).context("open", &path)?);
+                fs::rename(&old, self.folder.file(renamed.end)).context("move", &old)?;
+                renamed.end += 1;
             } else {
                 fs::remove_file(&old).context("remove", &old)?;
             }
         }
-        Ok(())
+        if !renamed.is_empty() {
+            folder::sync(&self.folder.log())?;
+        }
+        renamed.try_for_each(|_| self.offer_next())
     }
 
     /// Makes new files until enough follow `current`.
@@ -60,12 +66,13 @@ impl FilePool {
         while self.next <= last {
             let path = self.folder.file(self.next);
             let mut file = LogFile::open(&path).context("create", &path)?;
-            let (zeros, mut scratch) = (vec![0; FILL_BYTES], Vec::new());
+            let mut scratch = Vec::new();
+            let zeros = |out: &mut Vec<u8>| out.resize(out.len() + FILL_BYTES, 0);
             for _ in 0..FILE_BYTES / FILL_BYTES as u64 {
-                file.append(&zeros, &mut scratch).context("fill", &path)?;
+                file.append(FILL_BYTES, &mut scratch, zeros).context("fill", &path)?;
             }
             folder::sync_parent(&path)?;
-            self.offer(LogFile::open(&path).context("open", &path)?);
+            self.offer_next()?;
         }
         Ok(())
     }
@@ -77,9 +84,12 @@ impl FilePool {
         })
     }
 
-    fn offer(&mut self, file: LogFile) {
+    fn offer_next(&mut self) -> Result<(), Error> {
+        let path = self.folder.file(self.next);
+        let file = LogFile::open(&path).context("open", &path)?;
         self.next += 1;
         // With the flush thread gone, the file is just one that was never needed.
         let _ = self.ready.send(file);
+        Ok(())
     }
 }

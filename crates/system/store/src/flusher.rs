@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
 use crate::flushed_log::FlushedBatch;
-use crate::format::LogPosition;
+use crate::format::{Alignment, LogPosition};
 use crate::log_file::LogFile;
 use crate::memo::Memo;
 use crate::shared::Shared;
@@ -17,6 +17,9 @@ use crate::writer::Notice;
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;
+/// Padding takes no memory and little time to replay. If it counted in full, a light load's small
+/// batches would start a round of sealing every few seconds.
+const PADDED_PER_BACKLOG_BYTE: usize = 4;
 const MEMO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum FlushRequest {
@@ -30,7 +33,6 @@ pub(crate) struct Flusher {
     pub(crate) memo_checked_at: Instant,
     pub(crate) orders: Receiver<FlushRequest>,
     pub(crate) file: LogFile,
-    pub(crate) framed: Vec<u8>,
     pub(crate) scratch: Vec<u8>,
     pub(crate) spares: Receiver<LogFile>,
     pub(crate) position: LogPosition,
@@ -73,7 +75,8 @@ impl Flusher {
 
     /// Makes one batch durable.
     fn write(&mut self, payload: Vec<u8>) -> Result<(), Error> {
-        let end = self.position.offset + LogPosition::framed_len(&payload) as u64;
+        let len = Alignment::Sector.framed_len(&payload);
+        let end = self.position.offset + len as u64;
         // Without a spare the file grows, which is slower than overwriting but needs no waiting.
         if end > FILE_BYTES
             && self.position.offset > 0
@@ -82,14 +85,14 @@ impl Flusher {
             (self.file, self.position) = (spare, self.position.next_file());
             self.sealer.unpark();
         }
-        self.framed.clear();
-        self.position.frame(&payload, &mut self.framed);
         let began = Instant::now();
-        if let Err(cause) = self.file.append(&self.framed, &mut self.scratch) {
+        let frame = |out: &mut Vec<u8>| self.position.frame(&payload, out);
+        if let Err(cause) = self.file.append(len, &mut self.scratch, frame) {
             return Err(cause).context("flush", &self.shared.folder.file(self.position.file));
         }
         self.shared.last_flush_us.store(began.elapsed().as_micros() as u64, Relaxed);
-        self.shared.backlog_bytes.fetch_add(self.framed.len() as u64, Relaxed);
+        let weight = payload.len().max(len / PADDED_PER_BACKLOG_BYTE);
+        self.shared.backlog_bytes.fetch_add(weight as u64, Relaxed);
         self.memo.flushed(self.position);
         let _ = self.flushed.send((payload, self.position));
         Ok(())

@@ -161,12 +161,6 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
         .context("write", path)
 }
 
-/// Moves a file, durably.
-pub(crate) fn rename(from: &Path, to: &Path) -> Result<(), Error> {
-    fs::rename(from, to).context("move", from)?;
-    sync_parent(to)
-}
-
 /// Gives a file a second name, durably.
 pub(crate) fn link(from: &Path, to: &Path) -> Result<(), Error> {
     fs::hard_link(from, to).context("link", from)?;

@@ -152,14 +152,15 @@ impl Sealer {
     fn seal(&self, cell_bytes_min: usize, threads_min: usize) -> Result<Checkpoint, Error> {
         let flushed = self.shared.flushed();
         let (mut others, mut due) = (self.shared.cells.lock().clone(), Vec::new());
-        let Checkpoint { owner, position, cells } = &flushed.state;
+        let Checkpoint { owner, position, cells, alignment } = &flushed.state;
         let keep = |(&cell, log): (&CellId, &CellLog)| {
             let is_due = log.records.size() >= cell_bytes_min && others.contains_key(&cell);
             due.extend(is_due.then(|| others.remove(&cell)).flatten());
             (cell, if is_due { log.without_committed() } else { log.clone() })
         };
         let cells = cells.iter().map(keep).collect();
-        let checkpoint = Checkpoint { owner: owner.clone(), position: *position, cells };
+        let checkpoint =
+            Checkpoint { owner: owner.clone(), position: *position, cells, alignment: *alignment };
         let threads = (flushed.state.size() / THREAD_BYTES).clamp(threads_min, THREADS_MAX);
         drop(flushed);
 

@@ -23,7 +23,7 @@ pub(crate) struct Shared {
     pub(crate) folder: DataFolder,
     pub(crate) memo: MemoPlace,
     pub(crate) last_flush_us: AtomicU64,
-    /// How much of the log follows the checkpoint.
+    /// How much of the log follows the checkpoint, with padding at a discount.
     pub(crate) backlog_bytes: AtomicU64,
     pub(crate) usage: Mutex<DiskUsage>,
     pub(crate) scrubs: Mutex<Scrubs>,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use crate::error::Error;
 use crate::folder::{self, DataFolder, Reading};
-use crate::format::{Checkpoint, LogDamage, LogPosition, Owner};
+use crate::format::{Alignment, Checkpoint, LogDamage, LogPosition, Owner};
 use crate::memo::{MemoCheck, MemoPlace};
 
 pub(crate) struct Start {
@@ -43,7 +43,7 @@ pub(crate) fn start(folder: &DataFolder, owner: Owner, memo_dir: PathBuf) -> Res
         memo.vouch(boot, state.position);
         memo.expect(next);
     }
-    (state.owner, state.position) = (owner, next);
+    (state.owner, state.position, state.alignment) = (owner, next, Alignment::Sector);
     folder::replace(&folder.checkpoint(), &state.encode())?;
     let boot = vouched.unwrap_or_else(random);
     memo.vouch(boot, next);

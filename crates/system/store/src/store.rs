@@ -110,7 +110,6 @@ impl Store {
             memo_checked_at: Instant::now(),
             orders,
             file,
-            framed: Vec::new(),
             scratch: Vec::new(),
             spares: files,
             position,

@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use qgate_cell::{Ballot, CellId, Progress, Restored};
 use qgate_chain::{Hash, Record, Summary, WriteRef};
-use qgate_store::format::{self, Checkpoint, LogPosition, SECTOR_BYTES};
+use qgate_store::format::{self, Checkpoint, LogPosition};
 
 use crate::history::Entry;
+
+/// What the disk writes at once. The store must allow for it, so it isn't the store's constant.
+const SECTOR_BYTES: usize = 4096;
 
 /// All that survives a power cut.
 #[derive(Clone, Default)]
@@ -58,15 +61,28 @@ impl Disk {
     /// Makes a batch durable.
     pub(crate) fn flush(&mut self, batch: &[u8]) {
         if !batch.is_empty() {
-            let framed = self.write(batch, || true);
+            let (start, framed) = self.frame(batch);
+            self.file[start..][..framed.len()].copy_from_slice(&framed);
             self.flushed.advance(&framed).expect("the store reads what it wrote");
         }
     }
 
-    /// Writes some sectors of a batch and not others. All of them may get there.
+    /// Writes each sector that a batch touches, or doesn't, or destroys it. All may get there.
     pub(crate) fn tear(&mut self, batch: &[u8], rng: &mut Rng) {
-        if !batch.is_empty() {
-            self.write(batch, || rng.bool());
+        if batch.is_empty() {
+            return;
+        }
+        let (start, framed) = self.frame(batch);
+        let mut written = self.file.clone();
+        written[start..][..framed.len()].copy_from_slice(&framed);
+        let sectors = self.file.chunks_mut(SECTOR_BYTES).zip(written.chunks(SECTOR_BYTES));
+        let end = (start + framed.len()).div_ceil(SECTOR_BYTES);
+        for (sector, new) in sectors.take(end).skip(start / SECTOR_BYTES) {
+            match rng.u8(..4) {
+                0 => {}
+                1 => sector.fill(0xa5),
+                _ => sector.copy_from_slice(new),
+            }
         }
     }
 
@@ -119,14 +135,13 @@ impl Disk {
         entries
     }
 
-    fn write(&mut self, batch: &[u8], mut lands: impl FnMut() -> bool) -> Vec<u8> {
+    /// Frames the next batch, makes room for it, and says where it goes.
+    fn frame(&mut self, batch: &[u8]) -> (usize, Vec<u8>) {
         let (mut position, mut framed) = (self.flushed.position, Vec::new());
         let start = position.offset as usize;
         position.frame(batch, &mut framed);
         self.file.resize(self.file.len().max(start + framed.len()), 0);
-        let sectors = self.file[start..].chunks_mut(SECTOR_BYTES).zip(framed.chunks(SECTOR_BYTES));
-        sectors.filter(|_| lands()).for_each(|(old, new)| old.copy_from_slice(new));
-        framed
+        (start, framed)
     }
 }
 

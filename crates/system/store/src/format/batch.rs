@@ -4,13 +4,35 @@
 //! checksum u32 | payload length u32 | batch number u64 | payload | zeros to the sector's end
 //! ```
 
+use qgate_durable::SECTOR_BYTES;
 use serde::{Deserialize, Serialize};
-
-/// Each batch starts on a multiple of this, so a torn write can't spoil the batch before it.
-pub const SECTOR_BYTES: usize = 512;
 
 const CHECKSUM_BYTES: usize = 4;
 const HEADER_BYTES: usize = 16;
+
+/// Where a log's batches start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Alignment {
+    /// Each in a sector of its own, so that a torn write can't spoil the batch before it.
+    #[default]
+    Sector,
+    /// On multiples of 512, as in formats 1 and 2. Such a log is only ever read.
+    Packed,
+}
+
+impl Alignment {
+    fn bytes(self) -> usize {
+        match self {
+            Self::Sector => SECTOR_BYTES,
+            Self::Packed => 512,
+        }
+    }
+
+    /// How much room the batch with this payload takes.
+    pub fn framed_len(self, payload: &[u8]) -> usize {
+        (HEADER_BYTES + payload.len()).next_multiple_of(self.bytes())
+    }
+}
 
 /// Where the next batch goes.
 ///
@@ -39,13 +61,8 @@ impl LogPosition {
         out.extend_from_slice(payload);
         let (checksum, covered) = out[start..].split_at_mut(CHECKSUM_BYTES);
         checksum.copy_from_slice(&self.checksum(covered));
-        out.resize(start + Self::framed_len(payload), 0);
-        self.pass(payload);
-    }
-
-    /// How much room the batch with this payload takes.
-    pub fn framed_len(payload: &[u8]) -> usize {
-        (HEADER_BYTES + payload.len()).next_multiple_of(SECTOR_BYTES)
+        out.resize(start + Alignment::Sector.framed_len(payload), 0);
+        self.pass(payload, Alignment::Sector);
     }
 
     /// The start of the next file.
@@ -63,8 +80,8 @@ impl LogPosition {
 
     /// Whether a whole batch with this number or a later one lies anywhere in `bytes`, which
     /// start here.
-    pub(super) fn has_survivor(&self, bytes: &[u8]) -> bool {
-        (0..bytes.len()).step_by(SECTOR_BYTES).any(|skipped| {
+    pub(super) fn has_survivor(&self, bytes: &[u8], alignment: Alignment) -> bool {
+        (0..bytes.len()).step_by(alignment.bytes()).any(|skipped| {
             let rest = &bytes[skipped..];
             header(rest).is_some_and(|(_, _, batches)| {
                 let there = Self { offset: self.offset + skipped as u64, batches, ..*self };
@@ -74,8 +91,8 @@ impl LogPosition {
         })
     }
 
-    pub(super) fn pass(&mut self, payload: &[u8]) {
-        self.offset += Self::framed_len(payload) as u64;
+    pub(super) fn pass(&mut self, payload: &[u8], alignment: Alignment) {
+        self.offset += alignment.framed_len(payload) as u64;
         self.batches += 1;
     }
 

@@ -10,14 +10,15 @@ use std::fmt;
 use qgate_cell::CellId;
 use serde::{Deserialize, Serialize};
 
-use super::batch::LogPosition;
+use super::batch::{Alignment, LogPosition};
 use super::entry::LogEntries;
 use super::state::CellLog;
 
 /// The version of the data folder's layout, its checkpoint and its batches.
 ///
 /// Version 2 may hold records of format 2, which a reader of version 1 would take for damage.
-pub const FORMAT_VERSION: u16 = 2;
+/// Version 3 gives each batch sectors of its own.
+pub const FORMAT_VERSION: u16 = 3;
 
 const MAGIC: &[u8; 8] = b"qgatelog";
 
@@ -31,6 +32,9 @@ pub struct Checkpoint {
     pub position: LogPosition,
     /// Every cell that ever had an entry.
     pub cells: BTreeMap<CellId, CellLog>,
+    /// That of the batches that follow. The file's format version stands for it.
+    #[serde(skip)]
+    pub alignment: Alignment,
 }
 
 /// The node that a data folder belongs to.
@@ -75,6 +79,11 @@ pub enum LogDamage {
 impl Checkpoint {
     /// The bytes of the checkpoint's file.
     pub fn encode(&self) -> Vec<u8> {
+        assert_eq!(
+            self.alignment,
+            Alignment::Sector,
+            "a new run starts before anything is written"
+        );
         let head = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
         let mut bytes = postcard::to_extend(self, head).expect("a vector takes any checkpoint");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
@@ -88,12 +97,13 @@ impl Checkpoint {
             .filter(|(covered, sum)| crc32fast::hash(covered).to_le_bytes() == **sum)
             .and_then(|(covered, _)| covered.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or(CheckpointError::Damaged)?;
-        match u16::from_le_bytes(*version) {
-            1..=FORMAT_VERSION => {
-                postcard::from_bytes(fields).map_err(|_| CheckpointError::Damaged)
-            }
-            other => Err(CheckpointError::Version(other)),
-        }
+        let alignment = match u16::from_le_bytes(*version) {
+            1 | 2 => Alignment::Packed,
+            FORMAT_VERSION => Alignment::Sector,
+            other => return Err(CheckpointError::Version(other)),
+        };
+        let state: Self = postcard::from_bytes(fields).map_err(|_| CheckpointError::Damaged)?;
+        Ok(Self { alignment, ..state })
     }
 
     /// Applies all the batches that follow the checkpoint in `files`, which are keyed by number.
@@ -119,7 +129,7 @@ impl Checkpoint {
         let later = files.range(end.file..).map(|(&file, _)| {
             if file == end.file { end } else { LogPosition { file, offset: 0, ..end } }
         });
-        if later.into_iter().any(|from| from.has_survivor(rest(from))) {
+        if later.into_iter().any(|from| from.has_survivor(rest(from), self.alignment)) {
             return Err(self.damage());
         }
         Ok(())
@@ -129,8 +139,8 @@ impl Checkpoint {
     pub fn advance(&mut self, mut bytes: &[u8]) -> Result<(), LogDamage> {
         while let Some(payload) = self.position.unframe(bytes) {
             self.apply(payload)?;
-            self.position.pass(payload);
-            bytes = bytes.get(LogPosition::framed_len(payload)..).unwrap_or_default();
+            self.position.pass(payload, self.alignment);
+            bytes = bytes.get(self.alignment.framed_len(payload)..).unwrap_or_default();
         }
         Ok(())
     }

@@ -9,7 +9,8 @@ mod checkpoint;
 mod entry;
 mod state;
 
-pub use batch::{LogPosition, SECTOR_BYTES};
+pub use batch::{Alignment, LogPosition};
 pub use checkpoint::{Checkpoint, CheckpointError, FORMAT_VERSION, LogDamage, Owner};
 pub use entry::{LogEntries, LogEntry};
+pub use qgate_durable::SECTOR_BYTES;
 pub use state::{CellLog, RecordBuffer};

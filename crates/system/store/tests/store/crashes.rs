@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_chain::Hash;
-use qgate_store::{Notice, Store, read_tail};
+use qgate_history::{Block, Segment, Snapshot};
+use qgate_store::{Notice, Store, history_of, read_tail};
 
 use crate::disk::{Crash, Platter, watch};
 use crate::rig::{Chain, Machine, Node, chain, copy_dir, eventually};
@@ -47,7 +48,7 @@ impl Examiner {
             let is_being_filled = path.extension() == Some("wal".as_ref())
                 && path.metadata().unwrap().len() < 4 << 20;
             if is_first || !is_being_filled {
-                for crash in [Crash::Kill, Crash::PowerCut, Crash::NamesOnly] {
+                for crash in [Crash::Kill, Crash::PowerCut, Crash::NamesOnly, Crash::TornSectors] {
                     let finding = examiner.examine(&platter, crash).err();
                     let finding =
                         finding.map(|finding| format!("{crash:?} before {path:?}: {finding}"));
@@ -88,6 +89,15 @@ impl Examiner {
             if found.damaged || !is_prefix || found.committed < promised as u64 {
                 return Err(format!("{cell} has {len} of {promised} records"));
             }
+            let history = Snapshot::open(&history_of(&wreck.data(), cell)).unwrap();
+            let mut segments = history.segments().map(|first| history.segment(first));
+            let is_sound = |segment: Segment| {
+                // Unpacking them all at each flush would take minutes.
+                segment.scopes().all(|(index, _)| segment.block(index).is_ok_and(has_its_checksum))
+            };
+            if !segments.all(|segment| segment.is_ok_and(is_sound)) {
+                return Err(format!("{cell} has a damaged block"));
+            }
         }
         Ok(())
     }
@@ -103,6 +113,11 @@ impl Examiner {
         node.commit(CELLS[cell], &self.chains[cell][..len], self.promised[cell].load(SeqCst));
         self.promised[cell].store(len, SeqCst);
     }
+}
+
+fn has_its_checksum(block: Block) -> bool {
+    let (prefix, content) = block.as_bytes().split_at(8);
+    prefix.ends_with(&crc32fast::hash(content).to_be_bytes())
 }
 
 #[test]
@@ -129,6 +144,18 @@ fn a_crash_before_any_flush_loses_nothing() {
     for step in ["log/.draft", ".wal", ".seg", "busy/.draft", "quiet/tail"] {
         assert!(examiner.flushed_paths.lock().iter().any(|path| path.contains(step)), "{step}");
     }
+}
+
+#[test]
+fn a_torn_sector_takes_no_record_that_was_flushed_or_sealed() {
+    let examiner = Examiner::attach([9_000, 0], |_| false);
+    // Small batches that would fit one sector, then more for the tail, then more for the segment.
+    for lens in [&[1, 2, 3][..], &[4], &[4_100], &[9_000]] {
+        let mut node = examiner.start();
+        lens.iter().for_each(|&len| examiner.commit(&mut node, 0, len));
+        node.store.close().unwrap();
+    }
+    assert_eq!(*examiner.findings.lock(), [""; 0]);
 }
 
 #[test]

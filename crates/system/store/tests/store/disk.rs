@@ -24,7 +24,11 @@ pub(crate) enum Crash {
     PowerCut,
     /// The power fails: the changes to folders, but none to files.
     NamesOnly,
+    /// The power fails while the disk writes them, which destroys each 4 KiB sector that they touch.
+    TornSectors,
 }
+
+const SECTOR_BYTES: usize = 4096;
 
 /// What has been flushed, by inode.
 #[derive(Default)]
@@ -62,7 +66,9 @@ impl Platter {
     fn leave_folder(&self, crash: Crash, inode: u64, from: &Path, to: &Path) -> io::Result<()> {
         fs::create_dir_all(to)?;
         let listing = match crash {
-            Crash::PowerCut => self.folders.get(&inode).cloned().unwrap_or_default(),
+            Crash::PowerCut | Crash::TornSectors => {
+                self.folders.get(&inode).cloned().unwrap_or_default()
+            }
             Crash::Kill | Crash::NamesOnly => list(from)?,
         };
         for (name, &(inode, is_folder)) in &listing {
@@ -70,10 +76,24 @@ impl Platter {
             match crash {
                 _ if is_folder => self.leave_folder(crash, inode, &from, &to)?,
                 Crash::Kill => write_sparsely(&to, &fs::read(from)?)?,
+                Crash::TornSectors => write_sparsely(&to, &self.torn(inode)?)?,
                 _ => write_sparsely(&to, self.files.get(&inode).map_or(&[], |file| &file.1))?,
             }
         }
         Ok(())
+    }
+
+    fn torn(&self, inode: u64) -> io::Result<Vec<u8>> {
+        let Some((file, flushed)) = self.files.get(&inode) else { return Ok(Vec::new()) };
+        let mut bytes = vec![0; file.metadata()?.len() as usize];
+        file.read_exact_at(&mut bytes, 0)?;
+        let mut flushed = flushed.chunks(SECTOR_BYTES);
+        for sector in bytes.chunks_mut(SECTOR_BYTES) {
+            if flushed.next() != Some(sector) {
+                sector.fill(0xa5);
+            }
+        }
+        Ok(bytes)
     }
 }
 

@@ -8,7 +8,7 @@ use proptest::sample::Index;
 use qgate_cell::{Ballot, CellId};
 use qgate_chain::{Hash, Record, Summary};
 use qgate_store::format::{
-    CellLog, Checkpoint, CheckpointError, LogEntry, LogPosition, SECTOR_BYTES,
+    Alignment, CellLog, Checkpoint, CheckpointError, LogEntry, LogPosition, SECTOR_BYTES,
 };
 
 use crate::rig::{assert_holds, chain};
@@ -40,7 +40,8 @@ impl Written {
                 entry.encode(CellId(1), &mut payload);
                 state.cells.entry(CellId(1)).or_default().apply(entry);
             }
-            if state.position.offset as usize + LogPosition::framed_len(&payload) > FILE_BYTES {
+            if state.position.offset as usize + Alignment::Sector.framed_len(&payload) > FILE_BYTES
+            {
                 state.position = state.position.next_file();
             }
             let (file, offset) = (state.position.file, state.position.offset as usize);
@@ -65,7 +66,7 @@ impl Written {
 }
 
 fn sizes() -> impl Strategy<Value = Vec<usize>> {
-    vec(0..1800usize, 2..20)
+    vec(0..14_400usize, 2..20)
 }
 
 fn entry() -> impl Strategy<Value = LogEntry<'static>> {
@@ -110,7 +111,7 @@ proptest! {
     }
 
     #[test]
-    fn a_missing_or_swapped_file_is_damage(sizes in vec(1100..1800usize, 7..20), swap: bool) {
+    fn a_missing_or_swapped_file_is_damage(sizes in vec(8_800..14_400usize, 7..20), swap: bool) {
         let mut written = Written::over(&[], &sizes);
         let second = written.files.remove(&1).unwrap();
         if swap {
@@ -152,9 +153,9 @@ proptest! {
 
 #[test]
 fn a_newer_format_is_not_taken_for_damage() {
-    let mut bytes = b"qgatelog\x03\x00".to_vec();
+    let mut bytes = b"qgatelog\x04\x00".to_vec();
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(3)));
+    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(4)));
 }
 
 #[test]

@@ -112,7 +112,7 @@ fn damage_is_kept_as_evidence_and_remembered_until_a_ballot() {
     let restored = node.restore("c");
     assert_holds(&restored, &chain[..4]);
     assert!(restored.damaged && node.store.boot() != boot);
-    node.wait_for_note("damaged at byte 2048");
+    node.wait_for_note("damaged at byte 16384");
     drop(node);
 
     let mut node = machine.start();
