@@ -152,7 +152,7 @@ fn damaged_or_missing_heads_are_reported_though_later_ones_cover_their_records()
 
     let file = fs::read(site.path(HEADS)).unwrap();
     fs::write(site.path(HEADS), &file[..file.len() / 2]).unwrap();
-    site.qgate("verify plant a").expect(0, "the heads for records 0 to 32767 are missing");
+    site.qgate("verify plant a").expect(0, "the heads for records 32768 to 65535 are missing");
     fs::remove_file(site.path(HEADS)).unwrap();
     site.qgate("verify plant a").expect(0, "the heads for records 0 to 65535 are missing");
 }

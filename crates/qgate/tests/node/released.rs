@@ -5,27 +5,75 @@ use std::path::Path;
 use std::process::Command;
 
 use qgate_config::Plant;
+use qgate_history::synthetic::Traffic;
+use qgate_history::{BLOCK_RECORDS, History, Snapshot};
 use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::rig::{Device, QGATE, Running, Station, eventually};
 
-const WRITES: usize = 2112;
-const FINGERPRINT: &str = "bdabb949cee9";
-const LAST_RECORD: (usize, &str) =
-    (4237, "d2c320e7d3737f16570ac5bca98488e63d2ad1aef26fc86cf92ac78ad2195e4e");
 const NODES: [&str; 3] = ["a", "b", "c"];
+
+/// What a release left in its folder under `tests/released`.
+struct Release {
+    commit: &'static str,
+    writes: usize,
+    fingerprint: &'static str,
+    last_record: (usize, &'static str),
+}
 
 #[test]
 fn commit_36dc325_opens_whole_and_takes_more_writes() {
-    let copy = tempfile::tempdir().unwrap();
-    let dir = copy.path();
-    let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/36dc325/.");
-    assert!(Command::new("cp").arg("-R").args([&original, dir]).status().unwrap().success());
+    assert_opens_whole_and_goes_on(&Release {
+        commit: "36dc325",
+        writes: 2112,
+        fingerprint: "bdabb949cee9",
+        last_record: (4237, "d2c320e7d3737f16570ac5bca98488e63d2ad1aef26fc86cf92ac78ad2195e4e"),
+    });
+}
 
-    assert!(output(dir, "init plant.toml --check").contains(FINGERPRINT));
+#[test]
+fn commit_b841f23_opens_whole_and_takes_more_writes() {
+    assert_opens_whole_and_goes_on(&Release {
+        commit: "b841f23",
+        writes: 2311,
+        fingerprint: "0c1d8ff7aaad",
+        last_record: (4635, "1b4177bef719ff9147352dce3b88e1037a96ddacb1af49f21469240ed925e221"),
+    });
+}
+
+#[test]
+fn a_released_segment_grows_without_a_write_to_its_last_sector() {
+    let copy = copy_of("b841f23");
+    let folder = copy.path().join("c/history/paint");
+    let segment = folder.join("0000000000000000.seg");
+    let (released, len) = (fs::File::open(&segment).unwrap(), segment.metadata().unwrap().len());
+    let (mut history, damage) = History::open(&folder).unwrap();
+    history.append(Traffic::new("paint", 5_000, 1)).unwrap();
+    history.sync().unwrap();
+
+    assert_eq!((damage, released.metadata().unwrap().len()), (None, len));
+    let snapshot = Snapshot::open(&folder).unwrap();
+    assert_eq!(snapshot.blocks_end(), 3 * BLOCK_RECORDS);
+    snapshot.check(0, || ()).unwrap();
+}
+
+fn copy_of(commit: &str) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    let original = format!("{}/tests/released/{commit}/.", env!("CARGO_MANIFEST_DIR"));
+    assert!(
+        Command::new("cp").args(["-R", &original]).arg(copy.path()).status().unwrap().success()
+    );
+    copy
+}
+
+fn assert_opens_whole_and_goes_on(release: &Release) {
+    let copy = copy_of(release.commit);
+    let dir = copy.path();
+    assert!(output(dir, "init plant.toml --check").contains(release.fingerprint));
     output(dir, "export --check export.jsonl");
     output(dir, "verify plant.toml a b c export.jsonl");
-    assert_holds_the_released_chain(dir);
+    assert_holds_the_released_chain(dir, release);
 
     let plant = Plant::load(dir.join("plant.toml")).unwrap();
     let controller = &plant.cells[0].controllers[0];
@@ -42,7 +90,7 @@ fn commit_36dc325_opens_whole_and_takes_more_writes() {
     Station::connect(plant.nodes[0].address(controller.port).resolve().unwrap()).set(7);
     assert_eq!(device.values(), [7]);
     for node in NODES {
-        eventually(|| match &lines(dir, node, "jsonl")[WRITES..] {
+        eventually(|| match &lines(dir, node, "jsonl")[release.writes..] {
             [write] if write["outcome"] == "forwarded" => Ok(()),
             other => Err(format!("{other:?}")),
         });
@@ -50,17 +98,18 @@ fn commit_36dc325_opens_whole_and_takes_more_writes() {
     drop(running);
 
     output(dir, "verify plant.toml a b c export.jsonl");
-    assert_holds_the_released_chain(dir);
+    assert_holds_the_released_chain(dir, release);
     assert!(NODES.iter().all(|node| !dir.join(node).join("evidence").exists()));
 }
 
 /// Each field that the release printed still has its value.
-fn assert_holds_the_released_chain(dir: &Path) {
+fn assert_holds_the_released_chain(dir: &Path, release: &Release) {
+    let Release { writes: count, last_record: (index, hash), .. } = *release;
     let expected = parse(&fs::read_to_string(dir.join("last-writes.jsonl")).unwrap());
     for node in NODES {
-        assert_eq!(lines(dir, node, "raw")[LAST_RECORD.0]["hash"], LAST_RECORD.1);
+        assert_eq!(lines(dir, node, "raw")[index]["hash"], hash);
         let writes = lines(dir, node, "jsonl");
-        for (found, expected) in writes[WRITES - expected.len()..WRITES].iter().zip(&expected) {
+        for (found, expected) in writes[count - expected.len()..count].iter().zip(&expected) {
             for (field, value) in expected.as_object().unwrap() {
                 assert_eq!(found[field], *value, "{field} of {expected}");
             }
