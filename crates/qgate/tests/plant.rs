@@ -179,3 +179,12 @@ fn a_deaf_node_or_a_flapping_link_costs_a_cell_none_of_its_addresses() {
     assert_eq!(report["faults"].as_array().unwrap().len(), 5);
     assert!(report["counts"]["forwarded"].as_u64() > Some(100));
 }
+
+#[test]
+#[ignore = "needs root, FUSE, loop devices and nft"]
+fn sectors_torn_on_all_three_nodes_take_no_forwarded_write() {
+    let dir = temporary_dir().unwrap();
+    let faults = "plant faults --kinds power-loss --aims all --count 12 --cells 1 --writes 1000";
+    let report = report(&mut qgate(dir.path(), faults));
+    assert!(report["counts"]["forwarded"].as_u64() > Some(100));
+}

@@ -16,7 +16,7 @@ pub enum Kind {
     Wipe,
     /// Killed, and started on its disk as it was a moment earlier. A second node is only killed
     Rollback,
-    /// Goes silent, and loses its boot memo and all unflushed data, with torn writes
+    /// Goes silent, and loses its boot memo and all unflushed data. Half of the time, 4 KiB sectors tear
     PowerLoss,
     /// Flushes hang
     StalledDisk,

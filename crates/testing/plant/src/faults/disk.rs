@@ -83,11 +83,11 @@ impl Disk {
         self.answer().map(drop)
     }
 
-    /// Comes back as it was at the mark. Nothing may have files open on it.
-    pub(super) fn revert(&mut self) -> Result<()> {
+    /// Comes back as it was at the mark, by [`Order::Revert`] or [`Order::Tear`]. Nothing may have files open on it.
+    pub(super) fn revert(&mut self, how: Order) -> Result<()> {
         self.order(Order::Flush(Flushes::Succeed))?;
         unmount(&self.dir, UnmountFlags::empty()).or_cannot_at("unmount", &self.dir)?;
-        self.order(Order::Revert)?;
+        self.order(how)?;
         self.mount()
     }
 

@@ -3,6 +3,7 @@
 //! It is a file served through FUSE, under a loop device, so a real file system runs on it. It has
 //! a process of its own, because the kernel still needs it while the campaign's process exits.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufRead, Write};
 use std::path::Path;
@@ -24,7 +25,11 @@ use crate::{process, sys};
 /// Memory is used only for the parts that get written.
 const CAPACITY: usize = 2 << 30;
 const SECTOR_LEN: usize = 512;
+/// What the drive rewrites at once, however small a write is.
+const PHYSICAL_SECTOR_LEN: usize = 4096;
 const SUPERBLOCK_END: usize = 4096;
+/// How the superblock of ext4's journal starts.
+const JOURNAL_SUPERBLOCK: [u8; 8] = [0xc0, 0x3b, 0x39, 0x98, 0, 0, 0, 4];
 
 /// What the campaign tells a drive. Each order is a line of JSON, and gets a line back.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -35,6 +40,8 @@ pub(super) enum Order {
     Mark,
     /// Goes back to the mark. Of what was unflushed then, each sector may or may not survive.
     Revert,
+    /// Goes back to the mark, and destroys each 4 KiB sector that was being written then.
+    Tear,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +118,22 @@ impl Medium {
             }
         }
     }
+
+    fn tear(&mut self, random: &mut fastrand::Rng) {
+        let unflushed = self.undo.iter().take(self.mark.unwrap_or(usize::MAX));
+        let sectors = unflushed.flat_map(|(offset, old)| {
+            offset / PHYSICAL_SECTOR_LEN..(offset + old.len()).div_ceil(PHYSICAL_SECTOR_LEN)
+        });
+        let sectors: BTreeSet<usize> = sectors.collect();
+        self.revert(random);
+        for start in sectors.into_iter().map(|sector| sector * PHYSICAL_SECTOR_LEN) {
+            let sector = &mut self.bytes[start..][..PHYSICAL_SECTOR_LEN];
+            // ext4 doesn't mount without its two superblocks, which is no test of a node.
+            if start >= SUPERBLOCK_END && !sector.starts_with(&JOURNAL_SUPERBLOCK) {
+                random.fill(sector);
+            }
+        }
+    }
 }
 
 impl Drive {
@@ -124,6 +147,7 @@ impl Drive {
             Order::Flush(flushes) => medium.flushes = flushes,
             Order::Mark => medium.mark = Some(medium.undo.len()),
             Order::Revert => medium.revert(&mut fastrand::Rng::new()),
+            Order::Tear => medium.tear(&mut fastrand::Rng::new()),
         }
         self.0.1.notify_all();
     }
@@ -222,5 +246,20 @@ mod tests {
             |byte| medium.bytes.chunks(SECTOR_LEN).filter(|s| *s == [byte; SECTOR_LEN]).count();
         assert_eq!(whole(1) + whole(2), 64);
         assert!(whole(1) > 0 && whole(2) > 0);
+    }
+
+    #[test]
+    fn a_torn_write_destroys_the_flushed_data_in_its_sector_and_no_other() {
+        let mut medium = Medium::new(65 * PHYSICAL_SECTOR_LEN);
+        medium.write(0, &[1; 65 * PHYSICAL_SECTOR_LEN]);
+        medium.flush();
+        for sector in (0..65).step_by(2) {
+            medium.write(sector * PHYSICAL_SECTOR_LEN + SECTOR_LEN, &[2; SECTOR_LEN]);
+        }
+        medium.tear(&mut fastrand::Rng::with_seed(1));
+        let sectors = medium.bytes.chunks(PHYSICAL_SECTOR_LEN).enumerate();
+        let destroyed = sectors.filter(|(_, sector)| sector[..SECTOR_LEN] != [1; SECTOR_LEN]);
+        let destroyed: Vec<usize> = destroyed.map(|(number, _)| number).collect();
+        assert_eq!(destroyed, Vec::from_iter((2..65).step_by(2)));
     }
 }

@@ -192,7 +192,7 @@ impl Lab {
                     if position == 0 && strike.kind == Kind::Wipe {
                         fs::remove_dir_all(&node.data).or_cannot_at("remove", &node.data)?;
                     } else if position == 0 {
-                        disk.revert()?;
+                        disk.revert(Order::Revert)?;
                     }
                     if strike.variant.is_multiple_of(2) {
                         node.lose_memo()?;
@@ -204,7 +204,8 @@ impl Lab {
                     disk.order(Order::Flush(Flushes::Succeed))?;
                     node.kill();
                     archiver.for_each(Archiver::kill);
-                    disk.revert()?;
+                    let tears = strike.kind == Kind::PowerLoss && strike.variant.is_multiple_of(2);
+                    disk.revert(if tears { Order::Tear } else { Order::Revert })?;
                     if strike.kind == Kind::PowerLoss {
                         node.lose_memo()?;
                     }
