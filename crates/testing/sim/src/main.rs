@@ -1,9 +1,11 @@
 //! Runs the simulator over many seeds, replays one, or searches the model.
 
+use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
+use qgate_sim::model::stream::Stream;
 use qgate_sim::model::{Protocol, Verdict};
 use qgate_sim::{Failure, History, fuzz_seed, run_seed};
 use rayon::prelude::*;
@@ -31,6 +33,8 @@ enum Command {
     },
     /// Searches every course of a model of the protocol.
     Model(Protocol),
+    /// Searches every course of a model of the stream that cells share.
+    Stream(Stream),
 }
 
 #[derive(Args, Clone, Copy)]
@@ -58,7 +62,8 @@ fn main() -> ExitCode {
             runs.reduce(Tally::default, Tally::add)
         }
         Command::Replay { seed, mode } => mode.run(seed, true),
-        Command::Model(protocol) => return search(protocol),
+        Command::Model(protocol) => return search(|threads| protocol.search(threads)),
+        Command::Stream(stream) => return search(|threads| stream.search(threads)),
     };
     let Tally { simulated_seconds, requests, forwarded, restarts, failures } = tally;
     println!(
@@ -69,9 +74,9 @@ fn main() -> ExitCode {
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn search(protocol: Protocol) -> ExitCode {
+fn search<S: Debug>(model: impl FnOnce(usize) -> Verdict<S>) -> ExitCode {
     let started = Instant::now();
-    let Verdict { states, breach, .. } = protocol.search(rayon::current_num_threads());
+    let Verdict { states, breach, .. } = model(rayon::current_num_threads());
     println!("{states} states in {:.0?}", started.elapsed());
     let Some((promise, steps)) = breach else { return ExitCode::SUCCESS };
     println!("these steps break \"{promise}\":");

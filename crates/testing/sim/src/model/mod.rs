@@ -7,11 +7,14 @@
 
 mod state;
 mod step;
+pub mod stream;
+mod verdict;
 
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
 
 use self::state::{Node, State};
 pub use self::step::{Loss, Step};
+pub use self::verdict::Verdict;
 use crate::NODES;
 
 /// The protocol, as far as some bound, and perhaps with a flaw put in.
@@ -55,17 +58,6 @@ pub enum Flaw {
     UncheckedVote,
 }
 
-/// The result of a search.
-#[derive(Debug)]
-pub struct Verdict {
-    /// How many different states were reached.
-    pub states: usize,
-    /// A promise that was broken, and steps that break it.
-    pub breach: Option<(&'static str, Vec<Step>)>,
-    /// Whether a later leader ever committed a record. If not, the bound shows little.
-    pub failed_over: bool,
-}
-
 /// P3.
 pub const ONE_CHAIN: &str = "no committed record is replaced";
 /// P4.
@@ -75,16 +67,8 @@ const FAILOVER: &str = "a later leader commits";
 
 impl Protocol {
     /// Visits every state, or stops at the first breach.
-    pub fn search(self, threads: usize) -> Verdict {
-        let checker = self.checker().threads(threads);
-        let checker =
-            checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
-        let breach = |promise| Some((promise, checker.discovery(promise)?.into_actions()));
-        Verdict {
-            states: checker.unique_state_count(),
-            breach: [ONE_CHAIN, CHAIN_ORDER, ONE_LEADER].into_iter().find_map(breach),
-            failed_over: checker.discovery(FAILOVER).is_some(),
-        }
+    pub fn search(self, threads: usize) -> Verdict<Step> {
+        Verdict::of(self, threads)
     }
 
     fn has(&self, flaw: Flaw) -> bool {
