@@ -9,7 +9,9 @@ use crate::timing::Timing;
 
 /// Names a cell in the engine, on the wire and on disk. It derives from the cell's name, so it
 /// doesn't change when other cells come and go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct CellId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Another node, as numbered by [`Engine::add_peer`](crate::Engine::add_peer).
@@ -24,7 +26,7 @@ pub(crate) const PEERS: [PeerIndex; 2] = [0, 1];
 
 /// One controller, as numbered by [`Engine::controller`](crate::Engine::controller). The number
 /// stays the same for as long as its cell is in the engine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ControllerId {
     /// The cell that it belongs to.
     pub cell: CellId,
@@ -73,6 +75,17 @@ impl ControllerConfig {
     /// The times that follow from this controller's deadline.
     pub fn timing(&self) -> Timing {
         Timing::new(self.deadline)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn example() -> Self {
+        Self {
+            name: "oven".into(),
+            deadline: Duration::from_millis(50),
+            transit_max: Duration::from_secs(1),
+            timeout: Duration::from_secs(1),
+            polls_without_leader: true,
+        }
     }
 }
 

@@ -1,11 +1,11 @@
 //! What goes out to a controller, and what the connection to it reports back.
 
-use std::sync::Arc;
+use std::net::IpAddr;
 
 use qgate_chain::{DropReason, Origin, WriteRef};
-use qgate_modbus::Span;
 
 use crate::config::{ControllerId, PeerId};
+use crate::request::Pdu;
 use crate::time::Instant;
 
 /// What a controller's connection can take at the moment.
@@ -84,7 +84,7 @@ pub struct Permit {
     pub(crate) write: WriteRef,
     pub(crate) deadline: Instant,
     pub(crate) unit: u8,
-    pub(crate) pdu: Box<[u8]>,
+    pub(crate) pdu: Pdu,
     pub(crate) requester: Requester,
 }
 
@@ -94,13 +94,9 @@ pub struct Permit {
 pub struct Poll {
     pub(crate) controller: ControllerId,
     pub(crate) unit: u8,
-    pub(crate) pdu: Arc<[u8]>,
-    /// What it reads, if its function names addresses. Searches of a queue look here first.
-    pub(crate) span: Option<Span>,
-    pub(crate) requester: Requester,
-    /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
-    pub(crate) term: u64,
-    /// Its place among the requests of its queue, once it's in there.
+    pub(crate) pdu: Pdu,
+    pub(crate) asker: Asker,
+    /// Its number on this node. A poll that goes again after a change of route gets another.
     pub(crate) turn: u64,
 }
 
@@ -109,8 +105,18 @@ pub struct Poll {
 pub(crate) struct Requester {
     /// The peer that relayed it, or none for this node's own station.
     pub(crate) peer: Option<PeerId>,
+    /// That node's id for it. A poll's sequence is its turn.
     pub(crate) origin: Origin,
+}
+
+/// Who waits for a poll's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Asker {
+    pub(crate) requester: Requester,
+    pub(crate) host: IpAddr,
     pub(crate) connection: u64,
+    /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
+    pub(crate) term: u64,
 }
 
 /// What a connection knows of a write when it's done with it.
@@ -135,9 +141,10 @@ pub enum WriteResult<'a> {
     Unknown,
 }
 
-impl Requester {
-    pub(crate) fn shares_connection(self, other: Self) -> bool {
-        (self.origin.incarnation, self.connection) == (other.origin.incarnation, other.connection)
+impl Asker {
+    pub(crate) fn shares_connection(&self, other: &Self) -> bool {
+        self.connection == other.connection
+            && self.requester.origin.incarnation == other.requester.origin.incarnation
     }
 }
 
@@ -164,23 +171,9 @@ impl Permit {
 }
 
 impl Poll {
-    pub(crate) fn new(
-        controller: ControllerId,
-        unit: u8,
-        pdu: Arc<[u8]>,
-        requester: Requester,
-        term: u64,
-    ) -> Self {
-        Self { controller, unit, span: Span::read_by(&pdu), pdu, requester, term, turn: 0 }
-    }
-
     /// Whether one request can serve both.
     pub(crate) fn is_twin_of(&self, other: &Self) -> bool {
-        self.span == other.span && self.unit == other.unit && self.pdu == other.pdu
-    }
-
-    pub(crate) fn duplicate(&self) -> Self {
-        Self { pdu: self.pdu.clone(), ..*self }
+        self.unit == other.unit && self.pdu == other.pdu
     }
 
     /// The unit id.
@@ -192,11 +185,4 @@ impl Poll {
     pub fn pdu(&self) -> &[u8] {
         &self.pdu
     }
-}
-
-/// Whether a poll of these registers of a unit may show the effect of a write to a unit.
-pub(crate) fn may_show((polled, read): (u8, Option<Span>), (written, pdu): (u8, &[u8])) -> bool {
-    // Unit 0 may be a broadcast.
-    (written == polled || written == 0)
-        && Span::changed_by(pdu).is_none_or(|changed| read.is_some_and(|it| it.overlaps(&changed)))
 }

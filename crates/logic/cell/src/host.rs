@@ -48,6 +48,7 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     /// When some cell next needs a sweep on time, rather than at the next regular one.
     pub(crate) alarm: Instant,
     draws: u64,
+    turns: u64,
     pub(crate) journal: J,
 }
 
@@ -64,6 +65,7 @@ impl<J> Host<J> {
             is_leaving: false,
             alarm: Instant::NEVER,
             draws: 0,
+            turns: 0,
             journal,
         }
     }
@@ -139,6 +141,12 @@ impl Host {
         } else {
             Fitness::Fit
         }
+    }
+
+    /// Numbers this process's requests in the order of their coming.
+    pub(crate) fn next_turn(&mut self) -> u64 {
+        self.turns += 1;
+        self.turns
     }
 
     /// A number as random as the incarnation that it derives from.

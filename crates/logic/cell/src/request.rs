@@ -3,10 +3,14 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::DropReason;
+use smallvec::SmallVec;
 
 use crate::address::Claim;
 use crate::config::{CellId, ControllerConfig, ControllerId, PeerId};
 use crate::time::{Instant, Now};
+
+/// A PDU, which needs no allocation unless it has more than about twenty registers.
+pub(crate) type Pdu = SmallVec<[u8; 48]>;
 
 /// A station's well-formed request.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +33,12 @@ pub struct Request<'a> {
     pub epoch: Option<u64>,
     /// The PDU, which isn't empty.
     pub pdu: &'a [u8],
+}
+
+/// A [`Request`] that is kept.
+pub(crate) struct OwnedRequest {
+    request: Request<'static>,
+    pdu: Pdu,
 }
 
 /// All that is needed to frame the reply to a request, and to find who gets it.
@@ -133,5 +143,17 @@ impl Request<'_> {
     /// When its station is given silence, if nothing else has come.
     pub(crate) fn reply_by(&self, controller: &ControllerConfig) -> Instant {
         self.arrival.instant + controller.deadline + controller.timeout
+    }
+}
+
+impl From<&Request<'_>> for OwnedRequest {
+    fn from(request: &Request<'_>) -> Self {
+        Self { request: Request { pdu: &[], ..*request }, pdu: Pdu::from_slice(request.pdu) }
+    }
+}
+
+impl OwnedRequest {
+    pub(crate) fn get(&self) -> Request<'_> {
+        Request { pdu: &self.pdu, ..self.request }
     }
 }

@@ -50,6 +50,11 @@ impl Timing {
         round_trip.min(self.deadline / 2).saturating_sub(self.wire_margin())
     }
 
+    /// How long after its arrival a write waits for its connection's earlier polls.
+    pub(crate) fn wait_for_polls(&self) -> Duration {
+        self.cutoff() * 2 / 5
+    }
+
     /// The longest that a link stays silent. Outcomes wait for a packet too, hence the cap.
     pub fn beat(&self) -> Duration {
         (self.deadline / 10).min(PATIENCE / 5)

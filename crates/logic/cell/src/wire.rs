@@ -80,12 +80,15 @@ pub(crate) enum Message<'a> {
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
     },
+    /// The sender has dropped a proposed write, whose record isn't committed yet.
+    Withdrawn { sequence: u64 },
     /// Asks the leader to read from a controller.
     Poll(#[serde(borrow)] RelayedPoll<'a>),
     /// The end of a poll.
     PollReply {
         term: u64,
-        sequence: u64,
+        connection: u64,
+        turn: u64,
         #[serde(borrow, with = "serde_bytes")]
         answer: Option<&'a [u8]>,
     },
@@ -119,8 +122,6 @@ pub(crate) enum Message<'a> {
     Candidacy { address: IpAddr, candidacy: Candidacy },
     /// A station's connection to the sender's floating address has opened or closed.
     Station { address: IpAddr, station: SocketAddr, is_open: bool },
-    /// Like `Poll`, for one that reads what an unresolved write of its connection changes.
-    PollBehindWrite(#[serde(borrow)] RelayedPoll<'a>),
     /// Like `Propose`, for a write that the sender takes for a resend of the one at index `of`.
     ProposeResend {
         #[serde(borrow)]
@@ -163,7 +164,6 @@ pub(crate) struct AppendedRecord<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal<'a> {
     pub(crate) term: u64,
-    pub(crate) connection: u64,
     /// On the receiver's clock, or why the write is to be logged as dropped.
     pub(crate) deadline: Result<Instant, DropReason>,
     #[serde(with = "serde_bytes")]
@@ -173,24 +173,13 @@ pub(crate) struct Proposal<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RelayedPoll<'a> {
     pub(crate) term: u64,
-    pub(crate) sequence: u64,
+    pub(crate) turn: u64,
+    pub(crate) host: IpAddr,
     pub(crate) connection: u64,
-    pub(crate) neighbour: Neighbour,
     pub(crate) controller: &'a str,
     pub(crate) unit: u8,
     #[serde(with = "serde_bytes")]
     pub(crate) pdu: &'a [u8],
-}
-
-/// Where a poll stands towards the last write proposed from its connection. An earlier leader may
-/// have that write, and the two must still take effect in the order sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Neighbour {
-    None,
-    WriteBefore,
-    WriteAfter,
-    /// The write after it went to a later leader, so this one's log can't tell what became of it.
-    Overtaken,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -220,9 +209,7 @@ impl Message<'_> {
     /// Refuses a PDU that no frame could hold, and a poll that would be an unlogged write.
     fn check(&self) -> Result<(), PacketError> {
         let pdu = match *self {
-            Self::Poll(poll) | Self::PollBehindWrite(poll)
-                if Dialect::Enron.classify(poll.pdu) != Ok(Access::Read) =>
-            {
+            Self::Poll(poll) if Dialect::Enron.classify(poll.pdu) != Ok(Access::Read) => {
                 return Err(PacketError::Misbehaved("a relayed poll isn't a read"));
             }
             Self::PollReply { answer: Some(pdu), .. }

@@ -1,7 +1,8 @@
 //! One cell's requests, from the stations to the controllers and back.
 //!
-//! The gate has two sides. On the node where a request arrives, [`stations`] hands it to the
-//! [`Relay`], which takes it to the leader. On the leader, [`writes`] and [`polls`] put it in its
+//! The gate has two sides. On the node where a request arrives, [`stations`] keeps it in its
+//! connection's [`order`], and the [`Relay`] then takes a write to the leader.
+//! On the leader, [`writes`] and [`polls`] put it in its
 //! controller's [`Queue`](queue::Queue), and send the result back.
 //!
 //! The gate proposes records to [`Consensus`] and reads its log, and changes nothing else of it.
@@ -10,6 +11,7 @@ mod addresses;
 mod briefing;
 mod controllers;
 mod holds;
+mod order;
 mod outcomes;
 mod polls;
 mod queue;
@@ -27,6 +29,7 @@ use qgate_chain::{Origin, Outcome, Record};
 use self::addresses::{Floating, Source};
 use self::briefing::Briefing;
 pub(crate) use self::controllers::Controllers;
+use self::order::ConnectionOrder;
 use self::outcomes::KnownOutcomes;
 pub(crate) use self::relay::Route;
 use self::relay::{Condition, Relay};
@@ -42,6 +45,7 @@ use crate::wire::{self, Message, PacketError, UnansweredWrite};
 
 pub(crate) struct Gate {
     cell: CellId,
+    order: ConnectionOrder,
     relay: Relay,
     resends: Resends,
     briefings: [Briefing; 2],
@@ -55,7 +59,7 @@ pub(crate) struct Gate {
     applied: u64,
     /// The terms that this process led, while more of them may commit. It counts what does.
     terms_led: Vec<u64>,
-    /// What this node did as a leader. The relay counts the rest.
+    /// Polls, and what this node did as a leader. The relay counts the rest.
     counters: Counters,
 }
 
@@ -68,6 +72,7 @@ impl Gate {
     ) -> Self {
         Self {
             cell,
+            order: ConnectionOrder::new(),
             relay: Relay::new(cell, now, first_sequence),
             resends: Resends::default(),
             briefings: Default::default(),
@@ -95,8 +100,17 @@ impl Gate {
     }
 
     pub(crate) fn counters(&self) -> Counters {
-        let Counters { forwarded, in_doubt, late, overtaken, .. } = self.counters;
-        Counters { forwarded, in_doubt, late, overtaken, ..self.relay.counters() }
+        let Counters { polls, polls_unanswered, forwarded, in_doubt, late, overtaken, .. } =
+            self.counters;
+        Counters {
+            polls,
+            polls_unanswered,
+            forwarded,
+            in_doubt,
+            late,
+            overtaken,
+            ..self.relay.counters()
+        }
     }
 
     /// Takes one of the messages that aren't consensus's.
@@ -132,10 +146,7 @@ impl Gate {
                     floating.handle_station(peer, station, is_open);
                 }
             }
-            Message::Poll(poll) => self.handle_relayed_poll(host, consensus, from, poll, false),
-            Message::PollBehindWrite(poll) => {
-                self.handle_relayed_poll(host, consensus, from, poll, true)
-            }
+            Message::Poll(poll) => self.handle_relayed_poll(host, consensus, from, poll),
             Message::WriteReply { sequence, write, outcome } => {
                 // Kept in case the sender dies before the outcome is committed.
                 if let Some(write) = write {
@@ -144,8 +155,9 @@ impl Gate {
                 }
                 self.relay.end_write(host, sequence, outcome);
             }
-            Message::PollReply { term, sequence, answer } => {
-                self.relay.end_poll(host, term, sequence, answer);
+            Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
+            Message::PollReply { term, connection, turn, answer } => {
+                self.end_poll(host, term, connection, turn, answer);
             }
             Message::Outcome { write, outcome } => {
                 self.learn(consensus.log(), write, outcome, true)
@@ -188,9 +200,15 @@ impl Gate {
     /// Finds where requests go now.
     pub(crate) fn choose_route(&mut self, host: &mut Host, consensus: &Consensus) {
         let old = self.route();
+        let has_lost = |peer| {
+            let link = host.link(consensus.peer_id(peer));
+            link.incarnation().is_some() && !link.liveness.is_alive()
+        };
         let new = match (consensus.leading_peer(host), old) {
             _ if consensus.is_leader() => Route::Leader { peer: None, term: consensus.term() },
             (Some((peer, term)), _) => Route::Leader { peer: Some(peer), term },
+            // No election can come, and its polls would wait in vain.
+            (None, _) if PEERS.into_iter().all(has_lost) => Route::Direct,
             (None, Route::Leader { .. }) => Route::Waiting { since: host.instant() },
             // No sooner, since a second connection can cost a device its first.
             (None, Route::Waiting { since }) if since + host.timing.deadline > host.instant() => {
@@ -239,6 +257,7 @@ impl Gate {
             self.expire(host, consensus, slot);
         }
         self.controllers.wake_all();
+        self.order.sweep(now);
         let is_leaving = host.is_leaving || consensus.is_leaving();
         self.relay.sweep(host, log.committed(), is_leaving);
         let is_running = |incarnation| {
@@ -254,6 +273,7 @@ impl Gate {
     /// Does what takes time in proportion to what is remembered, and gives back the room that a
     /// flood took.
     pub(crate) fn tidy(&mut self, host: &mut Host, log: &Log) {
+        self.order.tidy(host.instant());
         self.outcomes.tidy(log);
         self.controllers.shrink();
         self.resends.shrink();
@@ -292,13 +312,12 @@ impl Gate {
 
     /// Whether it holds no request that could run out of time.
     pub(crate) fn is_idle(&self) -> bool {
-        self.relay.is_idle() && !self.resends.has_waiting() && self.controllers.are_idle()
+        self.owes_no_reply() && self.controllers.are_idle()
     }
 
     /// Whether it has no write to send or in transit, and no reply to give.
     pub(crate) fn is_drained(&self) -> bool {
-        self.relay.is_idle()
-            && !self.resends.has_waiting()
+        self.owes_no_reply()
             && self.deferred.is_empty()
             && self.controllers.are_drained()
             // The peers may not have heard of the stall, and would take an exit for its end.
@@ -308,6 +327,10 @@ impl Gate {
     /// Whether it knows an outcome that the leader's log may lack.
     pub(crate) fn has_untold_outcomes(&self) -> bool {
         self.outcomes.has_untold()
+    }
+
+    fn owes_no_reply(&self) -> bool {
+        self.order.is_idle() && self.relay.is_idle() && !self.resends.has_waiting()
     }
 
     /// A peer's word can be older than the write's outcome, and nothing would end that hold.
@@ -332,6 +355,7 @@ impl Gate {
     fn reroute(&mut self, route: Route) {
         // Their senders relay them again, and would ignore answers from here.
         self.controllers.clear_polls();
+        self.order.reroute();
         self.relay.reroute(route);
         self.outcomes.tell_all();
     }

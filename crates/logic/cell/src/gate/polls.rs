@@ -1,23 +1,17 @@
-//! The path of a poll through the node that serves it.
-//!
-//! A poll isn't logged, but it must take effect in its connection's order, even when a write
-//! beside it is in an earlier leader's hands.
-
-use std::sync::Arc;
+//! The path of a poll, once its [connection's order](super::order) has released it. It isn't
+//! logged, so it needs only the way to the leader and its controller's queue.
 
 use qgate_chain::Origin;
 
 use super::Gate;
-use super::addresses::Source;
-use super::controllers::Controller;
-use super::queue::{Earlier, PollBarrier, QueuedPoll};
-use super::relay::{Outgoing, Payload, Route};
+use super::order::OpenPoll;
+use super::relay::Route;
 use crate::config::{ControllerId, PeerId};
 use crate::consensus::Consensus;
-use crate::dispatch::{Poll, Requester};
+use crate::dispatch::{Asker, Poll, Requester};
 use crate::host::Host;
-use crate::time::{Instant, drift};
-use crate::wire::{Message, Neighbour, RelayedPoll};
+use crate::request::{Event, Pdu, Reply, Ticket};
+use crate::wire::{Message, RelayedPoll};
 
 impl Gate {
     pub(crate) fn handle_poll_result(
@@ -32,9 +26,31 @@ impl Gate {
             return;
         }
         self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll, answer.is_some());
-        while let Some(served) = self.controllers[slot].queue.pop_served(&poll) {
-            self.reply_to_poll(host, served.requester, served.term, answer);
+        while let Some(asker) = self.controllers[slot].queue.pop_served(&poll) {
+            self.reply_to_poll(host, asker, answer);
         }
+    }
+
+    /// Sends a poll of this node's own station down the route. If that leads nowhere, the poll is
+    /// released again when the route changes.
+    pub(super) fn pass_on_poll(&mut self, host: &mut Host, consensus: &Consensus, poll: OpenPoll) {
+        let OpenPoll { turn, ticket: Ticket { connection, unit, .. }, slot, .. } = poll;
+        let config = &self.controllers[slot].config;
+        let term = match self.route() {
+            Route::Leader { peer: Some(leader), term } => {
+                let (controller, pdu) = (&config.name, &poll.pdu);
+                let poll =
+                    RelayedPoll { term, turn, host: poll.host, connection, controller, unit, pdu };
+                let link = host.link_mut(consensus.peer_id(leader));
+                return link.post(self.cell, &Message::Poll(poll));
+            }
+            Route::Leader { peer: None, term } if consensus.is_open_in(term) => term,
+            Route::Direct if config.polls_without_leader => 0,
+            _ => return,
+        };
+        let requester = Requester { peer: None, origin: host.origin(turn) };
+        let asker = Asker { requester, host: poll.host, connection, term };
+        self.queue_poll(host, slot, unit, poll.pdu, asker);
     }
 
     pub(super) fn handle_relayed_poll(
@@ -43,122 +59,60 @@ impl Gate {
         consensus: &Consensus,
         peer: PeerId,
         poll: RelayedPoll<'_>,
-        is_behind_write: bool,
     ) {
-        let RelayedPoll { term, sequence, connection, neighbour, controller, unit, pdu } = poll;
+        let RelayedPoll { term, turn, connection, controller, unit, pdu, .. } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
-        let origin = Origin { incarnation, sequence };
-        let requester = Requester { peer: Some(peer), origin, connection };
+        let requester =
+            Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
+        let asker = Asker { requester, host: poll.host, connection, term };
         match self.controllers.slot_of(controller) {
             _ if !consensus.is_open_in(term) => {}
-            None => self.reply_to_poll(host, requester, term, None),
-            Some(slot) => {
-                let poll = self.poll(slot, unit, pdu.into(), requester, term);
-                self.queue_on_leader(host, consensus, poll, neighbour, is_behind_write);
-            }
+            None => self.reply_to_poll(host, asker, None),
+            Some(slot) => self.queue_poll(host, slot, unit, Pdu::from_slice(pdu), asker),
         }
     }
 
-    /// Queues a poll of this node's own station, on the leader or for lack of one.
-    pub(super) fn queue_own_poll(
-        &mut self,
-        host: &mut Host,
-        consensus: &Consensus,
-        route: Route,
-        requester: Requester,
-        Outgoing { payload, neighbour, neighbour_over_at, is_behind_write, .. }: Outgoing,
-    ) {
-        let Payload::Poll { slot, unit, pdu } = payload else { return };
-        match route {
-            Route::Leader { term, .. } if consensus.is_open_in(term) => {
-                let poll = self.poll(slot, unit, pdu, requester, term);
-                self.queue_on_leader(host, consensus, poll, neighbour, is_behind_write);
-            }
-            // Nothing commits, so only the time keeps the order.
-            Route::Direct if self.controllers[slot].config.polls_without_leader => {
-                let device = &self.controllers[slot].config.device;
-                let over_at = match Source::in_use_since(consensus.log().committed(), device) {
-                    _ if !is_behind_write => neighbour_over_at,
-                    // Such a cell assumes no limit on transit, and only a leader has the handshake.
-                    Some(_) => Instant::NEVER,
-                    None => neighbour_over_at + self.controllers[slot].config.transit_max,
-                };
-                let barrier = matches!(neighbour, Neighbour::None | Neighbour::WriteBefore)
-                    .then_some(PollBarrier::Until(over_at));
-                let poll = self.poll(slot, unit, pdu, requester, 0);
-                self.queue_poll(host, poll, barrier, Earlier::default());
-            }
-            _ => {}
-        }
-    }
-
-    pub(super) fn reply_to_poll(
-        &mut self,
-        host: &mut Host,
-        requester: Requester,
-        term: u64,
-        answer: Option<&[u8]>,
-    ) {
-        let Origin { incarnation, sequence } = requester.origin;
-        match requester.peer {
-            None => self.relay.end_poll(host, term, sequence, answer),
+    pub(super) fn reply_to_poll(&mut self, host: &mut Host, asker: Asker, answer: Option<&[u8]>) {
+        let Asker { requester: Requester { peer, origin }, connection, term, .. } = asker;
+        let Origin { incarnation, sequence: turn } = origin;
+        match peer {
+            None => self.end_poll(host, term, connection, turn, answer),
             Some(peer) => {
-                let reply = Message::PollReply { term, sequence, answer };
+                let reply = Message::PollReply { term, connection, turn, answer };
                 host.link_mut(peer).reply(incarnation, self.cell, &reply);
             }
         }
     }
 
-    fn poll(&self, slot: usize, unit: u8, pdu: Arc<[u8]>, requester: Requester, term: u64) -> Poll {
-        Poll::new(ControllerId { cell: self.cell, slot }, unit, pdu, requester, term)
-    }
-
-    fn queue_on_leader(
+    /// Ends a poll of this node's own station, unless it has gone another way since `term`.
+    pub(super) fn end_poll(
         &mut self,
         host: &mut Host,
-        consensus: &Consensus,
-        poll: Poll,
-        neighbour: Neighbour,
-        is_behind_write: bool,
+        term: u64,
+        connection: u64,
+        turn: u64,
+        answer: Option<&[u8]>,
     ) {
-        let barrier = match neighbour {
-            Neighbour::None => Some(PollBarrier::None),
-            Neighbour::Overtaken => None,
-            Neighbour::WriteAfter if consensus.has_logged(poll.requester.origin) => None,
-            _ if is_behind_write => Some(PollBarrier::Holds),
-            Neighbour::WriteBefore | Neighbour::WriteAfter => Some(PollBarrier::InheritedWrites),
-        };
-        let mut committed = self.awaited_by(poll.requester);
-        if let Some(first) = consensus.term_start().filter(|_| neighbour != Neighbour::None) {
-            // Until this term commits, a write that its log lacks may yet go out from another node.
-            committed = committed.max(first + 1);
+        if self.route().term() == Some(term)
+            && let Some(ticket) = self.order.end_poll(connection, turn)
+        {
+            self.answer_poll(host, ticket, answer);
         }
-        let deadline = self.controllers[poll.controller.slot].config.deadline;
-        let over_at = match neighbour {
-            // Waiting out a later write is no help, since it may have been forwarded meanwhile.
-            Neighbour::WriteAfter => Instant::NEVER,
-            _ => host.instant() + deadline + drift(deadline),
-        };
-        self.queue_poll(host, poll, barrier, Earlier { committed, over_at });
     }
 
-    /// Without a `barrier` it's too late for the poll: a write sent after it on its connection may
-    /// already have taken effect.
-    fn queue_poll(
-        &mut self,
-        host: &mut Host,
-        poll: Poll,
-        barrier: Option<PollBarrier>,
-        earlier: Earlier,
-    ) {
-        let Controller { config, queue, .. } = &mut self.controllers[poll.controller.slot];
-        let expires = host.instant() + config.timeout;
-        let refused = match barrier {
-            Some(barrier) => queue.push_poll(QueuedPoll { poll, expires, barrier, earlier }),
-            None => Some(poll),
-        };
-        if let Some(poll) = refused {
-            self.reply_to_poll(host, poll.requester, poll.term, None);
+    pub(super) fn answer_poll(&mut self, host: &mut Host, ticket: Ticket, answer: Option<&[u8]>) {
+        self.counters.polls_unanswered += u64::from(answer.is_none());
+        let reply = answer.map_or(Reply::Silence, |pdu| Reply::Answer(pdu.into()));
+        host.events.push_back(Event::Reply { ticket, reply });
+    }
+
+    fn queue_poll(&mut self, host: &mut Host, slot: usize, unit: u8, pdu: Pdu, asker: Asker) {
+        let (controller, turn) = (ControllerId { cell: self.cell, slot }, host.next_turn());
+        let poll = Poll { controller, unit, pdu, asker, turn };
+        let controller = &mut self.controllers[slot];
+        let expires = host.instant() + controller.config.timeout;
+        if let Some(refused) = controller.queue.push_poll(poll, expires) {
+            self.reply_to_poll(host, refused, None);
         }
     }
 }

@@ -5,16 +5,16 @@ use std::collections::BTreeSet;
 use qgate_chain::{DropReason, Record, Topic, WallTime};
 
 use super::Gate;
-use super::relay::{Condition, Outgoing, Payload, Route};
+use super::order::{Release, WaitingWrite};
+use super::relay::{Condition, Outgoing, Route};
 use super::resends::Screening;
 use crate::config::PEERS;
 use crate::consensus::Consensus;
-use crate::dispatch::Requester;
 use crate::host::Host;
 use crate::link::Link;
 use crate::request::{LoggedResend, Request};
 use crate::time::Instant;
-use crate::wire::{self, Message, Proposal, RelayedPoll};
+use crate::wire::{self, Message, Proposal};
 
 /// A note's text is cut to this length.
 const NOTE_BYTES_MAX: usize = 1024;
@@ -55,7 +55,9 @@ impl Gate {
     }
 
     pub(crate) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
-        self.relay.count_refused(time, writes, polls);
+        self.relay.count_refused(time, writes);
+        self.counters.polls += polls;
+        self.counters.polls_unanswered += polls;
     }
 
     /// Keeps an answer for the next resend, on whichever node that arrives.
@@ -83,16 +85,27 @@ impl Gate {
         self.relay.next_sequence()
     }
 
-    /// Lets in the requests that no longer wait to be told from resends, and serves those that
-    /// stay on this node.
+    /// Passes on the requests that wait no longer, and logs the records that stay on this node.
     pub(crate) fn serve_stations(&mut self, host: &mut Host, consensus: &mut Consensus) {
         if self.resends.has_waiting() {
             self.screen_waiting(host, consensus);
         }
-        let route = self.route();
-        if matches!(route, Route::Leader { peer: None, .. } | Route::Direct) {
-            while let Some(outgoing) = self.relay.next_outgoing() {
-                self.serve_locally(host, consensus, route, outgoing);
+        loop {
+            while let Some((connection, sequence)) = self.relay.poll_ended() {
+                self.order.end_write(connection, sequence);
+            }
+            let (has_leader, sequence) = (self.route().has_leader(), self.relay.next_sequence());
+            if let Some(release) = self.order.next(host.instant(), has_leader, sequence) {
+                self.handle_release(host, consensus, release);
+            } else if let Route::Leader { peer: None, term } = self.route()
+                && let Some(Outgoing { deadline, body, condition }) = self.relay.next_outgoing()
+            {
+                let proposal =
+                    Proposal { term, deadline: deadline.at(host.instant()), body: &body };
+                self.log_proposal(host, consensus, None, proposal, condition)
+                    .expect("this node made the record");
+            } else {
+                return;
             }
         }
     }
@@ -107,50 +120,43 @@ impl Gate {
         limit: usize,
     ) {
         while out.len() < limit
-            && let Some(outgoing) = self.relay.next_outgoing()
+            && let Some(Outgoing { deadline, body, condition }) = self.relay.next_outgoing()
         {
-            let Outgoing { sequence, connection, neighbour, .. } = outgoing;
-            match &outgoing.payload {
-                Payload::Record { deadline, body, condition } => {
-                    let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
-                    let proposal = Proposal { term, connection, deadline, body };
-                    let message = match *condition {
-                        Condition::Floating { epoch } => {
-                            Message::ProposeFloating { proposal, epoch }
-                        }
-                        Condition::Resend { of } => Message::ProposeResend { proposal, of },
-                        Condition::None => Message::Propose(proposal),
-                    };
-                    wire::put_message(out, self.cell, &message);
-                }
-                &Payload::Poll { slot, unit, ref pdu } => {
-                    let controller = &self.controllers[slot].config.name;
-                    let poll = RelayedPoll {
-                        term,
-                        sequence,
-                        connection,
-                        neighbour,
-                        controller,
-                        unit,
-                        pdu,
-                    };
-                    let message = match outgoing.is_behind_write {
-                        true => Message::PollBehindWrite(poll),
-                        false => Message::Poll(poll),
-                    };
-                    wire::put_message(out, self.cell, &message);
-                }
-            }
+            let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
+            let proposal = Proposal { term, deadline, body: &body };
+            let message = match condition {
+                Condition::None => Message::Propose(proposal),
+                Condition::Floating { epoch } => Message::ProposeFloating { proposal, epoch },
+                Condition::Resend { of } => Message::ProposeResend { proposal, of },
+            };
+            wire::put_message(out, self.cell, &message);
         }
     }
 
-    fn admit(&mut self, host: &mut Host, access: Access, request: &Request<'_>, taken_at: Instant) {
-        let controller = &self.controllers[request.controller.slot].config;
-        match access {
-            Access::Poll => self.relay.push_poll(host, request, controller),
-            Access::Write => self.relay.push_write(host, request, taken_at, controller),
-            Access::Forbidden(reason) => {
-                self.relay.push_forbidden(host, request, controller, reason)
+    fn admit(&mut self, host: &mut Host, access: Access, request: &Request<'_>, since: Instant) {
+        let (turn, controller) =
+            (host.next_turn(), &self.controllers[request.controller.slot].config);
+        if access != Access::Poll {
+            return self.order.push_write(turn, access, request, since, controller);
+        }
+        self.counters.polls += 1;
+        if !self.order.push_poll(turn, request, controller) {
+            self.answer_poll(host, request.ticket, None);
+        }
+    }
+
+    fn handle_release(&mut self, host: &mut Host, consensus: &Consensus, release: Release) {
+        match release {
+            Release::Poll(poll) => self.pass_on_poll(host, consensus, poll),
+            Release::GivenUp(ticket) => self.answer_poll(host, ticket, None),
+            Release::Write(WaitingWrite { access, request, since, .. }) => {
+                let request = &request.get();
+                let controller = &self.controllers[request.controller.slot].config;
+                if let Access::Forbidden(reason) = access {
+                    self.relay.push_forbidden(host, request, controller, reason);
+                } else {
+                    self.relay.push_write(host, request, since, controller);
+                }
             }
         }
     }
@@ -182,29 +188,6 @@ impl Gate {
                     blocked.insert(ticket.connection);
                     self.resends.wait_again(waiting);
                 }
-            }
-        }
-    }
-
-    fn serve_locally(
-        &mut self,
-        host: &mut Host,
-        consensus: &mut Consensus,
-        route: Route,
-        outgoing: Outgoing,
-    ) {
-        let Outgoing { sequence, connection, .. } = outgoing;
-        match (&outgoing.payload, route) {
-            (Payload::Record { deadline, body, condition }, Route::Leader { term, .. }) => {
-                let deadline = deadline.at(host.instant());
-                let proposal = Proposal { term, connection, deadline, body };
-                self.log_proposal(host, consensus, None, proposal, *condition)
-                    .expect("this node made the record");
-            }
-            (Payload::Record { .. }, _) => {}
-            (Payload::Poll { .. }, _) => {
-                let requester = Requester { peer: None, origin: host.origin(sequence), connection };
-                self.queue_own_poll(host, consensus, route, requester, outgoing);
             }
         }
     }

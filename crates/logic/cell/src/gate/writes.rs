@@ -4,7 +4,7 @@
 //! committed, whoever leads by then. [`unresolved`](super::unresolved) has the writes that leave
 //! this path.
 
-use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
+use qgate_chain::{Answer, DropReason, Origin, Outcome, Outcomes, Record, Write, WriteRef};
 
 use super::Gate;
 use super::controllers::Controller;
@@ -15,6 +15,7 @@ use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
 use crate::host::Host;
 use crate::journal::Progress;
+use crate::request::Pdu;
 use crate::time::{Instant, micros};
 use crate::wire::{Message, PacketError, Proposal};
 
@@ -37,7 +38,7 @@ impl Gate {
     ) -> Option<Dispatch> {
         self.expire(host, consensus, slot);
         let (now, log) = (host.instant(), consensus.log());
-        let Controller { config, queue, holds, .. } = &mut self.controllers[slot];
+        let Controller { config, queue, holds, permits_out, .. } = &mut self.controllers[slot];
         if let Some(order) = holds.next_dispatch(now) {
             return Some(order);
         }
@@ -46,14 +47,7 @@ impl Gate {
             timing: config.timing(),
             committed: log.committed().len(),
             is_held: queue.first_write().is_some_and(|write| holds.holds_back(write)),
-            has_holds: !holds.is_empty(),
-            is_contested: holds.is_contested(now, config),
         };
-        while let Some(poll) = self.controllers[slot].queue.pop_obstructing_poll(readiness, accepts)
-        {
-            self.reply_to_poll(host, poll.requester, poll.term, None);
-        }
-        let Controller { queue, permits_out, .. } = &mut self.controllers[slot];
         let dispatch = queue.next(ControllerId { cell: self.cell, slot }, readiness, accepts)?;
         if let Dispatch::Write(Permit { write, .. }) = dispatch {
             assert!(write.index < log.committed().len(), "only a committed write is sent");
@@ -149,7 +143,7 @@ impl Gate {
         proposal: Proposal<'_>,
         condition: Condition,
     ) -> Result<(), PacketError> {
-        let Proposal { term, connection, deadline, body } = proposal;
+        let Proposal { term, deadline, body } = proposal;
         let record = Record::decode(body)?;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
@@ -162,7 +156,7 @@ impl Gate {
                 consensus.propose_record(host, &Record::Resend { origin, time, station, of });
             }
             Record::Write(write) => {
-                let requester = Requester { peer, origin, connection };
+                let requester = Requester { peer, origin };
                 let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
                 let deadline = match condition {
                     Condition::Floating { epoch }
@@ -219,12 +213,6 @@ impl Gate {
         }
     }
 
-    /// How much of the chain must commit before the deferred replies on this connection go out.
-    pub(super) fn awaited_by(&self, requester: Requester) -> u64 {
-        let last = self.deferred.iter().rfind(|it| it.requester.shares_connection(requester));
-        last.map_or(0, |deferred| deferred.write.index + 1)
-    }
-
     /// Ends what has run out of time in one controller's queue and holds.
     pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (now, log) = (host.instant(), consensus.log());
@@ -251,8 +239,8 @@ impl Gate {
             };
             self.settle(host, log, queued.write, queued.requester, Outcome::Dropped(reason));
         }
-        while let Some(poll) = self.controllers[slot].queue.pop_expired_poll(now) {
-            self.reply_to_poll(host, poll.requester, poll.term, None);
+        while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now) {
+            self.reply_to_poll(host, asker, None);
         }
         let Controller { config, holds, .. } = &mut self.controllers[slot];
         if !holds.is_empty() {
@@ -286,7 +274,7 @@ impl Gate {
         host.journal.note(self.cell, write, Progress::Queued);
 
         let queued = admitted.and_then(|(slot, deadline)| {
-            let (unit, pdu) = (record.unit, record.pdu.into());
+            let (unit, pdu) = (record.unit, Pdu::from_slice(record.pdu));
             let came_late =
                 deadline.since(now) < self.controllers[slot].config.timing().cutoff() / 2;
             self.controllers[slot].queue.push_write(QueuedWrite {
@@ -321,8 +309,12 @@ impl Gate {
         }
         let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);
         self.deferred.insert(place, DeferredReply { write, requester, outcome: outcome.owned() });
-        if requester.peer.is_none() {
-            self.relay.withdraw(requester.origin.sequence);
+        let Origin { incarnation, sequence } = requester.origin;
+        match requester.peer {
+            None => self.relay.withdraw(sequence),
+            Some(peer) => {
+                host.link_mut(peer).reply(incarnation, self.cell, &Message::Withdrawn { sequence });
+            }
         }
     }
 

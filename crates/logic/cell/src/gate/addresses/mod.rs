@@ -104,7 +104,7 @@ impl Gate {
         if !self.floating.is_empty() {
             let departure = match host.is_leaving || consensus.is_leaving() {
                 false => Departure::Staying,
-                true if self.relay.is_idle() => Departure::Done,
+                true if self.order.is_idle() && self.relay.is_idle() => Departure::Done,
                 true => Departure::Answering,
             };
             let route = self.route();

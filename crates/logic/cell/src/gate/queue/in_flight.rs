@@ -1,86 +1,76 @@
 //! The requests that a controller has been given and has yet to end.
-//!
-//! A controller keeps order only within one connection. So a station's request may go on a
-//! connection only while that station has nothing in flight on another.
 
-use qgate_chain::{Origin, WriteRef};
+use std::collections::VecDeque;
 
-use super::Turn;
-use crate::dispatch::{Poll, Requester};
+use qgate_chain::WriteRef;
+
+use crate::dispatch::{Asker, Poll};
+use crate::request::Pdu;
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct InFlight {
-    sent: Vec<Sent>,
+    writes: VecDeque<(WriteRef, Instant)>,
+    polls: VecDeque<SentPoll>,
 }
 
-/// One station's part in a request. A shared poll has several.
-pub(super) struct Sent {
-    pub(super) request: RequestId,
-    /// The connection that carries it. Writes have number 0.
+/// One station's part in a poll. A shared poll has several.
+pub(super) struct SentPoll {
+    /// The turn of the first of those that share it.
+    pub(super) request: u64,
+    /// The connection that carries it. The one for writes has number 0.
     pub(super) connection: usize,
     pub(super) at: Instant,
-    pub(super) requester: Requester,
-    pub(super) poll: Option<Poll>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum RequestId {
-    Write(WriteRef),
-    /// The first poll of those that share it. Its turn alone would also fit a poll of a cell that
-    /// was removed and added again.
-    Poll(Turn, Origin),
+    pub(super) asker: Asker,
+    pub(super) unit: u8,
+    pub(super) pdu: Pdu,
 }
 
 impl InFlight {
-    pub(super) fn push(&mut self, sent: Sent) {
-        self.sent.push(sent);
+    pub(super) fn push_write(&mut self, write: WriteRef, now: Instant) {
+        self.writes.push_back((write, now));
     }
 
-    /// Whether a request of this station would keep its place in the order on `connection`.
-    pub(super) fn admits(&self, requester: Requester, connection: usize) -> bool {
-        !self.sent.iter().any(|it| it.is_elsewhere(requester, connection))
+    pub(super) fn has_write(&self, write: WriteRef) -> bool {
+        self.writes.iter().any(|&(sent, _)| sent == write)
+    }
+
+    /// Removes a write, and says when it was sent.
+    pub(super) fn pop_write(&mut self, write: WriteRef) -> Option<Instant> {
+        let place = self.writes.iter().position(|&(sent, _)| sent == write)?;
+        self.writes.remove(place).map(|(_, at)| at)
+    }
+
+    pub(super) fn push_poll(&mut self, poll: SentPoll) {
+        self.polls.push_back(poll);
+    }
+
+    /// Whether a poll would stay behind its station's earlier ones on `connection`. A controller
+    /// keeps order only within one connection.
+    pub(super) fn admits(&self, asker: &Asker, connection: usize) -> bool {
+        !self
+            .polls
+            .iter()
+            .any(|it| it.connection != connection && it.asker.shares_connection(asker))
     }
 
     /// When the latest request that reads the same as `poll` was sent.
     pub(super) fn twin_sent_at(&self, poll: &Poll) -> Option<Instant> {
-        let is_twin = |it: &&Sent| it.poll.as_ref().is_some_and(|other| other.is_twin_of(poll));
-        self.sent.iter().rfind(is_twin).map(|it| it.at)
+        self.polls.iter().rfind(|it| it.unit == poll.unit && it.pdu == poll.pdu).map(|it| it.at)
     }
 
-    /// Each station's part in a request.
-    pub(super) fn parts(&self, request: RequestId) -> impl Iterator<Item = &Sent> + Clone {
-        self.sent.iter().filter(move |it| it.request == request)
+    /// Each station's part in the request that `poll` stands for.
+    pub(super) fn parts(&self, poll: &Poll) -> impl Iterator<Item = &SentPoll> + Clone {
+        self.polls.iter().filter(|it| it.request == poll.turn)
     }
 
-    /// Removes one station's part in a request.
-    pub(super) fn pop(&mut self, request: RequestId) -> Option<Sent> {
-        self.pop_where(|it| it.request == request)
-    }
-
-    /// Removes a poll of this station that isn't on the connection for writes and passes `test`.
-    pub(super) fn pop_poll_elsewhere(
-        &mut self,
-        requester: Requester,
-        test: impl Fn(&Poll) -> bool,
-    ) -> Option<Poll> {
-        let is_wanted =
-            |it: &Sent| it.is_elsewhere(requester, 0) && it.poll.as_ref().is_some_and(&test);
-        self.pop_where(is_wanted)?.poll
+    /// Removes one of those parts.
+    pub(super) fn pop_part(&mut self, poll: &Poll) -> Option<Asker> {
+        let place = self.polls.iter().position(|it| it.request == poll.turn)?;
+        self.polls.remove(place).map(|it| it.asker)
     }
 
     pub(super) fn shrink(&mut self) {
-        self.sent.shrink_to(16.max(2 * self.sent.len()));
-    }
-
-    fn pop_where(&mut self, test: impl Fn(&Sent) -> bool) -> Option<Sent> {
-        let place = self.sent.iter().position(test)?;
-        Some(self.sent.remove(place))
-    }
-}
-
-impl Sent {
-    fn is_elsewhere(&self, requester: Requester, connection: usize) -> bool {
-        self.connection != connection && self.requester.shares_connection(requester)
+        super::shrink(&mut self.polls);
     }
 }

@@ -1,5 +1,8 @@
 //! Which poll goes next, and which others share its request.
 //!
+//! Hosts take turns: polls go in *rounds*, and a host has one poll in each. A station's polls stay in
+//! order, where a *station* is one connection to a node.
+//!
 //! Identical polls that wait together share one request. A poll never joins one that has been sent,
 //! so no answer is older than its question.
 //!
@@ -8,33 +11,56 @@
 //! next polls wait briefly until its stations have all asked again. A controller that answers once
 //! a scan loses nothing by that.
 
-use std::time::Duration;
-
-use super::in_flight::{RequestId, Sent};
-use super::{PollBarrier, Queue, Readiness, Turn, WaitingPoll};
-use crate::dispatch::{Poll, Requester};
+use super::Queue;
+use super::in_flight::SentPoll;
+use crate::dispatch::{Asker, Poll};
 use crate::time::Instant;
 
+/// Polls waiting for one controller.
+const POLLS_MAX: usize = 1024;
 /// How many other polls are passed over in the search for twins.
 const SEARCH_MAX: usize = 64;
+
+pub(super) struct WaitingPoll {
+    poll: Poll,
+    expires: Instant,
+    round: u64,
+}
 
 /// The stations that have just had a shared answer, and have yet to ask again.
 #[derive(Default)]
 pub(super) struct Returning {
-    stations: Vec<Requester>,
+    stations: Vec<Asker>,
     awaited_until: Instant,
 }
 
 impl Returning {
-    pub(super) fn handle_poll(&mut self, requester: Requester) {
-        self.stations.retain(|station| !station.shares_connection(requester));
+    fn handle_poll(&mut self, asker: &Asker) {
+        self.stations.retain(|station| !station.shares_connection(asker));
     }
 }
 
 impl Queue {
-    /// Removes one of the polls that shared the request which `poll` stands for.
-    pub(in crate::gate) fn pop_served(&mut self, poll: &Poll) -> Option<Poll> {
-        self.in_flight.pop(RequestId::Poll(poll.turn, poll.requester.origin))?.poll
+    /// Queues a poll. Without room, the one that would go last is refused.
+    pub(in crate::gate) fn push_poll(&mut self, poll: Poll, expires: Instant) -> Option<Asker> {
+        let own = self.polls.iter().rfind(|it| it.poll.asker.host == poll.asker.host);
+        let round = own.map_or(0, |it| it.round).max(self.round) + 1;
+        self.last_unit = Some(poll.unit);
+        self.returning.handle_poll(&poll.asker);
+        let place = self.polls.partition_point(|it| it.round <= round);
+        self.polls.insert(place, WaitingPoll { poll, expires, round });
+        self.has_news = true;
+        let is_full = self.polls.len() > POLLS_MAX;
+        self.polls.pop_back_if(|_| is_full).map(|it| it.poll.asker)
+    }
+
+    pub(in crate::gate) fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
+        self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.poll.asker)
+    }
+
+    /// Removes one of the stations that shared the request which `poll` stands for.
+    pub(in crate::gate) fn pop_served(&mut self, poll: &Poll) -> Option<Asker> {
+        self.in_flight.pop_part(poll)
     }
 
     /// Notes that a poll has ended, before [`Self::pop_served`].
@@ -44,90 +70,77 @@ impl Queue {
         poll: &Poll,
         is_answered: bool,
     ) {
-        let request = RequestId::Poll(poll.turn, poll.requester.origin);
-        self.handle_ended(now, request, is_answered);
-        let Some(answer_time) = self.service_time.if_slow() else { return };
-        let mut waiting = self.polls.iter().take(SEARCH_MAX).map(|it| &it.queued.poll);
-        let stations = self.in_flight.parts(request).map(|it| it.requester);
-        let is_other = |station: Requester| !station.shares_connection(poll.requester);
-        if stations.clone().any(is_other)
-            || waiting.any(|it| it.is_twin_of(poll) && is_other(it.requester))
-        {
+        let sent = self.in_flight.parts(poll).next().map(|sent| (sent.connection, sent.at));
+        if let Some((_, at)) = sent.filter(|_| is_answered) {
+            self.answer_time.record(now.since(at));
+        }
+        // The connection that is now free asks by itself, but others may have waited for this.
+        if sent.is_some_and(|(connection, _)| connection != 0) {
+            self.wake();
+        }
+        let Some(answer_time) = self.answer_time.if_slow() else { return };
+        let waiting = self.polls.iter().take(SEARCH_MAX).map(|it| &it.poll);
+        let stations = self.in_flight.parts(poll).map(|it| it.asker);
+        let twins = waiting.clone().filter(|it| it.is_twin_of(poll)).map(|it| it.asker);
+        if stations.clone().chain(twins).any(|it| !it.shares_connection(&poll.asker)) {
             if now >= self.returning.awaited_until {
                 self.returning.stations.clear();
             }
             self.returning.stations.extend(stations);
             self.returning.awaited_until = now + answer_time / 3;
             // A station that has asked already isn't waiting for this answer.
-            for waiting in self.polls.iter().take(SEARCH_MAX) {
-                self.returning.handle_poll(waiting.queued.poll.requester);
-            }
+            waiting.for_each(|it| self.returning.handle_poll(&it.asker));
         }
     }
 
     /// The first poll that may go on `connection` now.
-    pub(super) fn first_ready_poll(&mut self, at: Readiness, connection: usize) -> Option<usize> {
+    pub(super) fn first_ready_poll(&mut self, now: Instant, connection: usize) -> Option<usize> {
         if self.polls.is_empty()
             || !self.returning.stations.is_empty()
-                && !self.has_come(at.now, self.returning.awaited_until)
+                && !self.has_come(now, self.returning.awaited_until)
         {
             return None;
         }
         (0..self.polls.len()).find(|&place| {
-            self.is_poll_ready(place, at, connection) && {
-                let patience = self.service_time.if_slow().map(|answer_time| 2 * answer_time);
-                self.has_waited_for_twin(place, at.now, patience)
-            }
+            self.is_in_order(place, connection) && self.has_waited_for_twin(place, now)
         })
     }
 
     /// Takes the poll at `place` for `connection`, along with its twins that may go there too.
-    pub(super) fn take_poll(&mut self, mut place: usize, at: Readiness, connection: usize) -> Poll {
-        let first = self.polls[place].queued.poll.duplicate();
-        let request = RequestId::Poll(first.turn, first.requester.origin);
-        let last_place = place + SEARCH_MAX;
-        while let Some(WaitingPoll { queued, .. }) = self.polls.remove(place) {
-            let (requester, poll) = (queued.poll.requester, Some(queued.poll));
-            self.in_flight.push(Sent { request, connection, at: at.now, requester, poll });
-            let may_join = |&place: &usize| {
-                self.polls[place].queued.poll.is_twin_of(&first)
-                    && self.is_poll_ready(place, at, connection)
-            };
-            let Some(twin) = (place..self.polls.len().min(last_place)).find(may_join) else {
-                break;
-            };
-            place = twin;
+    pub(super) fn take_poll(&mut self, place: usize, at: Instant, connection: usize) -> Poll {
+        let WaitingPoll { poll: first, round, .. } = self.polls.remove(place).expect("it waits");
+        self.round = round;
+        let request = first.turn;
+        let part = |it: &Poll| SentPoll {
+            request,
+            connection,
+            at,
+            asker: it.asker,
+            unit: it.unit,
+            pdu: it.pdu.clone(),
+        };
+        self.in_flight.push_poll(part(&first));
+        let mut next = place;
+        while let Some(twin) = (next..self.polls.len().min(place + SEARCH_MAX)).find(|&other| {
+            self.polls[other].poll.is_twin_of(&first) && self.is_in_order(other, connection)
+        }) {
+            self.in_flight.push_poll(part(&self.polls.remove(twin).expect("it waits").poll));
+            next = twin;
         }
         first
     }
 
-    /// Whether all that its station sent before the poll at `place` is over, or ahead of it on
-    /// `connection`.
-    fn is_poll_ready(&self, place: usize, at: Readiness, connection: usize) -> bool {
-        let WaitingPoll { queued, after } = &self.polls[place];
-        let first_write = self.writes.front().map_or(Turn::MAX, |&(turn, _)| turn);
-        let requester = queued.poll.requester;
-        let is_own = |it: &WaitingPoll| it.queued.poll.requester.shares_connection(requester);
-        *after < first_write
-            && (queued.earlier.committed <= at.committed || queued.earlier.over_at <= at.now)
-            && match queued.barrier {
-                PollBarrier::None => true,
-                PollBarrier::InheritedWrites => !at.is_contested,
-                PollBarrier::Holds => !at.has_holds,
-                PollBarrier::Until(time) => time <= at.now,
-            }
-            && self.in_flight.admits(requester, connection)
-            && !self.polls.range(..place).rev().any(is_own)
+    /// Whether all the polls that its station sent before the one at `place` are over, or ahead of
+    /// it on `connection`.
+    fn is_in_order(&self, place: usize, connection: usize) -> bool {
+        let asker = &self.polls[place].poll.asker;
+        self.in_flight.admits(asker, connection)
+            && !self.polls.range(..place).rev().any(|it| it.poll.asker.shares_connection(asker))
     }
 
-    fn has_waited_for_twin(
-        &mut self,
-        place: usize,
-        now: Instant,
-        patience: Option<Duration>,
-    ) -> bool {
-        let Some(patience) = patience else { return true };
-        let sent_at = self.in_flight.twin_sent_at(&self.polls[place].queued.poll);
-        sent_at.is_none_or(|sent_at| self.has_come(now, sent_at + patience))
+    fn has_waited_for_twin(&mut self, place: usize, now: Instant) -> bool {
+        let Some(answer_time) = self.answer_time.if_slow() else { return true };
+        let sent_at = self.in_flight.twin_sent_at(&self.polls[place].poll);
+        sent_at.is_none_or(|sent_at| self.has_come(now, sent_at + 2 * answer_time))
     }
 }

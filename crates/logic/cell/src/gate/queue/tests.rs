@@ -3,22 +3,18 @@ use std::time::Duration;
 use qgate_chain::Origin;
 
 use super::*;
-use crate::config::CellId;
+use crate::dispatch::{Asker, Poll};
 
 const MS: Duration = Duration::from_millis(1);
-const CONTROLLER: ControllerId = ControllerId { cell: CellId(0), slot: 0 };
 const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];
 const OTHER_BLOCK: [u8; 5] = [3, 0, 50, 0, 10];
-/// Sets a register in [`BLOCK`].
-const WRITE: [u8; 5] = [6, 0, 3, 0, 1];
 
-/// A queue whose writes commit at once. Requests are numbered from 1 as they come.
+/// A queue whose requests are numbered from 1 as they come.
 #[derive(Default)]
 struct Rig {
     queue: Queue,
     now: Instant,
     requests: u64,
-    given_up: Vec<u64>,
 }
 
 impl Rig {
@@ -32,73 +28,34 @@ impl Rig {
         Self { requests: 0, ..rig }
     }
 
-    fn requester(&mut self, connection: u64) -> Requester {
+    /// Stations 0 to 9 are on one host, 10 to 19 on the next, and so on.
+    fn poll(&mut self, station: u8, pdu: &[u8]) -> Option<Asker> {
         self.requests += 1;
-        Requester {
-            peer: None,
-            origin: Origin { incarnation: 1, sequence: self.requests },
-            connection,
-        }
-    }
-
-    fn poll(&mut self, station: u64, pdu: &[u8]) {
-        let requester = self.requester(station);
-        let poll = Poll::new(CONTROLLER, 1, pdu.into(), requester, 1);
-        let (expires, barrier) = (Instant::NEVER, PollBarrier::None);
-        let refused = self.queue.push_poll(QueuedPoll {
-            poll,
-            expires,
-            barrier,
-            earlier: Earlier::default(),
-        });
-        assert!(refused.is_none());
-    }
-
-    fn write(&mut self, station: u64) {
-        let requester = self.requester(station);
-        let (write, deadline) = (WriteRef { index: self.requests, tag: 0 }, self.now + 45 * MS);
-        let queued = QueuedWrite {
-            write,
-            deadline,
-            came_late: false,
+        let origin = Origin { incarnation: 1, sequence: self.requests };
+        let (requester, host) = (Requester { peer: None, origin }, [10, 0, 0, station / 10].into());
+        let asker = Asker { requester, host, connection: station.into(), term: 1 };
+        let poll = Poll {
+            controller: ControllerId::default(),
             unit: 1,
-            pdu: WRITE.into(),
-            requester,
+            pdu: pdu.into(),
+            asker,
+            turn: self.requests,
         };
-        self.queue.push_write(queued).unwrap();
+        self.queue.push_poll(poll, Instant::NEVER)
     }
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
         let (now, timing) = (self.now, Timing::new(50 * MS));
-        let at = Readiness {
-            now,
-            timing,
-            committed: u64::MAX,
-            is_held: false,
-            has_holds: false,
-            is_contested: false,
-        };
-        assert!(self.queue.pop_expired_write(now).is_none(), "a write has expired");
-        while let Some(poll) = self.queue.pop_obstructing_poll(at, accepts) {
-            self.given_up.push(poll.requester.origin.sequence);
-        }
-        self.queue.next(CONTROLLER, at, accepts)
+        let at = Readiness { now, timing, committed: u64::MAX, is_held: false };
+        self.queue.next(ControllerId::default(), at, accepts)
     }
 
     /// Answers a request, and gives the numbers of those that get the answer.
     fn answer(&mut self, request: Dispatch) -> Vec<u64> {
-        match request {
-            Dispatch::Write(permit) => {
-                self.queue.handle_write_ended(self.now, permit.write, true);
-                vec![permit.write.index]
-            }
-            Dispatch::Poll(poll) => {
-                self.queue.handle_poll_ended(self.now, &poll, true);
-                let served = std::iter::from_fn(|| self.queue.pop_served(&poll));
-                served.map(|poll| poll.requester.origin.sequence).collect()
-            }
-            other => panic!("a queue never gives {other:?}"),
-        }
+        let Dispatch::Poll(poll) = request else { panic!("{request:?} is no poll") };
+        self.queue.handle_poll_ended(self.now, &poll, true);
+        let served = std::iter::from_fn(|| self.queue.pop_served(&poll));
+        served.map(|asker| asker.requester.origin.sequence).collect()
     }
 
     fn serve(&mut self, accepts: Accepts, answer_time: Duration) -> Vec<u64> {
@@ -111,7 +68,7 @@ impl Rig {
 #[test]
 fn twins_that_wait_together_share_a_request_and_none_joins_one_that_was_sent() {
     let mut rig = Rig::new(Duration::ZERO);
-    [(1, BLOCK), (2, OTHER_BLOCK), (3, BLOCK)].iter().for_each(|(it, pdu)| rig.poll(*it, pdu));
+    [(1, BLOCK), (2, OTHER_BLOCK), (3, BLOCK)].iter().for_each(|(it, pdu)| _ = rig.poll(*it, pdu));
     let shared = rig.next(Accepts::Anything).unwrap();
     rig.poll(4, &BLOCK);
     assert_eq!(rig.answer(shared), [1, 3]);
@@ -119,45 +76,25 @@ fn twins_that_wait_together_share_a_request_and_none_joins_one_that_was_sent() {
 }
 
 #[test]
-fn a_poll_shares_nothing_before_its_station_s_earlier_requests_have_ended() {
+fn a_poll_shares_nothing_before_its_station_s_earlier_polls_have_ended() {
     let mut rig = Rig::new(Duration::ZERO);
-    rig.write(1);
-    rig.poll(1, &BLOCK);
     rig.poll(2, &BLOCK);
     rig.poll(3, &OTHER_BLOCK);
     rig.poll(3, &BLOCK);
-    let write = rig.next(Accepts::Writes).unwrap();
-    assert_eq!(rig.serve(Accepts::Polls(2), MS), [3]);
+    assert_eq!(rig.serve(Accepts::Polls(2), MS), [1]);
     let other = rig.next(Accepts::Polls(2)).unwrap();
     assert!(rig.next(Accepts::Polls(3)).is_none());
-    assert_eq!([rig.answer(write), rig.answer(other)], [[1], [4]]);
-    assert_eq!(rig.serve(Accepts::Polls(3), MS), [2, 5]);
+    assert_eq!(rig.answer(other), [2]);
+    assert_eq!(rig.serve(Accepts::Polls(3), MS), [3]);
 }
 
 #[test]
-fn a_write_short_of_time_passes_its_station_s_polls_and_costs_only_those_of_its_registers() {
-    let mut rig = Rig::new(5 * MS);
-    for address in 0..18 {
-        rig.poll(1, &if address == 12 { BLOCK } else { [3, 1, address, 0, 1] });
-    }
-    rig.write(1);
-    let order: Vec<_> = (0..18).flat_map(|_| rig.serve(Accepts::Anything, 5 * MS)).collect();
-    assert_eq!(order, [1, 2, 3, 4, 5, 6, 7, 19, 8, 9, 10, 11, 12, 14, 15, 16, 17, 18]);
-    assert_eq!(rig.given_up, [13]);
-}
-
-#[test]
-fn a_write_waits_for_its_station_s_poll_on_another_connection_as_long_as_it_can() {
-    for (pdu, answered) in [(BLOCK, &[][..]), (OTHER_BLOCK, &[1])] {
-        let mut rig = Rig::new(100 * MS);
-        rig.poll(1, &pdu);
-        let poll = rig.next(Accepts::Polls(2)).unwrap();
-        rig.write(1);
-        assert!(rig.next(Accepts::Writes).is_none());
-        rig.now = rig.queue.backlog().due_at;
-        assert_eq!(rig.serve(Accepts::Writes, MS), [2]);
-        assert_eq!(rig.answer(poll), answered, "the answer might show the write");
-    }
+fn a_greedy_host_delays_another_by_one_poll_and_crowds_out_only_itself() {
+    let mut rig = Rig::new(Duration::ZERO);
+    while rig.poll(1, &[3, 1, rig.requests as u8, 0, 1]).is_none() {}
+    assert_eq!(rig.poll(10, &BLOCK).map(|refused| refused.connection), Some(1));
+    let modest = rig.requests;
+    assert_eq!([(); 3].map(|()| rig.serve(Accepts::Anything, MS)), [[1], [modest], [2]]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! How a pending request ends: by its leader's reply, by the chain, or by running out of time.
+//! How a pending write ends: by its leader's reply, by the chain, or by running out of time.
 //!
 //! Each ends exactly once, so this is also where its end is counted.
 
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, Outcome, Record, Summary};
 
-use super::pending::{Awaits, Payload, Pending};
+use super::pending::{Awaits, Pending};
 use super::{EXPIRED_MAX, Relay};
 use crate::host::Host;
 use crate::request::{Event, LoggedResend, Reply, Ticket};
@@ -43,11 +43,11 @@ impl Relay {
                         Reply::Dropped(DropReason::Duplicate)
                     };
                     if let Some(ticket) = ticket {
-                        self.reply_to_write(host, ticket, reply);
+                        self.reply_to_write(host, sequence, ticket, reply);
                     }
                 }
             }
-            Some(Awaits::PollReply) | None => {}
+            None => {}
         }
     }
 
@@ -71,18 +71,12 @@ impl Relay {
         sequence: u64,
         outcome: Outcome<&[u8]>,
     ) {
-        let Some(Pending {
-            ticket,
-            connection,
-            awaits: Awaits::Outcome { slot, .. },
-            payload: Payload::Record { body, .. },
-            ..
-        }) = self.take_if(sequence, |it| matches!(it.awaits, Awaits::Outcome { .. }))
+        let Some(Pending { ticket, awaits: Awaits::Outcome { slot, .. }, record, .. }) =
+            self.take_if(sequence, |it| matches!(it.awaits, Awaits::Outcome { .. }))
         else {
             return;
         };
-        self.last_writes.handle_ended(connection, sequence);
-        let (reply, waited) = match (outcome, Record::decode(&body)) {
+        let (reply, waited) = match (outcome, Record::decode(&record.body)) {
             (Outcome::Forwarded { answer, waited_us }, Ok(Record::Write(write))) => {
                 let answer = answer.pdu(write.pdu).map(|pdu| Reply::Answer(pdu.into()));
                 (answer.unwrap_or(Reply::Silence), Some(Duration::from_micros(waited_us.into())))
@@ -95,32 +89,15 @@ impl Relay {
         };
         if let Some(ticket) = ticket {
             self.shedder(slot).ended(host.instant(), sequence, waited);
-            self.reply_to_write(host, ticket, reply);
+            self.reply_to_write(host, sequence, ticket, reply);
         }
     }
 
-    /// Notes that this node, as the leader, has dropped a write whose record isn't committed. If no
-    /// other node has it by its deadline, its station needn't wait for a quorum to hear so.
+    /// Notes that a leader has dropped a write whose record isn't committed. If no other leader has
+    /// it by its deadline, its station and the polls behind it needn't wait for a quorum.
     pub(in crate::gate) fn withdraw(&mut self, sequence: u64) {
-        if let Some(pending) = self.pending.get_mut(&sequence).filter(|pending| !pending.has_left) {
-            pending.sent_in = None;
-        }
-    }
-
-    /// Ends a poll, unless it has gone to another leader since `term`.
-    pub(in crate::gate) fn end_poll(
-        &mut self,
-        host: &mut Host,
-        term: u64,
-        sequence: u64,
-        answer: Option<&[u8]>,
-    ) {
-        let is_it =
-            |it: &Pending| matches!(it.awaits, Awaits::PollReply) && it.sent_in == Some(term);
-        if let Some(Pending { ticket: Some(ticket), .. }) = self.take_if(sequence, is_it) {
-            self.counters.polls_unanswered += u64::from(answer.is_none());
-            let reply = answer.map_or(Reply::Silence, |pdu| Reply::Answer(pdu.into()));
-            host.events.push_back(Event::Reply { ticket, reply });
+        if let Some(pending) = self.pending.get_mut(&sequence) {
+            pending.proposals = pending.proposals.saturating_sub(1);
         }
     }
 
@@ -135,20 +112,15 @@ impl Relay {
         self.expired = 0;
         self.pending.retain(|&sequence, pending| {
             let is_overdue = pending.reply_by <= now;
-            let Payload::Record { deadline, .. } = pending.payload else {
-                let ticket = pending.ticket.filter(|_| is_overdue);
-                host.events
-                    .extend(ticket.map(|it| Event::Reply { ticket: it, reply: Reply::Silence }));
-                counters.polls_unanswered += u64::from(is_overdue);
-                return !is_overdue;
-            };
+            let deadline = pending.record.deadline;
             let awaits_outcome = matches!(pending.awaits, Awaits::Outcome { .. });
-            if let (true, None, Err(reason)) = (awaits_outcome, pending.sent_in, deadline.at(now)) {
+            if let (true, 0, Err(reason)) = (awaits_outcome, pending.proposals, deadline.at(now)) {
                 counters.dropped[reason as usize] += 1;
                 pending.awaits = Awaits::Commit;
-                replies.extend(pending.ticket.take().map(|it| (it, Reply::Dropped(reason))));
+                replies
+                    .extend(pending.ticket.take().map(|it| (sequence, it, Reply::Dropped(reason))));
             } else if is_overdue {
-                replies.extend(pending.ticket.take().map(|it| (it, Reply::Silence)));
+                replies.extend(pending.ticket.take().map(|it| (sequence, it, Reply::Silence)));
             }
             let is_logged = chain.has_reached(host.origin(sequence));
             self.expired += usize::from(deadline.cutoff <= now && !is_logged);
@@ -156,11 +128,9 @@ impl Relay {
             let may_end = awaits_outcome && now < pending.reply_by + MEMORY;
             pending.ticket.is_some() || !is_logged || may_end
         });
-        replies.into_iter().for_each(|(ticket, reply)| self.reply_to_write(host, ticket, reply));
-
-        let oldest = self.pending.iter().find(|(_, pending)| pending.ticket.is_some());
-        let oldest = oldest.map_or(u64::MAX, |(&sequence, _)| sequence);
-        self.last_writes.sweep(now, oldest);
+        for (sequence, ticket, reply) in replies {
+            self.reply_to_write(host, sequence, ticket, reply);
+        }
         self.committed.retain(|(_, sequence)| self.pending.contains_key(sequence));
         if self.expired < EXPIRED_MAX {
             let counts = [self.refusals.take(), self.forbidden.take_count(now, is_leaving)];
@@ -173,12 +143,14 @@ impl Relay {
     /// The sequence below which every write has had its reply.
     pub(in crate::gate) fn mark_replies(&mut self) -> u64 {
         let from = self.reported.begin_update();
-        let is_owed = |it: &Pending| it.ticket.is_some() && !matches!(it.awaits, Awaits::PollReply);
-        let first = self.pending.range(from..).find(|(_, pending)| is_owed(pending));
+        let first = self.pending.range(from..).find(|(_, pending)| pending.ticket.is_some());
         first.map_or(self.next_sequence, |(&sequence, _)| sequence)
     }
 
-    fn reply_to_write(&mut self, host: &mut Host, ticket: Ticket, reply: Reply) {
+    fn reply_to_write(&mut self, host: &mut Host, sequence: u64, ticket: Ticket, reply: Reply) {
+        if reply != Reply::Silence {
+            self.ended.push((ticket.connection, sequence));
+        }
         host.events.push_back(Event::Reply { ticket, reply });
         self.reported.invalidate(host);
     }

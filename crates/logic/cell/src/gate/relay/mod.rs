@@ -1,4 +1,4 @@
-//! The requests of this node's own stations, from their arrival to their reply.
+//! The writes of this node's own stations, from their release to their reply.
 //!
 //! A write is kept until it's known to be in the committed chain, and is proposed again, in order
 //! and under the same id, to each new leader. That holds after its deadline too, which is how
@@ -7,7 +7,6 @@
 mod admission;
 mod endings;
 mod forbidden;
-mod neighbours;
 mod pending;
 mod reported;
 
@@ -15,23 +14,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
-use qgate_modbus::Span;
 
 use self::admission::{LoadShedder, Refusals};
 use self::forbidden::ForbiddenBudget;
-use self::neighbours::LastWrites;
 use self::pending::{Awaits, Deadline, Pending};
-pub(super) use self::pending::{Condition, Payload};
+pub(super) use self::pending::{Condition, Outgoing};
 use self::reported::Reported;
 use crate::config::{CellId, ControllerConfig, PeerIndex};
-use crate::dispatch::may_show;
 use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, Reply, Request, Ticket};
 use crate::time::Instant;
-use crate::wire::Neighbour;
 
-/// Requests of one cell that a node keeps at a time. Half the room is for writes alone.
+/// Writes of one cell that a node keeps at a time.
 const PENDING_MAX: usize = 1 << 14;
 /// Expired writes of one cell that a node keeps for a quorum to return. It only counts the rest.
 const EXPIRED_MAX: usize = 1024;
@@ -54,7 +49,8 @@ pub(super) struct Relay {
     next_sequence: u64,
     /// Everything below this sequence has gone down the current route.
     cursor: u64,
-    last_writes: LastWrites,
+    /// The connection and sequence of each write that has been answered or dropped.
+    ended: Vec<(u64, u64)>,
     /// The index and sequence of each committed write that is still pending.
     committed: VecDeque<(u64, u64)>,
     /// How many pending writes were past their deadline and uncommitted at the last sweep.
@@ -70,21 +66,18 @@ pub(super) struct Relay {
     buffer: Vec<u8>,
 }
 
-/// A request to pass on.
-pub(super) struct Outgoing {
-    pub(super) sequence: u64,
-    pub(super) connection: u64,
-    pub(super) neighbour: Neighbour,
-    /// When the neighbouring write is over.
-    pub(super) neighbour_over_at: Instant,
-    /// It's a poll that reads what an earlier, unresolved write of its connection changes.
-    pub(super) is_behind_write: bool,
-    pub(super) payload: Payload,
-}
-
 impl Route {
     pub(crate) fn has_leader(self) -> bool {
         matches!(self, Self::Leader { .. })
+    }
+
+    /// The term in which polls are served, which is 0 without a leader.
+    pub(super) fn term(self) -> Option<u64> {
+        match self {
+            Self::Leader { term, .. } => Some(term),
+            Self::Waiting { .. } => None,
+            Self::Direct => Some(0),
+        }
     }
 
     /// The term in which requests go to `peer`, if they do.
@@ -104,7 +97,7 @@ impl Relay {
             pending: BTreeMap::new(),
             next_sequence: first_sequence,
             cursor: 0,
-            last_writes: LastWrites::default(),
+            ended: Vec::new(),
             committed: VecDeque::new(),
             expired: 0,
             sweep_at: now,
@@ -166,7 +159,8 @@ impl Relay {
         let is_kept = self.has_room_for_write()
             && (!has_leader || self.shedder(slot).admit(now, &timing, sequence, cutoff));
         if !is_kept {
-            self.count_refused(request.arrival.wall, 1, 0);
+            self.count_refused(request.arrival.wall, 1);
+            self.ended.push((ticket.connection, self.next_sequence));
             let reason = if has_leader { DropReason::Overload } else { DropReason::NoQuorum };
             let reply = Reply::Dropped(reason);
             return host.events.push_back(Event::Reply { ticket, reply });
@@ -177,11 +171,11 @@ impl Relay {
         // A write that may be a resend waits for a leader after the gate has taken it.
         let came_late = cutoff <= if has_leader { now } else { taken_at };
         let reason = if came_late { DropReason::Late } else { DropReason::NoQuorum };
-        let awaits = Awaits::Outcome { slot, over_at: cutoff + timing.wire_margin() };
+        let awaits = Awaits::Outcome { slot };
         let condition =
             request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch });
-        let payload = Payload::Record { deadline: Deadline { cutoff, reason }, body, condition };
-        self.push(Some((request, controller)), awaits, payload);
+        let record = Outgoing { deadline: Deadline { cutoff, reason }, body, condition };
+        self.push(Some((request, controller)), awaits, record);
     }
 
     /// Drops a station's write for `reason`. It's logged if the budget allows, and else counted.
@@ -196,25 +190,24 @@ impl Relay {
         self.counters.dropped[reason as usize] += 1;
         host.events
             .push_back(Event::Reply { ticket: request.ticket, reply: Reply::Dropped(reason) });
+        self.ended.push((request.ticket.connection, self.next_sequence));
         let body = self.encode(&write_record(host.origin(self.next_sequence), request, controller));
         if !self.has_room_for_write() || !self.forbidden.admit(host.instant(), body.len()) {
             return self.forbidden.count(request.arrival.wall);
         }
         let deadline = Deadline { reason, ..Deadline::NONE };
-        let payload = Payload::Record { deadline, body, condition: Condition::None };
-        self.push(None, Awaits::Commit, payload);
+        let record = Outgoing { deadline, body, condition: Condition::None };
+        self.push(None, Awaits::Commit, record);
     }
 
     pub(super) fn share_disk_among(&mut self, cells: u32) {
         self.forbidden.share_among(cells);
     }
 
-    /// Counts requests that there was no room for.
-    pub(super) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
+    /// Counts writes that there was no room for.
+    pub(super) fn count_refused(&mut self, time: WallTime, writes: u64) {
         self.counters.writes += writes;
         self.counters.refused += writes;
-        self.counters.polls += polls;
-        self.counters.polls_unanswered += polls;
         if writes > 0 {
             self.refusals = Some(Refusals::and(self.refusals, time, writes));
         }
@@ -231,33 +224,16 @@ impl Relay {
     ) {
         let body = self.encode(&write_record(host.origin(self.next_sequence), request, controller));
         let deadline = Deadline { reason: DropReason::Duplicate, ..Deadline::NONE };
-        let payload = Payload::Record { deadline, body, condition: Condition::Resend { of } };
+        let record = Outgoing { deadline, body, condition: Condition::Resend { of } };
         self.counters.writes += 1;
-        self.push(Some((request, controller)), Awaits::Resend(answer), payload);
-    }
-
-    /// Keeps a station's poll, or refuses it if there is no room.
-    pub(super) fn push_poll(
-        &mut self,
-        host: &mut Host,
-        request: &Request<'_>,
-        controller: &ControllerConfig,
-    ) {
-        let (ticket, slot) = (request.ticket, request.controller.slot);
-        self.counters.polls += 1;
-        if self.pending.len() >= PENDING_MAX / 2 {
-            self.counters.polls_unanswered += 1;
-            return host.events.push_back(Event::Reply { ticket, reply: Reply::Silence });
-        }
-        let payload = Payload::Poll { slot, unit: ticket.unit, pdu: request.pdu.into() };
-        self.push(Some((request, controller)), Awaits::PollReply, payload);
+        self.push(Some((request, controller)), Awaits::Resend(answer), record);
     }
 
     /// Keeps a record of the node's own, which `make` builds around its id.
     pub(super) fn push_record<'a>(&mut self, host: &Host, make: impl FnOnce(Origin) -> Record<'a>) {
         if self.pending.len() < 2 * PENDING_MAX {
             let body = self.encode(&make(host.origin(self.next_sequence)));
-            self.push(None, Awaits::Commit, Payload::note(body));
+            self.push(None, Awaits::Commit, Outgoing::note(body));
         }
     }
 
@@ -265,46 +241,17 @@ impl Relay {
         self.pending.last_key_value().is_some_and(|(&last, _)| last >= self.cursor)
     }
 
-    /// The next request that hasn't gone down the current route.
+    /// The next record that hasn't gone down the current route, which leads to a leader.
     pub(super) fn next_outgoing(&mut self) -> Option<Outgoing> {
         let (&sequence, pending) = self.pending.range_mut(self.cursor..).next()?;
         self.cursor = sequence + 1;
-        let connection = pending.connection;
-        let term = if let Route::Leader { term, .. } = self.route { term } else { 0 };
-        if term > 0 || matches!(pending.awaits, Awaits::PollReply) {
-            pending.sent_in = Some(term);
-        }
-        pending.has_left |= matches!(self.route, Route::Leader { peer: Some(_), .. });
-        if let (Awaits::Outcome { over_at, .. }, Some(_)) = (&pending.awaits, pending.ticket) {
-            self.last_writes.insert(connection, sequence, term, *over_at);
-        }
-        let (neighbour, neighbour_over_at) = match pending.awaits {
-            Awaits::PollReply => self.last_writes.beside(connection, sequence, term),
-            _ => (Neighbour::None, Instant::default()),
-        };
-        let payload = pending.payload.clone();
-        let is_behind_write = matches!(&payload, Payload::Poll { unit, pdu, .. }
-            if neighbour != Neighbour::None && self.is_behind_write(sequence, connection, *unit, pdu));
-        Some(Outgoing {
-            sequence,
-            connection,
-            neighbour,
-            neighbour_over_at,
-            is_behind_write,
-            payload,
-        })
+        pending.proposals += 1;
+        Some(pending.record.clone())
     }
 
-    fn is_behind_write(&self, sequence: u64, connection: u64, unit: u8, poll: &[u8]) -> bool {
-        let earlier = self.last_writes.awaited_before(connection, sequence);
-        let mut own = earlier.filter_map(|write| self.pending.get(&write));
-        own.any(|it| match (&it.awaits, &it.payload, it.ticket.and(it.sent_in)) {
-            (Awaits::Outcome { .. }, Payload::Record { body, .. }, Some(_)) => {
-                matches!(Record::decode(body), Ok(Record::Write(write))
-                    if may_show((unit, Span::read_by(poll)), (write.unit, write.pdu)))
-            }
-            _ => false,
-        })
+    /// The connection and sequence of a write that can have no further effect.
+    pub(super) fn poll_ended(&mut self) -> Option<(u64, u64)> {
+        self.ended.pop()
     }
 
     fn has_room_for_write(&self) -> bool {
@@ -324,17 +271,15 @@ impl Relay {
         &mut self,
         station: Option<(&Request<'_>, &ControllerConfig)>,
         awaits: Awaits,
-        payload: Payload,
+        record: Outgoing,
     ) {
         let ticket = station.map(|(request, _)| request.ticket);
         let pending = Pending {
             ticket,
-            connection: ticket.map_or(0, |ticket| ticket.connection),
             reply_by: station.map_or(Instant(0), |(request, config)| request.reply_by(config)),
-            sent_in: None,
-            has_left: false,
+            proposals: 0,
             awaits,
-            payload,
+            record,
         };
         self.pending.insert(self.next_sequence, pending);
         self.next_sequence += 1;

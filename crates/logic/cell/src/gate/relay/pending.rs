@@ -1,4 +1,4 @@
-//! What a node keeps of one request until it ends.
+//! What a node keeps of one record until it ends.
 
 use std::sync::Arc;
 
@@ -10,34 +10,29 @@ use crate::time::Instant;
 pub(super) struct Pending {
     /// Taken when the station gets its reply. The node's own records have none.
     pub(super) ticket: Option<Ticket>,
-    pub(super) connection: u64,
     pub(super) reply_by: Instant,
-    /// The term in which it last went to a leader. A poll takes an answer from that term only.
-    pub(super) sent_in: Option<u64>,
-    /// Whether it ever went to another node.
-    pub(super) has_left: bool,
+    /// How many times it has gone to a leader that may yet forward it.
+    pub(super) proposals: u32,
     pub(super) awaits: Awaits,
-    pub(super) payload: Payload,
+    pub(super) record: Outgoing,
 }
 
 /// What ends a pending request.
 pub(super) enum Awaits {
-    /// The outcome of a write to the controller in `slot`, which is past by `over_at`.
-    Outcome {
-        slot: usize,
-        over_at: Instant,
-    },
+    /// The outcome of a write to the controller in `slot`.
+    Outcome { slot: usize },
     /// The commit of a resend. If the leader logged it as one, the station gets this answer.
     Resend(Box<[u8]>),
     /// The commit of a record that no station waits for.
     Commit,
-    PollReply,
 }
 
+/// A record to propose.
 #[derive(Clone)]
-pub(in crate::gate) enum Payload {
-    Record { deadline: Deadline, body: Arc<[u8]>, condition: Condition },
-    Poll { slot: usize, unit: u8, pdu: Arc<[u8]> },
+pub(in crate::gate) struct Outgoing {
+    pub(in crate::gate) deadline: Deadline,
+    pub(in crate::gate) body: Arc<[u8]>,
+    pub(in crate::gate) condition: Condition,
 }
 
 /// What the leader must look up in its log before it appends a write.
@@ -70,9 +65,9 @@ impl Deadline {
     }
 }
 
-impl Payload {
+impl Outgoing {
     /// A record that is only to be logged.
     pub(super) fn note(body: Arc<[u8]>) -> Self {
-        Self::Record { deadline: Deadline::NONE, body, condition: Condition::None }
+        Self { deadline: Deadline::NONE, body, condition: Condition::None }
     }
 }

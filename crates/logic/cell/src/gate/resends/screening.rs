@@ -7,7 +7,7 @@ use crate::config::{ControllerConfig, PEERS};
 use crate::consensus::Log;
 use crate::gate::stations::Access;
 use crate::host::Host;
-use crate::request::Request;
+use crate::request::{OwnedRequest, Request};
 use crate::time::Instant;
 
 /// Past this many waiting requests, a frame that may be a resend is a new attempt.
@@ -17,8 +17,7 @@ const WAITING_MAX: usize = 1024;
 pub(in crate::gate) struct Waiting {
     pub(in crate::gate) access: Access,
     pub(in crate::gate) since: Instant,
-    request: Request<'static>,
-    pdu: Box<[u8]>,
+    request: OwnedRequest,
     /// What it was last found to wait for, and until when.
     awaits: Option<(Awaited, Instant)>,
 }
@@ -45,12 +44,11 @@ impl Resends {
     pub(in crate::gate) fn must_screen(&self, access: Access, request: &Request<'_>) -> bool {
         let connection = request.ticket.connection;
         self.may_be_resend(access, request) && self.waiting.len() < WAITING_MAX
-            || self.waiting.iter().any(|it| it.request.ticket.connection == connection)
+            || self.waiting.iter().any(|it| it.request().ticket.connection == connection)
     }
 
     pub(in crate::gate) fn wait(&mut self, now: Instant, access: Access, request: &Request<'_>) {
-        let (pdu, request) = (request.pdu.into(), Request { pdu: &[], ..*request });
-        self.waiting.push(Waiting { access, since: now, request, pdu, awaits: None });
+        self.waiting.push(Waiting { access, since: now, request: request.into(), awaits: None });
     }
 
     pub(in crate::gate) fn wait_again(&mut self, waiting: Waiting) {
@@ -164,7 +162,7 @@ impl Unreported {
 
 impl Waiting {
     pub(in crate::gate) fn request(&self) -> Request<'_> {
-        Request { pdu: &self.pdu, ..self.request }
+        self.request.get()
     }
 }
 

@@ -1,0 +1,133 @@
+use std::time::Duration;
+
+use super::*;
+use crate::config::ControllerId;
+use crate::time::Now;
+
+const MS: Duration = Duration::from_millis(1);
+const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];
+const OTHER_BLOCK: [u8; 5] = [3, 0, 50, 0, 10];
+/// Sets a register in [`BLOCK`].
+const WRITE: [u8; 5] = [6, 0, 3, 0, 1];
+
+/// One connection, whose requests are numbered from 1. A write's sequence is 100 and up.
+struct Rig {
+    order: ConnectionOrder,
+    now: Instant,
+    has_leader: bool,
+    turn: u16,
+    sequence: u64,
+}
+
+impl Rig {
+    fn with(pdus: &[[u8; 5]]) -> Self {
+        let mut rig = Self {
+            order: ConnectionOrder::new(),
+            now: Instant(0),
+            has_leader: true,
+            turn: 0,
+            sequence: 100,
+        };
+        pdus.iter().for_each(|pdu| rig.push(pdu));
+        rig
+    }
+
+    fn push(&mut self, pdu: &[u8]) {
+        self.turn += 1;
+        let request = Request {
+            ticket: Ticket { connection: 7, transaction: self.turn, unit: 1, function: pdu[0] },
+            controller: ControllerId::default(),
+            station: ([10, 0, 0, 1], 1).into(),
+            arrival: Now { instant: self.now, ..Now::default() },
+            early_ms: 0,
+            earlier: 1,
+            first_transaction: 0,
+            epoch: None,
+            pdu,
+        };
+        let controller = ControllerConfig::example();
+        match pdu[0] {
+            3 => assert!(self.order.push_poll(self.turn.into(), &request, &controller)),
+            _ => self.order.push_write(
+                self.turn.into(),
+                Access::Write,
+                &request,
+                self.now,
+                &controller,
+            ),
+        }
+    }
+
+    /// The numbers of the requests that are released, with those given up negated.
+    fn released(&mut self) -> Vec<i32> {
+        let next = || {
+            Some(match self.order.next(self.now, self.has_leader, self.sequence)? {
+                Release::Poll(poll) => poll.ticket.transaction.into(),
+                Release::GivenUp(ticket) => -i32::from(ticket.transaction),
+                Release::Write(write) => {
+                    self.sequence += 1;
+                    write.request.get().ticket.transaction.into()
+                }
+            })
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    fn wait(&mut self) -> Duration {
+        self.now = self.order.due_at;
+        self.order.sweep(self.now);
+        self.now.since(Instant(0))
+    }
+}
+
+#[test]
+fn a_poll_waits_for_every_earlier_write_whatever_it_reads() {
+    let mut rig = Rig::with(&[WRITE, WRITE, OTHER_BLOCK]);
+    assert_eq!(rig.released(), [1, 2]);
+    rig.order.end_write(7, 101);
+    assert_eq!(rig.released(), [0; 0]);
+    rig.order.end_write(7, 100);
+    assert_eq!(rig.released(), [3]);
+}
+
+#[test]
+fn behind_a_held_write_only_polls_of_its_registers_wait_until_it_has_timed_out() {
+    let mut rig = Rig::with(&[WRITE]);
+    rig.now = rig.now + MS;
+    [OTHER_BLOCK, BLOCK].iter().for_each(|pdu| rig.push(pdu));
+    assert_eq!(rig.released(), [1]);
+    assert_eq!((rig.wait(), rig.released()), (50 * MS, vec![2]));
+    assert_eq!((rig.wait(), rig.released()), (1050 * MS, vec![3]));
+}
+
+#[test]
+fn a_write_waits_only_for_polls_of_its_registers_and_no_write_passes_it() {
+    let mut rig = Rig::with(&[OTHER_BLOCK, BLOCK, WRITE, [6, 0, 99, 0, 1]]);
+    assert_eq!(rig.released(), [1, 2]);
+    assert!(rig.order.end_poll(7, 2).is_some());
+    assert_eq!(rig.released(), [3, 4]);
+}
+
+#[test]
+fn a_write_short_of_time_gives_up_the_polls_of_its_registers_and_their_answers() {
+    let mut rig = Rig::with(&[BLOCK, OTHER_BLOCK, WRITE]);
+    assert_eq!(rig.released(), [1, 2]);
+    assert_eq!((rig.wait(), rig.released()), (18 * MS, vec![-1, 3]));
+    assert!(rig.order.end_poll(7, 1).is_none() && rig.order.end_poll(7, 2).is_some());
+    assert!(rig.order.is_idle());
+}
+
+#[test]
+fn a_poll_that_a_write_has_passed_goes_again_on_a_new_route() {
+    let mut rig = Rig::with(&[OTHER_BLOCK, WRITE]);
+    assert_eq!(rig.released(), [1, 2]);
+    rig.order.reroute();
+    assert_eq!(rig.released(), [1]);
+}
+
+#[test]
+fn without_a_leader_a_write_runs_out_of_time_and_costs_no_poll() {
+    let mut rig = Rig { has_leader: false, ..Rig::with(&[BLOCK, WRITE]) };
+    assert_eq!(rig.released(), [1]);
+    assert_eq!((rig.wait(), rig.released()), (45 * MS, vec![2]));
+}
