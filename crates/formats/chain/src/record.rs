@@ -164,13 +164,14 @@ const LATE: u8 = 8;
 const ADDRESS: u8 = 9;
 const MEMBERS: u8 = 10;
 const EXEMPTION: u8 = 11;
+pub(crate) const WRITE_V3: u8 = 12;
 
 impl Category {
     /// The category of a valid body.
     #[inline]
     pub fn of(body: &[u8]) -> Self {
         match body[0] {
-            WRITE_V1 | WRITE_V2 => Self::Write,
+            WRITE_V1 | WRITE_V2 | WRITE_V3 => Self::Write,
             OUTCOMES => Self::Outcomes,
             _ => Self::Event,
         }
@@ -194,7 +195,7 @@ impl<'a> Record<'a> {
         let record = match reader.u8()? {
             GENESIS => Self::Genesis { version: reader.u16()?, cell: reader.name()? },
             TERM => Self::Term { term: reader.u64()?, time: time(reader)?, leader: reader.name()? },
-            kind @ (WRITE_V1 | WRITE_V2) => Self::Write(Write::decode(kind, reader)?),
+            kind @ (WRITE_V1 | WRITE_V2 | WRITE_V3) => Self::Write(Write::decode(kind, reader)?),
             OUTCOMES => Self::Outcomes(Outcomes::parse(reader.rest())?),
             RESEND => Self::Resend {
                 origin: origin(reader)?,
@@ -313,6 +314,7 @@ impl<'a> Record<'a> {
             | Self::Write(Write { version: WriteVersion::V1 { .. }, .. })
             | Self::Resend { .. }
             | Self::Refused { .. } => 1,
+            Self::Write(write) if !write.station_name.is_empty() => 3,
             Self::Write(_) | Self::Late { .. } | Self::Address { .. } | Self::Members { .. } => 2,
             Self::Exemption { .. } => 3,
             Self::Note { topic, .. } => topic.version(),

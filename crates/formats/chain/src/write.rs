@@ -1,11 +1,12 @@
-//! The record of a station's command, in both of its formats.
+//! The record of a station's command, in each of its formats.
 
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
 
 use crate::bytes::{DecodeError, Reader, put_address, put_counted};
 use crate::record::{
-    LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WRITE_V1, WRITE_V2, WallTime, origin, put_head, time,
+    LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WRITE_V1, WRITE_V2, WRITE_V3, WallTime, origin,
+    put_head, time,
 };
 
 /// A station's command to a controller.
@@ -19,6 +20,9 @@ pub struct Write<'a> {
     pub version: WriteVersion,
     /// Where it came from.
     pub station: SocketAddr,
+    /// The stations that had this host at the time, with commas between them. It has at most 255
+    /// bytes, and is empty before format 3.
+    pub station_name: &'a str,
     /// The controller's name.
     pub controller: &'a str,
     /// The Modbus unit id.
@@ -39,7 +43,7 @@ pub enum WriteVersion {
         /// Whether the request before it on the same connection had another transaction id.
         ids_advance: bool,
     },
-    /// Format 2, in which readers work out from the chain which attempt a write repeats.
+    /// Formats 2 and 3, in which readers work out from the chain which attempt a write repeats.
     V2 {
         /// Whether its transaction id differed from that of the first request on its connection.
         resendable: bool,
@@ -89,7 +93,7 @@ impl WriteVersion {
 
     fn decode(kind: u8, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         match (kind, reader.u8()?) {
-            (WRITE_V2, flags) if flags & !(FLAG_RESENDABLE | FLAG_EARLY) == 0 => {
+            (WRITE_V2 | WRITE_V3, flags) if flags & !(FLAG_RESENDABLE | FLAG_EARLY) == 0 => {
                 let early_ms = match flags & FLAG_EARLY {
                     0 => 0,
                     _ => NonZeroU32::new(reader.u32()?)
@@ -144,6 +148,11 @@ impl<'a> Write<'a> {
             time: time(reader)?,
             version: WriteVersion::decode(kind, reader)?,
             station: reader.address()?,
+            station_name: match kind {
+                WRITE_V3 => (str::from_utf8(reader.counted()?).ok().filter(|it| !it.is_empty()))
+                    .ok_or(DecodeError::Invalid("station name"))?,
+                _ => "",
+            },
             controller: reader.name()?,
             unit: reader.u8()?,
             transaction: reader.u16()?,
@@ -156,11 +165,15 @@ impl<'a> Write<'a> {
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let kind = match self.version {
             WriteVersion::V1 { .. } => WRITE_V1,
-            WriteVersion::V2 { .. } => WRITE_V2,
+            WriteVersion::V2 { .. } if self.station_name.is_empty() => WRITE_V2,
+            WriteVersion::V2 { .. } => WRITE_V3,
         };
         put_head(out, kind, self.origin, self.time);
         self.version.encode(out);
         put_address(out, self.station);
+        if kind == WRITE_V3 {
+            put_counted(out, self.station_name.as_bytes());
+        }
         put_counted(out, self.controller.as_bytes());
         out.push(self.unit);
         out.extend(self.transaction.to_be_bytes());

@@ -15,6 +15,7 @@ fn write(summary: &mut Summary, incarnation: u64, sequence: u64) -> WriteRef {
         origin: Origin { incarnation, sequence },
         time: WallTime(0),
         version: WriteVersion::V1 { retry_of: None, ids_advance: false },
+        station_name: "",
         station: "127.0.0.1:1".parse().unwrap(),
         controller: "oven",
         unit: 1,

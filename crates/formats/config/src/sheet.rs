@@ -47,12 +47,17 @@ impl Sheet {
         alias: fn(&str) -> &str,
     ) -> Result<Self, SheetError> {
         let text = crate::text::decode(bytes).replace("\r\n", "\n").replace('\r', "\n");
+        let mut missing = required.to_vec();
         for delimiter in *b",;\t|" {
             let mut rows = rows(&text, delimiter).into_iter();
             let names_all = |row: &Row| {
                 let names =
                     |name| row.fields.iter().any(|title| alias(&title_words(title)) == name);
-                required.iter().copied().all(names)
+                let lacked = Vec::from_iter(required.iter().copied().filter(|&it| !names(it)));
+                if lacked.len() < missing.len() {
+                    missing = lacked;
+                }
+                missing.is_empty()
             };
             let unclosed =
                 rows.as_slice().iter().find(|row| row.swallows_lines).map(|row| row.line);
@@ -67,8 +72,8 @@ impl Sheet {
             }
         }
         let message = format!(
-            "no row names the columns {}; add that header, and save the sheet as CSV in UTF-8",
-            required.join(", ")
+            "no row names {}; add that header, and save the sheet as CSV in UTF-8",
+            missing.join(", ")
         );
         Err(SheetError { line: 1, message })
     }

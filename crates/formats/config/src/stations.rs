@@ -1,5 +1,6 @@
 //! Who may talk to the controllers, and what each of them may write.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
@@ -8,6 +9,7 @@ use ipnet::IpNet;
 use qgate_modbus::Span;
 use serde::{Deserialize, Serialize};
 
+use crate::Plant;
 use crate::values::parse_span;
 
 /// Stands for every cell, or every controller, in a [`WriteRule`].
@@ -29,6 +31,25 @@ impl Station {
     /// Whether `host` is one of this station's.
     pub fn has_host(&self, host: IpAddr) -> bool {
         self.hosts.iter().any(|subnet| subnet.contains(host))
+    }
+}
+
+impl Plant {
+    /// The stations that have `host`, the narrowest first and with commas between them, as far as
+    /// they fit in a record.
+    pub fn station_name(&self, host: IpAddr) -> String {
+        let narrowness = |station: &Station| {
+            station.hosts.iter().filter(|it| it.contains(host)).map(|it| it.0.prefix_len()).max()
+        };
+        let found =
+            self.stations.iter().filter_map(|it| Some((Reverse(narrowness(it)?), &*it.name)));
+        let mut found = Vec::from_iter(found);
+        found.sort_unstable();
+        let mut names = Vec::from_iter(found.into_iter().map(|(_, name)| name)).join(",");
+        while names.len() > u8::MAX.into() {
+            names.truncate(names.rfind(',').unwrap_or(0));
+        }
+        names
     }
 }
 

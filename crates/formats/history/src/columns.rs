@@ -134,15 +134,15 @@ pub(crate) struct Packer<'a> {
 }
 
 /// All of a write that a flow doesn't store again.
-type FlowKey<'a> = (u64, WriteVersion, std::net::SocketAddr, &'a str, u8);
+type FlowKey<'a> = (u64, WriteVersion, std::net::SocketAddr, &'a str, &'a str, u8);
 
 impl<'a> Packer<'a> {
     pub(crate) fn record(&mut self, record: Record<'a>, body: &[u8]) {
         match record {
             Record::Outcomes(outcomes) => return self.outcomes(outcomes),
             Record::Write(write) => {
-                let Write { origin, version, station, controller, unit, .. } = write;
-                let key = (origin.incarnation, version, station, controller, unit);
+                let Write { origin, version, station, station_name, controller, unit, .. } = write;
+                let key = (origin.incarnation, version, station, station_name, controller, unit);
                 let unused = self.context.flows.len();
                 let flow = *self.flow_numbers.entry(key).or_insert(unused);
                 if flow != unused {

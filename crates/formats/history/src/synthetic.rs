@@ -70,6 +70,7 @@ impl Traffic {
             origin: self.origins[node],
             time,
             version: WriteVersion::V1 { retry_of: None, ids_advance: true },
+            station_name: "",
             station: SocketAddr::from(([10, 1, 7, 20 + node as u8], 50_000 + connection as u16)),
             controller: CONTROLLERS[connection / 3],
             unit: 1,

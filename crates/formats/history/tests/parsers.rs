@@ -164,6 +164,7 @@ fn write() -> impl Strategy<Value = Vec<u8>> {
                     }
                     _ => WriteVersion::V2 { resendable: true, early_ms: variant as u32 - 2 },
                 },
+                station_name: "",
                 station: station.parse::<SocketAddr>().unwrap(),
                 controller: "oven",
                 unit: 1,

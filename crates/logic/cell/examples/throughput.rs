@@ -85,6 +85,7 @@ impl Hall {
                 function: pdu[0],
             },
             controller: self.controllers[connection / 3],
+            station_name: "",
             station: ([10, 0, 0, 1], connection as u16).into(),
             arrival: self.now,
             early_ms: 0,

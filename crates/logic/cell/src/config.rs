@@ -81,6 +81,7 @@ impl ControllerConfig {
     pub(crate) fn example() -> Self {
         Self {
             name: "oven".into(),
+            device: "192.0.2.1:502".into(),
             deadline: Duration::from_millis(50),
             transit_max: Duration::from_secs(1),
             timeout: Duration::from_secs(1),

@@ -114,6 +114,12 @@ pub enum DeclareError {
     /// Records that only the lost node held may be gone.
     #[error("{0} has an empty, old or damaged disk, so committed records may be lost")]
     SurvivorBehind(String),
+    /// This survivor is recovering, and its disk may be older than it seems.
+    #[error(
+        "{0} has restarted, and nothing shows that its data folder is the newest that it had; bring \
+         back the missing node, or add --accept-loss to go on with what the folder holds"
+    )]
+    Unvouched(String),
     /// The cell isn't waiting for an operator to accept a loss.
     #[error("the cell isn't waiting for a loss to be accepted")]
     NothingLost,

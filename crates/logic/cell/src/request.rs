@@ -21,6 +21,8 @@ pub struct Request<'a> {
     pub controller: ControllerId,
     /// Where it came from.
     pub station: SocketAddr,
+    /// What the plant file calls that host, in at most 255 bytes.
+    pub station_name: &'a str,
     /// No later than the moment when it had wholly reached this machine.
     pub arrival: Now,
     /// It may have arrived up to this many milliseconds before the wall-clock time in `arrival`.
@@ -38,6 +40,7 @@ pub struct Request<'a> {
 /// A [`Request`] that is kept.
 pub(crate) struct OwnedRequest {
     request: Request<'static>,
+    station_name: SmallVec<[u8; 16]>,
     pdu: Pdu,
 }
 
@@ -148,12 +151,17 @@ impl Request<'_> {
 
 impl From<&Request<'_>> for OwnedRequest {
     fn from(request: &Request<'_>) -> Self {
-        Self { request: Request { pdu: &[], ..*request }, pdu: Pdu::from_slice(request.pdu) }
+        Self {
+            request: Request { station_name: "", pdu: &[], ..*request },
+            station_name: SmallVec::from_slice(request.station_name.as_bytes()),
+            pdu: Pdu::from_slice(request.pdu),
+        }
     }
 }
 
 impl OwnedRequest {
     pub(crate) fn get(&self) -> Request<'_> {
-        Request { pdu: &self.pdu, ..self.request }
+        let station_name = str::from_utf8(&self.station_name).expect("it was copied from text");
+        Request { station_name, pdu: &self.pdu, ..self.request }
     }
 }

@@ -112,22 +112,10 @@ pub(crate) enum Message<'a> {
         nodes: [&'a str; 3],
         since: u64,
     },
-    /// Like `Propose`, for a write that came by a floating address in this `epoch`.
-    ProposeFloating {
-        #[serde(borrow)]
-        proposal: Proposal<'a>,
-        epoch: u64,
-    },
     /// Whether the sender could hold a floating address. Sent whenever it changes.
     Candidacy { address: IpAddr, candidacy: Candidacy },
     /// A station's connection to the sender's floating address has opened or closed.
     Station { address: IpAddr, station: SocketAddr, is_open: bool },
-    /// Like `Propose`, for a write that the sender takes for a resend of the one at index `of`.
-    ProposeResend {
-        #[serde(borrow)]
-        proposal: Proposal<'a>,
-        of: u64,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,10 +152,27 @@ pub(crate) struct AppendedRecord<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal<'a> {
     pub(crate) term: u64,
+    pub(crate) condition: Condition,
     /// On the receiver's clock, or why the write is to be logged as dropped.
     pub(crate) deadline: Result<Instant, DropReason>,
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
+}
+
+/// What the leader must heed when it appends a write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    None,
+    /// It came by a floating address in this `epoch`, and is dropped if that has moved since.
+    Floating {
+        epoch: u64,
+    },
+    /// It becomes the `Resend` record of the write at index `of`, or is dropped if there is one.
+    Resend {
+        of: u64,
+    },
+    /// It went to a leader whose records may be lost, so nothing can tell whether it was forwarded.
+    InDoubt,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

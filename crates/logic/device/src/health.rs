@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
+use qgate_modbus::Exception;
 
 use crate::codec::Garbled;
 use crate::flight::Circumstance;
@@ -15,6 +16,8 @@ use crate::timing::{RETEST_AFTER, TURNAROUND};
 /// How long trouble is reported after it has last happened.
 pub const SHOWN_FOR: Duration = RETEST_AFTER.saturating_mul(30);
 const LOG_INTERVAL: Duration = RETEST_AFTER.saturating_mul(10);
+/// A gateway that fails fewer writes in a row may just have a noisy line.
+const GATEWAY_FAILURES_MIN: u32 = 3;
 
 /// A line's state and counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +32,8 @@ pub struct Report {
     pub answered_ago: Option<Duration>,
     /// How long attempts to make the write connection have been failing.
     pub failing_for: Option<Duration>,
+    /// Whether the latest writes were all answered with a gateway's word that its device is gone.
+    pub gateway_fails: bool,
     /// Connections made.
     pub connects: u64,
     /// Requests that got no answer in time.
@@ -121,6 +126,8 @@ pub(crate) struct Health {
     /// What last went wrong on a connection, and when.
     latest: Option<(Trouble, Instant)>,
     too_slow: Option<(TooSlow, Instant)>,
+    /// The unit of the latest write and how many in a row a gateway has failed, and when.
+    gateway_failures: Option<((u8, u32), Instant)>,
     quiet_until: Instant,
 }
 
@@ -136,6 +143,21 @@ impl Health {
             log(controller, &trouble);
         }
         self.latest = Some((trouble, now));
+    }
+
+    /// Notes an answer. Any write that gets through ends a gateway's failure, and so does a read of
+    /// the same unit.
+    pub(crate) fn note_answer(&mut self, now: Instant, unit: u8, is_write: bool, pdu: &[u8]) {
+        let has_failed = matches!(
+            Exception::of_reply(pdu),
+            Some(Exception::GATEWAY_NO_PATH | Exception::GATEWAY_NO_ANSWER)
+        );
+        if !has_failed {
+            self.gateway_failures.take_if(|((failed, _), _)| is_write || *failed == unit);
+        } else if is_write {
+            let earlier = self.gateway_failures.map_or(0, |((_, count), _)| count);
+            self.gateway_failures = Some(((unit, earlier.saturating_add(1)), now));
+        }
     }
 
     /// Keeps the longest wait that has been seen lately, so that the advice covers it.
@@ -186,6 +208,8 @@ impl Health {
             silent_for,
             answered_ago,
             failing_for: None,
+            gateway_fails: recent(&self.gateway_failures, now)
+                .is_some_and(|&(_, count)| count >= GATEWAY_FAILURES_MIN),
             connects,
             timeouts,
             bad_answers,

@@ -10,8 +10,7 @@ use qgate_config::Plant;
 /// Declare a dead node lost, so that its cells' other two nodes can recover without it
 ///
 /// A node that has rebooted normally waits for both its peers before it votes. Use this when one of
-/// them is gone for good and can't be replaced yet. Make sure that it stays off, and that neither
-/// survivor's disk was restored from a copy. The declaration is recorded in each cell's chain.
+/// them is gone for good and can't be replaced yet. Make sure that it stays off. The declaration is recorded in each cell's chain.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file
@@ -22,7 +21,7 @@ pub(crate) struct Args {
     /// Only for this cell, instead of all of the node's cells
     #[arg(long)]
     cell: Vec<String>,
-    /// Go on even where a survivor's disk is empty or behind, which may lose committed records
+    /// Go on even where a survivor has rebooted or lost its disk, which may lose committed records
     #[arg(long)]
     accept_loss: bool,
 }

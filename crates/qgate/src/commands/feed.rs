@@ -24,12 +24,15 @@ pub(crate) struct Args {
     /// The file in which the feed keeps its place
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
-    /// A file to append to, or tcp://HOST:PORT; by default, standard output
+    /// A file to append to, tcp://HOST:PORT, or an HTTP URL to post to; by default, standard output
     #[arg(long, value_name = "PLACE")]
     to: Option<Destination>,
     /// How to write the lines
     #[arg(long, value_enum, default_value_t)]
     format: Format,
+    /// Put each line's length before it, for a receiver that needs octet counting (RFC 6587)
+    #[arg(long)]
+    octet_counting: bool,
     /// If the state file is new, start with what is logged from now on
     #[arg(long)]
     skip_history: bool,
@@ -43,6 +46,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     // A file or a server may come back, but the reader of a pipe doesn't.
     let can_retry = !args.once && !matches!(destination, Destination::StandardOutput);
     let mut feed = Feed::open(&args.state, destination, args.format)?;
+    if args.octet_counting {
+        feed.count_octets();
+    }
     let mut plant = Plant::load(&args.plant)?;
     if args.skip_history {
         feed.skip_history(&mut remote(&plant, None)?)?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use qgate_admin::{Client, ClientError, Snapshot};
+use qgate_audit::log::Labels;
 use qgate_config::keys::{self, Admitted, Roster};
 use qgate_config::{AccessKeys, Node, Plant, PublicKeys};
 
@@ -29,6 +30,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     warn_about(&plant);
+    check_tags(&plant)?;
     let roster = next_roster(&plant, &args.forget)?;
     let written = match (args.check, args.no_node_keys) {
         (true, _) => Vec::new(),
@@ -66,6 +68,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("The roster there has changed. Give it to each node with the plant file.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn check_tags(plant: &Plant) -> anyhow::Result<()> {
+    let tags = Labels::of(plant)?.tags;
+    for name in tags.unknown_controllers(plant) {
+        eprintln!("warning: the list of tags names {name}, and the plant has no such controller");
+    }
+    if let count @ 1.. = tags.skipped().len() {
+        eprintln!("warning: rows that give no tag: {count}. `qgate tags` lists them");
+    }
+    Ok(())
 }
 
 /// The key folder's roster with what is new in `plant`, unless that could start a second chain.

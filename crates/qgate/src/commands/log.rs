@@ -43,7 +43,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = args.plant.as_ref().map(Plant::load).transpose()?;
     let tags = args.tags.as_ref().or(plant.as_ref().and_then(|plant| plant.tags.as_ref()));
     let tags = tags.map(|file| Tags::load(file)).transpose()?.unwrap_or_default();
-    let labels = Labels { plant: plant.as_ref(), tags };
+    let labels = Labels { plant: plant.as_ref(), tags: tags.into() };
     let mut searcher: Box<dyn Searcher> = match (&args.place, &plant) {
         (Some(place), _) => Box::new(Local::new(Source::open(place, args.archive.as_ref())?)),
         (None, Some(plant)) => Box::new(remote(plant, args.node.as_deref())?),

@@ -15,6 +15,8 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut out = io::stdout().lock();
-    Tags::load(&args.file)?.iter().try_for_each(|tag| writeln!(out, "{tag}"))?;
+    let tags = Tags::load(&args.file)?;
+    tags.iter().try_for_each(|tag| writeln!(out, "{tag}"))?;
+    tags.skipped().iter().for_each(|why| eprintln!("skipped {why}"));
     Ok(ExitCode::SUCCESS)
 }

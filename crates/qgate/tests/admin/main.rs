@@ -41,7 +41,8 @@ fn declaring_a_dead_node_lost_lets_a_rebooted_one_recover() {
     cluster.nodes[1].start().unwrap();
     assert_eq!(status_says(&cluster, "can't recover while another is down"), Some(1));
 
-    let declared = declare(&cluster);
+    assert_eq!(declare(&cluster).status.code(), Some(1), "its folder could be an old copy");
+    let declared = qgate(&cluster, "declare-lost", &["--node", &dead, "--accept-loss"]);
     assert!(declared.status.success(), "{declared:?}");
     cluster.wait_until_ready().unwrap();
     assert_eq!(status_says(&cluster, "Node declared lost"), Some(0));

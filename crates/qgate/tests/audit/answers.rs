@@ -12,7 +12,8 @@ const SET_40: &[u8] = &[6, 0, 40, 0, 3];
 #[test]
 fn a_name_is_found_in_any_case_and_a_wrong_one_is_an_error() {
     let mut bodies = traffic(0);
-    settle(&mut bodies, command("Oven", 0, SET_40), CONFIRMED);
+    let named = qgate_chain::Write { station_name: "batch", ..command("Oven", 0, SET_40) };
+    settle(&mut bodies, named, CONFIRMED);
     settle(&mut bodies, command("retired", 0, SET_40), CONFIRMED);
     let site = Site::honest(&["a"], &bodies);
     site.extend_plant("[[station]]\nname='batch'\nhosts=['10.0.0.0/29']\n");

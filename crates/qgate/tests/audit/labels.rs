@@ -175,13 +175,14 @@ fn a_list_that_could_be_misread_is_refused_with_the_line_and_the_cure() {
             "address,type\nt,oven,1,real\nu,oven,2,int",
             "line 3: line 2 already has a tag at holding 2",
         ),
-        ("address,type\nt,oven,1,string", "\"string\" is not a type"),
         ("address,register\nt,oven,1,2", "both give the address"),
         ("reference\nt,oven,40000", "not a reference"),
     ] {
         fs::write(site.path("tags.csv"), format!("name,controller,{sheet}")).unwrap();
         site.qgate("tags tags.csv").expect(2, complaint);
     }
+    fs::write(site.path("tags.csv"), "name,controller,address,type\nt,oven,1,string").unwrap();
+    site.qgate("tags tags.csv").expect(0, "line 2: \"string\" is not a type");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 /// How many of the bytes given to a connected socket its peer has not acknowledged.
-pub(crate) fn unacknowledged_bytes(socket: impl AsFd) -> u64 {
+pub fn unacknowledged_bytes(socket: impl AsFd) -> u64 {
     count(socket, libc::TIOCOUTQ) // The same request as SIOCOUTQ.
 }
 

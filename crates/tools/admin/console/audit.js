@@ -41,6 +41,9 @@ async function results(search, signal) {
   const rows = Math.min(Number(search.get("rows")) || PAGE_ROWS, PLANT_ROWS_MAX);
   // Each step to an older page adds a `before`, so the way back is in the address too.
   query.set("before", search.getAll("before").at(-1) ?? "");
+  // On a live plant, a longer list must end where the shorter one did.
+  const until = search.get("until");
+  if (until) query.set("to", until);
   query.set("last", String(rows));
   query.set("partial", "true");
   const response = await get(`/api/log?${query}`, signal);
@@ -52,43 +55,60 @@ async function results(search, signal) {
     .filter(Boolean)
     .map((line) => JSON.parse(line));
   const warning = response.headers.get("qgate-warning");
-  const notes = [warning && `The tags can't be read: ${warning}`, ...lines.map(({ note }) => note)]
+  const found = lines.filter((line) => !line.note).reverse();
+  const isPart = found.length === rows || search.has("before") || until;
+  const scope = isPart ? "On this page alone, " : "";
+  const gaps = lines.filter(({ note }) => note).map(({ note }) => scope + note);
+  const notes = [warning && `The tags can't be read: ${warning}`, ...gaps]
     .filter(Boolean)
     .map((note) => h("p", { class: "panel note", role: "status" }, `${note}.`));
-  const found = lines.filter((line) => !line.note).reverse();
   if (!found.length) {
     return [...notes, notice(notes.length ? "Nothing else matches." : "Nothing in the log matches.")];
   }
   const list = search.get("show") === "events" ? eventTable(found) : writeTable(found, search);
   list.classList.add("writes");
-  const oldest = found.length === rows ? found[rows - 1].index : null;
-  const actions = h("div", { class: "actions" }, pager(search, rows, oldest), download(search, signal));
+  const actions = h("div", { class: "actions" }, pager(search, rows, found), download(search, signal));
   return [...notes, actions, panel(`${whole(found.length)} found, newest first`, list)];
 }
 
 /**
  * @param {URLSearchParams} search
  * @param {number} rows
- * @param {?number} oldest The last index on the page, if more may follow.
+ * @param {{ index: number, time: ?string }[]} found The rows on the page, newest first.
  */
-function pager(search, rows, oldest) {
-  /** @type {(text: string, name: string, values: (string | number)[]) => HTMLElement} */
-  const link = (text, name, values) => {
+function pager(search, rows, found) {
+  /** @type {(text: string, changes: Record<string, (string | number)[]>) => HTMLElement} */
+  const link = (text, changes) => {
     const changed = new URLSearchParams(search);
-    changed.delete(name);
-    values.forEach((value) => changed.append(name, String(value)));
+    for (const [name, values] of Object.entries(changes)) {
+      changed.delete(name);
+      values.forEach((value) => changed.append(name, String(value)));
+    }
     return h("a", { class: "button", href: `#/audit?${changed}` }, text);
   };
+  const hasMore = found.length === rows;
   if (search.get("cell")) {
     const trail = search.getAll("before");
     return [
-      trail.length > 0 && link("Newer", "before", trail.slice(0, -1)),
-      oldest !== null && link("Older", "before", [...trail, oldest]),
+      trail.length > 0 && link("Newer", { before: trail.slice(0, -1) }),
+      hasMore && link("Older", { before: [...trail, found[rows - 1].index] }),
     ];
   }
-  if (oldest === null) return [];
-  if (rows < PLANT_ROWS_MAX) return [link("Show more", "rows", [2 * rows])];
-  return [h("small", {}, "There are more. Choose a cell or a time, or download them all.")];
+  const times = found.flatMap(({ time }) => time ?? []).sort();
+  if (!hasMore || !times.length) return [];
+  if (rows >= PLANT_ROWS_MAX) return [link("Older", { until: [justAfter(times[0])] })];
+  const until = search.get("until") ?? justAfter(times[times.length - 1]);
+  return [link("Show more", { rows: [2 * rows], until: [until] })];
+}
+
+/**
+ * The next microsecond, since a search leaves out the time at which it ends.
+ * @param {string} time In UTC, with six decimals.
+ */
+function justAfter(time) {
+  const micros = Number(time.slice(20, 26)) + 1;
+  const second = new Date(Date.parse(`${time.slice(0, 19)}Z`) + Math.floor(micros / 1e6) * 1000);
+  return `${second.toJSON().slice(0, 20)}${String(micros % 1e6).padStart(6, "0")}Z`;
 }
 
 /**
@@ -101,8 +121,10 @@ function download(search, signal) {
     button.disabled = true;
     button.nextElementSibling?.remove();
     try {
-      const response = await get(`/api/log?${toQuery(search)}&format=csv`, signal);
-      const file = await new Response(response.body?.pipeThrough(limited())).blob();
+      const response = await get(`/api/log?${toQuery(search)}&format=csv&partial=true`, signal);
+      const rows = await new Response(response.body?.pipeThrough(limited())).blob();
+      // Without a byte order mark, Excel reads "°C" in a legacy encoding.
+      const file = new Blob(["\ufeff", rows]);
       const href = URL.createObjectURL(file);
       h("a", { href, download: `qgate-${search.get("cell") || "plant"}.csv` }).click();
       signal.addEventListener("abort", () => URL.revokeObjectURL(href));

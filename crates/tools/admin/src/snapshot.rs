@@ -134,6 +134,8 @@ pub struct ControllerSnapshot {
     pub answering: bool,
     /// Whether requests have gone out for longer than its timeout, and none was answered.
     pub hung: bool,
+    /// Whether it answered the latest writes with a gateway's word that the device is out of reach.
+    pub gateway_fails: bool,
     /// What is wrong with it at present and what to do, such as the setting to change.
     pub diagnosis: Option<String>,
     /// Connections that this node has made to it.

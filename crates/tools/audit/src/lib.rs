@@ -13,6 +13,7 @@ mod chain;
 mod error;
 pub mod export;
 pub mod feed;
+mod http;
 mod jsonl;
 mod location;
 pub mod log;

@@ -10,7 +10,6 @@ use qgate_history::{Blob, FileName, Storage};
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use ureq::http::{Response, StatusCode};
-use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, Body};
 
 use crate::error::Error;
@@ -58,15 +57,11 @@ impl Prefix {
         }
         let bucket = Bucket::new(endpoint, UrlStyle::Path, name.to_owned(), region)
             .map_err(|error| refused(&format_args!("AWS_ENDPOINT_URL: {error}")))?;
-        let agent = Agent::config_builder()
-            .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build())
-            .http_status_as_error(false)
-            .max_redirects(0)
+        let agent = crate::http::agent_config(REQUEST_TIMEOUT)
             .max_idle_connections(64)
             .max_idle_connections_per_host(64)
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_recv_response(Some(ANSWER_TIMEOUT))
-            .timeout_global(Some(REQUEST_TIMEOUT))
             .build()
             .new_agent();
         let parts = prefix.split('/').filter(|part| !part.is_empty());

@@ -15,12 +15,16 @@ use crate::{export, jsonl, witness};
 /// Well inside the time that clients and proxies wait for an answer's next bytes.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
+/// The newest lines of several cells are gathered in memory, so a node gives no more than this.
+const LAST_OF_SEVERAL_CELLS_MAX: u64 = 10_000;
+
 /// Answers `GET /audit/ROUTE?QUERY` on the calling thread alone.
 ///
 /// | route | query | answer |
 /// | --- | --- | --- |
 /// | `log` | see [`Query::from_url_query`] | as `qgate log`, with `signed` in each JSON line |
 /// | `search` | a [`Request`] | its [`Item`]s, for a search of the whole plant |
+/// | `feed` | the same | the same, with room that searches can't take |
 /// | `export` | a cell, and a [`log::Window`] | as `qgate export` |
 /// | `heads` | `CELL=LEN&…` | a JSON line per cell, for a [`witness`] |
 pub fn serve(
@@ -36,7 +40,7 @@ pub fn serve(
             let labels = Labels { plant: Some(plant), ..Labels::default() };
             answer(&mut Local::on_node(source, plant)?, &query, &labels, out)
         }
-        "search" => {
+        "search" | "feed" => {
             let request = Request::from_url_query(query)?;
             for item in Local::on_node(source, plant)?.search(&request)? {
                 let is_progress = !matches!(item, Ok(Item::Entry(_)));
@@ -70,11 +74,20 @@ pub fn answer(
     labels: &Labels<'_>,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
+    if query.cell.is_none() && query.last > Some(LAST_OF_SEVERAL_CELLS_MAX) {
+        return Err(Error::Refused(format!(
+            "last may be at most {LAST_OF_SEVERAL_CELLS_MAX}; name a cell, or give a time instead"
+        )));
+    }
     let silence_max = if query.follow { Duration::ZERO } else { SILENCE_MAX };
     let mut on_note = |note: &Note, lines| match note.gap {
         _ if query.partial => Ok(()),
         Gap::Archived { .. } => Err(refusal(note)),
-        Gap::Counted { .. } if lines == 0 && !query.follow => Err(refusal(note)),
+        Gap::Counted { .. } | Gap::FormerController { .. } | Gap::Unnamed { .. }
+            if lines == 0 && !query.follow =>
+        {
+            Err(refusal(note))
+        }
         _ => Ok(()),
     };
     log::print(searcher, query, labels, &mut Heartbeat::new(out, silence_max), &mut on_note)

@@ -81,6 +81,13 @@ impl Consensus {
         names
     }
 
+    /// Whether the cell waits for an operator to accept a loss, or is going on after one.
+    pub(crate) fn may_have_lost_records(&self, host: &Host) -> bool {
+        let is_incomplete = |peer| self.known(peer).is_some_and(|status| !status.is_whole);
+        self.accepts_loss
+            || PEERS.into_iter().any(is_incomplete) && !self.incomplete_disks(host).is_empty()
+    }
+
     /// Takes an operator's word that the cell is to go on without what two disks held.
     pub(crate) fn accept_loss(&mut self, host: &Host) -> Result<(), DeclareError> {
         let names = self.incomplete_disks(host).join(" and ");
@@ -110,6 +117,11 @@ impl Consensus {
             _ if accept_loss => Ok(lost),
             (false, _) => Err(DeclareError::SurvivorBehind(host.identity.name.clone())),
             (_, false) => Err(DeclareError::SurvivorBehind(survivor_name())),
+            // An old copy of a data folder looks whole, and only the lost node could expose it.
+            _ if self.phase() != Phase::Active => {
+                Err(DeclareError::Unvouched(host.identity.name.clone()))
+            }
+            _ if !survivor.role.is_active() => Err(DeclareError::Unvouched(survivor_name())),
             (true, true) => Ok(lost),
         }
     }

@@ -31,8 +31,8 @@ use self::briefing::Briefing;
 pub(crate) use self::controllers::Controllers;
 use self::order::ConnectionOrder;
 use self::outcomes::KnownOutcomes;
+use self::relay::Relay;
 pub(crate) use self::relay::Route;
-use self::relay::{Condition, Relay};
 use self::resends::Resends;
 pub(crate) use self::stations::Access;
 use self::writes::DeferredReply;
@@ -124,15 +124,7 @@ impl Gate {
         let from = consensus.peer_id(peer);
         match message {
             Message::Propose(proposal) => {
-                self.log_proposal(host, consensus, Some(from), proposal, Condition::None)?
-            }
-            Message::ProposeFloating { proposal, epoch } => {
-                let condition = Condition::Floating { epoch };
-                self.log_proposal(host, consensus, Some(from), proposal, condition)?
-            }
-            Message::ProposeResend { proposal, of } => {
-                let condition = Condition::Resend { of };
-                self.log_proposal(host, consensus, Some(from), proposal, condition)?
+                self.log_proposal(host, consensus, Some(from), proposal)?
             }
             Message::Candidacy { address, candidacy } => {
                 let cell = self.cell;

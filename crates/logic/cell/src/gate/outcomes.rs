@@ -98,6 +98,12 @@ impl KnownOutcomes {
         self.doubts.push((when, write));
     }
 
+    /// Takes back what was known of the writes from `index` on having been dropped.
+    pub(super) fn doubt_drops_from(&mut self, index: u64) {
+        let known = self.known.range_mut(WriteRef { index, tag: 0 }..).map(|(_, outcome)| outcome);
+        known.filter(|it| matches!(it, Outcome::Dropped(_))).for_each(|it| *it = Outcome::InDoubt);
+    }
+
     pub(super) fn take_due_doubts(&mut self, now: Instant) -> Vec<WriteRef> {
         self.doubts.extract_if(.., |(when, _)| *when <= now).map(|(_, write)| write).collect()
     }

@@ -6,7 +6,7 @@ use qgate_chain::{DropReason, Record, Topic, WallTime};
 
 use super::Gate;
 use super::order::{Release, WaitingWrite};
-use super::relay::{Condition, Outgoing, Route};
+use super::relay::{Outgoing, Route};
 use super::resends::Screening;
 use crate::config::PEERS;
 use crate::consensus::Consensus;
@@ -100,9 +100,13 @@ impl Gate {
             } else if let Route::Leader { peer: None, term } = self.route()
                 && let Some(Outgoing { deadline, body, condition }) = self.relay.next_outgoing()
             {
-                let proposal =
-                    Proposal { term, deadline: deadline.at(host.instant()), body: &body };
-                self.log_proposal(host, consensus, None, proposal, condition)
+                let proposal = Proposal {
+                    term,
+                    condition,
+                    deadline: deadline.at(host.instant()),
+                    body: &body,
+                };
+                self.log_proposal(host, consensus, None, proposal)
                     .expect("this node made the record");
             } else {
                 return;
@@ -123,13 +127,8 @@ impl Gate {
             && let Some(Outgoing { deadline, body, condition }) = self.relay.next_outgoing()
         {
             let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
-            let proposal = Proposal { term, deadline, body: &body };
-            let message = match condition {
-                Condition::None => Message::Propose(proposal),
-                Condition::Floating { epoch } => Message::ProposeFloating { proposal, epoch },
-                Condition::Resend { of } => Message::ProposeResend { proposal, of },
-            };
-            wire::put_message(out, self.cell, &message);
+            let proposal = Proposal { term, condition, deadline, body: &body };
+            wire::put_message(out, self.cell, &Message::Propose(proposal));
         }
     }
 

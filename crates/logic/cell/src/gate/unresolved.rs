@@ -88,6 +88,14 @@ impl Gate {
         }
     }
 
+    /// Notes that committed records may be lost. A write that this node's chain lacks may then have
+    /// been forwarded under such a record, whatever became of it here.
+    pub(crate) fn handle_possible_loss(&mut self, log: &Log) {
+        self.relay.doubt_proposed();
+        self.outcomes.doubt_drops_from(log.committed().len());
+        self.deferred.clear();
+    }
+
     /// Holds back each controller that an earlier leader may have sent to.
     pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
         let (log, Some(tip)) = (consensus.log(), consensus.tip()) else { return };

@@ -9,7 +9,6 @@ use qgate_chain::{Answer, DropReason, Origin, Outcome, Outcomes, Record, Write, 
 use super::Gate;
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
-use super::relay::Condition;
 use crate::config::{ControllerId, PeerId};
 use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
@@ -17,7 +16,7 @@ use crate::host::Host;
 use crate::journal::Progress;
 use crate::request::Pdu;
 use crate::time::{Instant, micros};
-use crate::wire::{Message, PacketError, Proposal};
+use crate::wire::{Condition, Message, PacketError, Proposal};
 
 /// The end of a write whose record isn't committed yet. If the record is replaced, another leader
 /// may yet forward the write.
@@ -141,9 +140,8 @@ impl Gate {
         consensus: &mut Consensus,
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
-        condition: Condition,
     ) -> Result<(), PacketError> {
-        let Proposal { term, deadline, body } = proposal;
+        let Proposal { term, condition, deadline, body } = proposal;
         let record = Record::decode(body)?;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
@@ -154,6 +152,10 @@ impl Gate {
                     && self.has_answer_to_give(host, consensus, of) =>
             {
                 consensus.propose_record(host, &Record::Resend { origin, time, station, of });
+            }
+            Record::Write(_) if let Condition::InDoubt = condition => {
+                let write = consensus.propose(host, &record, body, Instant::default());
+                self.learn(consensus.log(), write, Outcome::InDoubt, true);
             }
             Record::Write(write) => {
                 let requester = Requester { peer, origin };

@@ -85,6 +85,9 @@ impl Replica {
     /// Works out all that follows from the current state.
     pub(crate) fn advance(&mut self, host: &mut Host) {
         if !self.is_steady {
+            if self.consensus.may_have_lost_records(host) {
+                self.gate.handle_possible_loss(self.consensus.log());
+            }
             self.consensus.advance(host);
             self.follow_consensus(host);
             self.place_lead(host);

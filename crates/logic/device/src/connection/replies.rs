@@ -181,6 +181,7 @@ impl<Q: Queue> Connection<Q> {
         let device = &mut *step.device;
         (device.health.answered_at, device.health.has_timed_out) = (Some(now), false);
         device.health.silent_since = self.flights.front().map(|_| now);
+        device.health.note_answer(now, job.unit(), job.is_write(), pdu);
         if self.stream.socket == SocketId::WRITES {
             device.probe.note_answer(flight.demand);
         }

@@ -164,6 +164,7 @@ impl EventLoop {
             path: self.paths.to(settings),
             answering: report.answered_ago.is_some_and(|ago| ago < ANSWER_AGE_MAX),
             hung: report.diagnosis.is_some() && report.silent_for > Some(settings.timeout),
+            gateway_fails: report.gateway_fails,
             diagnosis: report
                 .diagnosis
                 .into_iter()

@@ -35,7 +35,7 @@ impl Stations {
                 None => gone.push(slot),
             }
         }
-        self.connections.iter_mut().for_each(|(_, connection)| connection.grant = None);
+        self.connections.iter_mut().for_each(|(_, connection)| connection.identity = None);
         let stranded = self.connections.iter().filter(|(_, each)| gone.contains(&each.port));
         for slot in Vec::from_iter(stranded.map(|(slot, _)| slot)) {
             self.close(slot);
@@ -118,7 +118,7 @@ impl Stations {
         let id = self.accepted << SLOT_BITS | slot as u64;
         let mut connection =
             Connection::new(id, port, (socket, station), self.senders.clone(), empty_at)?;
-        connection.grant = Some(self.ports[port].grant(station));
+        connection.identity = Some(self.ports[port].identify(station));
         if !connection.is_local {
             self.reach.handle_heard(clock::instant());
         }
@@ -136,7 +136,9 @@ impl Stations {
             return;
         }
         let rivals = self.connections.iter().filter(|(_, c)| !port_is_full || c.port == port);
-        let unknown = rivals.clone().find(|(_, c)| c.grant == Some(Grant::Nothing));
+        let unknown = rivals
+            .clone()
+            .find(|(_, c)| c.identity.as_ref().is_some_and(|it| it.grant == Grant::Nothing));
         let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.active_at));
         let slot = unknown.map(|(slot, _)| slot).or_else(|| crowd::most_expendable(rivals));
         let Some(slot) = slot else { return };

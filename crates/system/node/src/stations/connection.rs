@@ -8,7 +8,6 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
-use qgate_config::Grant;
 use qgate_device_io::tcp_info;
 use qgate_modbus::{FRAME_LEN_MAX, Frame};
 use qgate_senders::{Destination, Senders, Stream};
@@ -16,6 +15,7 @@ use qgate_senders::{Destination, Senders, Stream};
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing};
 use super::overload::Shedding;
+use super::port::Identity;
 use crate::clock;
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
@@ -37,8 +37,8 @@ pub(super) struct Connection {
     /// The slot of the port that it came in on.
     pub(super) port: usize,
     pub(super) station: SocketAddr,
-    /// What the rules let the station do, unless they have changed since that was worked out.
-    pub(super) grant: Option<Grant>,
+    /// Absent if the plant file has changed since it was worked out.
+    pub(super) identity: Option<Identity>,
     /// The station is on this machine, so no cable lies between the two.
     pub(super) is_local: bool,
     /// When the handshake began.
@@ -142,7 +142,7 @@ impl Connection {
             opened_at: now - Duration::from_micros(info.tcpi_rtt.into()),
             active_at: empty_at.instant,
             heard_at: empty_at.instant,
-            grant: None,
+            identity: None,
             outstanding: 0,
             queued_to_read: false,
             queued_to_write: false,

@@ -59,6 +59,12 @@ pub(crate) struct Listener {
     pub(crate) opened_at: Now,
 }
 
+/// What a station is called, and what the rules let it do.
+pub(super) struct Identity {
+    pub(super) name: String,
+    pub(super) grant: Grant,
+}
+
 /// What the engine is to do with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RequestKind {
@@ -115,9 +121,11 @@ impl Port {
         }
     }
 
-    /// What the rules let `station` do here.
-    pub(super) fn grant(&self, station: SocketAddr) -> Grant {
-        self.plan.plant.grant(station.ip(), &self.plan.cell, &self.plan.settings.name)
+    /// What the plant file says of `station` here.
+    pub(super) fn identify(&self, station: SocketAddr) -> Identity {
+        let PortPlan { plant, cell, settings, .. } = &self.plan;
+        let grant = plant.grant(station.ip(), cell, &settings.name);
+        Identity { name: plant.station_name(station.ip()), grant }
     }
 
     /// Sorts a request, or counts it as refused and gives the exception that it deserves.

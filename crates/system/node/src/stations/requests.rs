@@ -127,7 +127,7 @@ impl Stations {
         let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
-        let grant = connection.grant.take().unwrap_or_else(|| port.grant(station));
+        let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
         connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
         let (was_outstanding, mut admitted, mut has_backlog) = (connection.outstanding, 0, false);
@@ -141,6 +141,7 @@ impl Stations {
                 ticket,
                 controller,
                 station,
+                station_name: &identity.name,
                 arrival,
                 early_ms,
                 earlier,
@@ -152,7 +153,7 @@ impl Stations {
             let now = clock::later(now, at);
             let is_crowded =
                 port.outstanding >= PORT_OUTSTANDING_MAX && was_outstanding + admitted > 0;
-            let refusal = match port.judge(now.instant, station, &grant, frame) {
+            let refusal = match port.judge(now.instant, station, &identity.grant, frame) {
                 Ok(RequestKind::Poll) if is_crowded || admission != Admission::Everything => {
                     shed_polls += 1;
                     return false;
@@ -179,7 +180,7 @@ impl Stations {
         };
         let result = connection.read(now, &mut self.reader, take);
 
-        connection.grant = Some(grant);
+        connection.identity = Some(identity);
         self.outstanding += admitted;
         if shed_writes + shed_polls > 0 {
             engine.handle_overload(now, controller, shed_writes, shed_polls);

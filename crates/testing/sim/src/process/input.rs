@@ -1,6 +1,6 @@
 //! What wakes a process, and what it then tells its engine.
 
-use qgate_cell::{CellId, Now, Request, Standing};
+use qgate_cell::{CellId, DeclareError, Now, Request, Standing};
 use qgate_chain::{Members, Summary};
 use qgate_device::SocketId;
 
@@ -89,7 +89,10 @@ impl Process {
             }
             Input::Declare { lost } => {
                 for &cell in &env.cell_ids {
-                    let result = self.engine.declare_lost(now, cell, lost.as_str(), false);
+                    // This operator knows that no disk was swapped for an older copy.
+                    let check = self.engine.check_lost(cell, lost.as_str(), false);
+                    let accepts = matches!(check, Err(DeclareError::Unvouched(_)));
+                    let result = self.engine.declare_lost(now, cell, lost.as_str(), accepts);
                     trace!(env, "{name} is told that {lost} is lost: {result:?}");
                 }
             }
@@ -144,6 +147,7 @@ impl Process {
         let request = Request {
             ticket: sent.ticket,
             controller: self.lines[sent.controller].id,
+            station_name: "",
             station: sent.source,
             arrival,
             early_ms: 0,

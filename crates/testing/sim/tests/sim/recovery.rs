@@ -7,7 +7,7 @@ use qgate_sim::{Fault, Moment, NODES, Settings, World, ms, us};
 
 use crate::{
     A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, on_one_loopback_cell, passes, plant,
-    records, write,
+    outcomes, records, write,
 };
 
 fn phase(world: &World, node: usize) -> Phase {
@@ -154,6 +154,20 @@ fn declaring_a_node_lost_is_refused_while_a_survivor_is_empty() {
         world.run_for(ms(600));
         assert!(!forwards(&mut world, C));
         passes(world);
+    });
+}
+
+#[test]
+fn write_whose_record_may_be_lost_is_in_doubt() {
+    on_one_cell(|mut world| {
+        // C's write is forwarded, but C hears nothing of it.
+        [A, B].into_iter().for_each(|node| world.inject(Fault::CutOneWay(node, C), ms(200)));
+        let request = write(&mut world, C);
+        assert_eq!(deliveries(world.history(), request), 1);
+        [A, B].into_iter().for_each(|node| world.inject(Fault::Wipe(node), ms(10)));
+        world.run_for(ms(1_000));
+        world.accept_loss();
+        assert_eq!(outcomes(&world.finish(), request), ["in_doubt"]);
     });
 }
 

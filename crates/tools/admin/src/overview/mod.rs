@@ -143,9 +143,13 @@ impl Overview {
         self.cells.iter().all(|cell| cell.writable)
     }
 
-    /// Whether a write to any controller of the plant would arrive.
+    /// Whether a write to any controller of the plant would arrive, by any of its addresses.
     pub fn delivers_all(&self) -> bool {
-        self.is_writable() && self.cells.iter().all(|cell| cell.controllers_down.is_empty())
+        let is_served = |it: &AddressOverview| it.controller.is_none() || it.holder.is_some();
+        let delivers = |cell: &CellOverview| {
+            cell.controllers_down.is_empty() && cell.addresses.iter().all(is_served)
+        };
+        self.is_writable() && self.cells.iter().all(delivers)
     }
 
     /// The problems of one cell and its nodes, with counts for that cell alone.

@@ -17,6 +17,8 @@ pub(super) enum Outage {
     NoConnection,
     /// It takes requests and answers none.
     Hung,
+    /// It is a gateway, and says that it can't reach the device behind it.
+    BehindGateway,
 }
 
 /// What those of a cell's nodes that answered say about it.
@@ -89,6 +91,7 @@ impl<'a> Views<'a> {
             (false, _) if another_has_path => Outage::LeaderCutOff,
             (false, _) => Outage::Unreachable,
             (true, _) if view.hung => Outage::Hung,
+            (true, _) if view.gateway_fails => Outage::BehindGateway,
             (true, LineState::Down) => Outage::NoConnection,
             (true, _) => return None,
         };

@@ -1,14 +1,16 @@
 //! Streams the answers to questions about the chains.
 
 use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 
@@ -19,10 +21,29 @@ use crate::BackendError;
 use crate::client::SEARCH_TIME_MAX;
 
 /// The most queries that run at once, those that follow a live chain included.
-pub(super) const QUERIES_MAX: usize = 16;
+const SEARCHES_MAX: usize = 16;
+/// The same for feeds, and for witnesses.
+const ROUTINE_QUERIES_MAX: usize = 4;
+/// A caller that takes nothing of its answer for this long loses its place.
+const READER_STALL_MAX: Duration = Duration::from_secs(60);
 /// A search names each of its cells, and every host of a station.
 pub(super) const QUERY_BYTES_MAX: usize = 1 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
+
+/// Places for queries. Feeds and witnesses have their own, so that no search can shut them out.
+pub(super) struct Rooms {
+    pub(super) searches: Arc<Semaphore>,
+    feeds: Arc<Semaphore>,
+    witnesses: Arc<Semaphore>,
+}
+
+impl Rooms {
+    pub(super) fn new() -> Self {
+        let room = |places| Arc::new(Semaphore::new(places));
+        let (feeds, witnesses) = (room(ROUTINE_QUERIES_MAX), room(ROUTINE_QUERIES_MAX));
+        Self { searches: room(SEARCHES_MAX), feeds, witnesses }
+    }
+}
 
 /// A query comes in the address, or as the body of a POST if it may be too long for that.
 pub(super) async fn query(
@@ -41,17 +62,24 @@ pub(super) async fn of_backend(
     query: String,
 ) -> Result<Body, Refusal> {
     let backend = shared.backend.clone();
-    stream(shared, move |out| backend.audit(&route, &query, out)).await
+    let room = match route.as_str() {
+        "feed" => &shared.rooms.feeds,
+        "heads" => &shared.rooms.witnesses,
+        _ => &shared.rooms.searches,
+    };
+    stream(room, move |out| backend.audit(&route, &query, out)).await
 }
 
 /// Runs `answer` on a thread of its own, and streams what it writes.
 pub(super) async fn stream(
-    shared: &Shared,
+    room: &Arc<Semaphore>,
     answer: impl FnOnce(&mut dyn Write) -> Result<(), BackendError> + Send + 'static,
 ) -> Result<Body, Refusal> {
     let busy = |reason: String| Refusal(StatusCode::SERVICE_UNAVAILABLE, reason);
-    let slot = shared.audit_slots.clone().try_acquire_owned().map_err(|_| {
-        busy(format!("this node is already running {QUERIES_MAX} queries; try again or elsewhere"))
+    let slot = room.clone().try_acquire_owned().map_err(|_| {
+        busy(
+            "this node is already running as many queries as it may; try again or elsewhere".into(),
+        )
     })?;
     let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
     let (finish, finished) = oneshot::channel();
@@ -81,11 +109,12 @@ pub(super) async fn stream(
         .inspect_err(|error| tracing::warn!(%error, "an audit query failed part of the way"))
         .map_ok(|()| Default::default())
         .map_err(io::Error::other);
-    Ok(Body::from_stream(stream::iter([first]).chain(chunks).chain(end)))
+    let body = Body::from_stream(stream::iter([first]).chain(chunks).chain(end));
+    Ok(Body::from_stream(relay(&Handle::current(), body)))
 }
 
-/// Reads `body` in a task, for a thread outside the runtime. It fails after a long silence, and if
-/// the runtime stops before the end.
+/// Reads `body` in a task, which a thread outside the runtime can wait for. It fails after a long
+/// silence, if its reader stalls, and if the runtime stops before the end.
 pub(super) fn relay(runtime: &Handle, body: Body) -> impl Stream<Item = io::Result<Bytes>> + use<> {
     let (sender, receiver) = mpsc::channel(1);
     runtime.spawn(async move {
@@ -96,7 +125,7 @@ pub(super) fn relay(runtime: &Handle, body: Body) -> impl Stream<Item = io::Resu
                 Err(elapsed) => Some(Err(elapsed.into())),
             };
             let is_last = !matches!(next, Some(Ok(_)));
-            if sender.send(next).await.is_err() || is_last {
+            if sender.send_timeout(next, READER_STALL_MAX).await.is_err() || is_last {
                 return;
             }
         }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use qgate_config::Plant;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::Backend;
 use identity::Identity;
@@ -94,7 +94,8 @@ fn spawn(
         backend,
         survey: survey::Survey::default(),
         counter: counts::Counter::default(),
-        audit_slots: Arc::new(Semaphore::new(audit::QUERIES_MAX)),
+        rooms: audit::Rooms::new(),
+        tags: Arc::default(),
     });
     thread::Builder::new().name("admin".into()).spawn(move || {
         lower_priority(NICE_HTTP);

@@ -17,6 +17,9 @@ use super::shared::{Node, Shared};
 use super::survey::Surveyed;
 use crate::{BackendError, replicas};
 
+/// A list of tags can have a mistake in every row.
+const WARNING_BYTES_MAX: usize = 500;
+
 /// Answers as `qgate log --plant` does. The header `qgate-warning` says if the tags are unreadable.
 pub(super) async fn log(
     State(shared): Node,
@@ -25,12 +28,17 @@ pub(super) async fn log(
     let query = Query::from_url_query(&query.unwrap_or_default()).map_err(BackendError::from)?;
     let (mut remote, plant) = (remote(&shared).await, shared.identity().plant.clone());
     let (warn, warning) = std::sync::mpsc::channel();
-    let body = audit::stream(&shared, move |out| {
+    let tags = shared.tags.clone();
+    let body = audit::stream(&shared.rooms.searches, move |out| {
         // A bad list of tags mustn't keep anyone from the log.
-        let labels = Labels::of(&plant).unwrap_or_else(|error| {
-            let _ = warn.send(error.to_string().escape_default().to_string());
-            Labels { plant: Some(&plant), ..Labels::default() }
-        });
+        let tags =
+            plant.tags.as_deref().map(|path| tags.load(path)).transpose().unwrap_or_else(|error| {
+                let _ = warn.send(
+                    error.to_string().escape_default().take(WARNING_BYTES_MAX).collect::<String>(),
+                );
+                None
+            });
+        let labels = Labels { plant: Some(&plant), tags: tags.unwrap_or_default() };
         Ok(qgate_audit::answer(&mut remote, &query, &labels, out)?)
     });
     let body = body.await?;

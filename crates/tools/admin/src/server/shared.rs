@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use tokio::sync::{Semaphore, watch};
+use qgate_audit::tags::TagCache;
+use tokio::sync::watch;
 
+use super::audit::Rooms;
 use super::counts::Counter;
 use super::identity::Identity;
 use super::monitor::Monitor;
@@ -20,7 +22,8 @@ pub(super) struct Shared {
     pub(super) monitor: Monitor,
     pub(super) survey: Survey,
     pub(super) counter: Counter,
-    pub(super) audit_slots: Arc<Semaphore>,
+    pub(super) rooms: Rooms,
+    pub(super) tags: Arc<TagCache>,
 }
 
 impl Shared {

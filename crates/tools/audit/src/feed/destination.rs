@@ -7,9 +7,18 @@ use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use qgate_device_io::unacknowledged_bytes;
+use ureq::http::header::AUTHORIZATION;
+
+use crate::http;
 
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
+const ACKNOWLEDGEMENT_CHECK_GAP: Duration = Duration::from_millis(2);
+/// The environment variable that holds the `Authorization` header for an HTTP receiver.
+const AUTHORIZATION_VARIABLE: &str = "QGATE_FEED_AUTHORIZATION";
 
 /// Where a feed's lines go. It is opened anew for each batch, so a file can be rotated.
 #[derive(Clone, Debug, Default)]
@@ -19,22 +28,31 @@ pub enum Destination {
     StandardOutput,
     /// A batch counts as received once it is on disk.
     File(PathBuf),
-    /// A host and port. Syslog over TCP has no acknowledgements, but a receiver closes its side
-    /// only after reading ours to the end, so that is when a batch counts as received.
+    /// A host and port. Syslog over TCP has no acknowledgements, so a batch counts as received when
+    /// the receiver has taken all of it, and closes its side only after we have closed ours.
     Tcp(String),
+    /// A URL. A batch counts as received when its `POST` is answered with a success.
+    Http(String),
 }
 
 /// A destination that is open for one batch.
 pub(super) enum Outlet {
     StandardOutput,
     File(File, PathBuf),
+    /// A pipe or a device, which has nothing to flush.
+    Special(File),
     Tcp(TcpStream),
+    Http(String),
 }
 
 impl Destination {
     pub(super) fn open(&self) -> io::Result<Outlet> {
         match self {
             Self::StandardOutput => Ok(Outlet::StandardOutput),
+            Self::Http(url) => Ok(Outlet::Http(url.clone())),
+            Self::File(path) if path.metadata().is_ok_and(|found| !found.is_file()) => {
+                File::options().append(true).open(path).map(Outlet::Special)
+            }
             Self::File(path) => {
                 let file = File::options().read(true).append(true).create(true).open(path)?;
                 Ok(Outlet::File(file, path.canonicalize()?.with_file_name("")))
@@ -70,18 +88,64 @@ impl Outlet {
                 file.sync_data()?;
                 if len == 0 { qgate_durable::sync(&folder) } else { Ok(()) }
             }
-            Self::Tcp(mut stream) => {
-                stream.set_write_timeout(Some(NETWORK_TIMEOUT))?;
-                stream.set_read_timeout(Some(NETWORK_TIMEOUT))?;
-                stream.write_all(text)?;
-                stream.shutdown(Shutdown::Write)?;
-                match stream.read(&mut [0])? {
-                    0 => stream.take_error()?.map_or(Ok(()), Err),
-                    _ => Err(io::Error::other("it answered, which a receiver of lines doesn't")),
-                }
-            }
+            Self::Special(mut file) => file.write_all(text),
+            Self::Tcp(stream) => send_and_await_close(stream, text),
+            Self::Http(url) => post(&url, text),
         }
     }
+}
+
+fn send_and_await_close(mut stream: TcpStream, text: &[u8]) -> io::Result<()> {
+    stream.set_write_timeout(Some(NETWORK_TIMEOUT))?;
+    stream.set_read_timeout(Some(NETWORK_TIMEOUT))?;
+    stream.write_all(text)?;
+
+    // An early close travels ahead of the last acknowledgement, so it is looked for after that.
+    stream.set_nonblocking(true)?;
+    let give_up_at = Instant::now() + NETWORK_TIMEOUT;
+    loop {
+        let is_acknowledged = unacknowledged_bytes(&stream) == 0;
+        if has_closed(&stream)? {
+            return Err(io::Error::other("it closed the connection before the batch had ended"));
+        } else if is_acknowledged {
+            break;
+        } else if Instant::now() >= give_up_at {
+            return Err(io::Error::other("it stopped reading in the middle of a batch"));
+        }
+        thread::sleep(ACKNOWLEDGEMENT_CHECK_GAP);
+    }
+
+    stream.set_nonblocking(false)?;
+    stream.shutdown(Shutdown::Write)?;
+    if !has_closed(&stream)? {
+        return Err(io::Error::other(
+            "it didn't close the connection after the batch, so nothing shows that it read it; \
+             send the feed over HTTP, or through a local rsyslog",
+        ));
+    }
+    stream.take_error()?.map_or(Ok(()), Err)
+}
+
+fn has_closed(mut stream: &TcpStream) -> io::Result<bool> {
+    match stream.read(&mut [0]) {
+        Ok(0) => Ok(true),
+        Ok(_) => Err(io::Error::other("it answered, which a receiver of lines doesn't")),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+fn post(url: &str, text: &[u8]) -> io::Result<()> {
+    let agent = http::agent_config(NETWORK_TIMEOUT).build().new_agent();
+    let mut request = agent.post(url).content_type("application/x-ndjson");
+    if let Ok(credentials) = std::env::var(AUTHORIZATION_VARIABLE) {
+        request = request.header(AUTHORIZATION, credentials);
+    }
+    let status = request.send(text).map_err(io::Error::other)?.status();
+    status
+        .is_success()
+        .then_some(())
+        .ok_or_else(|| io::Error::other(format!("it answered {status}")))
 }
 
 impl FromStr for Destination {
@@ -92,10 +156,14 @@ impl FromStr for Destination {
             |host: &str| host.rsplit_once(':').is_some_and(|(_, p)| p.parse::<u16>().is_ok());
         match text.split_once("://") {
             None if text == "-" => Ok(Self::StandardOutput),
+            None if has_port(text) && !text.contains('/') => {
+                Err("write tcp://HOST:PORT for a receiver, or ./NAME for a file of that name")
+            }
             None => Ok(Self::File(text.into())),
             Some(("tcp", address)) if has_port(address) => Ok(Self::Tcp(address.to_owned())),
+            Some(("http" | "https", _)) => Ok(Self::Http(text.to_owned())),
             Some(("udp", _)) => Err("UDP can lose lines unnoticed; use tcp://HOST:PORT"),
-            Some(_) => Err("give a file, or tcp://HOST:PORT"),
+            Some(_) => Err("give a file, tcp://HOST:PORT, or an http:// or https:// URL"),
         }
     }
 }
@@ -106,6 +174,7 @@ impl fmt::Display for Destination {
             Self::StandardOutput => f.write_str("standard output"),
             Self::File(path) => path.display().fmt(f),
             Self::Tcp(address) => write!(f, "tcp://{address}"),
+            Self::Http(url) => f.write_str(url),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use qgate_chain::WallTime;
 use serde::Serialize;
 
-use crate::jsonl;
+use super::split::{JSON_BYTES_MAX, split};
 use crate::log::{Labels, Line, Note, Utc};
 use crate::search::Entry;
 
@@ -17,6 +17,16 @@ pub enum Format {
     Jsonl,
     /// The same after an RFC 5424 header
     Syslog,
+}
+
+/// A format, and how its lines are told apart.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Layout {
+    pub(super) format: Format,
+    /// Each line follows its length, and has no line feed (RFC 6587, section 3.4.1).
+    pub(super) counts_octets: bool,
+    /// The lines go to a syslog receiver, which cuts long ones.
+    pub(super) limits_length: bool,
 }
 
 /// The facility "log audit" in RFC 5424, section 6.2.1.
@@ -38,7 +48,7 @@ struct FeedLine<'a, T> {
     fields: &'a T,
 }
 
-impl Format {
+impl Layout {
     pub(super) fn entry(
         self,
         entry: &Entry,
@@ -54,29 +64,39 @@ impl Format {
             Line::Write(_) => ("write", "write", Severity::Warning),
             Line::Event(event) => ("event", event.event, Severity::Notice),
         };
-        self.header(severity, entry.record().time(), &entry.cell, id, out)?;
-        jsonl::write(out, &FeedLine { kind, repeat, fields: &line })
+        let header = self.header(severity, entry.record().time(), &entry.cell, id);
+        self.write(&header, &FeedLine { kind, repeat, fields: &line }, out)
     }
 
     /// A line that says why the feed of `cell` isn't continuous.
     pub(super) fn note(self, cell: &str, note: &Note, out: &mut Vec<u8>) -> io::Result<()> {
-        self.header(Severity::Critical, None, cell, "gap", out)?;
         let fields = serde_json::json!({ "cell": cell, "details": note.to_string() });
-        jsonl::write(out, &FeedLine { kind: "gap", repeat: false, fields: &fields })
+        let header = self.header(Severity::Critical, None, cell, "gap");
+        self.write(&header, &FeedLine { kind: "gap", repeat: false, fields: &fields }, out)
     }
 
-    fn header(
-        self,
-        severity: Severity,
-        time: Option<WallTime>,
-        cell: &str,
-        id: &str,
-        out: &mut Vec<u8>,
-    ) -> io::Result<()> {
-        if self == Self::Jsonl {
-            return Ok(());
+    fn header(self, severity: Severity, time: Option<WallTime>, cell: &str, id: &str) -> String {
+        if self.format == Format::Jsonl {
+            return String::new();
         }
         let time = time.map_or("-".into(), |time| Utc(time).to_string());
-        write!(out, "<{}>1 {time} {cell} qgate - {id} - ", 8 * FACILITY + severity as u8)
+        format!("<{}>1 {time} {cell} qgate - {id} - ", 8 * FACILITY + severity as u8)
+    }
+
+    fn write(self, header: &str, line: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
+        let json = serde_json::to_string(line)?;
+        if !self.limits_length || json.len() <= JSON_BYTES_MAX {
+            return self.frame(header, &json, out);
+        }
+        let parts = split(serde_json::from_str(&json)?);
+        parts.iter().try_for_each(|part| self.frame(header, &serde_json::to_string(part)?, out))
+    }
+
+    fn frame(self, header: &str, json: &str, out: &mut Vec<u8>) -> io::Result<()> {
+        if self.counts_octets {
+            write!(out, "{} {header}{json}", header.len() + json.len())
+        } else {
+            writeln!(out, "{header}{json}")
+        }
     }
 }

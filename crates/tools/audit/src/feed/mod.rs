@@ -7,6 +7,7 @@
 
 mod destination;
 mod line;
+mod split;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ pub use destination::Destination;
 pub use line::Format;
 use qgate_history::SEGMENT_RECORDS;
 
+use self::line::Layout;
 use self::state::State;
 use crate::error::{Error, at};
 use crate::log::{Labels, Note};
@@ -33,7 +35,7 @@ const REWIND_RECORDS: u64 = SEGMENT_RECORDS;
 pub struct Feed {
     state: State,
     destination: Destination,
-    format: Format,
+    layout: Layout,
     /// For how many rounds in a row each cell's chain has ended before what was delivered.
     short_rounds: BTreeMap<Arc<str>, u32>,
 }
@@ -58,7 +60,14 @@ struct Batch {
 impl Feed {
     /// Goes on from the state file at `path`, or creates it.
     pub fn open(path: &Path, destination: Destination, format: Format) -> Result<Self, Error> {
-        Ok(Self { state: State::open(path)?, destination, format, short_rounds: BTreeMap::new() })
+        let limits_length = format == Format::Syslog || matches!(destination, Destination::Tcp(_));
+        let layout = Layout { format, counts_octets: false, limits_length };
+        Ok(Self { state: State::open(path)?, destination, layout, short_rounds: BTreeMap::new() })
+    }
+
+    /// Puts each line's length before it, in place of a line feed after it.
+    pub fn count_octets(&mut self) {
+        self.layout.counts_octets = true;
     }
 
     /// Has a new feed start at the present end of each chain. An old one stays where it is.
@@ -87,7 +96,7 @@ impl Feed {
             match item {
                 Ok(Item::Entry(entry)) => {
                     let is_repeat = entry.index < self.state.cursor(&entry.cell).attempted;
-                    self.format.entry(&entry, labels, is_repeat, &mut batch.text)?;
+                    self.layout.entry(&entry, labels, is_repeat, &mut batch.text)?;
                     batch.lines += 1;
                     batch.reached.insert(entry.cell.clone(), entry.position());
                 }
@@ -146,7 +155,7 @@ impl Feed {
             self.short_rounds.remove(cell);
         }
         batch.lines += 1;
-        Ok(self.format.note(cell, &Note::new(cell, gap), &mut batch.text)?)
+        Ok(self.layout.note(cell, &Note::new(cell, gap), &mut batch.text)?)
     }
 
     fn deliver(&mut self, Batch { text, lines, reached }: Batch) -> Result<u64, Error> {

@@ -2,18 +2,18 @@
 //! "nobody wrote".
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_config::{Plant, Subnet};
+use qgate_config::Plant;
 use qgate_history::SEGMENT_RECORDS;
 use qgate_modbus::Table;
 
 use super::query::{Format, Query};
 use crate::error::{Error, unknown_name};
 use crate::search::{Addresses, Filter, Item, Kinds, Request, Searcher};
-use crate::tags::Tags;
+use crate::tags::{Tag, Tags};
 
 /// How far back a controller's name is looked for, so that a typo doesn't read years of history.
 const RECENT_RECORDS: u64 = 4 * SEGMENT_RECORDS;
@@ -23,21 +23,17 @@ const SUGGESTION_WRITES: u64 = 200;
 /// The names that a plant gives to things which its chains know only by number.
 #[derive(Default)]
 pub struct Labels<'a> {
-    /// Names stations, and knows which controllers there are.
+    /// Knows which stations and controllers there are.
     pub plant: Option<&'a Plant>,
     /// Names registers and coils.
-    pub tags: Tags,
+    pub tags: Arc<Tags>,
 }
 
 impl<'a> Labels<'a> {
     /// A plant's stations, and the tags that its file points to.
     pub fn of(plant: &'a Plant) -> Result<Self, Error> {
         let tags = plant.tags.as_deref().map(Tags::load).transpose()?.unwrap_or_default();
-        Ok(Self { plant: Some(plant), tags })
-    }
-
-    pub(super) fn station(&self, host: IpAddr) -> Option<&'a str> {
-        Some(&self.plant?.stations.iter().find(|station| station.has_host(host))?.name)
+        Ok(Self { plant: Some(plant), tags: Arc::new(tags) })
     }
 }
 
@@ -64,24 +60,23 @@ pub(super) fn resolve(
         filter: Filter {
             controller: writes.controller.as_ref().map(|name| name.trim().to_owned()),
             unit: writes.unit,
-            port: station.as_ref().and_then(|(_, port)| *port),
-            hosts: station.map(|(hosts, _)| hosts),
             registers: writes.register,
             coils: writes.coil,
             outcome: writes.outcome,
             reason: writes.reason,
             changes: writes.changes,
+            ..station.unwrap_or_default()
         },
         last: query.last,
         settled: query.follow && query.kinds() == Kinds::Writes,
         signed: query.format == Format::Jsonl,
     };
+    if let Some(name) = &writes.tag {
+        narrow_to_tag(&mut request, name, &labels.tags)?;
+    }
     // Nothing but a search of every record could show that it is the name of a former controller.
     if window.from.is_none() && window.start.is_none() {
         missing_from_plant(&request, labels).map_or(Ok(()), Err)?;
-    }
-    if let Some(name) = &writes.tag {
-        narrow_to_tag(&mut request, name, &labels.tags)?;
     }
     Ok(request)
 }
@@ -94,7 +89,7 @@ pub(super) fn check_controller(
     request: &Request,
     labels: &Labels<'_>,
 ) -> Result<(), Error> {
-    let (Some(name), None) = (&request.filter.controller, &query.writes.tag) else { return Ok(()) };
+    let Some(name) = &request.filter.controller else { return Ok(()) };
     let missing = missing_from_plant(request, labels);
     if labels.plant.is_some() && missing.is_none() {
         return Ok(());
@@ -159,16 +154,17 @@ fn missing_from_plant(request: &Request, labels: &Labels<'_>) -> Option<Error> {
     })
 }
 
-/// The hosts, and perhaps the port, that a user means by `text`.
-fn station(text: &str, plant: Option<&Plant>) -> Result<(Vec<Subnet>, Option<u16>), Error> {
+/// The filter for the hosts that a user means by `text`.
+fn station(text: &str, plant: Option<&Plant>) -> Result<Filter, Error> {
     let (text, stations) = (text.trim(), plant.map_or(&[][..], |plant| &plant.stations));
+    let hosts = |hosts| Filter { hosts: Some(hosts), ..Filter::default() };
     if let Some(station) = stations.iter().find(|station| station.name.eq_ignore_ascii_case(text)) {
-        return Ok((station.hosts.clone(), None));
+        return Ok(Filter { station: Some(station.name.clone()), ..hosts(station.hosts.clone()) });
     }
     if let Ok(address) = text.parse::<SocketAddr>() {
-        return Ok((vec![address.ip().into()], Some(address.port())));
+        return Ok(Filter { port: Some(address.port()), ..hosts(vec![address.ip().into()]) });
     }
-    text.parse().map(|subnet| (vec![subnet], None)).map_err(|problem| {
+    text.parse().map(|subnet| hosts(vec![subnet])).map_err(|problem| {
         let is_name = text.starts_with(char::is_alphabetic) && !text.contains([':', '/']);
         let known = stations.iter().map(|station| &station.name);
         Error::Refused(match plant {
@@ -199,8 +195,24 @@ fn narrow_to_tag(request: &mut Request, name: &str, tags: &Tags) -> Result<(), E
             format!("several tags are named {name:?}; add a cell, a controller or a unit");
         return Err(Error::Refused(problem));
     }
-    cells.retain(|cell, _| named.iter().any(|tag| tag.is_in(cell)));
-    (filter.controller, filter.unit) = (Some(tag.controller.clone()), tag.unit.or(filter.unit));
+    // A tag that another overrides isn't there, and its addresses mean something else.
+    let unit = tag.unit.or(filter.unit);
+    let rivals = |cell: &str, tag: &Tag| {
+        Vec::from_iter(others.iter().filter(|other| other.is_in(cell) && other.overrides(tag)))
+    };
+    let applies = |rival: &&&Tag| rival.unit.is_none() || rival.unit == unit;
+    let is_there =
+        |cell: &str, tag: &Tag| tag.is_in(cell) && !rivals(cell, tag).iter().any(applies);
+    cells.retain(|cell, _| named.iter().any(|tag| is_there(cell, tag)));
+    let in_some_unit =
+        |cell: &String| named.iter().all(|tag| !tag.is_in(cell) || !rivals(cell, tag).is_empty());
+    if cells.is_empty() {
+        return Err(Error::Refused(format!("another tag takes the place of {name:?} there")));
+    } else if unit.is_none() && cells.keys().any(in_some_unit) {
+        let problem = format!("another tag takes the place of {name:?} in some unit; add a unit");
+        return Err(Error::Refused(problem));
+    }
+    (filter.controller, filter.unit) = (Some(tag.controller.clone()), unit);
     let asked =
         if tag.span.table == Table::Coils { &mut filter.coils } else { &mut filter.registers };
     *asked = Some(Addresses(tag.span.start, tag.span.last));

@@ -35,7 +35,9 @@ impl Note {
             (Gap::Excerpt { from, until }, Gap::Excerpt { from: a, until: b }) => {
                 (*from, *until) = (a.max(*from), b.min(*until));
             }
-            (Gap::UnknownEffect { count }, Gap::UnknownEffect { count: more }) => *count += more,
+            (Gap::UnknownEffect { count }, Gap::UnknownEffect { count: more })
+            | (Gap::FormerController { count }, Gap::FormerController { count: more })
+            | (Gap::Unnamed { count }, Gap::Unnamed { count: more }) => *count += more,
             (own, other) if discriminant(own) == discriminant(&other) => {}
             _ => return false,
         }
@@ -70,6 +72,18 @@ impl fmt::Display for Note {
                 f,
                 "{} used a function that doesn't say which addresses it changes. To see such \
                  writes, search without an address",
+                writes(count)
+            ),
+            Gap::FormerController { count } => write!(
+                f,
+                "{} went to a controller under a name that the plant file no longer has. If this one \
+                 was renamed, search for its former name too",
+                writes(count)
+            ),
+            Gap::Unnamed { count } => write!(
+                f,
+                "{} came from an address that the station has now, and the log has no station's name \
+                 from that time. To see such writes, search by address",
                 writes(count)
             ),
             Gap::Excerpt { from, until } => {

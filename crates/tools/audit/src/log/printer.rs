@@ -15,7 +15,7 @@ use super::event_line::EventLine;
 use super::names::Labels;
 use super::notes::Note;
 use super::query::{Format, Query};
-use super::text::printable;
+use super::text::{csv_row, printable, spreadsheet_text};
 use super::write_line::WriteLine;
 use crate::error::Error;
 use crate::jsonl;
@@ -177,8 +177,13 @@ impl<'a, 'b> Printer<'a, 'b> {
             #[serde(flatten)]
             fields: &'a Note,
         }
-        for note in self.notes.extract_if(.., |note| is_due(note)) {
-            if self.query.partial {
+        for note in Vec::from_iter(self.notes.extract_if(.., |note| is_due(note))) {
+            if self.query.partial && self.style.format == Format::Csv {
+                let mut row = Vec::new();
+                csv_row(&mut row, &[spreadsheet_text(&format!("Note: {note}"))])?;
+                self.print_heading()?;
+                self.out.write_all(&row)?;
+            } else if self.query.partial {
                 jsonl::write(self.out, &NoteLine { note: note.to_string(), fields: &note })?;
             }
             if note.gap == Gap::Diverged {

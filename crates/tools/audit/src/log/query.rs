@@ -92,7 +92,7 @@ pub struct Query {
     #[arg(long, value_enum, default_value_t)]
     #[serde(default = "Format::of_admin_port")]
     pub format: Format,
-    /// Print each note on what the answer may lack as a line of JSON.
+    /// Print each note on what the answer may lack as a line of its own.
     #[arg(skip)]
     pub partial: bool,
 }
@@ -171,8 +171,8 @@ impl Query {
             "search for a register, a coil or a tag, and not for two of these"
         } else if reason.is_some() && outcome.is_some_and(|fate| fate != Fate::Dropped) {
             "only a dropped write has a reason; leave out the outcome"
-        } else if self.partial && matches!(self.format, Format::Table | Format::Csv) {
-            "partial goes only with the formats jsonl and raw"
+        } else if self.partial && self.format == Format::Table {
+            "partial goes only with the formats jsonl, raw and csv"
         } else if self.format == Format::Raw && self.cell.is_none() {
             "the raw format is for one cell's chain; name the cell"
         } else {

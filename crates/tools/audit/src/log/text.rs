@@ -35,6 +35,11 @@ pub(super) fn spreadsheet_text(text: &str) -> String {
     if text.starts_with(|first: char| !first.is_alphabetic()) { format!("'{text}") } else { text }
 }
 
+/// Values in one cell. Several get brackets, since in some countries `5 100` is one number.
+pub(super) fn spreadsheet_list(values: impl ExactSizeIterator<Item = Option<u32>>) -> String {
+    if values.len() > 1 { format!("[{}]", spaced(values)) } else { spaced(values) }
+}
+
 pub(super) fn csv_row(out: &mut Vec<u8>, row: &impl Serialize) -> io::Result<()> {
     const ROW_BYTES: usize = 512;
     let mut builder = csv::WriterBuilder::new();

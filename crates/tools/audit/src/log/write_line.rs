@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::command::{Command, TagValue};
 use super::names::Labels;
-use super::text::{Utc, csv_row, printable, spaced, spreadsheet_text};
+use super::text::{Utc, csv_row, printable, spreadsheet_list, spreadsheet_text};
 use crate::search::{Entry, Late};
 use crate::signers::Hex;
 
@@ -99,7 +99,7 @@ impl<'a> WriteLine<'a> {
             or_mask,
             old_values,
             tags: tags.unwrap_or_default(),
-            station_name: labels.station(write.station.ip()),
+            station_name: Some(write.station_name).filter(|name| !name.is_empty()),
             early_ms: Some(write.version.early_ms()).filter(|&early| early > 0),
             reason,
             waited_us,
@@ -140,7 +140,7 @@ impl<'a> WriteLine<'a> {
         };
         self.remarks().for_each(|remark| command += &format!(" ({remark})"));
         let station = match self.station_name {
-            Some(name) => format!("{name} {}", self.station.ip().to_canonical()),
+            Some(name) => format!("{} {}", printable(name), self.station.ip().to_canonical()),
             None => self.station.to_string(),
         };
         let (time, controller) = (self.time.to_string(), printable(self.controller));
@@ -156,11 +156,11 @@ impl<'a> WriteLine<'a> {
         let (cell, controller) = (spreadsheet_text(self.cell), spreadsheet_text(self.controller));
         let who = (cell, self.index, self.time, self.station, controller);
         let what = (self.unit, self.transaction, self.function, self.table, self.address);
-        let values = spaced(self.values.iter().copied().map(Some));
+        let values = spreadsheet_list(self.values.iter().copied().map(Some));
         let end = (self.outcome, self.reason, self.exception, self.waited_us, self.retry_of);
         let bytes = (hex(&self.pdu), self.answer.as_deref().map(hex));
         let hash = hex::encode_prefixed(self.hash.0);
-        let old_values = self.old_values.map(|values| spaced(values.iter().copied()));
+        let old_values = self.old_values.map(|values| spreadsheet_list(values.iter().copied()));
         let tags = Vec::from_iter(self.tags.iter().map(TagValue::to_string)).join(", ");
         let named = (self.station_name.map(spreadsheet_text), old_values, spreadsheet_text(&tags));
         let late = self.late.map(|late| (late.late_us, late.overtaken)).unzip();

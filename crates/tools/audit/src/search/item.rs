@@ -79,6 +79,10 @@ pub enum Gap {
     Counted { count: u64, from: WallTime, until: WallTime },
     /// Writes passed the other filters, and their functions don't say which addresses they touch.
     UnknownEffect { count: u64 },
+    /// Writes passed the other filters, and went to controllers that the cell has no longer.
+    FormerController { count: u64 },
+    /// Writes passed the other filters, and came from the station's present hosts without a name.
+    Unnamed { count: u64 },
     /// The copy is an export or an archive, whose records cover only this time.
     Excerpt { from: WallTime, until: WallTime },
     /// Nothing matched a register whose number looks as if it were counted from 40001.

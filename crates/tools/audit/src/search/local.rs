@@ -50,11 +50,15 @@ impl<'a> Local<'a> {
     ) -> impl FnOnce() -> Result<Scan, Error> + Send + use<> {
         let signers = self.plant.as_ref().filter(|_| request.signed);
         let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
+        let present = self.plant.as_ref().and_then(|(plant, _)| plant.cell(cell));
+        let controllers =
+            present.map(|it| it.controllers.iter().map(|it| it.name.clone()).collect());
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
         let batch_len = (4 * threads / request.cells.len()).max(1);
         let (source, request, cell) = (self.source.clone(), request.clone(), cell.to_owned());
         move || {
-            let pages = Pages::new(source.chain(&cell)?, request.clone(), signers, batch_len);
+            let mut pages = Pages::new(source.chain(&cell)?, request.clone(), signers, batch_len);
+            pages.controllers = controllers;
             scan(&source, pages, &request, &request.cells[&cell])
         }
     }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_chain::{Category, Record, WallTime};
+use qgate_chain::{Category, Record, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
@@ -28,6 +28,8 @@ pub(super) struct Pages {
     pub(super) resolver: Resolver,
     request: Arc<Request>,
     signers: Option<Signers>,
+    /// The names that the cell's controllers have now, if those are known.
+    pub(super) controllers: Option<Vec<String>>,
     /// How many pages are made at once.
     pub(super) batch_len: usize,
 }
@@ -52,7 +54,7 @@ impl Pages {
     ) -> Self {
         // A page reads the run on either side of its own, and a proof of signatures one more.
         let (cell, resolver) = (chain.cell().into(), Resolver::new(chain, batch_len + 3));
-        Self { cell, resolver, request, signers, batch_len }
+        Self { cell, resolver, request, signers, controllers: None, batch_len }
     }
 
     /// Reads the segments' indexes, and returns the runs in `records` that may hold a match.
@@ -140,8 +142,8 @@ impl Pages {
 
     /// The records that match as far as they show by themselves, and the gaps among them.
     fn select(&self, run: &Records, records: &Range<u64>) -> (Vec<Entry>, Vec<Gap>) {
-        let Request { kinds, filter, .. } = &*self.request;
-        let (mut entries, mut gaps, mut of_unknown_effect) = (Vec::new(), Vec::new(), 0);
+        let kinds = &self.request.kinds;
+        let (mut entries, mut gaps, mut undecided) = (Vec::new(), Vec::new(), Undecided::default());
         let is_wanted = |category| match category {
             _ if *kinds == Kinds::Raw => true,
             Category::Write => kinds.has_writes(),
@@ -154,14 +156,7 @@ impl Pages {
             let is_match = match record {
                 _ if !self.request.covers_time_of(&record) => false,
                 _ if *kinds == Kinds::Raw => true,
-                Record::Write(write) => {
-                    filter.admits_station(&write)
-                        && filter.admits_device(&write)
-                        && filter.admits_addresses(&write).unwrap_or_else(|| {
-                            of_unknown_effect += 1;
-                            false
-                        })
-                }
+                Record::Write(write) => self.admits(&write, &mut undecided),
                 Record::Refused { time, until, count, .. } if *kinds == Kinds::Writes => {
                     gaps.push(Gap::Counted { count, from: time, until });
                     false
@@ -170,10 +165,53 @@ impl Pages {
             };
             entries.extend(is_match.then(|| Entry::new(&self.cell, linked)));
         }
-        gaps.extend(
-            (of_unknown_effect > 0).then_some(Gap::UnknownEffect { count: of_unknown_effect }),
-        );
+        gaps.extend(undecided.gaps());
         (entries, gaps)
+    }
+
+    /// Whether a write is known to match. One that only might is counted.
+    fn admits(&self, write: &Write<'_>, undecided: &mut Undecided) -> bool {
+        let filter = &self.request.filter;
+        let is_former = |names: &Vec<String>| !names.iter().any(|name| name == write.controller);
+        let device = match filter.admits_device(write) {
+            false
+                if filter.admits_unit(write)
+                    && self.controllers.as_ref().is_some_and(is_former) =>
+            {
+                None
+            }
+            true => Some(true),
+            false => return false,
+        };
+        let count = match (device, filter.admits_station(write), filter.admits_addresses(write)) {
+            (_, Some(false), _) | (_, _, Some(false)) => return false,
+            (None, ..) => &mut undecided.former_controller,
+            (_, None, _) => &mut undecided.unnamed,
+            (.., None) => &mut undecided.unknown_effect,
+            _ => return true,
+        };
+        *count += 1;
+        false
+    }
+}
+
+/// Counts the writes of which a record doesn't say enough to tell whether they match.
+#[derive(Default)]
+struct Undecided {
+    former_controller: u64,
+    unnamed: u64,
+    unknown_effect: u64,
+}
+
+impl Undecided {
+    fn gaps(self) -> impl Iterator<Item = Gap> {
+        let gap = |count, gap: fn(u64) -> Gap| (count > 0).then(|| gap(count));
+        let gaps = [
+            gap(self.former_controller, |count| Gap::FormerController { count }),
+            gap(self.unnamed, |count| Gap::Unnamed { count }),
+            gap(self.unknown_effect, |count| Gap::UnknownEffect { count }),
+        ];
+        gaps.into_iter().flatten()
     }
 }
 

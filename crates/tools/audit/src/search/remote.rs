@@ -178,7 +178,8 @@ impl Part {
     }
 
     fn relay(&mut self, sender: &Sender) -> Result<(), String> {
-        let answer = self.nodes.ask(&self.node, "search", &self.request.to_url_query())?;
+        let route = if self.request.kinds == Kinds::WritesAndEvents { "feed" } else { "search" };
+        let answer = self.nodes.ask(&self.node, route, &self.request.to_url_query())?;
         let send = |item| sender.send(Ok(item)).map_err(|error| error.to_string());
         for line in jsonl::read(answer) {
             let line = line.map_err(|error| error.to_string())?;

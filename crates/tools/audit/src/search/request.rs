@@ -73,7 +73,9 @@ pub struct Filter {
     pub controller: Option<String>,
     /// The Modbus unit id.
     pub unit: Option<u8>,
-    /// The station's address lies in one of these.
+    /// The station had this name at the time.
+    pub station: Option<String>,
+    /// The station's address lies in one of these. With `station`, they are its present hosts.
     pub hosts: Option<Vec<Subnet>>,
     /// The station's port.
     pub port: Option<u16>,
@@ -186,13 +188,26 @@ impl Filter {
 
     pub(super) fn admits_device(&self, write: &Write<'_>) -> bool {
         self.controller.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(write.controller))
-            && self.unit.is_none_or(|unit| unit == write.unit)
+            && self.admits_unit(write)
     }
 
-    pub(super) fn admits_station(&self, write: &Write<'_>) -> bool {
+    pub(super) fn admits_unit(&self, write: &Write<'_>) -> bool {
+        self.unit.is_none_or(|unit| unit == write.unit)
+    }
+
+    /// Whether the write came from the station asked about, unless it came without a name from one
+    /// of that station's present hosts.
+    pub(super) fn admits_station(&self, write: &Write<'_>) -> Option<bool> {
         let has_host = |hosts: &Vec<Subnet>| hosts.iter().any(|h| h.contains(write.station.ip()));
-        self.hosts.as_ref().is_none_or(has_host)
-            && self.port.is_none_or(|port| port == write.station.port())
+        let is_from_there = self.hosts.as_ref().is_none_or(has_host)
+            && self.port.is_none_or(|port| port == write.station.port());
+        match &self.station {
+            None => Some(is_from_there),
+            Some(_) if write.station_name.is_empty() && is_from_there => None,
+            Some(name) => {
+                Some(write.station_name.split(',').any(|it| it.eq_ignore_ascii_case(name)))
+            }
+        }
     }
 
     /// Whether the write touches the addresses asked about, unless its function doesn't say.

@@ -5,6 +5,8 @@
 //! it has found, and the slices of different cells can be read on different cores.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::channel;
 
 use super::item::Item;
@@ -15,6 +17,11 @@ use crate::error::Error;
 const ITEMS_MAX: usize = 1024;
 /// or once it has this many pages, which repay decoding the runs around them again.
 const PAGES_MAX: usize = 32;
+
+/// What all the searches on a node may hold at once, which is about 300 MB.
+const HELD_ON_A_NODE_MAX: usize = 1 << 20;
+
+static HELD_ON_THIS_NODE: AtomicUsize = AtomicUsize::new(0);
 
 /// Some items of one cell, and the scan that yields the rest.
 type Slice = (VecDeque<Result<Item, Error>>, Option<Scan>);
@@ -35,6 +42,8 @@ pub(super) struct Slices {
     reading: Reading,
     ready: VecDeque<Result<Item, Error>>,
     coming: Option<Coming>,
+    /// Its share of [`HELD_ON_THIS_NODE`].
+    held: usize,
 }
 
 impl Slices {
@@ -46,7 +55,19 @@ impl Slices {
             Ok(scan) => reading.slice(scan),
             Err(error) => ([Err(error)].into(), None),
         };
-        Self { reading, ready: VecDeque::new(), coming: Some(reading.begin(first)) }
+        Self { reading, ready: VecDeque::new(), coming: Some(reading.begin(first)), held: 0 }
+    }
+
+    /// Changes how many items it holds, and says whether the node has room for them.
+    fn hold(&mut self, items: usize) -> bool {
+        HELD_ON_THIS_NODE.fetch_sub(std::mem::replace(&mut self.held, items), Relaxed);
+        HELD_ON_THIS_NODE.fetch_add(items, Relaxed) + items <= HELD_ON_A_NODE_MAX
+    }
+}
+
+impl Drop for Slices {
+    fn drop(&mut self) {
+        self.hold(0);
     }
 }
 
@@ -56,6 +77,11 @@ impl Iterator for Slices {
     fn next(&mut self) -> Option<Self::Item> {
         while self.ready.is_empty() {
             let (reading, (items, rest)) = (self.reading, self.coming.take()?());
+            if reading == Reading::OnDemand && !self.hold(items.capacity()) {
+                self.hold(0);
+                let problem = "this node has no room for so wide a search now; search fewer cells";
+                return Some(Err(Error::Refused(problem.into())));
+            }
             self.ready = items;
             self.coming = rest.map(|scan| reading.begin(move || reading.slice(scan)));
         }

@@ -1,12 +1,18 @@
 //! A list of tags, which gives registers and coils their names, types and scales.
 
+mod cache;
+mod columns;
+mod scaling;
 mod sheet;
 mod value;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
 
+pub use cache::TagCache;
+use qgate_config::Plant;
+use qgate_config::sheet::SheetError;
 use qgate_modbus::Span;
 pub(crate) use sheet::on_wire;
 pub(crate) use value::Reading;
@@ -21,6 +27,8 @@ pub struct Tags {
     /// By cell and controller in lower case, and in the order of their addresses. The cell is empty
     /// for the tags of every cell.
     by_controller: BTreeMap<(String, String), Vec<Tag>>,
+    /// The rows that gave no tag, and why.
+    skipped: Vec<String>,
 }
 
 /// One named value in a controller.
@@ -42,10 +50,10 @@ impl Tags {
     /// Reads a spreadsheet that was saved as CSV.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let bytes = qgate_config::read_limited(path).map_err(at(path.display()))?;
-        let tags = sheet::read(&bytes).map_err(|error| Error::Line {
-            place: path.display().to_string(),
-            line: error.line,
-            problem: error.message,
+        let locate =
+            |it: &SheetError| format!("{}, line {}: {}", path.display(), it.line, it.message);
+        let (tags, skipped) = sheet::read(&bytes).map_err(|mistakes| {
+            Error::Refused(Vec::from_iter(mistakes.iter().map(locate)).join("\n"))
         })?;
         let mut by_controller = BTreeMap::<_, Vec<_>>::new();
         for tag in tags {
@@ -53,7 +61,25 @@ impl Tags {
             by_controller.entry(key).or_default().push(tag);
         }
         by_controller.values_mut().for_each(|tags| tags.sort_by_key(|tag| tag.span.start));
-        Ok(Self { by_controller })
+        Ok(Self { by_controller, skipped: skipped.iter().map(locate).collect() })
+    }
+
+    /// The rows that gave no tag, and why.
+    pub fn skipped(&self) -> &[String] {
+        &self.skipped
+    }
+
+    /// The controllers that have tags and aren't in `plant`, each as `CELL/NAME`.
+    pub fn unknown_controllers(&self, plant: &Plant) -> BTreeSet<String> {
+        let is_known = |tag: &Tag| {
+            let cells = plant.cells.iter().filter(|cell| tag.is_in(&cell.name));
+            cells
+                .flat_map(|it| &it.controllers)
+                .any(|it| it.name.eq_ignore_ascii_case(&tag.controller))
+        };
+        let samples = self.by_controller.values().filter_map(|tags| tags.first());
+        let name = |tag: &Tag| format!("{}/{}", tag.cell.as_deref().unwrap_or("*"), tag.controller);
+        samples.filter(|tag| !is_known(tag)).map(|tag| printable(&name(tag))).collect()
     }
 
     /// Every tag, by cell, controller and address.
@@ -61,21 +87,23 @@ impl Tags {
         self.by_controller.values().flatten()
     }
 
-    /// The tags that start in `span`. Where two do at one address, the more specific one counts.
+    /// The tags that overlap `span`. Where two overlap each other, the more specific one counts.
     pub(crate) fn within(&self, cell: &str, controller: &str, unit: u8, span: Span) -> Vec<&Tag> {
         if self.by_controller.is_empty() {
             return Vec::new();
         }
         let lists = [cell, ""].map(|cell| self.by_controller.get(&key(cell, controller)));
         let starting = lists.into_iter().flatten().flat_map(|tags| {
-            let from = tags.partition_point(|tag| tag.span.start < span.start);
-            tags[from..].iter().take_while(|tag| tag.span.start <= span.last)
+            let from = tags.partition_point(|tag| tag.span.start < span.start.saturating_sub(1));
+            tags[from..].iter().take_while(|tag| tag.span.start <= span.last.saturating_add(1))
         });
         let in_unit =
             |tag: &&Tag| tag.span.table == span.table && tag.unit.is_none_or(|u| u == unit);
-        let mut tags = Vec::from_iter(starting.filter(in_unit));
-        tags.sort_by_key(|tag| (tag.span.start, tag.cell.is_none(), tag.unit.is_none()));
-        tags.dedup_by_key(|tag| tag.span.start);
+        let near = Vec::from_iter(starting.filter(in_unit));
+        let counts =
+            |tag: &&Tag| tag.span.overlaps(&span) && !near.iter().any(|it| it.overrides(tag));
+        let mut tags = Vec::from_iter(near.iter().copied().filter(counts));
+        tags.sort_by_key(|tag| tag.span.start);
         tags
     }
 }
@@ -83,6 +111,14 @@ impl Tags {
 impl Tag {
     pub(crate) fn is_in(&self, cell: &str) -> bool {
         self.cell.as_ref().is_none_or(|own| own.eq_ignore_ascii_case(cell))
+    }
+
+    /// Whether it takes the place of `other`, in the cells and units where both apply.
+    pub(crate) fn overrides(&self, other: &Self) -> bool {
+        let precision = |tag: &Self| (tag.cell.is_some(), tag.unit.is_some());
+        self.span.overlaps(&other.span)
+            && precision(self) > precision(other)
+            && self.controller.eq_ignore_ascii_case(&other.controller)
     }
 
     /// Whether the two lie at the same place, each in its own cell.

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Serialize, Serializer};
 
 /// The most decimals that a scaled value is shown with.
-const DECIMALS_MAX: usize = 6;
+const DECIMALS_MAX: usize = 9;
 
 /// The value is the stored number times `scale`, plus `offset`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,9 +36,9 @@ impl Type {
     pub(super) fn named(name: &str) -> Option<Self> {
         Some(match name {
             "bool" | "boolean" | "bit" => Self::Bool,
-            "uint16" | "u16" | "uint" | "word" => Self::Uint16,
+            "uint16" | "u16" | "uint" | "ushort" | "word" => Self::Uint16,
             "int16" | "i16" | "int" | "short" => Self::Int16,
-            "uint32" | "u32" | "udint" | "dword" => Self::Uint32,
+            "uint32" | "u32" | "udint" | "ulong" | "dword" => Self::Uint32,
             "int32" | "i32" | "dint" | "long" => Self::Int32,
             "float32" | "f32" | "real" | "float" => Self::Float32,
             _ => return None,

@@ -37,6 +37,7 @@ impl Rig {
         let request = Request {
             ticket: Ticket { connection: 7, transaction: self.turn, unit: 1, function: pdu[0] },
             controller: ControllerId::default(),
+            station_name: "",
             station: ([10, 0, 0, 1], 1).into(),
             arrival: Now { instant: self.now, ..Now::default() },
             early_ms: 0,

@@ -28,9 +28,9 @@ impl Relay {
         let Some(Origin { sequence, .. }) = own else { return };
         match self.pending.get(&sequence).map(|pending| &pending.awaits) {
             Some(Awaits::Outcome { .. }) => self.committed.push_back((index, sequence)),
-            Some(Awaits::Resend(_) | Awaits::Commit) => {
+            Some(Awaits::Resend { .. } | Awaits::Commit) => {
                 if let Some(Pending {
-                    ticket, connection, awaits: Awaits::Resend(answer), ..
+                    ticket, awaits: Awaits::Resend { connection, answer }, ..
                 }) = self.pending.remove(&sequence)
                 {
                     let reply = if let Record::Resend { of, .. } = *record {

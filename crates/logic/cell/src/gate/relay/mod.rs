@@ -17,14 +17,15 @@ use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 
 use self::admission::{LoadShedder, Refusals};
 use self::forbidden::ForbiddenBudget;
+pub(super) use self::pending::Outgoing;
 use self::pending::{Awaits, Deadline, Pending};
-pub(super) use self::pending::{Condition, Outgoing};
 use self::reported::Reported;
 use crate::config::{CellId, ControllerConfig, PeerIndex};
 use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, Reply, Request, Ticket};
 use crate::time::Instant;
+use crate::wire::Condition;
 
 /// Writes of one cell that a node keeps at a time.
 const PENDING_MAX: usize = 1 << 14;
@@ -226,7 +227,11 @@ impl Relay {
         let deadline = Deadline { reason: DropReason::Duplicate, ..Deadline::NONE };
         let record = Outgoing { deadline, body, condition: Condition::Resend { of } };
         self.counters.writes += 1;
-        self.push(Some((request, controller)), Awaits::Resend(answer), record);
+        self.push(
+            Some((request, controller)),
+            Awaits::Resend { connection: request.ticket.connection, answer },
+            record,
+        );
     }
 
     /// Keeps a record of the node's own, which `make` builds around its id.
@@ -234,6 +239,15 @@ impl Relay {
         if self.pending.len() < 2 * PENDING_MAX {
             let body = self.encode(&make(host.origin(self.next_sequence)));
             self.push(None, Awaits::Commit, Outgoing::note(body));
+        }
+    }
+
+    /// Has the writes that went to some leader logged as in doubt, if they are logged again.
+    pub(super) fn doubt_proposed(&mut self) {
+        for pending in self.pending.values_mut() {
+            if pending.proposals > 0 && matches!(pending.awaits, Awaits::Outcome { .. }) {
+                pending.record.condition = Condition::InDoubt;
+            }
         }
     }
 
@@ -297,9 +311,26 @@ fn write_record<'a>(
     request: &Request<'a>,
     controller: &'a ControllerConfig,
 ) -> Record<'a> {
-    let Request { ticket: Ticket { unit, transaction, .. }, station, early_ms, pdu, .. } = *request;
+    let Request {
+        ticket: Ticket { unit, transaction, .. },
+        station,
+        station_name,
+        early_ms,
+        pdu,
+        ..
+    } = *request;
     let version =
         WriteVersion::V2 { resendable: transaction != request.first_transaction, early_ms };
     let (time, controller) = (request.arrival.wall, &controller.name);
-    Record::Write(Write { origin, time, version, station, controller, unit, transaction, pdu })
+    Record::Write(Write {
+        origin,
+        time,
+        version,
+        station,
+        station_name,
+        controller,
+        unit,
+        transaction,
+        pdu,
+    })
 }

@@ -6,6 +6,7 @@ use qgate_chain::DropReason;
 
 use crate::request::Ticket;
 use crate::time::Instant;
+use crate::wire::Condition;
 
 pub(super) struct Pending {
     /// Taken when the station gets its reply. The node's own records have none.
@@ -22,7 +23,7 @@ pub(super) enum Awaits {
     /// The outcome of a write to the controller in `slot`.
     Outcome { slot: usize },
     /// The commit of a resend. If the leader logged it as one, the station gets this answer.
-    Resend(Box<[u8]>),
+    Resend { connection: u64, answer: Box<[u8]> },
     /// The commit of a record that no station waits for.
     Commit,
 }
@@ -33,20 +34,6 @@ pub(in crate::gate) struct Outgoing {
     pub(in crate::gate) deadline: Deadline,
     pub(in crate::gate) body: Arc<[u8]>,
     pub(in crate::gate) condition: Condition,
-}
-
-/// What the leader must look up in its log before it appends a write.
-#[derive(Clone, Copy)]
-pub(in crate::gate) enum Condition {
-    None,
-    /// It came by a floating address in this `epoch`, and is dropped if that has moved since.
-    Floating {
-        epoch: u64,
-    },
-    /// It becomes the `Resend` record of the write at index `of`, or is dropped if there is one.
-    Resend {
-        of: u64,
-    },
 }
 
 /// When a write may last be sent, and why it's dropped if that passes on this node.

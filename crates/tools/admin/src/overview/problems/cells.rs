@@ -34,17 +34,18 @@ impl Found {
                     .into(),
             ),
             (1, _) => (
-                "Writes are refused: two of three nodes are down",
+                "Only one of three nodes answers, and it refuses writes",
                 format!(
-                    "Start both on their own data folders, which may hold records that the \
-                     running node lacks. {REPLACE_LAST}"
+                    "If it is cut off, the other two may be taking writes: check its network, or ask \
+                     from another machine. If they are down, start both on their own data folders, \
+                     which may hold records that it lacks. {REPLACE_LAST}"
                 ),
             ),
             (2, true) => (
                 "Writes are refused: a node can't recover while another is down",
                 format!(
                     "Start the missing node on its own data folder. {REPLACE_LAST} If there is no \
-                     machine for it, run `qgate declare-lost PLANT --node NAME`."
+                     machine for it, see `qgate declare-lost --help`."
                 ),
             ),
             (_, true) => (

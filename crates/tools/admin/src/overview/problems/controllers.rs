@@ -50,6 +50,11 @@ impl Found {
                 "Check its port in the plant file, that its Modbus server runs, and that no other \
                  client holds its connections.",
             ),
+            Outage::BehindGateway => (
+                "Writes can't arrive: a gateway answers that its device doesn't".into(),
+                "Check the device behind the gateway, its serial line and its unit id. `qgate log` \
+                 shows these writes with exception 10 or 11.",
+            ),
             Outage::Hung => (
                 "Controller hung: it is connected, and answers nothing".into(),
                 "Check the device, and restart it if need be. If it has never answered, check its \

@@ -15,8 +15,8 @@ use super::{Health, Reports, Views};
 use crate::ClientError;
 
 /// Follows every advice to start a node. A disk may hold the only other copy of a record.
-const REPLACE_LAST: &str = "If the machine is broken, move its disk or a copy of its data folder \
-    to another. Start a node on an empty folder only if its disk is destroyed.";
+const REPLACE_LAST: &str = "If the machine is broken, move its disk to another. Start a node on an \
+    empty folder only if its disk is destroyed, and never on a backup, which would hide what is lost.";
 
 /// One kind of trouble, with everything that has it.
 #[derive(Clone, Debug, Serialize)]
