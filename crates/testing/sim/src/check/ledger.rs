@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use qgate_cell::Reply;
-use qgate_chain::{Hash, Outcome, Record, WriteRef, Topic};
+use qgate_chain::{Hash, Outcome, Record, Topic, WriteRef};
 
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
@@ -117,9 +117,14 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
         if logged.outcomes.last() == Some(&Outcome::InDoubt) {
             let remembered = evidence.history.cells[cell].remembered.contains(&logged.id);
             // After a loss, that this record wasn't sent doesn't show that no lost one was.
-            let is_loss = |it: &Record<'_>| matches!(it, Record::Note { topic: Topic::LossAccepted, .. });
-            let may_be_lost = logged.delivery.is_none() && evidence.records[cell].iter().any(is_loss);
-            ensure!(!remembered || may_be_lost, "record {index} is in doubt, though a boot memo knows");
+            let is_loss =
+                |it: &Record<'_>| matches!(it, Record::Note { topic: Topic::LossAccepted, .. });
+            let may_be_lost =
+                logged.delivery.is_none() && evidence.records[cell].iter().any(is_loss);
+            ensure!(
+                !remembered || may_be_lost,
+                "record {index} is in doubt, though a boot memo knows"
+            );
             // A relaying node keeps the answer in memory alone, so it must still be running.
             let relayed = |(_, request): (_, &Request)| {
                 request.answer().is_some()

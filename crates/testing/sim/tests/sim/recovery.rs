@@ -6,8 +6,8 @@ use qgate_sim::check::Promise;
 use qgate_sim::{Fault, Moment, NODES, Settings, World, ms, us};
 
 use crate::{
-    A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, on_one_loopback_cell, passes, plant,
-    outcomes, records, write,
+    A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, on_one_loopback_cell, outcomes, passes,
+    plant, records, write,
 };
 
 fn phase(world: &World, node: usize) -> Phase {
