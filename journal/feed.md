@@ -14,7 +14,16 @@ The state file is written before a batch and after it. The first write bounds wh
 Syslog over TCP has no acknowledgements, and a successful `write` only means that the bytes are in our own kernel. But a receiver sees our FIN only after all the data, and one that closes with data unread sends a reset.
 So each batch gets its own connection, and the receiver's orderly close is its receipt. With rsyslog stopped for 3 s and the feed killed once, all of 9,304 writes arrived.
 
+That alone lost lines. A load balancer with no server accepts and closes before the data arrives, and from 1 ms away its FIN comes ahead of its reset.
+A close now counts only if the whole batch was acknowledged first, and if it acknowledges our own FIN. With connections turned away for 4 s, all of 186 writes arrived.
+A proxy that reads a batch and then discards it still looks like a receiver, so HTTP is offered too. Its batches are 512 KiB, since nginx refuses more than 1 MiB by default.
+
+## Long lines
+Stock rsyslog cuts a line at 8,096 bytes, which 60 tagged registers reach. Leaving the tags out would lose what a SIEM searches for, and a setting at the receiver is one that nobody finds in time.
+So the longest fields move to lines of their own, which carry the write's hash. Files and HTTP get whole lines.
+
 ## Wrong guesses
+- We tested the receipt only on loopback, where the reset overtakes an early close.
 - We expected a wiped chain to show as a hash that differs at the saved position. It does only once the new chain has grown that long, and until then the feed would have been silent. A current copy that stays shorter for 20 rounds now counts too.
 - Tests that reopened a feed failed now and then with "another feed is using" its state. Another test's child process, between `fork` and `exec`, still held the locked file. The feed now unlocks it rather than only closing it.
 

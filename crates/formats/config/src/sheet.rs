@@ -44,7 +44,7 @@ impl Sheet {
     pub fn read(
         bytes: &[u8],
         required: &[&str],
-        alias: fn(&str) -> &str,
+        alias: impl Fn(&str) -> &str,
     ) -> Result<Self, SheetError> {
         let text = crate::text::decode(bytes).replace("\r\n", "\n").replace('\r', "\n");
         let mut missing = required.to_vec();

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
+use anyhow::ensure;
 use qgate_audit::Error;
 use qgate_audit::feed::{Destination, Feed, Format};
 use qgate_audit::log::Labels;
@@ -45,6 +46,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let destination = args.to.unwrap_or_default();
     // A file or a server may come back, but the reader of a pipe doesn't.
     let can_retry = !args.once && !matches!(destination, Destination::StandardOutput);
+    ensure!(
+        !args.octet_counting || matches!(destination, Destination::Tcp(_)),
+        "--octet-counting is for a receiver at tcp://HOST:PORT"
+    );
     let mut feed = Feed::open(&args.state, destination, args.format)?;
     if args.octet_counting {
         feed.count_octets();

@@ -75,9 +75,7 @@ fn check_tags(plant: &Plant) -> anyhow::Result<()> {
     for name in tags.unknown_controllers(plant) {
         eprintln!("warning: the list of tags names {name}, and the plant has no such controller");
     }
-    if let count @ 1.. = tags.skipped().len() {
-        eprintln!("warning: rows that give no tag: {count}. `qgate tags` lists them");
-    }
+    tags.skipped().iter().for_each(|why| eprintln!("note: skipped {why}"));
     Ok(())
 }
 

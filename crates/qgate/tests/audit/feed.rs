@@ -17,9 +17,9 @@ use crate::records::{CONFIRMED, command, settle, write};
 use crate::site::{NODES, Site, traffic};
 
 /// The site's folders as nodes, each of which breaks off its answers after some bytes.
-struct Folders {
-    site: Site,
-    plant: Plant,
+pub(crate) struct Folders {
+    pub(crate) site: Site,
+    pub(crate) plant: Plant,
     bytes_max: Mutex<[usize; 3]>,
 }
 
@@ -38,17 +38,17 @@ impl Nodes for Folders {
     }
 }
 
-fn folders(bodies: &[Vec<u8>]) -> Arc<Folders> {
+pub(crate) fn folders(bodies: &[Vec<u8>]) -> Arc<Folders> {
     let site = Site::honest(&NODES, bodies);
     let plant = Plant::load(site.path("plant")).unwrap();
     Arc::new(Folders { site, plant, bytes_max: Mutex::new([usize::MAX; 3]) })
 }
 
-fn open(folders: &Folders, to: Destination, format: Format) -> Feed {
+pub(crate) fn open(folders: &Folders, to: Destination, format: Format) -> Feed {
     Feed::open(&folders.site.path("state"), to, format).unwrap()
 }
 
-fn round(feed: &mut Feed, folders: &Arc<Folders>) -> Result<Round, Error> {
+pub(crate) fn round(feed: &mut Feed, folders: &Arc<Folders>) -> Result<Round, Error> {
     feed.round(&mut Remote::new(&folders.plant, folders.clone()), &Labels::default())
 }
 

@@ -164,28 +164,6 @@ fn tags_give_values_their_names_and_scales() {
 }
 
 #[test]
-fn a_list_that_could_be_misread_is_refused_with_the_line_and_the_cure() {
-    let site = Site::new();
-    for (sheet, complaint) in [
-        ("address\nt,oven,40001", "line 1: an address such as 40001 can mean two things"),
-        ("address,scale\nt,oven,1,\"1,000\"", "line 2: \"1,000\" could have a decimal or"),
-        ("address,scale\nt,oven,1,0,1", "line 2: the row has more fields than the header"),
-        ("address,unit\nt,oven,1,3", "title a column of unit ids"),
-        (
-            "address,type\nt,oven,1,real\nu,oven,2,int",
-            "line 3: line 2 already has a tag at holding 2",
-        ),
-        ("address,register\nt,oven,1,2", "both give the address"),
-        ("reference\nt,oven,40000", "not a reference"),
-    ] {
-        fs::write(site.path("tags.csv"), format!("name,controller,{sheet}")).unwrap();
-        site.qgate("tags tags.csv").expect(2, complaint);
-    }
-    fs::write(site.path("tags.csv"), "name,controller,address,type\nt,oven,1,string").unwrap();
-    site.qgate("tags tags.csv").expect(0, "line 2: \"string\" is not a type");
-}
-
-#[test]
 fn an_amended_outcome_is_an_event() {
     let mut bodies = traffic(0);
     let [soon, late] =

@@ -11,6 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use qgate_device_io::unacknowledged_bytes;
+use ureq::http::Uri;
 use ureq::http::header::AUTHORIZATION;
 
 use crate::http;
@@ -46,6 +47,12 @@ pub(super) enum Outlet {
 }
 
 impl Destination {
+    /// A batch is sent once it is this large, which bounds both memory and repeats.
+    pub(super) fn batch_bytes(&self) -> usize {
+        // Web servers refuse a body above 1 MiB by default, and one more line has to fit.
+        if matches!(self, Self::Http(_)) { 512 << 10 } else { 4 << 20 }
+    }
+
     pub(super) fn open(&self) -> io::Result<Outlet> {
         match self {
             Self::StandardOutput => Ok(Outlet::StandardOutput),
@@ -106,7 +113,7 @@ fn send_and_await_close(mut stream: TcpStream, text: &[u8]) -> io::Result<()> {
     loop {
         let is_acknowledged = unacknowledged_bytes(&stream) == 0;
         if has_closed(&stream)? {
-            return Err(io::Error::other("it closed the connection before the batch had ended"));
+            return Err(closed_early());
         } else if is_acknowledged {
             break;
         } else if Instant::now() >= give_up_at {
@@ -123,7 +130,15 @@ fn send_and_await_close(mut stream: TcpStream, text: &[u8]) -> io::Result<()> {
              send the feed over HTTP, or through a local rsyslog",
         ));
     }
+    // A close that crossed ours doesn't acknowledge it, and so was no answer to it.
+    if unacknowledged_bytes(&stream) > 0 {
+        return Err(closed_early());
+    }
     stream.take_error()?.map_or(Ok(()), Err)
+}
+
+fn closed_early() -> io::Error {
+    io::Error::other("it closed the connection before the batch had ended")
 }
 
 fn has_closed(mut stream: &TcpStream) -> io::Result<bool> {
@@ -155,13 +170,15 @@ impl FromStr for Destination {
         let has_port =
             |host: &str| host.rsplit_once(':').is_some_and(|(_, p)| p.parse::<u16>().is_ok());
         match text.split_once("://") {
-            None if text == "-" => Ok(Self::StandardOutput),
+            None if matches!(text, "-" | "/dev/stdout") => Ok(Self::StandardOutput),
             None if has_port(text) && !text.contains('/') => {
                 Err("write tcp://HOST:PORT for a receiver, or ./NAME for a file of that name")
             }
             None => Ok(Self::File(text.into())),
             Some(("tcp", address)) if has_port(address) => Ok(Self::Tcp(address.to_owned())),
-            Some(("http" | "https", _)) => Ok(Self::Http(text.to_owned())),
+            Some(("http" | "https", _)) if text.parse::<Uri>().is_ok() => {
+                Ok(Self::Http(text.to_owned()))
+            }
             Some(("udp", _)) => Err("UDP can lose lines unnoticed; use tcp://HOST:PORT"),
             Some(_) => Err("give a file, tcp://HOST:PORT, or an http:// or https:// URL"),
         }
@@ -174,7 +191,12 @@ impl fmt::Display for Destination {
             Self::StandardOutput => f.write_str("standard output"),
             Self::File(path) => path.display().fmt(f),
             Self::Tcp(address) => write!(f, "tcp://{address}"),
-            Self::Http(url) => f.write_str(url),
+            // The rest of a URL may hold a secret.
+            Self::Http(url) => {
+                let uri = url.parse::<Uri>().unwrap_or_default();
+                let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next());
+                write!(f, "{}://{}", uri.scheme_str().unwrap_or("http"), host.unwrap_or_default())
+            }
         }
     }
 }

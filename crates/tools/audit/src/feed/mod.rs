@@ -24,8 +24,6 @@ use crate::error::{Error, at};
 use crate::log::{Labels, Note};
 use crate::search::{Bounds, Gap, Item, Kinds, Position, Request, Searcher};
 
-/// A batch is sent once it is this large, which bounds both memory and repeats.
-const BATCH_BYTES: usize = 4 << 20;
 /// A current replica lags by a round or two. One that stays shorter than this has lost records.
 const SHORT_ROUNDS_MAX: u32 = 20;
 /// How far back the feed starts again in a chain that has lost records.
@@ -109,7 +107,7 @@ impl Feed {
                 Ok(Item::Tallies(..) | Item::Progress) => {}
                 Err(error) => round.failures.push(error),
             }
-            if batch.text.len() >= BATCH_BYTES {
+            if batch.text.len() >= self.destination.batch_bytes() {
                 round.lines += self.deliver(std::mem::take(&mut batch))?;
             }
         }

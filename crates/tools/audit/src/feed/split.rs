@@ -9,7 +9,7 @@ pub(super) const JSON_BYTES_MAX: usize = 7_400;
 const IDENTITY: [&str; 4] = ["repeat", "cell", "index", "hash"];
 
 /// Moves the longest fields of `line` to lines of their own until it fits. A list is cut between
-/// its items, and no other value is long enough to need that.
+/// its items, and a text between its letters.
 pub(super) fn split(mut line: Map<String, Value>) -> Vec<Map<String, Value>> {
     let identity = IDENTITY.iter().filter_map(|&name| Some((name.into(), line.get(name)?.clone())));
     let mut stub = Map::from_iter(identity);
@@ -32,18 +32,32 @@ pub(super) fn split(mut line: Map<String, Value>) -> Vec<Map<String, Value>> {
 }
 
 fn pieces(value: Value) -> Vec<Value> {
-    let Value::Array(items) = value else { return vec![value] };
-    let (mut pieces, mut room) = (Vec::<Vec<Value>>::new(), 0);
+    match value {
+        Value::Array(items) => runs(items, |item| len(item) + 1),
+        Value::String(text) => {
+            let runs: Vec<Vec<char>> = runs(text.chars(), |it| len(&it.to_string().into()) - 2);
+            runs.into_iter().map(|run| String::from_iter(run).into()).collect()
+        }
+        other => vec![other],
+    }
+}
+
+/// Groups `items` in their order, with as many in each group as a line holds.
+fn runs<T, R: From<Vec<T>>>(
+    items: impl IntoIterator<Item = T>,
+    bytes_of: impl Fn(&T) -> usize,
+) -> Vec<R> {
+    let (mut runs, mut room) = (Vec::<Vec<T>>::new(), 0);
     for item in items {
-        let needed = len(&item) + 1;
+        let needed = bytes_of(&item);
         if needed > room {
-            pieces.push(Vec::new());
+            runs.push(Vec::new());
             room = JSON_BYTES_MAX;
         }
         room = room.saturating_sub(needed);
-        pieces.last_mut().expect("one has been begun").push(item);
+        runs.last_mut().expect("one has been begun").push(item);
     }
-    pieces.into_iter().map(Value::Array).collect()
+    runs.into_iter().map(R::from).collect()
 }
 
 fn len(value: &Value) -> usize {

@@ -5,115 +5,88 @@ use std::collections::BTreeMap;
 
 use qgate_config::sheet::{Row, SheetError, title_words};
 
-const COLUMNS: [&str; 19] = [
-    "name",
-    "cell",
-    "controller",
-    "unit_id",
-    "table",
-    "function",
-    "address",
-    "reference",
-    "type",
-    "word_order",
-    "scale",
-    "divisor",
-    "factor",
-    "offset",
-    "raw_low",
-    "raw_high",
-    "scaled_low",
-    "scaled_high",
-    "units",
+/// Each column, with the other titles that it goes by.
+const COLUMNS: [(&str, &str); 21] = [
+    ("name", "tag tag_name tagname point_name signal_name parameter_name variable_name"),
+    ("cell", "cell_name"),
+    ("controller", "device plc controller_name device_name plc_name"),
+    ("unit_id", "unitid slave slave_id modbus_unit"),
+    ("table", "register_type area"),
+    ("function", "function_code function_codes fc"),
+    (
+        "address",
+        "wire_address address_from_1 register_address modbus_address register register_number \
+         reference modicon_address modbus_reference",
+    ),
+    ("bit", "bit_number bit_offset bit_position"),
+    ("size", "length quantity count words registers number_of_registers"),
+    ("type", "data_type datatype"),
+    ("word_order", "wordorder byte_order"),
+    ("scale", "multiplier"),
+    ("divisor", "divider"),
+    ("factor", "scaling scale_factor scalefactor gain"),
+    ("offset", "value_offset"),
+    ("raw_low", "raw_min"),
+    ("raw_high", "raw_max"),
+    ("scaled_low", "scaled_min eu_min eu_low"),
+    ("scaled_high", "scaled_max eu_max eu_high"),
+    ("negation", "negate negate_value"),
+    ("units", "unit engineering_units eng_units eu"),
 ];
 
-/// A title with one of these words is about people or polling, and not about the value.
-const HARMLESS_WORDS: [&str; 16] = [
-    "description",
-    "desc",
-    "comment",
-    "comments",
-    "note",
-    "notes",
-    "remark",
-    "remarks",
-    "access",
-    "rw",
-    "scan",
-    "poll",
-    "polling",
-    "location",
-    "owner",
-    "default",
-];
+/// A title of only these words is about people, polling or limits, and not about the value.
+const HARMLESS_WORDS: &str = "access category clamp client comment comments default desc \
+    description group high interval location long low max maximum min minimum ms note notes only \
+    owner poll polling r range rate read remark remarks rw s scan short value w write";
+/// How KEPServerEX hands a value to its own clients.
+const HARMLESS_TITLES: [&str; 2] = ["respect_data_type", "scaled_data_type"];
 
 pub(super) struct Columns<'a> {
-    header: &'a Row,
+    pub(super) header: &'a Row,
     places: BTreeMap<&'static str, usize>,
 }
 
-/// The column that a title stands for.
-pub(super) fn alias(title: &str) -> &str {
-    match title {
-        "tag" | "tag_name" | "tagname" => "name",
-        "cell_name" => "cell",
-        "device" | "plc" | "controller_name" | "device_name" | "plc_name" => "controller",
-        "unitid" | "slave" | "slave_id" | "modbus_unit" => "unit_id",
-        "register_type" | "area" => "table",
-        "function_code" | "function_codes" | "fc" => "function",
-        "register" | "register_address" | "modbus_address" | "wire_address" => "address",
-        "modicon_address" | "modbus_reference" => "reference",
-        "data_type" | "datatype" => "type",
-        "wordorder" | "byte_order" => "word_order",
-        "multiplier" => "scale",
-        "divider" => "divisor",
-        "scaling" | "scale_factor" | "scalefactor" | "gain" => "factor",
-        "raw_min" => "raw_low",
-        "raw_max" => "raw_high",
-        "scaled_min" | "eu_min" | "eu_low" => "scaled_low",
-        "scaled_max" | "eu_max" | "eu_high" => "scaled_high",
-        "unit" | "engineering_units" | "eng_units" | "eu" => "units",
-        other => other,
-    }
+/// The column that a title's words stand for.
+pub(super) fn named(words: &str) -> Option<&'static str> {
+    let goes_by = |(column, others): &(&str, &str)| {
+        *column == words || others.split(' ').any(|title| title == words)
+    };
+    COLUMNS.into_iter().find(goes_by).map(|(column, _)| column)
+}
+
+fn is_harmless(words: &str) -> bool {
+    HARMLESS_TITLES.contains(&words)
+        || words.split('_').all(|word| HARMLESS_WORDS.split(' ').any(|it| it == word))
 }
 
 impl<'a> Columns<'a> {
-    pub(super) fn of(header: &'a Row, rows: &[Row]) -> Result<Self, SheetError> {
+    pub(super) fn of(header: &'a Row, rows: &[Row], mistakes: &mut Vec<SheetError>) -> Self {
         let (mut places, mut unknown) = (BTreeMap::new(), Vec::new());
         for (place, title) in header.fields.iter().enumerate() {
             let words = title_words(title);
             let is_filled = |row: &Row| row.fields.get(place).is_some_and(|it| !it.is_empty());
-            match COLUMNS.into_iter().find(|&column| column == alias(&words)) {
+            match named(&words) {
                 _ if title.starts_with('#') => {}
                 Some(column) if let Some(&other) = places.get(column) => {
                     let other: &String = &header.fields[other];
                     let problem = format!("{other:?} and {title:?} both give the {column}");
-                    return Err(header.error(problem + "; rename one"));
+                    mistakes.push(header.error(problem + "; put # before one of them"));
                 }
                 Some(column) => _ = places.insert(column, place),
-                None if words.split('_').any(|word| HARMLESS_WORDS.contains(&word)) => {}
-                None if rows.iter().any(is_filled) => unknown.push(format!("{title:?}")),
-                None => {}
+                None if is_harmless(&words) || !rows.iter().any(is_filled) => {}
+                None if title.is_empty() => unknown.push(format!("column {}", place + 1)),
+                None => unknown.push(format!("{title:?}")),
             }
         }
-        if places.contains_key("address") == places.contains_key("reference") {
-            let problem = "give one column of addresses: \"address\" counts from 0, as on the wire, \
-                           and \"reference\" from 40001";
-            return Err(header.error(problem.into()));
-        }
         if !unknown.is_empty() {
-            return Err(header.error(format!(
+            mistakes.push(header.error(format!(
                 "qgate doesn't know what these columns mean: {}. If one changes a value, give that \
                  as \"scale\", \"offset\", \"type\" or \"word order\". Put # before a title to have \
                  its column ignored",
                 unknown.join(", ")
             )));
         }
-        Ok(Self { header, places })
-    }
-
-    pub(super) fn width(&self) -> usize {
-        self.header.fields.len()
+        Self { header, places }
     }
 
     /// A column's title as the list writes it.
@@ -121,9 +94,14 @@ impl<'a> Columns<'a> {
         Some(&self.header.fields[*self.places.get(column)?])
     }
 
-    /// A row's text in a column, unless that is empty.
+    /// Whether a column goes by the title that has these words.
+    pub(super) fn is_titled(&self, column: &str, words: &str) -> bool {
+        self.title(column).is_some_and(|title| title_words(title) == words)
+    }
+
+    /// A row's text in a column, unless that is empty or says that it doesn't apply.
     pub(super) fn field<'r>(&self, row: &'r Row, column: &str) -> Option<&'r str> {
         let text = row.fields.get(*self.places.get(column)?)?;
-        Some(text.as_str()).filter(|text| !text.is_empty())
+        Some(text.as_str()).filter(|text| !matches!(*text, "" | "-" | "–" | "N/A" | "n/a"))
     }
 }

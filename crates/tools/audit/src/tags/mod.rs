@@ -2,8 +2,12 @@
 
 mod cache;
 mod columns;
+mod numbers;
+mod own_form;
+mod place;
 mod scaling;
 mod sheet;
+mod unusable;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +15,13 @@ use std::fmt;
 use std::path::Path;
 
 pub use cache::TagCache;
+pub(crate) use place::on_wire;
 use qgate_config::Plant;
-use qgate_config::sheet::SheetError;
 use qgate_modbus::Span;
-pub(crate) use sheet::on_wire;
+pub use sheet::Hints;
 pub(crate) use value::Reading;
 
+use self::unusable::summarize;
 use self::value::Encoding;
 use crate::error::{Error, at};
 use crate::log::printable;
@@ -49,19 +54,21 @@ pub struct Tag {
 impl Tags {
     /// Reads a spreadsheet that was saved as CSV.
     pub fn load(path: &Path) -> Result<Self, Error> {
+        Self::load_export(path, &Hints::default())
+    }
+
+    /// Reads one that doesn't say everything for itself.
+    pub fn load_export(path: &Path, hints: &Hints) -> Result<Self, Error> {
         let bytes = qgate_config::read_limited(path).map_err(at(path.display()))?;
-        let locate =
-            |it: &SheetError| format!("{}, line {}: {}", path.display(), it.line, it.message);
-        let (tags, skipped) = sheet::read(&bytes).map_err(|mistakes| {
-            Error::Refused(Vec::from_iter(mistakes.iter().map(locate)).join("\n"))
-        })?;
+        let (tags, skipped) = sheet::read(&bytes, hints)
+            .map_err(|mistakes| Error::Refused(summarize(path, mistakes).join("\n")))?;
         let mut by_controller = BTreeMap::<_, Vec<_>>::new();
         for tag in tags {
             let key = key(tag.cell.as_deref().unwrap_or_default(), &tag.controller);
             by_controller.entry(key).or_default().push(tag);
         }
         by_controller.values_mut().for_each(|tags| tags.sort_by_key(|tag| tag.span.start));
-        Ok(Self { by_controller, skipped: skipped.iter().map(locate).collect() })
+        Ok(Self { by_controller, skipped: summarize(path, skipped) })
     }
 
     /// The rows that gave no tag, and why.

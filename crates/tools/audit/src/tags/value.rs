@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use qgate_config::sheet::title_words;
 use serde::{Serialize, Serializer};
 
 /// The most decimals that a scaled value is shown with.
@@ -32,14 +33,16 @@ pub(super) enum Type {
 pub(crate) struct Reading(String);
 
 impl Type {
-    /// The type that a list calls `name`, which is in lower case and has no spaces.
+    /// The type that a list calls `name`.
     pub(super) fn named(name: &str) -> Option<Self> {
-        Some(match name {
-            "bool" | "boolean" | "bit" => Self::Bool,
-            "uint16" | "u16" | "uint" | "ushort" | "word" => Self::Uint16,
-            "int16" | "i16" | "int" | "short" => Self::Int16,
-            "uint32" | "u32" | "udint" | "ulong" | "dword" => Self::Uint32,
-            "int32" | "i32" | "dint" | "long" => Self::Int32,
+        Some(match title_words(name).replace('_', "").as_str() {
+            "bool" | "boolean" | "bit" | "coil" => Self::Bool,
+            "uint16" | "u16" | "uint" | "ushort" | "word" | "unsigned16" | "int16u" => Self::Uint16,
+            "int16" | "i16" | "int" | "short" | "s16" | "sint16" | "signed16" => Self::Int16,
+            "uint32" | "u32" | "udint" | "ulong" | "dword" | "unsigned32" | "int32u" => {
+                Self::Uint32
+            }
+            "int32" | "i32" | "dint" | "long" | "s32" | "sint32" | "signed32" => Self::Int32,
             "float32" | "f32" | "real" | "float" => Self::Float32,
             _ => return None,
         })
@@ -76,9 +79,15 @@ fn decimals(number: f64) -> usize {
     number.to_string().split_once('.').map_or(0, |(_, digits)| digits.len().min(DECIMALS_MAX))
 }
 
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 impl fmt::Display for Encoding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&format!("{:?}", self.kind).to_lowercase())?;
+        self.kind.fmt(f)?;
         if self.kind.registers() > 1 {
             f.write_str(if self.low_word_first {
                 " (low word first)"

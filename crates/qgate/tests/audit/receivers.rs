@@ -1,0 +1,185 @@
+//! A feed into the kinds of receiver that plants have.
+
+use std::io::{self, BufRead, BufReader, Read, Write as _};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Child, Command};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use qgate_audit::feed::{Destination, Format};
+use qgate_audit::log::Labels;
+use qgate_audit::search::Remote;
+use qgate_audit::tags::Tags;
+use serde_json::Value;
+
+use crate::feed::{folders, open, round};
+use crate::records::{CONFIRMED, command, note, settle};
+use crate::site::{Site, traffic};
+
+fn listen(scheme: &str) -> (TcpListener, Destination) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let to = format!("{scheme}://{}", listener.local_addr().unwrap()).parse().unwrap();
+    (listener, to)
+}
+
+#[test]
+fn a_close_that_comes_before_the_end_of_the_batch_is_no_receipt() {
+    let folders = folders(&traffic(20_000));
+    let (listener, to) = listen("tcp");
+    let received = thread::spawn(move || {
+        // On loopback a full close is overtaken by its reset. A half close shows what a distant
+        // receiver's does, and reading on lets the feed get to the end of its batch.
+        let (mut turned_away, _) = listener.accept().unwrap();
+        turned_away.shutdown(Shutdown::Write).unwrap();
+        let _ = io::copy(&mut turned_away, &mut io::sink());
+        let batches = listener.incoming().map(|it| io::read_to_string(it.unwrap()).unwrap());
+        batches.take_while(|text| !text.is_empty()).collect::<String>()
+    });
+    let mut feed = open(&folders, to.clone(), Format::Jsonl);
+    let error = round(&mut feed, &folders).unwrap_err().to_string();
+    assert!(error.contains("closed the connection before the batch had ended"), "{error}");
+    assert_eq!(round(&mut feed, &folders).unwrap().lines, 20_002);
+    TcpStream::connect(to.to_string().trim_start_matches("tcp://")).unwrap();
+    assert_eq!(received.join().unwrap().lines().count(), 20_002);
+}
+
+/// Answers one `POST`, and gives its body.
+fn answer(stream: TcpStream, status: &str) -> String {
+    let mut reader = BufReader::new(&stream);
+    let head = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+    let head = Vec::from_iter(head.map(|line| line.to_lowercase()));
+    let len = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let body = io::read_to_string(reader.take(len.parse().unwrap())).unwrap();
+    let reply = format!("HTTP/1.1 {status}\r\nlocation: /login\r\ncontent-length: 0\r\n\r\n");
+    (&stream).write_all(reply.as_bytes()).unwrap();
+    body
+}
+
+#[test]
+fn only_a_success_counts_over_http_and_a_batch_fits_a_web_servers_limit() {
+    const REFUSALS: [&str; 2] = ["503 Service Unavailable", "302 Found"];
+    let folders = folders(&traffic(5_000));
+    let (listener, to) = listen("http");
+    let (sender, bodies) = mpsc::channel();
+    thread::spawn(move || {
+        let statuses = REFUSALS.into_iter().chain(std::iter::repeat("200 OK"));
+        for (stream, status) in listener.incoming().zip(statuses) {
+            sender.send(answer(stream.unwrap(), status)).unwrap();
+        }
+    });
+    let mut feed = open(&folders, to, Format::Jsonl);
+    for refusal in REFUSALS {
+        assert!(round(&mut feed, &folders).unwrap_err().to_string().contains(refusal));
+        bodies.recv().unwrap();
+    }
+    assert_eq!(round(&mut feed, &folders).unwrap().lines, 5_002);
+    let mut lines = 0;
+    while lines < 5_002 {
+        let body = bodies.recv().unwrap();
+        assert!(body.len() < 1 << 20);
+        assert_eq!(body.contains("\"repeat\":true"), lines == 0);
+        lines += body.lines().count();
+    }
+    assert_eq!(lines, 5_002);
+}
+
+#[test]
+fn a_place_that_is_no_file_is_not_taken_for_one() {
+    let site = Site::new();
+    site.qgate("feed plant --state s --once --to 127.0.0.1:514").expect(2, "write tcp://HOST:PORT");
+    site.qgate("feed plant --state s --once --to out --octet-counting").expect(2, "tcp://");
+    assert!(matches!("/dev/stdout".parse(), Ok(Destination::StandardOutput)));
+    let with_secrets: Destination = "https://me:secret@siem:8088/in?token=secret".parse().unwrap();
+    assert_eq!(with_secrets.to_string(), "https://siem:8088");
+
+    let folders = folders(&traffic(5));
+    let pipe = folders.site.path("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut feed = open(&folders, Destination::File(pipe.clone()), Format::Jsonl);
+    let reader = thread::spawn(|| fs::read_to_string(pipe).unwrap());
+    assert_eq!(round(&mut feed, &folders).unwrap().lines, 7);
+    assert_eq!(reader.join().unwrap().lines().count(), 7);
+}
+
+/// An rsyslog with its stock limits, which writes the text of each message to a file.
+struct Rsyslog {
+    process: Child,
+    site: Site,
+}
+
+impl Rsyslog {
+    fn start() -> (Self, Destination) {
+        let site = Site::new();
+        let [settings, port, out] = ["rsyslog.conf", "port", "out"].map(|name| site.path(name));
+        let text = format!(
+            r#"module(load="imtcp")
+               input(type="imtcp" address="127.0.0.1" port="0" listenPortFileName={port:?})
+               template(name="text" type="string" string="%msg%\n")
+               if $inputname == "imtcp" then action(type="omfile" file={out:?} template="text")"#
+        );
+        fs::write(&settings, text).unwrap();
+        let mut command = Command::new("/usr/sbin/rsyslogd");
+        let process = command.args(["-n", "-iNONE", "-f"]).arg(settings).spawn().unwrap();
+        let rsyslog = Self { process, site };
+        let port = rsyslog.await_file("port", |text| !text.is_empty());
+        (rsyslog, Destination::Tcp(format!("127.0.0.1:{}", port.trim())))
+    }
+
+    fn await_file(&self, name: &str, is_complete: impl Fn(&str) -> bool) -> String {
+        let give_up_at = Instant::now() + Duration::from_secs(30);
+        loop {
+            let text = fs::read_to_string(self.site.path(name)).unwrap_or_default();
+            if is_complete(&text) {
+                return text;
+            }
+            assert!(Instant::now() < give_up_at, "rsyslog's file {name:?} holds {text:?}");
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+impl Drop for Rsyslog {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+#[test]
+#[ignore = "needs rsyslog"]
+fn every_line_parses_at_a_stock_rsyslog() {
+    let mut bodies = traffic(0);
+    let block = [[16, 0, 0, 0, 123, 246].as_slice(), &[7; 246]].concat();
+    let index = settle(&mut bodies, command("oven", 0, &block), CONFIRMED);
+    let remark = "\"é\"".repeat(900);
+    bodies.extend([note(&remark), note("the end")]);
+    let names = Vec::from_iter((0..123).map(|n| format!("température de la zone {n}")));
+    let rows = names.iter().zip(0..).map(|(name, n)| format!("{name},oven,{n},0.1,°C\n"));
+    let sheet = format!("name,controller,address,scale,units\n{}", String::from_iter(rows));
+
+    for counts_octets in [false, true] {
+        let folders = folders(&bodies);
+        fs::write(folders.site.path("tags.csv"), &sheet).unwrap();
+        let tags = Arc::new(Tags::load(&folders.site.path("tags.csv")).unwrap());
+        let (rsyslog, to) = Rsyslog::start();
+        let mut feed = open(&folders, to, Format::Syslog);
+        if counts_octets {
+            feed.count_octets();
+        }
+        let mut nodes = Remote::new(&folders.plant, folders.clone());
+        feed.round(&mut nodes, &Labels { tags, ..Labels::default() }).unwrap();
+
+        let text = rsyslog.await_file("out", |it| it.contains("the end") && it.ends_with('\n'));
+        let lines = Vec::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
+        let of_write = Vec::from_iter(lines.iter().filter(|line| line["index"] == index));
+        let (write, parts) = of_write.split_first().unwrap();
+        assert_eq!(
+            (&write["outcome"], &write["parts"]),
+            (&"forwarded".into(), &parts.len().into())
+        );
+        let tags = parts.iter().flat_map(|part| part["tags"].as_array().unwrap());
+        assert!(tags.map(|tag| &tag["name"]).eq(&names));
+        let of_note = lines.iter().filter(|line| line["index"] == index + 2);
+        assert!(String::from_iter(of_note.flat_map(|it| it["details"].as_str())).contains(&remark));
+    }
+}

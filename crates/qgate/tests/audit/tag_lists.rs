@@ -1,0 +1,124 @@
+//! Lists of tags as people and other programs write them.
+
+use std::fs;
+
+use crate::site::{Output, Site};
+
+fn read(site: &Site, sheet: &str, options: &str) -> Output {
+    fs::write(site.path("tags.csv"), sheet).unwrap();
+    site.qgate(&format!("tags tags.csv{options}"))
+}
+
+#[test]
+fn each_way_to_give_a_scale_or_a_place_is_read_rightly() {
+    let site = Site::new();
+    for (sheet, tag) in [
+        ("address,divisor\nt,oven,4,10", "holding 4: t, uint16 × 0.1"),
+        ("address,gain\nt,oven,4,0.1", "holding 4: t, uint16 × 0.1"),
+        (
+            "address,raw low,raw high,scaled low,scaled high\nt,oven,4,800,4000,0,1600",
+            "holding 4: t, uint16 × 0.5 -400",
+        ),
+        ("address,type,byte order\nt,oven,4,real,CDAB", "holding 4-5: t, float32 (low word first)"),
+        ("address from 1\nt,oven,41", "holding 40: t, uint16"),
+        ("address\nt,oven,400041", "holding 40: t, uint16"),
+        ("address,table\nt,oven,30001,4x", "holding 30001: t, uint16"),
+        ("wire address\nt,oven,40001", "holding 40001: t, uint16"),
+        ("address,function\nt,oven,002Ah,FC04/FC06", "holding 42: t, uint16"),
+        ("reference,function\nt,oven,16385,\"FC=01,05\"", "coil 16384: t, bool"),
+        ("reference\nt,oven,016385", "coil 16384: t, bool"),
+        ("address,# swap,scan rate,empty\nt,oven,4,yes,100,", "holding 4: t, uint16"),
+    ] {
+        let output = read(&site, &format!("name,controller,{sheet}"), "").expect(0, "");
+        assert_eq!((output.out, output.err), (format!("*/oven {tag}\n"), String::new()));
+    }
+}
+
+#[test]
+fn a_list_that_could_be_misread_is_refused_with_the_line_and_the_cure() {
+    let site = Site::new();
+    for (sheet, complaint) in [
+        ("address\nt,oven,40001", "line 1: an address such as 40001 can mean two things"),
+        ("address\nt,oven,30001", "30001 can mean two things"),
+        ("address,type\nt,oven,00008,bool", "00008 can mean two things"),
+        ("register\nt,oven,41", "from 0 or from 1"),
+        ("address,scale\nt,oven,1,\"1,000\"", "line 2: \"1,000\" could have a decimal or"),
+        ("address,scale\nt,oven,1,0,1", "line 2: the row has more fields than the header"),
+        ("address,unit\nt,oven,1,3", "title a column of unit ids"),
+        ("address,type\nt,oven,1,real\nu,oven,2,int", "line 3: line 2 already has a tag at"),
+        ("address,register\nt,oven,1,2", "both give the address"),
+        ("reference\nt,oven,40000", "not a reference"),
+        ("address,Gain\nt,oven,1,10", "whether \"Gain\" multiplies or divides"),
+        ("address,Transform\nt,oven,1,scale(0.1)", "mean: \"Transform\""),
+        ("address,Default scale\nt,oven,1,10", "mean: \"Default scale\""),
+        ("address,\nt,oven,1,0.1", "mean: column 4"),
+        ("address,raw high,scaled high\nt,oven,1,4000,10", "a range needs"),
+        ("address,scale,divisor\nt,oven,1,2,10", "several columns give a scale"),
+        ("address,type,byte order\nt,oven,1,real,low first", "not a word order"),
+        ("reference,offset\nt,oven,40041,40\nu,oven,40043,42", "seems to repeat the addresses"),
+    ] {
+        read(&site, &format!("name,controller,{sheet}"), "").expect(2, complaint);
+    }
+}
+
+#[test]
+fn all_of_a_lists_mistakes_are_named_at_once() {
+    let rows = String::from_iter((0..20).map(|n| format!("t{n},{n},10,x\n")));
+    let output = read(&Site::new(), &format!("Name,Address,Gain,Mask\n{rows}u,far,1,x"), "");
+    let output = output
+        .expect(2, "line 1: no column names the controller")
+        .expect(2, "line 1: qgate doesn't know what these columns mean: \"Mask\"")
+        .expect(2, "lines 2, 3, 4, 5, 6, 7, 8, 9 and 12 more: makers differ")
+        .expect(2, "line 22: \"far\" is not an address");
+    assert_eq!(output.err.lines().count(), 4);
+}
+
+#[test]
+fn rows_that_can_have_no_tag_are_skipped_and_listed() {
+    let sheet = "Name,Controller,Reference,Type,Length\n\
+                 Identity\n\
+                 serial number,oven,40001,string,6\n\
+                 reserved,oven,40020-40029,uint16,\n\
+                 alarm,oven,40030.0,bool,\n\
+                 recipe,oven,40031,int,8\n\
+                 start request,oven,16385,bool,\n\
+                 speed,oven,40041,USHORT,1\n";
+    let output = read(&Site::new(), sheet, "").expect(0, "");
+    assert_eq!(output.out, "*/oven holding 40: speed, uint16\n");
+    let lines = output.err.lines().map(|line| line.split(':').next().unwrap().to_owned());
+    assert!(lines.eq((2..=7).map(|n| format!("skipped tags.csv, line {n}"))), "{output:?}");
+}
+
+#[test]
+fn exports_of_single_devices_are_converted_and_joined() {
+    const KEPWARE: &str = "Tag Name,Address,Data Type,Respect Data Type,Client Access,Scan Rate,\
+        Scaling,Raw Low,Raw High,Scaled Low,Scaled High,Scaled Data Type,Clamp Low,Clamp High,\
+        Eng Units,Description,Negate Value\r\n\
+        \"level\",\"400041\",Word,1,R/W,100,Linear,0,1000,0,1125,Double,0,0,\"mm\",\"\",0\r\n\
+        \"draft\",\"400042\",Short,1,R/W,100,Linear,0,100,0,10,Double,0,0,\"Pa\",\"\",1\r\n\
+        \"pump\",\"000008\",Boolean,1,R/W,100,,,,,,,,,,\"\",\r\n";
+    const MAP: &str = "Signal;Register;Type;Gain;Unit;Firmware\nlimit;41;U16;10;A;2.1\n";
+    let site = Site::new();
+    read(&site, KEPWARE, "").expect(2, "--controller");
+    let first = read(&site, KEPWARE, " --controller tank --cell paint --csv").expect(0, "");
+    let options = " --controller drive --column Signal=name --column register=address_from_1 \
+                   --column Gain=divisor --column Firmware=# --csv";
+    let second = read(&site, MAP, options).expect(0, "");
+    let joined = "*/drive holding 40: limit, uint16 × 0.1, A\n\
+                  paint/tank coil 7: pump, bool\n\
+                  paint/tank holding 40: level, uint16 × 1.125, mm\n\
+                  paint/tank holding 41: draft, int16 × -0.1, Pa\n";
+    assert_eq!(read(&site, &(first.out + &second.out), "").expect(0, "").out, joined);
+}
+
+#[test]
+fn init_checks_the_list_against_the_plant() {
+    let site = Site::new();
+    let plant = fs::read_to_string(site.path("plant")).unwrap();
+    fs::write(site.path("plant"), format!("tags = 'tags.csv'\n{plant}")).unwrap();
+    read(&site, "name,controller,address\nspeed,Oven,1\nspeed,oven1,1", "");
+    let output = site.qgate("init plant").expect(0, "names */oven1, and the plant has no such");
+    assert!(!output.err.contains("Oven"), "{output:?}");
+    read(&site, "name,controller,address,swap\nspeed,oven,1,yes", "");
+    site.qgate("init plant").expect(2, "\"swap\"");
+}

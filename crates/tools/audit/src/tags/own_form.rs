@@ -1,0 +1,27 @@
+//! Writes tags as a list that can be read in only one way.
+
+use std::io;
+
+use super::Tags;
+use super::numbers::unambiguous;
+
+const HEADER: &str =
+    "Name,Cell,Controller,Unit id,Table,Wire address,Type,Word order,Scale,Value offset,Units";
+
+impl Tags {
+    /// Writes them as CSV. Such lists can be joined end to end, since a repeated header is skipped.
+    pub fn write_csv(&self, out: impl io::Write) -> io::Result<()> {
+        let mut csv = csv::Writer::from_writer(out);
+        csv.write_record(HEADER.split(','))?;
+        for tag in self.iter() {
+            let (span, encoding) = (tag.span, tag.encoding);
+            let order = if encoding.low_word_first { "low first" } else { "high first" };
+            let owner = (&tag.name, &tag.cell, &tag.controller, tag.unit);
+            let place = (span.table.name(), span.start);
+            let stored = (encoding.kind.to_string(), (span.count() > 1).then_some(order));
+            let scaling = [encoding.scale, encoding.offset].map(unambiguous);
+            csv.serialize((owner, place, stored, scaling, &tag.units))?;
+        }
+        csv.flush()
+    }
+}
