@@ -23,6 +23,10 @@ No breach at any of these bounds. The first three run with the tests, and so do 
 | 1 | 1 | 1 | 1 | 584,959 |
 | 1 | 2 | 1 | 0 | 1,250,745 |
 | 2 | 2 | 0 | 0 | 1,640,310 |
+| 1 | 2 | 0 | 2 | 14,580,927 |
+| 1 | 2 | 1 | 1 | 22,314,291 |
+| 2 | 2 | 0 | 1 | 23,225,627 |
+| 1 | 3 | 0 | 1 | 36,722,981 |
 
 ## What it found
 The first rule was that a follower takes an entry whose index is next in its log. That forks the chain in 15 steps
