@@ -1,7 +1,5 @@
 //! Requests and replies cross the gate byte for byte, or not at all.
 
-use std::{env, fs};
-
 use qgate_modbus::{Access, Frame, Malformed, classify};
 use serde_json::Value;
 
@@ -28,11 +26,8 @@ fn each_kind_of_request_passes_unchanged_or_is_refused() {
     assert_eq!(refused, [hidden_write, Malformed::ByteCount { function: 16, byte_count: 2 }]);
 }
 
-/// `QGATE_CAPTURE` names a file whose lines are `{"request": HEX, "response": HEX or null}`.
 #[test]
-#[ignore = "needs a capture, named by QGATE_CAPTURE"]
 fn captured_requests_pass_unchanged_or_are_refused() {
-    let Some(capture) = env::var_os("QGATE_CAPTURE") else { return };
     let message = |hex: &Value| {
         let wire = hex::decode(hex.as_str()?).unwrap();
         let Frame { transaction, unit, pdu } = Frame::parse(&wire).unwrap().unwrap();
@@ -44,10 +39,9 @@ fn captured_requests_pass_unchanged_or_are_refused() {
         let (.., reply) = message(&line["response"]).unwrap_or_else(|| request.clone());
         (request, reply)
     };
-    let exchanges: Vec<_> = fs::read_to_string(capture).unwrap().lines().map(exchange).collect();
-    let refused = replay(&exchanges);
-    println!("{} of {} passed unchanged", exchanges.len() - refused.len(), exchanges.len());
-    refused.iter().for_each(|reason| println!("refused: {reason}"));
+    let exchanges: Vec<_> = include_str!("captured/frames.jsonl").lines().map(exchange).collect();
+    // One capture is a parser's example, and has a request that the specification forbids.
+    assert_eq!(replay(&exchanges), [Malformed::ByteCount { function: 20, byte_count: 0 }]);
 }
 
 /// Sends each request through the nodes in turn, and returns the reasons for those refused.
