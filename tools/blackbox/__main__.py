@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+from .checks import CHECKS, TIMED
 from .controllers import Controllers
 from .keeper import Keeper
 from .layout import NODE_NAMES, plant_text, read_plant, read_schedule
@@ -44,7 +45,18 @@ def parse() -> argparse.Namespace:
         command.add_argument("--qgate", type=Path, required=True)
         command.add_argument("--schedule", type=Path, required=True)
     for command in (check, run):
-        command.add_argument("--safety-only", action="store_true", help="for a busy machine")
+        skip = command.add_mutually_exclusive_group()
+        names, timed = ([each.__name__ for each in checks] for checks in (CHECKS, TIMED))
+        skip.add_argument("--skip", nargs="+", choices=names, default=[], metavar="CHECK")
+        skip.add_argument(
+            "--safety-only",
+            dest="skip",
+            action="store_const",
+            const=timed,
+            help="for a busy machine",
+        )
+    for command in (plant, run):
+        command.add_argument("--deadline-ms", type=int, default=50)
     node.add_argument("--node", required=True)
     node.add_argument("--data", type=Path, required=True)
     node.add_argument("--memo", type=Path, required=True, help="a folder for the boot memo")
@@ -52,12 +64,12 @@ def parse() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run_here(qgate: Path, schedule: Path, out: Path, safety_only: bool) -> bool:
+def run_here(qgate: Path, schedule: Path, out: Path, deadline_ms: int, skip: list[str]) -> bool:
     """Runs three nodes and three cells on loopback, and returns whether every promise held."""
     out.mkdir(parents=True, exist_ok=True)
     plant, faults = out / "plant.toml", read_schedule(schedule)
     nodes, cells = ([f"127.0.{subnet}.{host}" for host in (1, 2, 3)] for subnet in (1, 2))
-    plant.write_text(plant_text(nodes, cells, 7400))
+    plant.write_text(plant_text(nodes, cells, 7400, deadline_ms))
     subprocess.run([qgate, "init", plant], check=True, stdout=subprocess.DEVNULL)
     seconds = max(fault.at + fault.seconds for fault in faults) + TAIL
     shared = [plant, f"--out={out}", f"--start={time.time() + 2 + WARM_UP}", f"--seconds={seconds}"]
@@ -70,18 +82,19 @@ def run_here(qgate: Path, schedule: Path, out: Path, safety_only: bool) -> bool:
     program = [sys.executable, "-m", __package__]
     running = [subprocess.Popen([*program, *part, *map(str, shared)]) for part in parts]
     codes = [process.wait() for process in running]
-    return not any(codes) and report(Run(plant, faults, out, qgate, safety_only))
+    return not any(codes) and report(Run(plant, faults, out, qgate, skip))
 
 
 def main() -> int:
     args = parse()
     if args.command == "run":
-        return 0 if run_here(args.qgate, args.schedule, args.out, args.safety_only) else 1
+        held = run_here(args.qgate, args.schedule, args.out, args.deadline_ms, args.skip)
+        return 0 if held else 1
     if args.command == "plant":
-        print(plant_text(args.nodes, args.cells, args.first_port))
+        print(plant_text(args.nodes, args.cells, args.first_port, args.deadline_ms))
         return 0
     if args.command == "check":
-        run = Run(args.plant, read_schedule(args.schedule), args.out, args.qgate, args.safety_only)
+        run = Run(args.plant, read_schedule(args.schedule), args.out, args.qgate, args.skip)
         return 0 if report(run) else 1
     end = args.start + args.seconds
     if args.command == "node":

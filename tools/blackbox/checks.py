@@ -10,7 +10,7 @@ from . import wire
 from .keeper import STOPS
 from .outages import outages
 from .record import Request
-from .stations import RESEND_AFTER
+from .stations import PATIENCE
 from .trace import MARGIN, Journey, Trace, stretch
 
 # The shortest cuts after which a node must refuse what the stations' TCP then delivers.
@@ -21,12 +21,20 @@ ACK_DELAY = 0.05
 CALM_LOSS = 0.01
 
 Findings = Iterator[str]
-CHECKS: list[Callable[[Trace], Findings]] = []
+Check = Callable[[Trace], Findings]
+CHECKS: list[Check] = []
+TIMED: list[Check] = []
 
 
-def check(function: Callable[[Trace], Findings]) -> Callable[[Trace], Findings]:
+def check(function: Check) -> Check:
     CHECKS.append(function)
     return function
+
+
+def timed(function: Check) -> Check:
+    """Adds a check that holds only if no machine stalls for as long as the deadline."""
+    TIMED.append(function)
+    return check(function)
 
 
 @check
@@ -240,7 +248,7 @@ def a_healthy_cell_logs_every_frame(trace: Trace) -> Findings:
             yield f"{len(journeys)} records for {requests}"
 
 
-@check
+@timed
 def a_cell_with_time_to_spare_logs_every_frame(trace: Trace) -> Findings:
     for journeys, requests in short_of_records(trace):
         yield f"{len(journeys)} records for {requests}"
@@ -275,7 +283,7 @@ def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
         killed = {it["node"]: it["time"] for it in kills if abs(it["time"] - first.time) < 1}
         if (
             set(killed) == {first.node} != {trace.leader_of(logged)}
-            and first.time < killed[first.node] < first.time + RESEND_AFTER
+            and first.time < killed[first.node] < first.time + PATIENCE * trace.record.deadline
             and first.answer is None
             and logged.port == first.port
             and logged.answer is not None
@@ -287,9 +295,13 @@ def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
 
 @check
 def refusals_are_true(trace: Trace) -> Findings:
-    """Exception 10 says that the write never arrived."""
+    """Exception 10 says that the write never arrived.
+
+    Once an operator accepts a loss, the log rightly doubts the writes that it ended with.
+    """
     for key, requests in trace.sent.items():
-        doubted = any(each.logged.outcome == "in_doubt" for each in trace.logged.get(key, []))
+        doubts = (j.logged for j in trace.logged.get(key, []) if j.logged.outcome == "in_doubt")
+        doubted = any(not trace.precedes_accepted_loss(logged) for logged in doubts)
         if all(request.refused for request in requests) and (doubted or key in trace.received):
             yield f"refused, but arrived or in doubt: {requests}"
 
@@ -308,7 +320,7 @@ def times_are_those_of_arrival(trace: Trace) -> Findings:
                 yield f"record {journey.logged.index} is dated {late:.3f} s after it was sent"
 
 
-@check
+@timed
 def polls_go_on_without_a_quorum(trace: Trace) -> Findings:
     polls = [r for r in trace.record.requests if r.kind == "poll" and r.style == "pipeline"]
     for node, begin, end in trace.left_alone():
@@ -318,7 +330,7 @@ def polls_go_on_without_a_quorum(trace: Trace) -> Findings:
             yield f"{node} left {lost} of {len(during)} polls unanswered, from {since:.3f} s"
 
 
-@check
+@timed
 def a_healthy_cell_serves(trace: Trace) -> Findings:
     calm = [r for r in trace.record.requests if r.style == "pipeline" and trace.calm(r.time)]
     for kind in ("write", "poll"):
@@ -327,20 +339,11 @@ def a_healthy_cell_serves(trace: Trace) -> Findings:
             yield f"between faults, {served.count(False)} of {len(served)} {kind}s weren't served"
 
 
-@check
+@timed
 def the_others_write_on(trace: Trace) -> Findings:
     for outage in outages(trace):
         if outage.seconds > outage.limit:
             yield str(outage)
-
-
-# These hold only on machines that have CPU time to spare.
-TIMED = (
-    a_cell_with_time_to_spare_logs_every_frame,
-    polls_go_on_without_a_quorum,
-    a_healthy_cell_serves,
-    the_others_write_on,
-)
 
 
 @check

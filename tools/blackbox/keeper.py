@@ -42,7 +42,8 @@ class Keeper:
                 survivors = [name for name in NODE_NAMES if name not in fault.nodes]
                 if fault.kind == "declare-lost" and self.node == survivors[0]:
                     sleep_until(start + fault.at)
-                    self.ask("declare-lost", self.plant, "--node", fault.nodes[0])
+                    # Nothing vouches for a rebooted survivor. The checks still allow no loss.
+                    self.ask("declare-lost", self.plant, "--node", fault.nodes[0], "--accept-loss")
                 elif self.node in fault.nodes and fault.kind in ("pause", *STOPS):
                     sleep_until(start + fault.at)
                     self.inflict(fault, start + fault.at + fault.seconds)
@@ -101,9 +102,10 @@ class Keeper:
 
     def ask(self, command: str, *arguments: str | Path, cell: str | None = None) -> None:
         line = [self.qgate, command, *arguments, *(["--cell", cell] if cell else [])]
+        began = time.time()
         done = subprocess.run(line, capture_output=True, text=True, check=False)
         result = {"code": done.returncode, "out": done.stdout, "error": done.stderr}
-        self.note(command, cell=cell, **result)
+        self.note(command, began=began, cell=cell, **result)
 
     def watch(self, start: float, until: float) -> None:
         """Notes the newest record that the node calls committed, which must never go away."""

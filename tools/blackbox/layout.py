@@ -62,10 +62,12 @@ def read_schedule(path: Path) -> list[Fault]:
     return [Fault(float(r[0]), r[1], tuple(r[2].split(",")), float(r[3])) for r in rows if r]
 
 
-def plant_text(node_hosts: list[str], cell_hosts: list[str], first_port: int) -> str:
+def plant_text(
+    node_hosts: list[str], cell_hosts: list[str], first_port: int, deadline_ms: int
+) -> str:
     """A plant with one cell for each of `cell_hosts`."""
     ports = iter(range(first_port, 65536))
-    text = ""
+    text = f"deadline_ms = {deadline_ms}\n\n"
     for name, host in zip(NODE_NAMES, node_hosts, strict=True):
         text += f'[[node]]\nname = "{name}"\nhost = "{host}"\n'
         text += f'bind = "{host}"\n' if host.startswith("127.") else ""

@@ -10,7 +10,7 @@ from .layout import Fault
 from .record import Request
 from .trace import MARGIN, Trace
 
-LONGEST_OUTAGE = 0.1
+OUTAGE_DEADLINES = 2
 # Machines start a schedule at slightly different times, so a fault can come this early.
 EARLY = 0.5
 # After these, nobody can tell at once whether a write of the failed node still lies in the network.
@@ -35,6 +35,7 @@ def outages(trace: Trace) -> Iterator[Outage]:
     """
     record = trace.record
     writes = [r for r in record.requests if r.kind == "write" and r.sent]
+    allowed = OUTAGE_DEADLINES * record.deadline
     times = [request.time for request in writes]
     for fault in single_faults(record.schedule):
         at = record.start + fault.at
@@ -50,9 +51,9 @@ def outages(trace: Trace) -> Iterator[Outage]:
         over = at + fault.seconds + 1
         free = [write for write in others if write.controller not in held]
         together = longest(trace, free, over, lambda write: write.controller)
-        yield Outage(fault, "all", together, LONGEST_OUTAGE)
+        yield Outage(fault, "all", together, allowed)
         for (node, controller), group in groups.items():
-            limit = LONGEST_OUTAGE + (record.transit_max if controller in held else 0)
+            limit = allowed + (record.transit_max if controller in held else 0)
             seconds = longest(trace, group, over, lambda write: write.node)
             yield Outage(fault, f"from {node} to {controller}", seconds, limit)
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from .checks import CHECKS, TIMED, resends_due_an_answer
+from .checks import CHECKS, resends_due_an_answer
 from .layout import Fault, read_plant
 from .outages import outages
 from .record import load
@@ -22,7 +22,7 @@ class Run:
     schedule: list[Fault]
     out: Path
     qgate: Path
-    safety_only: bool
+    skipped: list[str]
 
 
 def report(run: Run) -> bool:
@@ -47,7 +47,7 @@ def examine(run: Run, verify: tuple[int, str], cell: str) -> tuple[str, list[str
     trace = Trace(record)
     findings = []
     for check in CHECKS:
-        if run.safety_only and check in TIMED:
+        if check.__name__ in run.skipped:
             continue
         if evidence := list(check(trace)):
             findings.append(f"FAILED in {cell}: {check.__name__}, {len(evidence)} times")

@@ -7,7 +7,7 @@ import unittest
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import checks, wire
+from . import checks, service, wire
 from .layout import NODE_NAMES, Controller, Fault
 from .record import Logged, Receipt, Record, Request
 from .trace import Trace
@@ -136,7 +136,19 @@ def change(part: str, place: int, **values: object) -> Spoiler:
     return spoil
 
 
+def untold_drop(record: Record) -> None:
+    record.controllers[0] = replace(record.controllers[0], on_drop="exception")
+    fail(record, "kill", "ab", 2.5, 1)
+    drop(record, 125, 25)
+
+
+def uncounted_write(record: Record) -> None:
+    del record.log[0], record.receipts[0]
+    record.requests[0].answer = None
+
+
 GONE = {"event": "log", "cell": "c", "node": "a", "out": '{"index": 1}'}
+STALE = {**GONE, "began": START + 2, "time": START + 2, "code": 0}
 SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.logged_first_and_forwarded_once, [lambda r: r.receipts.append(r.receipts[0])]),
     (checks.only_what_stations_wrote, [lambda r: r.requests.pop()]),
@@ -187,6 +199,13 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "b", 0.2)]),
     (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "a", 1.2)]),
     (checks.the_others_write_on, [outage_with_nothing_in_flight]),
+    (service.harmless_faults_cost_nothing, [lambda r: outage(r, "pause", "b", 0.06)]),
+    (service.harmless_faults_cost_nothing, [lambda r: outage(r, "restart", "a", 0.06)]),
+    (service.doubts_come_from_faults, [change("log", 0, outcome="in_doubt")]),
+    (service.drops_are_told_where_asked, [untold_drop]),
+    (service.refused_writes_are_on_record, [uncounted_write]),
+    (service.refused_writes_are_on_record, [lambda r: count_unlogged(r, 2, 3, 0)]),
+    (service.logs_are_current, [lambda r: r.events.append(STALE)]),
     (checks.the_plant_ends_healthy, [lambda r: drop(r, 40, 110)]),
 ]
 
@@ -238,6 +257,10 @@ class EachCheck(unittest.TestCase):
         held = change("requests", -1, held_at=START + 3.19)
         check = checks.times_are_those_of_arrival
         self.assertEqual(findings(check, lambda r: delay_last(r, 0.2), held), [])
+
+    def test_a_leaders_pause_may_cost_writes(self) -> None:
+        check = service.harmless_faults_cost_nothing
+        self.assertEqual(findings(check, lambda r: outage(r, "pause", "a", 0.06)), [])
 
     def test_a_write_may_pass_a_poll_of_other_registers(self) -> None:
         check = checks.a_connection_takes_effect_in_order

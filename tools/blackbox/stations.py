@@ -12,7 +12,8 @@ from typing import TextIO
 from . import wire
 from .layout import Controller, Plant
 
-RESEND_AFTER = 0.12
+# A station waits this many deadlines for an answer.
+PATIENCE = 2.4
 RESENDS = 3
 # How a station resends: with the same id, with a new id, or with the same id through another node.
 RESENDERS = ("same-id", "new-id", "other-node")
@@ -79,7 +80,7 @@ class Station:
             self.answered = frame.transaction
 
     def await_answer(self) -> Behaviour:
-        give_up = time.time() + RESEND_AFTER
+        give_up = time.time() + PATIENCE * self.floor.deadline
         while self.answered != self.transaction and time.time() < give_up:
             yield 0.005
 
@@ -163,7 +164,7 @@ class Station:
 
 class Floor:
     def __init__(self, plant: Plant, cell: str, rate: float, record: TextIO) -> None:
-        self.record = record
+        self.record, self.deadline = record, plant.deadline
         self.selector = selectors.DefaultSelector()
         self.addresses = {name: socket.gethostbyname(host) for name, host in plant.hosts.items()}
         self.stations: list[Station] = []
@@ -179,7 +180,9 @@ class Floor:
                 self.behaviours.append(Station(self, style, node, controllers[place]).script())
             for style in ("repeat", "repeat-id"):
                 self.behaviours.append(Station(self, style, node, controllers[place]).repeat())
-            self.behaviours.append(Station(self, "babble", node, controllers[place]).babble())
+            telling = [each for each in controllers if each.on_drop == "exception"]
+            babbled = [controllers[place], *telling][place % (1 + len(telling))]
+            self.behaviours.append(Station(self, "babble", node, babbled).babble())
 
     def run(self, start: float, until: float) -> None:
         due = [(start + random.random() / 10, n) for n in range(len(self.behaviours))]
@@ -191,7 +194,7 @@ class Floor:
                 # After a stall of this process, don't make up for more than a moment.
                 when = max(when, now - 0.02) + next(self.behaviours[number])
                 heapq.heapreplace(due, (when, number))
-        while time.time() < until + 0.5:
+        while time.time() < until + 0.5 + self.deadline:
             self.listen(0.1)
 
     def listen(self, seconds: float) -> None:

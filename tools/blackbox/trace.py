@@ -133,6 +133,16 @@ class Trace:
         stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
         return any(request.time < down < self.read_by(request) + RECOVERY for down in stops)
 
+    def precedes_accepted_loss(self, logged: Logged) -> bool:
+        """Whether a write came just as the cell lost the quorum that `declare-lost` restored."""
+        declared = [e["time"] for e in self.record.events if e["event"] == "declare-lost"]
+        return any(
+            abs(logged.time - begin) < 2 * MARGIN + self.record.deadline and begin < at
+            for _, begin, _ in self.without_quorum()
+            for at in declared
+            if not any(begin < r.time < at - MARGIN for r in self.record.receipts)
+        )
+
     def outages(self, node: str) -> list[tuple[float, float, str]]:
         """When the node certainly counted for nothing in a quorum, and why."""
         changes = [e for e in self.changes if e["node"] == node]

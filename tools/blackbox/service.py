@@ -1,0 +1,92 @@
+"""The promises of service: what gets through, and what stations and operators are told.
+
+A gate that dropped every write would pass nearly all of checks.py.
+"""
+
+import json
+from bisect import bisect_left
+from collections import Counter
+
+from .checks import Findings, check, timed
+from .outages import EARLY, single_faults
+from .record import Request
+from .trace import MARGIN, Trace
+
+
+def pipelined_writes(trace: Trace) -> list[Request]:
+    requests = trace.record.requests
+    return [r for r in requests if r.kind == "write" and r.style == "pipeline" and r.sent]
+
+
+@timed
+def harmless_faults_cost_nothing(trace: Trace) -> Findings:
+    """A follower's fault, one stalled disk and a planned restart cost other stations no write."""
+    record, writes = trace.record, pipelined_writes(trace)
+    for fault in single_faults(record.schedule):
+        at = record.start + fault.at
+        begin, end = at - EARLY, at + fault.seconds
+        leaders = {trace.leader_of(it) for it in record.log if begin <= it.time < end}
+        follows = fault.kind != "cut-link" and fault.nodes[0] not in leaders
+        if follows or fault.kind in ("restart", "slow-disk"):
+            # The backlog of a node's stations may crowd others out once their cut has healed.
+            end += -MARGIN if fault.kind in ("cut-all", "cut-floor") else 1
+            others = [w for w in writes if begin <= w.time < end and w.node not in fault.nodes]
+            if lost := [w for w in others if not trace.received.get((w.station, w.pdu))]:
+                first = lost[0].time - record.start
+                yield f"{len(lost)} of {len(others)} writes lost, from {first:.3f} s, in {fault}"
+
+
+@timed
+def doubts_come_from_faults(trace: Trace) -> Findings:
+    for journey in trace.journeys:
+        if journey.logged.outcome == "in_doubt" and trace.calm(journey.logged.time):
+            yield str(journey)
+
+
+@timed
+def drops_are_told_where_asked(trace: Trace) -> Findings:
+    """A write that its own running node is left alone with certainly gets nowhere."""
+    record, telling = trace.record, trace.record.telling
+    for request in record.requests:
+        is_told = request.kind == "malformed" and request.controller in telling
+        if is_told and request.sent and not request.answer and trace.calm(request.time):
+            yield f"no exception for {request}"
+    writes = [request for request in pipelined_writes(trace) if request.controller in telling]
+    within = record.deadline + 4 * MARGIN
+    for node, begin, end in trace.left_alone():
+        # At first it may pass writes to a leader that is gone, and at last it may be in time.
+        begin, end = begin + record.deadline, end - record.deadline
+        during = [r for r in writes if r.node == node and begin < r.time < end]
+        if untold := [r for r in during if not r.refused or r.answered > r.left_by + within]:
+            first = untold[0].time - record.start
+            yield f"{node} was silent on {len(untold)} of {len(during)} drops, from {first:.3f} s"
+
+
+@check
+def refused_writes_are_on_record(trace: Trace) -> Findings:
+    """A node that lived to serve a connection again has logged or counted all that came before."""
+    counted = sum(refusal.count for refusal in trace.refusals())
+    unlogged: Counter[int] = Counter()
+    owed = 0
+    for request in pipelined_writes(trace):
+        if (request.station, request.pdu) not in trace.logged:
+            unlogged[request.connection] += not trace.may_lose_count(request)
+        elif request.answer and not request.refused and trace.calm(request.time):
+            owed += unlogged.pop(request.connection, 0)
+    possible = sum(map(len, trace.sent.values())) - len(trace.journeys)
+    if not owed <= counted <= possible:
+        yield f"the chain counts {counted} refusals, and should count {owed} to {possible}"
+
+
+@timed
+def logs_are_current(trace: Trace) -> Findings:
+    """Between faults, `log` works, and shows every write that was received a second before."""
+    arrivals = sorted((j.receipt.time, j.logged.index) for j in trace.journeys if j.receipt)
+    for event in trace.record.events:
+        if event["event"] != "log" or event["cell"] != trace.record.cell:
+            continue
+        if trace.calm(event["began"]) and trace.calm(event["time"]):
+            place = bisect_left(arrivals, (event["began"] - 1, 0))
+            shown = json.loads(event["out"])["index"] if event["out"] else -1
+            if event["code"] != 0 or (place and shown < arrivals[place - 1][1]):
+                yield str(event)
