@@ -51,7 +51,8 @@ pub(super) struct Streak(Option<Instant>);
 pub(super) struct Shedding {
     late: Streak,
     until: Instant,
-    was_emptied: bool,
+    /// Until when its next input may have been waiting in the station.
+    stale_until: Instant,
 }
 
 impl Streak {
@@ -80,7 +81,7 @@ impl Shedding {
         let is_hopeless = waited > deadline / HOPELESS_DIVISOR;
         // Its station may have held requests back for want of an acknowledgement. Emptying the
         // connection set those free, and they look fresh.
-        if std::mem::take(&mut self.was_emptied) && !is_hopeless {
+        if now < std::mem::take(&mut self.stale_until) && !is_hopeless {
             return Admission::Nothing;
         }
         let begins = unread == Unread::StandingBacklog && has_been_late;
@@ -95,7 +96,7 @@ impl Shedding {
 
     /// Notes that the connection has been emptied after it was set aside.
     pub(super) fn handle_emptied(&mut self, now: Instant, deadline: Duration) {
-        self.was_emptied = true;
+        self.stale_until = now + deadline;
         self.prolong(now, deadline);
     }
 
@@ -125,6 +126,15 @@ mod tests {
         for at_ms in (1000..2000).step_by(40) {
             assert_eq!(judge(&mut shedding, at_ms, 30, Unread::StandingBacklog), Everything);
             assert_eq!(judge(&mut shedding, at_ms + 5, 1, Unread::StandingBacklog), Everything);
+        }
+    }
+
+    #[test]
+    fn no_refusal_outlasts_the_overload() {
+        for unread in [Unread::Nothing, Unread::Something, Unread::StandingBacklog] {
+            let mut shedding = Shedding::default();
+            shedding.handle_emptied(Instant(1_000_000_000), Duration::from_millis(50));
+            assert_eq!(judge(&mut shedding, 1200, 1, unread), Everything);
         }
     }
 
