@@ -13,7 +13,7 @@ use qgate_modbus::{FRAME_LEN_MAX, Frame};
 use qgate_senders::{Destination, Senders, Stream};
 
 use super::arrival::{self, Receipt, Stamps};
-use super::framing::{BadFraming, Framing};
+use super::framing::{BadFraming, Framing, count_rtu_frames};
 use super::overload::Shedding;
 use super::port::Identity;
 use crate::clock;
@@ -210,10 +210,16 @@ impl Connection {
     /// Ends the input if a frame has stayed unfinished for too long.
     pub(super) fn check_partial_frame(&mut self, now: Instant) -> Result<(), ReadError> {
         if self.input == Input::Empty && now.since(self.partial_since) > PARTIAL_FRAME_TIME_MAX {
+            let error = self.explain_partial_frame();
             self.end_input();
-            return Err(ReadError::Unfinished);
+            return Err(error);
         }
         Ok(())
+    }
+
+    fn explain_partial_frame(&self) -> ReadError {
+        let is_rtu = self.framing.is_none() && count_rtu_frames(&self.partial) > 0;
+        if is_rtu { BadFraming::UnexpectedRtu.into() } else { ReadError::Unfinished }
     }
 
     /// Whether the station's machine has missed its keepalive probes.
@@ -292,7 +298,11 @@ impl Connection {
         if receipt.len == 0 {
             self.hung_up = true;
             self.input = Input::Ended;
-            return if self.partial.is_empty() { Ok(()) } else { Err(ReadError::Unfinished) };
+            return if self.partial.is_empty() {
+                Ok(())
+            } else {
+                Err(self.explain_partial_frame())
+            };
         }
 
         // A short read empties a stream socket, which saves the call that would say so.

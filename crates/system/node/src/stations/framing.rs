@@ -2,7 +2,8 @@
 //!
 //! An RTU request for address 0 also reads as a Modbus TCP frame, and then as a command that nobody
 //! sent. Only the first frame is examined, because on a long-lived connection some transaction id
-//! would sooner or later give a true Modbus TCP frame a valid RTU checksum.
+//! would sooner or later give a true Modbus TCP frame a valid RTU checksum. For the same
+//! reason, a controller that doesn't take RTU gets every frame that is whole and well formed.
 
 use qgate_modbus::function::{
     MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
@@ -36,8 +37,10 @@ impl Framing {
         let is_write = |it: rtu::Frame<'_>| classify(it.pdu) != Ok(Access::Read);
         let is_plausible =
             |it: Frame<'_>| !function::is_vendor(it.pdu[0]) && classify(it.pdu).is_ok();
+        if !takes_rtu {
+            return Self::choose_without_rtu(start);
+        }
         match detect(start) {
-            Some(Self::Rtu) if !takes_rtu => Err(BadFraming::UnexpectedRtu),
             Some(Self::Rtu)
                 if rtu::Frame::parse_request(start)?.is_some_and(is_write)
                     && Frame::parse(start).is_ok_and(|frame| frame.is_some_and(is_plausible)) =>
@@ -45,6 +48,21 @@ impl Framing {
                 Err(BadFraming::Ambiguous)
             }
             framing => Ok(framing),
+        }
+    }
+
+    fn choose_without_rtu(start: &[u8]) -> Result<Option<Self>, BadFraming> {
+        let well_formed = |stream: &[u8]| {
+            let frame = Frame::parse(stream).ok()??;
+            classify(frame.pdu).is_ok().then(|| frame.wire_len())
+        };
+        match (Frame::parse(start), count_rtu_frames(start)) {
+            _ if count_frames(start, well_formed) > 0 => Ok(Some(Self::Mbap)),
+            // One checksum can match by chance, so the rest of a Modbus TCP frame may yet come.
+            (Ok(None), 0 | 1) => Ok(None),
+            (_, 1..) => Err(BadFraming::UnexpectedRtu),
+            (Ok(_), 0) => Ok(Some(Self::Mbap)),
+            (Err(_), 0) => Ok(detect(start).map(|_| Self::Mbap)),
         }
     }
 
@@ -63,6 +81,19 @@ impl Framing {
             Self::Rtu => rtu::Frame { unit: reply.unit, pdu: reply.pdu }.encode(out),
         }
     }
+}
+
+/// How many RTU requests `stream` consists of, or 0 if it has anything else.
+pub(super) fn count_rtu_frames(stream: &[u8]) -> usize {
+    count_frames(stream, |stream| Some(rtu::Frame::parse_request(stream).ok()??.wire_len()))
+}
+
+fn count_frames(mut stream: &[u8], length: impl Fn(&[u8]) -> Option<usize>) -> usize {
+    let mut count = 0;
+    while let Some(length) = length(stream) {
+        (stream, count) = (&stream[length..], count + 1);
+    }
+    if stream.is_empty() { count } else { 0 }
 }
 
 fn detect(start: &[u8]) -> Option<Framing> {
@@ -129,7 +160,41 @@ mod tests {
         assert_eq!(Framing::choose(&write, true), Err(BadFraming::Ambiguous));
         let read = [1, 3, 0, 0, 0, 2, 0xc4, 11];
         assert_eq!(Framing::choose(&read, true), Ok(Some(Framing::Rtu)));
-        assert_eq!(Framing::choose(&read, false), Err(BadFraming::UnexpectedRtu));
+        assert_eq!(Framing::choose(&write, false), Ok(Some(Framing::Mbap)));
+    }
+
+    #[test]
+    fn a_controller_without_rtu_gets_every_first_frame_however_it_is_cut_up() {
+        let pdus = [&[3, 0, 100, 0, 10][..], &[6, 0, 0, 0, 1], &[16, 0, 40, 0, 1, 2, 0, 5]];
+        for (transaction, unit) in
+            (0..0x1800).flat_map(|id| [12, 18, 24, id as u8].map(|it| (id, it)))
+        {
+            pdus.iter().for_each(|pdu| assert_is_served(Frame { transaction, unit, pdu }));
+        }
+        // In these, the unit and the function are the RTU checksum of the six bytes before them.
+        for [high, low] in (0..=u16::MAX).map(u16::to_be_bytes) {
+            let mut rtu = Vec::new();
+            rtu::Frame { unit: high, pdu: &[low, 0, 0, 0, 6] }.encode(&mut rtu);
+            if let (unit, function @ (3 | 4 | 6)) = (rtu[6], rtu[7]) {
+                let transaction = u16::from_be_bytes([high, low]);
+                assert_is_served(Frame { transaction, unit, pdu: &[function, 0, 100, 0, 10] });
+            }
+        }
+    }
+
+    fn assert_is_served(frame: Frame<'_>) {
+        let mut bytes = Vec::new();
+        frame.encode(&mut bytes);
+        assert!((0..bytes.len()).all(|len| Framing::choose(&bytes[..len], false) == Ok(None)));
+        assert_eq!(Framing::choose(&bytes, false), Ok(Some(Framing::Mbap)), "{bytes:02x?}");
+    }
+
+    #[test]
+    fn an_rtu_station_s_retry_does_not_complete_a_modbus_tcp_frame() {
+        let mut write = Vec::new();
+        rtu::Frame { unit: 1, pdu: &[6, 0, 0, 0, 6] }.encode(&mut write);
+        assert_eq!(Framing::choose(&write, false), Ok(None));
+        assert_eq!(Framing::choose(&write.repeat(2), false), Err(BadFraming::UnexpectedRtu));
     }
 
     #[test]

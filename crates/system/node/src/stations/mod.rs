@@ -188,7 +188,7 @@ impl Stations {
         let mut ended = Vec::new();
         for (slot, connection) in &mut self.connections {
             if let Err(error) = connection.check_partial_frame(now) {
-                self.ports[connection.port].count_malformed(now, connection.station, error);
+                self.ports[connection.port].count_unreadable(now, connection.station, error);
                 ended.push(slot);
             }
         }

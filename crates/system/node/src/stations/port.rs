@@ -12,6 +12,8 @@ use qgate_config::{Controller, Grant, Plant, Protocol};
 use qgate_modbus::{Access, Exception, Frame, Malformed};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+use super::connection::ReadError;
+use super::framing::BadFraming;
 use crate::throttle::Throttle;
 
 pub(super) const BACKLOG: i32 = 1024;
@@ -154,7 +156,7 @@ impl Port {
         }
     }
 
-    pub(super) fn advise(&mut self, now: Instant, advice: Advice) {
+    fn advise(&mut self, now: Instant, advice: Advice) {
         self.advice = Some((advice, now));
     }
 
@@ -176,7 +178,14 @@ impl Port {
         }
     }
 
-    pub(super) fn count_malformed(&mut self, now: Instant, station: SocketAddr, why: impl Display) {
+    pub(super) fn count_unreadable(&mut self, now: Instant, station: SocketAddr, why: ReadError) {
+        if matches!(why, ReadError::Framing(BadFraming::UnexpectedRtu)) {
+            self.advise(now, Advice::Rtu);
+        }
+        self.count_malformed(now, station, why);
+    }
+
+    fn count_malformed(&mut self, now: Instant, station: SocketAddr, why: impl Display) {
         self.malformed += 1;
         if let Some(count) = self.malformed_log.admit(now) {
             let (cell, controller) = (&self.plan.cell, &self.plan.settings.name);

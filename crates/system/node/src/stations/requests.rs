@@ -12,9 +12,8 @@ use qgate_modbus::{Exception, Frame};
 use super::Stations;
 use super::connection::{Arrived, ReadError};
 use super::fair_queue::Queue;
-use super::framing::BadFraming;
 use super::overload::{Admission, Unread};
-use super::port::{Advice, RequestKind};
+use super::port::RequestKind;
 use crate::{Engine, clock};
 
 /// With this many requests open on a port, only a connection that has none may add a poll. No
@@ -195,10 +194,7 @@ impl Stations {
             _ if has_backlog => self.reset(now.instant, slot),
             Err(ReadError::Io(_)) => self.close(slot),
             Err(error) => {
-                if matches!(error, ReadError::Framing(BadFraming::UnexpectedRtu)) {
-                    port.advise(now.instant, Advice::Rtu);
-                }
-                port.count_malformed(now.instant, station, error);
+                port.count_unreadable(now.instant, station, error);
                 self.schedule(slot);
             }
             Ok(()) => self.schedule(slot),
