@@ -32,7 +32,9 @@ impl Plan {
         for cell in plant.cells_of(node) {
             for controller in &cell.controllers {
                 let device = ip(&controller.address);
-                if let Some(IpAddr::V4(device)) = device.filter(|it| !it.is_loopback()) {
+                if let Some(IpAddr::V4(device)) =
+                    device.filter(|&it| !qgate_netlink::stays_on_loopback(it))
+                {
                     plan.controllers.push(device);
                 }
                 let Some(floating) = controller.floating_address else { continue };

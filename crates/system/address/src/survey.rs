@@ -190,7 +190,7 @@ impl Surveyor {
 
     /// The interface whose own network has `address`.
     fn on_link(&self, address: Ipv4Addr) -> Result<&Interface, Trouble> {
-        if address.is_loopback() {
+        if qgate_netlink::stays_on_loopback(address.into()) {
             return Err(Trouble::NotEthernet("lo".to_owned()));
         }
         let routed = self.next_hop(address.into()).filter(|hop| hop.gateway.is_none());

@@ -85,7 +85,7 @@ impl TcpSockets {
         }
         if let Some(source) = dial.source {
             // Loopback has all its addresses. On Linux the option serves IPv6 too.
-            if dial.is_shared && !source.ip().is_loopback() {
+            if dial.is_shared && !qgate_netlink::stays_on_loopback(source.ip()) {
                 socket
                     .set_ip_transparent_v4(true)
                     .map_err(|it| DialError::SourceUnavailable(source, it))?;

@@ -5,6 +5,12 @@ use std::io;
 /// A failure of the fence, worded for the operator.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The node has planned for a path on which nothing can be held up.
+    #[error("the route to {address} no longer stays on this machine; restart the node")]
+    LeftLoopback {
+        /// The controller.
+        address: std::net::IpAddr,
+    },
     /// The process lacks a capability.
     #[error(
         "no permission to {action}. Run as root or grant CAP_BPF and CAP_NET_ADMIN. A node can \

@@ -3,7 +3,7 @@
 //! Netlink calls can wait for a kernel lock, so they run on a thread of their own, and the event
 //! loop reads the result from a [`Cover`].
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use qgate_netlink::{LOOPBACK_INDEX, Netlink};
+use qgate_netlink::{LOOPBACK_INDEX, Netlink, stays_on_loopback};
 
 use crate::check::Stopped;
 use crate::{Error, Mark, check, filter, tunnel};
@@ -89,7 +89,8 @@ impl Fence {
         }
         let (routes, netlink) =
             (fence.routes.clone(), Netlink::open().map_err(Error::of("open a netlink socket"))?);
-        let mut keeper = Keeper { policy, routes, netlink, tests: HashMap::new() };
+        let mut keeper =
+            Keeper { policy, routes, netlink, local: HashSet::new(), tests: HashMap::new() };
         let mut seen = Seen::new();
         for address in controllers.into_iter().map(|address| address.to_canonical()) {
             let route = keeper.survey(address, &Route::Unknown, &mut seen)?;
@@ -109,7 +110,7 @@ impl Fence {
         let address = address.to_canonical();
         let cover = routes.entry(address).or_insert_with(|| {
             _ = self.wake_keeper.send(());
-            let route = match (self.policy, address.is_loopback()) {
+            let route = match (self.policy, stays_on_loopback(address)) {
                 (Policy::Off | Policy::Auto, true) => Route::Loopback,
                 (Policy::Off, false) => Route::Unfenced,
                 _ => Route::Unknown,
@@ -119,7 +120,7 @@ impl Fence {
         cover.clone()
     }
 
-    /// Whether every node reaches `controller` by loopback, and this one does so behind the fence.
+    /// Whether `controller` is a loopback address that is routed to loopback, behind the fence.
     /// Nothing lies in transit there, so an expired write can never arrive.
     pub fn is_fenced_loopback(&self, controller: IpAddr) -> bool {
         // An ordinary address of this machine doesn't count: other nodes reach it over a wire.
@@ -174,6 +175,8 @@ struct Keeper {
     policy: Policy,
     routes: Arc<Routes>,
     netlink: Netlink,
+    /// The addresses for which the node relies on nothing ever lying in transit.
+    local: HashSet<IpAddr>,
     /// The last test of each interface's present filter, unless it failed.
     tests: HashMap<u32, (Instant, Stopped)>,
 }
@@ -204,10 +207,7 @@ impl Keeper {
 
     /// Finds the route to `address` and fences it.
     fn survey(&mut self, address: IpAddr, old: &Route, seen: &mut Seen) -> Result<Route, Error> {
-        let interface = match address.is_loopback() {
-            true => Some(LOOPBACK_INDEX),
-            false => self.netlink.next_hop(address, Mark::NONE.bits()).map(|hop| hop.interface),
-        };
+        let interface = self.netlink.next_hop(address, Mark::NONE.bits()).map(|hop| hop.interface);
         let Some(interface) = interface.and_then(NonZeroU32::new) else {
             // A link that goes down keeps its filter, so its sockets can carry on when it returns.
             return Ok(if matches!(old, Route::Fenced(_)) { old.clone() } else { Route::Unknown });
@@ -215,9 +215,13 @@ impl Keeper {
         let route = match (interface.get(), self.policy) {
             (LOOPBACK_INDEX, Policy::On) => Route::FencedLoopback,
             (LOOPBACK_INDEX, _) => return Ok(Route::Loopback),
+            _ if self.local.contains(&address) => return Err(Error::LeftLoopback { address }),
             _ => Route::Fenced(interface),
         };
         let (netlink, interface) = (&self.netlink, interface.get());
+        if route == Route::FencedLoopback && address.is_loopback() {
+            self.local.insert(address);
+        }
         if route != *old {
             check::clock_is_the_kernels()?;
             check::marks_keep_the_route(netlink, address, interface)?;

@@ -289,6 +289,24 @@ fn loopback_is_fenced_by_default() {
 
 #[test]
 #[ignore = "needs root, ip and nft"]
+fn the_route_decides_whether_a_loopback_address_is_on_this_machine() {
+    let (node, _controller) = Host::pair();
+    let address = IpAddr::from([127, 9, 0, 2]);
+    let earlier = raise(&node, address).unwrap();
+    assert!(earlier.is_fenced_loopback(address));
+    node.sh("echo 1 > /proc/sys/net/ipv4/conf/wire/route_localnet
+             ip route add 127.9.0.0/24 dev wire table local");
+    all_become(&earlier, &[address], |route| matches!(route, Route::Broken(_)));
+
+    let fence = raise(&node, address).unwrap();
+    assert!(matches!(fence.cover(address).route(), Route::Fenced(_)));
+    assert!(!fence.is_fenced_loopback(address));
+    let off = node.run(|| Fence::raise(Policy::Off, []).unwrap().cover(address).route());
+    assert_eq!(off, Route::Unfenced);
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
 fn start_up_names_whatever_would_defeat_the_fence() {
     let refusal = |script: &str| {
         let (node, _controller) = Host::pair();

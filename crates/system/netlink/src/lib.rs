@@ -91,6 +91,18 @@ impl Netlink {
     }
 }
 
+/// Whether packets to `address` stay on this machine.
+pub fn is_own(address: IpAddr) -> bool {
+    let hop = Netlink::open().ok().and_then(|netlink| netlink.next_hop(address.to_canonical(), 0));
+    hop.is_some_and(|hop| hop.interface == LOOPBACK_INDEX)
+}
+
+/// Whether `address` is a loopback address that this machine keeps to itself. With
+/// `route_localnet`, the route to one can lead out.
+pub fn stays_on_loopback(address: IpAddr) -> bool {
+    address.to_canonical().is_loopback() && is_own(address)
+}
+
 /// The kernel's name for the kind of `address`.
 pub fn family(address: IpAddr) -> AddressFamily {
     if address.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }

@@ -18,6 +18,7 @@ mod backend;
 mod clock;
 mod command;
 mod crowd;
+mod echo;
 mod error;
 mod event_loop;
 mod history;

@@ -1,6 +1,7 @@
 //! Asks whether another machine can be reached, by starting a TCP handshake with it.
 //!
-//! Its kernel answers with a SYN-ACK or a reset even if the process there is paused or dead.
+//! Its kernel answers with a SYN-ACK or a reset even if the process there is paused or dead. A
+//! firewall can send the same reset, so after a refusal a peer must also answer an echo request.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -13,18 +14,30 @@ use qgate_cell::{Instant, PeerId};
 use slab::Slab;
 use socket2::Socket;
 
+use crate::echo;
 use crate::source::Source;
 use crate::transport::handshake;
 
 /// The probes that await an answer.
 pub(crate) struct Probes {
     registry: Registry,
-    pending: Slab<(Socket, Probe)>,
+    pending: Slab<Pending>,
+}
+
+struct Pending {
+    socket: Socket,
+    probe: Probe,
+    stage: Stage,
+}
+
+enum Stage {
+    Handshake { own: IpAddr, to: IpAddr },
+    Echo,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Probe {
-    /// Set if the machine is a peer's.
+    /// The peer that it goes to. In an answer, this is set only if that very machine gave it.
     pub(crate) peer: Option<PeerId>,
     /// No later than the moment when it left.
     pub(crate) sent_at: Instant,
@@ -37,39 +50,60 @@ impl Probes {
 
     /// Sends a probe from the node's `own` address. One that can't be sent is never answered.
     pub(crate) fn send(&mut self, own: IpAddr, to: SocketAddr, probe: Probe) {
-        if let Ok(socket) = self.connect(own, to) {
-            self.pending.insert((socket, probe));
+        if let Ok(socket) = connect(own, to) {
+            let stage = Stage::Handshake { own, to: to.ip().to_canonical() };
+            self.watch(Pending { socket, probe, stage }, Interest::WRITABLE);
         }
     }
 
-    /// Ends the probe whose socket has had an event, and returns it if it was answered.
+    /// Takes an event of a probe's socket, and returns the probe if some machine has answered it.
     pub(crate) fn handle_event(&mut self, slot: usize) -> Option<Probe> {
-        let (socket, probe) = self.pending.try_remove(slot)?;
-        let is_answered = match socket.take_error().ok()? {
-            Some(error) => error.kind() == io::ErrorKind::ConnectionRefused,
-            None => socket.peer_addr().is_ok(),
+        let &Pending { ref socket, probe, ref stage } = self.pending.get(slot)?;
+        let &Stage::Handshake { own, to } = stage else {
+            return echo::has_reply(socket, probe.sent_at.0)
+                .then(|| self.pending.remove(slot).probe);
         };
-        is_answered.then_some(probe)
+        let socket = self.pending.remove(slot).socket;
+        match socket.take_error().ok()? {
+            None => return socket.peer_addr().is_ok().then_some(probe),
+            Some(error) if error.kind() != io::ErrorKind::ConnectionRefused => return None,
+            Some(_) if probe.peer.is_none() => return Some(probe),
+            Some(_) => {}
+        }
+        match echo::request(own, to, probe.sent_at.0) {
+            Ok(socket) => {
+                self.watch(Pending { socket, probe, stage: Stage::Echo }, Interest::READABLE);
+            }
+            // A node without privileges can't ask, and needn't if the peer shares its kernel.
+            Err(_) if qgate_netlink::stays_on_loopback(to) => return Some(probe),
+            Err(_) => {}
+        }
+        Some(Probe { peer: None, ..probe })
     }
 
     /// Gives up on the probes that left before `moment`.
     pub(crate) fn forget_before(&mut self, moment: Instant) {
-        self.pending.retain(|_, (_, probe)| probe.sent_at >= moment);
+        self.pending.retain(|_, pending| pending.probe.sent_at >= moment);
     }
 
-    fn connect(&self, own: IpAddr, to: SocketAddr) -> io::Result<Socket> {
-        let socket = handshake::socket(own, to)?;
-        socket.set_nonblocking(true)?;
-        // A reset takes the place of the last ACK, so probes can't fill a paused peer's accept queue.
-        socket.set_tcp_quickack(false)?;
-        socket.set_linger(Some(Duration::ZERO))?;
-        match socket.connect(&to.into()) {
-            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
-            _ => {}
-        }
+    fn watch(&mut self, pending: Pending, interest: Interest) {
         let token = Source::Probe(self.pending.vacant_key()).into();
-        self.registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::WRITABLE)?;
-        Ok(socket)
+        let source = &mut SourceFd(&pending.socket.as_raw_fd());
+        if self.registry.register(source, token, interest).is_ok() {
+            self.pending.insert(pending);
+        }
+    }
+}
+
+fn connect(own: IpAddr, to: SocketAddr) -> io::Result<Socket> {
+    let socket = handshake::socket(own, to)?;
+    socket.set_nonblocking(true)?;
+    // A reset takes the place of the last ACK, so probes can't fill a paused peer's accept queue.
+    socket.set_tcp_quickack(false)?;
+    socket.set_linger(Some(Duration::ZERO))?;
+    match socket.connect(&to.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(socket),
     }
 }
 
@@ -78,20 +112,45 @@ mod tests {
     use std::net::{Ipv4Addr, TcpListener};
 
     use mio::{Events, Poll};
+    use qgate_netlab::Host;
 
     use super::*;
+
+    fn peer_answers(to: SocketAddr) -> bool {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+        let mut probes = Probes::new(poll.registry().try_clone().unwrap());
+        let probe = Probe { peer: Some(PeerId(1)), sent_at: Instant(7) };
+        probes.send(Ipv4Addr::UNSPECIFIED.into(), to, probe);
+        loop {
+            poll.poll(&mut events, Some(Duration::from_secs(2))).unwrap();
+            if events.is_empty() || probes.handle_event(0) == Some(probe) {
+                return !events.is_empty();
+            }
+        }
+    }
 
     #[test]
     fn a_kernel_answers_for_a_process_that_is_stuck_or_gone() {
         let stuck = TcpListener::bind("127.0.0.1:0").unwrap();
         let gone = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
-        let mut probes = Probes::new(poll.registry().try_clone().unwrap());
-        let probe = Probe { peer: Some(PeerId(1)), sent_at: Instant(7) };
-        for to in [stuck.local_addr().unwrap(), gone] {
-            probes.send(Ipv4Addr::UNSPECIFIED.into(), to, probe);
-            poll.poll(&mut events, None).unwrap();
-            assert_eq!(probes.handle_event(0), Some(probe));
+        assert!(peer_answers(stuck.local_addr().unwrap()) && peer_answers(gone));
+    }
+
+    #[test]
+    #[ignore = "needs root, ip and nft"]
+    fn a_firewall_does_not_answer_for_a_peer() {
+        let (node, _peer) = Host::pair();
+        let answers = |to: &str| node.run(|| peer_answers(to.parse().unwrap()));
+        for group_range in ["1 0", "0 0"] {
+            node.sh(&format!("echo {group_range} > /proc/sys/net/ipv4/ping_group_range"));
+            assert!(answers("10.0.0.2:7400") && answers("[fd00::2]:7400"));
+        }
+        for refusal in ["reject", "reject with tcp reset"] {
+            node.sh(&format!(
+                "nft flush ruleset; nft 'table inet t {{ chain c {{ type filter hook output priority 0;
+                    tcp dport 7400 {refusal}; icmp type echo-request drop; }}; }}'"
+            ));
+            assert!(!answers("10.0.0.2:7400"), "{refusal}");
         }
     }
 }

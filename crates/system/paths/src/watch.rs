@@ -95,7 +95,7 @@ impl Prober {
         let addresses = cells.flat_map(|cell| &cell.controllers).map(|it| &it.address);
         let found = addresses.filter_map(|it| Some((it.host.clone(), it.resolve().ok()?.ip())));
         (self.addresses, self.looked_up_at) = (found.collect(), Instant::now());
-        let remote = self.addresses.values().filter(|ip| !ip.is_loopback());
+        let remote = self.addresses.values().filter(|&&ip| !qgate_netlink::stays_on_loopback(ip));
         let kept = remote.map(|&ip| (ip, self.evidence.get(&ip).copied().unwrap_or_default()));
         self.evidence = kept.collect();
     }

@@ -9,7 +9,8 @@ use crate::network::NETWORK_TIMEOUT;
 pub(crate) fn examine(plant: &Plant, node: &Node) -> Option<Finding> {
     let controllers = plant.cells_of(&node.name).flat_map(|cell| &cell.controllers);
     let addresses = controllers.filter_map(|controller| controller.address.resolve().ok());
-    let mut hosts: Vec<_> = addresses.map(|it| it.ip()).filter(|ip| !ip.is_loopback()).collect();
+    let mut hosts: Vec<_> =
+        addresses.map(|it| it.ip()).filter(|&ip| !qgate_netlink::stays_on_loopback(ip)).collect();
     hosts.sort();
     hosts.dedup();
     if hosts.is_empty() || plant.path_check.is_zero() {

@@ -62,7 +62,7 @@ impl<J: Journal> Engine<J> {
     }
 
     /// Reports that a peer's machine answered the [probe](crate::Event::ProbePeer) that left at
-    /// `sent_at`, whether it took the connection or refused it.
+    /// `sent_at`. A refusal alone is no answer, since a firewall may have sent it.
     pub fn handle_peer_probed(&mut self, now: Now, peer: PeerId, sent_at: Instant) {
         self.set_time(now);
         let probes = &mut self.host.links[peer.0].probes;

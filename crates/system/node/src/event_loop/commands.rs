@@ -63,9 +63,12 @@ impl EventLoop {
         for node in setup.plant.cells.iter().flat_map(|cell| &cell.nodes) {
             *cells_on.entry(node).or_default() += 1;
         }
+        // A node on another machine would reach even a loopback controller over a wire.
+        let mut hosts = setup.plant.nodes.iter().filter_map(|node| node.host.parse().ok());
+        let local_fence = hosts.all(qgate_netlink::is_own).then(|| self.fence.clone());
         for CellPlan { cell, restored, rule_notes, .. } in &mut cells {
             let id = CellId::of(&cell.name);
-            let configure = |it| engine_controller(&setup.plant, &self.fence, cell, it);
+            let configure = |it| engine_controller(&setup.plant, local_fence.as_ref(), cell, it);
             let controllers = cell.controllers.iter().map(configure).collect();
             let members = placement::succession(&cell.name, cell.nodes.clone());
             let rank = members.iter().position(|member| *member == setup.name).unwrap_or(0) as u8;
@@ -208,12 +211,13 @@ impl EventLoop {
 
 fn engine_controller(
     plant: &Plant,
-    fence: &Fence,
+    local_fence: Option<&Fence>,
     cell: &Cell,
     controller: &Controller,
 ) -> ControllerConfig {
-    let is_fenced_loopback =
-        controller.address.host.parse().is_ok_and(|ip| fence.is_fenced_loopback(ip));
+    let is_fenced_loopback = local_fence
+        .zip(controller.address.host.parse().ok())
+        .is_some_and(|(it, ip)| it.is_fenced_loopback(ip));
     ControllerConfig {
         name: controller.name.clone(),
         device: device_of(cell, controller),
