@@ -314,7 +314,7 @@ impl<'a> Record<'a> {
             | Self::Write(Write { version: WriteVersion::V1 { .. }, .. })
             | Self::Resend { .. }
             | Self::Refused { .. } => 1,
-            Self::Write(write) if !write.station_name.is_empty() => 3,
+            Self::Write(write) if write.kind() == WRITE_V3 => 3,
             Self::Write(_) | Self::Late { .. } | Self::Address { .. } | Self::Members { .. } => 2,
             Self::Exemption { .. } => 3,
             Self::Note { topic, .. } => topic.version(),

@@ -21,11 +21,13 @@ pub enum Topic {
     RulesChanged = 7,
     /// An operator accepted that records were lost with two nodes' disks.
     LossAccepted = 8,
+    /// A host of no station read, in a cell that only reports. The text begins with its address.
+    Reader = 9,
 }
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -35,6 +37,7 @@ impl Topic {
         Self::Archived,
         Self::RulesChanged,
         Self::LossAccepted,
+        Self::Reader,
     ];
 
     /// The word in logs.
@@ -49,11 +52,16 @@ impl Topic {
             Self::Archived => "archived",
             Self::RulesChanged => "rules_changed",
             Self::LossAccepted => "loss_accepted",
+            Self::Reader => "reader",
         }
     }
 
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
-        if matches!(self, Self::RulesChanged | Self::LossAccepted) { 2 } else { 1 }
+        match self {
+            Self::Reader => 3,
+            Self::RulesChanged | Self::LossAccepted => 2,
+            _ => 1,
+        }
     }
 }

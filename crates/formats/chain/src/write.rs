@@ -50,6 +50,8 @@ pub enum WriteVersion {
         /// It may have arrived up to this many milliseconds before its `time`. This is zero
         /// unless the node was held up, and the kernel kept one time stamp for several requests.
         early_ms: u32,
+        /// The station rules forbid it, and its cell only reported that. It needs format 3.
+        denied: bool,
     },
 }
 
@@ -57,6 +59,7 @@ const FLAG_IDS_ADVANCE: u8 = 1;
 const FLAG_RETRY: u8 = 2;
 const FLAG_RESENDABLE: u8 = 1;
 const FLAG_EARLY: u8 = 2;
+const FLAG_DENIED: u8 = 4;
 
 impl WriteVersion {
     /// The first attempt that the record itself names. A format 2 record names none.
@@ -83,6 +86,11 @@ impl WriteVersion {
         }
     }
 
+    /// Whether it was let through although the station rules forbid it.
+    pub fn is_denied(self) -> bool {
+        matches!(self, Self::V2 { denied: true, .. })
+    }
+
     /// No PDU in a write of this format is longer.
     pub fn pdu_bytes_max(self) -> usize {
         match self {
@@ -92,15 +100,17 @@ impl WriteVersion {
     }
 
     fn decode(kind: u8, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let known = FLAG_RESENDABLE | FLAG_EARLY | if kind == WRITE_V3 { FLAG_DENIED } else { 0 };
         match (kind, reader.u8()?) {
-            (WRITE_V2 | WRITE_V3, flags) if flags & !(FLAG_RESENDABLE | FLAG_EARLY) == 0 => {
+            (WRITE_V2 | WRITE_V3, flags) if flags & !known == 0 => {
                 let early_ms = match flags & FLAG_EARLY {
                     0 => 0,
                     _ => NonZeroU32::new(reader.u32()?)
                         .ok_or(DecodeError::Invalid("early_ms"))?
                         .get(),
                 };
-                Ok(Self::V2 { resendable: flags & FLAG_RESENDABLE != 0, early_ms })
+                let [resendable, denied] = [FLAG_RESENDABLE, FLAG_DENIED].map(|it| flags & it != 0);
+                Ok(Self::V2 { resendable, early_ms, denied })
             }
             (WRITE_V1, flags) if flags & !(FLAG_IDS_ADVANCE | FLAG_RETRY) == 0 => {
                 let retry_of = match flags & FLAG_RETRY {
@@ -126,8 +136,9 @@ impl WriteVersion {
                     out.extend(first.get().to_be_bytes());
                 }
             }
-            Self::V2 { resendable, early_ms } => {
-                out.push(flag(resendable, FLAG_RESENDABLE) | flag(early_ms != 0, FLAG_EARLY));
+            Self::V2 { resendable, early_ms, denied } => {
+                let flags = flag(resendable, FLAG_RESENDABLE) | flag(denied, FLAG_DENIED);
+                out.push(flags | flag(early_ms != 0, FLAG_EARLY));
                 if early_ms != 0 {
                     out.extend(early_ms.to_be_bytes());
                 }
@@ -149,8 +160,8 @@ impl<'a> Write<'a> {
             version: WriteVersion::decode(kind, reader)?,
             station: reader.address()?,
             station_name: match kind {
-                WRITE_V3 => (str::from_utf8(reader.counted()?).ok().filter(|it| !it.is_empty()))
-                    .ok_or(DecodeError::Invalid("station name"))?,
+                WRITE_V3 => str::from_utf8(reader.counted()?)
+                    .map_err(|_| DecodeError::Invalid("station name"))?,
                 _ => "",
             },
             controller: reader.name()?,
@@ -158,16 +169,24 @@ impl<'a> Write<'a> {
             transaction: reader.u16()?,
             pdu: reader.rest(),
         };
+        if write.kind() != kind {
+            return Err(DecodeError::Invalid("station name"));
+        }
         let fits = (1..=write.version.pdu_bytes_max()).contains(&write.pdu.len());
         fits.then_some(write).ok_or(DecodeError::Invalid("PDU length"))
     }
 
-    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        let kind = match self.version {
+    /// The oldest kind of record that can hold it.
+    pub(crate) fn kind(&self) -> u8 {
+        match self.version {
             WriteVersion::V1 { .. } => WRITE_V1,
-            WriteVersion::V2 { .. } if self.station_name.is_empty() => WRITE_V2,
+            WriteVersion::V2 { denied: false, .. } if self.station_name.is_empty() => WRITE_V2,
             WriteVersion::V2 { .. } => WRITE_V3,
-        };
+        }
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        let kind = self.kind();
         put_head(out, kind, self.origin, self.time);
         self.version.encode(out);
         put_address(out, self.station);

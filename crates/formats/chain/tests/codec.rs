@@ -73,7 +73,11 @@ impl Fields {
                 time,
                 version: match self.kind {
                     2 => WriteVersion::V1 { retry_of: self.retry_of, ids_advance: self.flag },
-                    _ => WriteVersion::V2 { resendable: self.flag, early_ms: (number % 3) as u32 },
+                    _ => WriteVersion::V2 {
+                        resendable: self.flag,
+                        early_ms: (number % 3) as u32,
+                        denied: self.flag && number % 2 == 0,
+                    },
                 },
                 station_name: "",
                 station,
@@ -160,7 +164,7 @@ fn the_encoding_of_version_1_never_changes() {
 fn the_encoding_of_version_2_never_changes() {
     let (origin, time) = (Origin { incarnation: 1, sequence: 2 }, WallTime(3));
     let station: SocketAddr = "10.0.0.1:258".parse().unwrap();
-    let version = WriteVersion::V2 { resendable: true, early_ms: 9 };
+    let version = WriteVersion::V2 { resendable: true, early_ms: 9, denied: false };
     let write = Write {
         origin,
         time,

@@ -20,13 +20,13 @@ mod tls;
 mod values;
 
 pub use canonical::Fingerprint;
-pub use draft::Draft;
+pub use draft::{Draft, READER_NOTE_INTERVAL};
 pub use file::PlantError;
 pub use grant::{Grant, Scope};
 pub use keys::{AccessKeys, KeyError, NodeSecret, PlantId, PublicKey, PublicKeys, Role};
 pub use plant::{
     Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX, Node, OnDrop, Plant,
-    Protocol, UnknownNode,
+    Protocol, RuleMode, UnknownNode,
 };
 pub use stations::{Station, Subnet, WILDCARD, WriteRule};
 pub use text::read_limited;

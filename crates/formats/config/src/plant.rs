@@ -188,6 +188,8 @@ pub struct Cell {
     pub nodes: [String; 3],
     /// The address from which the cell's leader talks to its controllers.
     pub source_address: Option<IpAddr>,
+    /// What becomes of a request that the station rules forbid.
+    pub rules: RuleMode,
     /// The devices behind the gate.
     #[serde(rename = "controller")]
     pub controllers: Vec<Controller>,
@@ -340,6 +342,17 @@ pub enum MatchReplies {
     Id,
     /// The next answer belongs to the oldest open request.
     Order,
+}
+
+/// What a cell does with a request that the station rules forbid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RuleMode {
+    /// It denies the request.
+    #[default]
+    Enforce,
+    /// It lets the request through, and says so in the log.
+    Report,
 }
 
 /// What a station gets for a write that certainly never reached the device.

@@ -2,7 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Plant, Station};
+use crate::{Plant, RuleMode, Station};
+
+impl RuleMode {
+    /// The sentence for a cell that has taken up this mode, if it had another before.
+    pub fn change_from(self, before: Self) -> Option<&'static str> {
+        (self != before).then_some(match self {
+            Self::Enforce => "the rules are now enforced",
+            Self::Report => "what the rules forbid is now let through, and only reported",
+        })
+    }
+}
 
 impl Plant {
     /// One sentence for each difference from `before` in who may read and write in `cell`.

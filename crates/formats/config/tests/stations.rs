@@ -129,16 +129,17 @@ fn a_change_is_told_to_the_cells_that_it_concerns() {
 
 #[test]
 fn a_draft_allows_what_was_seen_and_nothing_beside_it() {
-    let (open, mut draft) = (parse("").unwrap(), Draft::default());
+    let open = parse("").unwrap();
+    let mut draft = Draft::new(&open);
     let writes =
         [registers(40, 10, 2), registers(42, 1, 2), registers(50, 2, 2), registers(53, 1, 2)];
     for host in ["10.0.3.1", "10.0.3.2"] {
         for pdu in &writes {
-            draft.add(&open, host.parse().unwrap(), ["paint", "oven"], 1, pdu);
+            draft.add_write(host.parse().unwrap(), ["paint", "oven"], 1, pdu);
         }
     }
-    draft.add(&open, "fd00::1".parse().unwrap(), ["paint", "mixer"], 2, VENDOR);
-    draft.add(&open, "10.0.3.3".parse().unwrap(), ["paint", "removed"], 1, VENDOR);
+    draft.add_write("fd00::1".parse().unwrap(), ["paint", "mixer"], 2, VENDOR);
+    draft.add_write("10.0.3.3".parse().unwrap(), ["paint", "removed"], 1, VENDOR);
 
     let plant = parse(&draft.to_toml()).unwrap();
     assert_eq!(plant.stations.iter().map(|it| it.hosts.len()).collect::<Vec<_>>(), [2, 1]);

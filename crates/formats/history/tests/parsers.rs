@@ -162,7 +162,11 @@ fn write() -> impl Strategy<Value = Vec<u8>> {
                     0 | 1 => {
                         WriteVersion::V1 { retry_of: NonZeroU64::new(variant), ids_advance: true }
                     }
-                    _ => WriteVersion::V2 { resendable: true, early_ms: variant as u32 - 2 },
+                    _ => WriteVersion::V2 {
+                        resendable: true,
+                        early_ms: variant as u32 - 2,
+                        denied: variant == 3,
+                    },
                 },
                 station_name: "",
                 station: station.parse::<SocketAddr>().unwrap(),

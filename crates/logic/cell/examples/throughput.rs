@@ -86,6 +86,7 @@ impl Hall {
             },
             controller: self.controllers[connection / 3],
             station_name: "",
+            denied: false,
             station: ([10, 0, 0, 1], connection as u16).into(),
             arrival: self.now,
             early_ms: 0,

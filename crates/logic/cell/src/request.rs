@@ -23,6 +23,8 @@ pub struct Request<'a> {
     pub station: SocketAddr,
     /// What the plant file calls that host, in at most 255 bytes.
     pub station_name: &'a str,
+    /// The station rules forbid it, and its cell only reports that.
+    pub denied: bool,
     /// No later than the moment when it had wholly reached this machine.
     pub arrival: Now,
     /// It may have arrived up to this many milliseconds before the wall-clock time in `arrival`.

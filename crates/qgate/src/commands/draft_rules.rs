@@ -6,52 +6,77 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use qgate_audit::log::{Note, Time};
-use qgate_audit::search::{Bounds, Gap, Item, Request, Searcher};
-use qgate_chain::{DropReason, Outcome, WallTime};
-use qgate_config::{Draft, Plant};
+use qgate_audit::search::{Bounds, Entry, Gap, Item, Kinds, Request, Searcher};
+use qgate_chain::{DropReason, Outcome, Record, Topic, WallTime};
+use qgate_config::{Draft, Plant, READER_NOTE_INTERVAL, RuleMode};
 
 const HEADING: &str = "\
-# Drafted from the log. These rules allow whatever was written, rightly or not, so read them first.
-# Hosts that only read are not in the log. Add them, or they will get nothing through.
-
+# Drafted from the log. These rules allow whatever happened, rightly or not, so read them first.
+";
+const READERS_UNKNOWN: &str = "\
+# Hosts that only read are learned where a cell has rules = \"report\". Add those of the other cells,
+# or they will get nothing through.
 ";
 
-/// Print the narrowest station rules that allow every write in the log
+/// Print the narrowest station rules to add, so that the writes and readers in the log are allowed
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file
     plant: PathBuf,
-    /// Only writes from this time on: 2027-01-05T02:00:00Z, or in local time "2027-01-05 02:00"
+    /// Only requests from this time on: 2027-01-05T02:00:00Z, or in local time "2027-01-05 02:00"
     #[arg(long, value_name = "TIME")]
     from: Option<Time>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
-    let request = Request {
-        cells: plant.cells.iter().map(|cell| (cell.name.clone(), Bounds::default())).collect(),
-        times: args.from.map(|from| WallTime(from.0.as_microsecond())..WallTime(i64::MAX)),
-        settled: true,
-        ..Request::default()
-    };
-    let mut draft = Draft::default();
-    for item in super::log::remote(&plant, None)?.search(&request)? {
-        match item? {
-            Item::Entry(entry) => {
-                let was_denied =
-                    matches!(entry.resolution.outcome, Some(Outcome::Dropped(DropReason::Denied)));
-                if let Some(write) = entry.write().filter(|_| !was_denied) {
-                    let place = [&*entry.cell, write.controller];
-                    draft.add(&plant, write.station.ip(), place, write.unit, write.pdu);
+    let (mut searcher, mut draft) = (super::log::remote(&plant, None)?, Draft::new(&plant));
+    let from = args.from.map(|from| from.0.as_microsecond());
+    // A host that has read since then may last have been noted this much earlier.
+    let noted_from = from.map(|from| from - READER_NOTE_INTERVAL.as_micros() as i64);
+    for (kinds, from) in [(Kinds::Writes, from), (Kinds::Events, noted_from)] {
+        let request = Request {
+            cells: plant.cells.iter().map(|cell| (cell.name.clone(), Bounds::default())).collect(),
+            times: from.map(|from| WallTime(from)..WallTime(i64::MAX)),
+            kinds,
+            settled: kinds == Kinds::Writes,
+            ..Request::default()
+        };
+        for item in searcher.search(&request)? {
+            match item? {
+                Item::Entry(entry) => learn(&mut draft, &entry),
+                Item::Gap(cell, gap @ (Gap::Archived { .. } | Gap::NoQuorum))
+                    if kinds == Kinds::Writes =>
+                {
+                    eprintln!("note: {}", Note { gap, cells: [cell.to_string()].into() });
                 }
+                _ => {}
             }
-            Item::Gap(cell, gap @ (Gap::Archived { .. } | Gap::NoQuorum)) => {
-                eprintln!("note: {}", Note { gap, cells: [cell.to_string()].into() });
-            }
-            _ => {}
         }
     }
-    ensure!(!draft.stations().is_empty(), "the log has no write to draft rules from");
-    write!(io::stdout(), "\n{HEADING}{}", draft.to_toml())?;
+    if draft.stations().is_empty() {
+        ensure!(!plant.stations.is_empty(), "the log has no write or reader to draft rules from");
+        eprintln!("The rules already allow all that was let through.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    let is_open_unseen =
+        plant.stations.is_empty() && plant.cells.iter().any(|it| it.rules == RuleMode::Enforce);
+    let warning = if is_open_unseen { READERS_UNKNOWN } else { "" };
+    write!(io::stdout(), "\n{HEADING}{warning}\n{}", draft.to_toml())?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn learn(draft: &mut Draft<'_>, entry: &Entry) {
+    match entry.record() {
+        _ if entry.resolution.outcome == Some(Outcome::Dropped(DropReason::Denied)) => {}
+        Record::Write(write) => {
+            let place = [&*entry.cell, write.controller];
+            draft.add_write(write.station.ip(), place, write.unit, write.pdu);
+        }
+        Record::Note { topic: Topic::Reader, text, .. } => {
+            let host = text.split(' ').next().and_then(|host| host.parse().ok());
+            host.into_iter().for_each(|host| draft.add_reader(host));
+        }
+        _ => {}
+    }
 }

@@ -81,7 +81,7 @@ fn a_search_by_address_notes_writes_of_unknown_effect() {
 #[test]
 fn a_write_whose_time_is_a_span_is_found_in_any_part_of_it() {
     let mut bodies = traffic(0);
-    let version = WriteVersion::V2 { resendable: true, early_ms: 4000 };
+    let version = WriteVersion::V2 { resendable: true, early_ms: 4000, denied: false };
     settle(&mut bodies, Write { version, ..command("oven", 9 * SECOND, SET_40) }, DROPPED);
     let site = Site::honest(&["a"], &bodies);
     let log = |to| site.qgate(&format!("log a --format jsonl --to 2027-01-01T00:00:0{to}Z")).json();

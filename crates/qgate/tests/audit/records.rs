@@ -23,7 +23,7 @@ pub(crate) fn command<'a>(controller: &'a str, after_us: i64, pdu: &'a [u8]) -> 
     Write {
         origin: ORIGIN,
         time: after(after_us),
-        version: WriteVersion::V2 { resendable: true, early_ms: 0 },
+        version: WriteVersion::V2 { resendable: true, early_ms: 0, denied: false },
         station_name: "",
         station: "10.0.0.7:50122".parse().unwrap(),
         controller,
@@ -64,7 +64,7 @@ pub(crate) fn oddities(first: u64) -> Bodies {
     let forwarded = |answer| Outcome::Forwarded { waited_us: 70_000, answer };
     let of_version =
         |version| Record::Write(Write { version, ..command("oven", 9, &[6; 5]) }).to_body();
-    let early = of_version(WriteVersion::V2 { resendable: false, early_ms: 70_000 });
+    let early = of_version(WriteVersion::V2 { resendable: false, early_ms: 70_000, denied: false });
     let retry = of_version(WriteVersion::V1 { retry_of: first.try_into().ok(), ids_advance: true });
     let (origin, time) = (ORIGIN, START);
     vec![

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Instant;
 
 use qgate_chain::{DropReason, Record};
-use qgate_config::{OnDrop, Station as Listed};
+use qgate_config::{OnDrop, Plant, RuleMode, Station as Listed};
 use serde_json::Value;
 
 use crate::rig::{QGATE, Rig, Station, eventually, frame, read, write};
@@ -99,6 +99,56 @@ fn new_rules_reach_open_connections_and_the_chain() {
     await_notes(&rig, "panel gains host");
     rig.station_at("127.0.9.1", 0, 0).set(3);
     assert_eq!(rig.devices[0].values(), [1, 3]);
+}
+
+#[test]
+fn a_cell_that_reports_lets_all_through_and_its_log_gives_the_rules_to_enforce() {
+    let mut rig = Rig::start_with(|plant| {
+        plant.stations = vec![listed("host-127.0.9.1", "127.0.9.1", &["*/* coil 7"])];
+        plant.stations.push(listed("batch", "127.0.9.4", &["*/*"]));
+        plant.cells[0].rules = RuleMode::Report;
+        plant.cells[0].controllers[0].on_drop = OnDrop::Exception;
+    });
+    await_notes(&rig, "let through, and only reported");
+    let [mut panel, mut stranger, mut historian, mut batch] =
+        [1, 2, 3, 4].map(|host| rig.station_at(&format!("127.0.9.{host}"), host % 3, 0));
+    for (station, value) in [(&mut panel, 1), (&mut stranger, 2), (&mut batch, 3)] {
+        station.set(value);
+    }
+    (0..3).for_each(|_| assert_eq!(historian.ask(&read(0)), [3, 2, 0, 0]));
+    assert_eq!(batch.ask(&read(0)), [3, 2, 0, 0]);
+    rig.await_snapshot(0, |node| node.cells[0].controllers[0].reported == 3);
+
+    let path = rig.cluster.scenario.plant_file();
+    let qgate = |arguments: &[&str]| {
+        let output = Command::new(QGATE).args(arguments).arg(&path).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let mut draft = String::new();
+    eventually(|| {
+        let lines = qgate(&["log", "--format", "jsonl", "--reported", "--plant"]);
+        let writes = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let reported = writes.filter(|it| it["outcome"] == "forwarded" && it["denied"] == true);
+        draft = qgate(&["draft-rules"]);
+        let is_whole = (reported.count(), lines.lines().count()) == (2, 2) && draft.contains("9.3");
+        is_whole.then_some(()).ok_or(lines)
+    });
+    assert_eq!(log(&rig, "raw").matches(&hex::encode(" reads from ")).count(), 1);
+
+    let drafted = Plant::parse(&(rig.plant.to_toml() + &draft), &path).unwrap();
+    let names: Vec<_> =
+        drafted.stations[2..].iter().map(|it| (&*it.name, it.write.len())).collect();
+    assert_eq!(names, [("host-127.0.9.1-2", 1), ("host-127.0.9.3", 0)]);
+    (rig.plant.stations, rig.plant.cells[0].rules) = (drafted.stations, RuleMode::Enforce);
+    rig.save();
+    rig.signal_reload();
+    await_notes(&rig, "the rules are now enforced");
+    stranger.set(4);
+    assert_eq!(historian.ask(&read(0)), [3, 2, 0, 0]);
+    assert_denied(&mut historian, &write(5));
+    assert_denied(&mut rig.station_at("127.0.9.5", 0, 0), &read(0));
+    assert_eq!(rig.devices[0].values(), [1, 2, 3, 4]);
+    assert_eq!(qgate(&["draft-rules"]), "");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::Path;
 
-use qgate_config::Plant;
+use qgate_config::{Plant, RuleMode};
 use qgate_durable as durable;
 
 /// The plant file as the node last ran it with any rules.
@@ -26,12 +26,18 @@ impl NotedRules {
     /// The notes that bring `cell`'s chain up to date with `plant`.
     pub(crate) fn notes(&self, plant: &Plant, cell: &str) -> Vec<String> {
         let noted = self.0.as_ref().filter(|noted| noted.cell(cell).is_some());
-        pack(&plant.rule_changes(noted.map_or(&[], |noted| &noted.stations), cell))
+        let mut changes = plant.rule_changes(noted.map_or(&[], |noted| &noted.stations), cell);
+        let mode = |plant: &Plant| plant.cell(cell).map(|it| it.rules).unwrap_or_default();
+        let mode_change = mode(plant).change_from(noted.map(mode).unwrap_or_default());
+        changes.splice(..0, mode_change.map(str::to_owned));
+        pack(&changes)
     }
 
     /// Remembers that the notes for `plant` have been given to the engine.
     pub(crate) fn replace(self, data: &Path, plant: &Plant) -> io::Result<()> {
-        let is_current = self.0.map_or(plant.stations.is_empty(), |noted| {
+        let has_defaults =
+            plant.stations.is_empty() && plant.cells.iter().all(|it| it.rules == RuleMode::Enforce);
+        let is_current = self.0.map_or(has_defaults, |noted| {
             noted.stations == plant.stations && noted.cells == plant.cells
         });
         if is_current {

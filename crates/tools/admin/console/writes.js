@@ -10,7 +10,8 @@ import { millis, whole } from "./format.js";
  *   function: number, pdu: string, outcome: string, retry_of: ?number, table: ?string,
  *   address: ?number, values: number[], old_values?: (number | null)[], tags?: Tag[],
  *   and_mask?: number, or_mask?: number, reason?: string, waited_us?: number, answer?: string,
- *   exception?: number, late_us?: number, overtaken?: boolean, early_ms?: number }} Write
+ *   exception?: number, late_us?: number, overtaken?: boolean, early_ms?: number,
+ *   denied?: boolean }} Write
  * @typedef {Entry & { event: string, node: ?string, details: string }} CellEvent
  */
 
@@ -78,6 +79,7 @@ function outcome(write) {
   const { exception, late_us, waited_us, retry_of, early_ms } = write;
   const details = [
     write.reason?.replace("_", " "),
+    write.denied && "against the rules",
     exception !== undefined && `exception ${exception}`,
     waited_us !== undefined && `sent after ${millis(waited_us)}`,
     late_us !== undefined && `${millis(late_us)} past its deadline`,

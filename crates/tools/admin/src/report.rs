@@ -64,6 +64,8 @@ pub struct Activity {
     pub malformed: u64,
     /// Polls from hosts that belong to no station.
     pub polls_denied: u64,
+    /// Requests that the rules forbid, which `rules = "report"` let through.
+    pub reported: u64,
     /// The waits of forwarded writes.
     pub waits: Histogram,
 }
@@ -92,6 +94,7 @@ impl Activity {
             elections: counters.terms_led,
             malformed: cell.controllers.iter().map(|controller| controller.malformed).sum(),
             polls_denied: cell.controllers.iter().map(|it| it.polls_denied).sum(),
+            reported: cell.controllers.iter().map(|it| it.reported).sum(),
             waits: cell.waits,
         }
     }
@@ -108,6 +111,7 @@ impl Activity {
             elections: op(self.elections, other.elections),
             malformed: op(self.malformed, other.malformed),
             polls_denied: op(self.polls_denied, other.polls_denied),
+            reported: op(self.reported, other.reported),
             waits: self.waits.combine(&other.waits, op),
         }
     }

@@ -150,6 +150,8 @@ pub struct ControllerSnapshot {
     pub malformed: u64,
     /// Polls from hosts that belong to no station.
     pub polls_denied: u64,
+    /// Requests that the rules forbid, which `rules = "report"` let through.
+    pub reported: u64,
 }
 
 /// A node's connection to a controller.

@@ -75,7 +75,7 @@ fn bodies(args: &Args, cell: &str) -> impl Iterator<Item = Vec<u8>> {
         let station =
             if writes % 200 == 0 { ([10, 0, 0, 7], 50_122).into() } else { write.station };
         writes += 1;
-        let version = WriteVersion::V2 { resendable: true, early_ms: 0 };
+        let version = WriteVersion::V2 { resendable: true, early_ms: 0, denied: false };
         Record::Write(Write { time, station, version, ..write }).to_body()
     })
 }

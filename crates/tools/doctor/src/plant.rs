@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use qgate_admin::{Client, ClientError, Health, Overview, Problem, Report};
-use qgate_config::{Node, Plant};
+use qgate_config::{Node, Plant, RuleMode};
 
 use crate::controllers;
 use crate::finding::{Finding, Verdict, abridged};
@@ -74,7 +74,14 @@ fn weak_settings(plant: &Plant) -> impl Iterator<Item = Finding> {
         let detail = "any host may write; draft rules with `qgate draft-rules`, and add them";
         Finding::new(Verdict::Warn, "stations", detail)
     });
-    sources.into_iter().chain(rules)
+    let open = plant.cells.iter().filter(|cell| cell.rules == RuleMode::Report);
+    let open: Vec<_> = open.map(|cell| &*cell.name).collect();
+    let reporting = (!open.is_empty()).then(|| {
+        let detail = "any host may write; once `qgate draft-rules` has nothing to add, remove \
+                      rules = \"report\"";
+        Finding::new(Verdict::Warn, &abridged(&open), detail)
+    });
+    sources.into_iter().chain(rules).chain(reporting)
 }
 
 /// The node read its clock at some moment while it was `asked`.

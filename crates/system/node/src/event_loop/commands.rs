@@ -179,6 +179,7 @@ impl EventLoop {
             stations: stations.connections,
             malformed: stations.malformed,
             polls_denied: stations.polls_denied,
+            reported: stations.reported,
         }
     }
 

@@ -9,6 +9,7 @@ mod floating;
 mod framing;
 mod overload;
 mod port;
+mod readers;
 mod requests;
 
 use std::collections::VecDeque;
@@ -78,6 +79,7 @@ pub(crate) struct StationCounts {
     pub(crate) connections: u64,
     pub(crate) malformed: u64,
     pub(crate) polls_denied: u64,
+    pub(crate) reported: u64,
     pub(crate) advice: Option<port::Advice>,
 }
 
@@ -206,6 +208,7 @@ impl Stations {
             counts.connections += port.connections as u64;
             counts.malformed += port.malformed;
             counts.polls_denied += port.polls_denied;
+            counts.reported += port.reported;
             counts.advice = counts.advice.or(port.advice(now));
         }
         all

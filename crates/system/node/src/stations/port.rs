@@ -2,18 +2,19 @@
 
 use std::fmt::Display;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{ControllerId, Instant, Now};
-use qgate_config::{Controller, Grant, Plant, Protocol};
+use qgate_config::{Controller, Grant, Plant, Protocol, RuleMode};
 use qgate_modbus::{Access, Exception, Frame, Malformed};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use super::connection::ReadError;
 use super::framing::BadFraming;
+use super::readers::Readers;
 use crate::throttle::Throttle;
 
 pub(super) const BACKLOG: i32 = 1024;
@@ -65,6 +66,7 @@ pub(crate) struct Listener {
 pub(super) struct Identity {
     pub(super) name: String,
     pub(super) grant: Grant,
+    pub(super) mode: RuleMode,
 }
 
 /// What the engine is to do with a request.
@@ -72,6 +74,8 @@ pub(super) struct Identity {
 pub(crate) enum RequestKind {
     Poll,
     Write,
+    /// A write that the station rules forbid, in a cell that only reports that.
+    ReportedWrite,
     /// A write that the station rules forbid, which is only logged.
     DeniedWrite,
 }
@@ -103,6 +107,9 @@ pub(super) struct Port {
     advice: Option<(Advice, Instant)>,
     pub(super) polls_denied: u64,
     denied_log: Throttle,
+    /// Requests that the rules forbid, and that were let through.
+    pub(super) reported: u64,
+    readers: Readers,
 }
 
 impl Port {
@@ -120,6 +127,8 @@ impl Port {
             advice: None,
             polls_denied: 0,
             denied_log,
+            reported: 0,
+            readers: Readers::default(),
         }
     }
 
@@ -127,7 +136,8 @@ impl Port {
     pub(super) fn identify(&self, station: SocketAddr) -> Identity {
         let PortPlan { plant, cell, settings, .. } = &self.plan;
         let grant = plant.grant(station.ip(), cell, &settings.name);
-        Identity { name: plant.station_name(station.ip()), grant }
+        let mode = plant.cell(cell).map(|it| it.rules).unwrap_or_default();
+        Identity { name: plant.station_name(station.ip()), grant, mode }
     }
 
     /// Sorts a request, or counts it as refused and gives the exception that it deserves.
@@ -135,7 +145,7 @@ impl Port {
         &mut self,
         now: Instant,
         station: SocketAddr,
-        grant: &Grant,
+        Identity { grant, mode, .. }: &Identity,
         Frame { unit, pdu, .. }: Frame<'_>,
     ) -> Result<RequestKind, Exception> {
         let access = self.plan.settings.classify(pdu).map_err(|why| {
@@ -148,6 +158,11 @@ impl Port {
         match (access, grant.admits(&self.plan.settings, access, unit, pdu)) {
             (Access::Read, true) => Ok(RequestKind::Poll),
             (Access::Write, true) => Ok(RequestKind::Write),
+            (_, false) if *mode == RuleMode::Report => {
+                self.reported += 1;
+                let is_read = access == Access::Read;
+                Ok(if is_read { RequestKind::Poll } else { RequestKind::ReportedWrite })
+            }
             (Access::Write, false) => Ok(RequestKind::DeniedWrite),
             (Access::Read, false) => {
                 self.count_denied_poll(now, station);
@@ -168,6 +183,18 @@ impl Port {
             Advice::Rtu => self.plan.settings.protocol == Protocol::RtuOverTcp,
         };
         (!is_followed).then_some(advice)
+    }
+
+    /// The note that the chain is owed about a host that has just read, if any.
+    pub(super) fn reader_note(
+        &mut self,
+        now: Instant,
+        host: IpAddr,
+        of: &Identity,
+    ) -> Option<String> {
+        let is_news =
+            of.mode == RuleMode::Report && of.name.is_empty() && self.readers.is_news(now, host);
+        is_news.then(|| format!("{} reads from {}", host.to_canonical(), self.plan.settings.name))
     }
 
     fn count_denied_poll(&mut self, now: Instant, station: SocketAddr) {

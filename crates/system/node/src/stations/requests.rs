@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use qgate_cell::{Instant, Now, Request, Ticket};
+use qgate_chain::Topic;
 use qgate_config::{OnDrop, Protocol};
 use qgate_modbus::{Exception, Frame};
 
@@ -141,6 +142,7 @@ impl Stations {
                 controller,
                 station,
                 station_name: &identity.name,
+                denied: false,
                 arrival,
                 early_ms,
                 earlier,
@@ -152,20 +154,27 @@ impl Stations {
             let now = clock::later(now, at);
             let is_crowded =
                 port.outstanding >= PORT_OUTSTANDING_MAX && was_outstanding + admitted > 0;
-            let refusal = match port.judge(now.instant, station, &identity.grant, frame) {
+            let refusal = match port.judge(now.instant, station, &identity, frame) {
                 Ok(RequestKind::Poll) if is_crowded || admission != Admission::Everything => {
                     shed_polls += 1;
                     return false;
                 }
-                Ok(RequestKind::Write) if is_suspect => {
+                Ok(RequestKind::Write | RequestKind::ReportedWrite) if is_suspect => {
                     has_backlog = true;
                     return false;
                 }
-                Ok(RequestKind::Write) if admission == Admission::Nothing => {
+                Ok(RequestKind::Write | RequestKind::ReportedWrite)
+                    if admission == Admission::Nothing =>
+                {
                     shed_writes += 1;
                     Exception::GATEWAY_NO_PATH
                 }
                 Ok(kind) => {
+                    if kind == RequestKind::Poll
+                        && let Some(text) = port.reader_note(now.instant, station.ip(), &identity)
+                    {
+                        engine.handle_note(now, controller.cell, Topic::Reader, &text);
+                    }
                     submit(engine, now, kind, request);
                     (admitted, port.outstanding) = (admitted + 1, port.outstanding + 1);
                     return true;
@@ -207,6 +216,7 @@ fn submit(engine: &mut Engine, now: Now, kind: RequestKind, request: Request<'_>
     match kind {
         RequestKind::Poll => engine.handle_poll(now, request),
         RequestKind::Write => engine.handle_write(now, request),
+        RequestKind::ReportedWrite => engine.handle_write(now, Request { denied: true, ..request }),
         RequestKind::DeniedWrite => engine.handle_denied(now, request),
     }
 }

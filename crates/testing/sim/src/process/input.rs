@@ -148,6 +148,7 @@ impl Process {
             ticket: sent.ticket,
             controller: self.lines[sent.controller].id,
             station_name: "",
+            denied: false,
             station: sent.source,
             arrival,
             early_ms: 0,

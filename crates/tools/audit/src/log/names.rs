@@ -64,6 +64,7 @@ pub(super) fn resolve(
             coils: writes.coil,
             outcome: writes.outcome,
             reason: writes.reason,
+            reported: writes.reported,
             changes: writes.changes,
             ..station.unwrap_or_default()
         },

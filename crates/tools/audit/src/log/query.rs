@@ -59,6 +59,9 @@ pub struct Writes {
     /// Only writes that were dropped for this reason
     #[arg(long)]
     pub reason: Option<Reason>,
+    /// Only writes that the rules forbid, and that rules = "report" let through
+    #[arg(long)]
+    pub reported: bool,
     /// Leave out writes that repeat the last forwarded value, and show the old value beside the new
     #[arg(long)]
     pub changes: bool,
@@ -153,6 +156,7 @@ impl Query {
             "tag",
             "outcome",
             "reason",
+            "reported",
             "changes",
         ];
         Ok(Self {

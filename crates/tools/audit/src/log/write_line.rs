@@ -43,6 +43,8 @@ pub(crate) struct WriteLine<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     early_ms: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    denied: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     waited_us: Option<u32>,
@@ -61,7 +63,7 @@ pub(crate) struct WriteLine<'a> {
 impl<'a> WriteLine<'a> {
     pub(super) const COLUMNS: &'static str = "cell,index,time,station,controller,unit,transaction,\
         function,table,address,values,outcome,reason,exception,waited_us,retry_of,pdu,answer,hash,\
-        station_name,old_values,tags,early_ms,late_us,overtaken";
+        station_name,old_values,tags,early_ms,late_us,overtaken,denied";
 
     pub(super) fn new(entry: &'a Entry, write: &Write<'a>, labels: &'a Labels<'_>) -> Self {
         let (resolution, old_values) = (&entry.resolution, entry.old_values.as_deref());
@@ -101,6 +103,7 @@ impl<'a> WriteLine<'a> {
             tags: tags.unwrap_or_default(),
             station_name: Some(write.station_name).filter(|name| !name.is_empty()),
             early_ms: Some(write.version.early_ms()).filter(|&early| early > 0),
+            denied: write.version.is_denied().then_some(true),
             reason,
             waited_us,
             answer: resolution.answer(write.pdu).map(hex::encode),
@@ -164,7 +167,10 @@ impl<'a> WriteLine<'a> {
         let tags = Vec::from_iter(self.tags.iter().map(TagValue::to_string)).join(", ");
         let named = (self.station_name.map(spreadsheet_text), old_values, spreadsheet_text(&tags));
         let late = self.late.map(|late| (late.late_us, late.overtaken)).unzip();
-        csv_row(out, &(who, what, values, end, bytes, hash, named, self.early_ms, late))
+        csv_row(
+            out,
+            &(who, what, values, end, bytes, hash, named, self.early_ms, late, self.denied),
+        )
     }
 
     fn remarks(&self) -> impl Iterator<Item = String> {
@@ -174,7 +180,8 @@ impl<'a> WriteLine<'a> {
         });
         let retry = self.retry_of.map(|first| format!("retry of {first}"));
         let early = self.early_ms.map(|early| format!("arrived up to {early} ms earlier"));
-        [retry, late, early].into_iter().flatten()
+        let denied = self.denied.map(|_| "against the rules".to_owned());
+        [denied, retry, late, early].into_iter().flatten()
     }
 }
 

@@ -172,6 +172,9 @@ impl Pages {
     /// Whether a write is known to match. One that only might is counted.
     fn admits(&self, write: &Write<'_>, undecided: &mut Undecided) -> bool {
         let filter = &self.request.filter;
+        if filter.reported && !write.version.is_denied() {
+            return false;
+        }
         let is_former = |names: &Vec<String>| !names.iter().any(|name| name == write.controller);
         let device = match filter.admits_device(write) {
             false

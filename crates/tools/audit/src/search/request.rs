@@ -87,6 +87,8 @@ pub struct Filter {
     pub outcome: Option<Fate>,
     /// It was dropped for this reason.
     pub reason: Option<Reason>,
+    /// It was let through although the rules forbid it.
+    pub reported: bool,
     /// It doesn't just repeat the last forwarded values.
     pub changes: bool,
 }

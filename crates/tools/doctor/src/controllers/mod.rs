@@ -8,7 +8,7 @@ mod survey;
 
 use std::time::Duration;
 
-use qgate_config::{Cell, Controller, Grant, Node, Plant};
+use qgate_config::{Cell, Controller, Grant, Node, Plant, RuleMode};
 use qgate_device::allows_further_connections;
 use rayon::prelude::*;
 
@@ -59,8 +59,10 @@ fn examine_one(
         Some(node) => {
             let address = node.address(device.port);
             let own = connect(&address).and_then(|stream| stream.local_addr());
-            if own
-                .is_ok_and(|own| plant.grant(own.ip(), &cell.name, &device.name) == Grant::Nothing)
+            if cell.rules == RuleMode::Enforce
+                && own.is_ok_and(|own| {
+                    plant.grant(own.ip(), &cell.name, &device.name) == Grant::Nothing
+                })
             {
                 return None;
             }

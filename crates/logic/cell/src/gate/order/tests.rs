@@ -38,6 +38,7 @@ impl Rig {
             ticket: Ticket { connection: 7, transaction: self.turn, unit: 1, function: pdu[0] },
             controller: ControllerId::default(),
             station_name: "",
+            denied: false,
             station: ([10, 0, 0, 1], 1).into(),
             arrival: Now { instant: self.now, ..Now::default() },
             early_ms: 0,

@@ -315,12 +315,13 @@ fn write_record<'a>(
         ticket: Ticket { unit, transaction, .. },
         station,
         station_name,
+        denied,
         early_ms,
         pdu,
         ..
     } = *request;
     let version =
-        WriteVersion::V2 { resendable: transaction != request.first_transaction, early_ms };
+        WriteVersion::V2 { resendable: transaction != request.first_transaction, early_ms, denied };
     let (time, controller) = (request.arrival.wall, &controller.name);
     Record::Write(Write {
         origin,

@@ -294,7 +294,7 @@ mod tests {
         Record::Write(Write {
             origin: Origin { incarnation: 1, sequence },
             time: WallTime(0),
-            version: WriteVersion::V2 { resendable: true, early_ms: 0 },
+            version: WriteVersion::V2 { resendable: true, early_ms: 0, denied: false },
             station_name: "",
             station: ([10, 0, 0, 1], 1).into(),
             controller: "oven",

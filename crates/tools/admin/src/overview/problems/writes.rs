@@ -37,6 +37,10 @@ impl Found {
         tally("malformed frame", "in the last minute", advice, &|minute| minute.malformed);
         let advice = "Their hosts belong to no [[station]]. The nodes' logs name them.";
         tally("poll", "denied in the last minute", advice, &|minute| minute.polls_denied);
+        let what = "let through in the last minute that the rules forbid";
+        let advice = "These cells have rules = \"report\". `qgate log --reported` finds the writes, \
+                      and `qgate draft-rules` prints the rules that would allow all of them.";
+        tally("request", what, advice, &|minute| minute.reported);
 
         // A register may stay stale for good, so this outlasts the minute.
         for views in cells {
