@@ -89,6 +89,7 @@ impl Hall {
             denied: false,
             station: ([10, 0, 0, 1], connection as u16).into(),
             arrival: self.now,
+            came_at: self.now.instant,
             early_ms: 0,
             earlier: 1,
             first_transaction: 0,

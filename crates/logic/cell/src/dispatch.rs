@@ -83,6 +83,7 @@ pub struct Permit {
     pub(crate) controller: ControllerId,
     pub(crate) write: WriteRef,
     pub(crate) deadline: Instant,
+    pub(crate) arrival: Instant,
     pub(crate) unit: u8,
     pub(crate) pdu: Pdu,
     pub(crate) requester: Requester,

@@ -27,6 +27,8 @@ pub struct Request<'a> {
     pub denied: bool,
     /// No later than the moment when it had wholly reached this machine.
     pub arrival: Now,
+    /// The best estimate of that moment, from which its wait is reported.
+    pub came_at: Instant,
     /// It may have arrived up to this many milliseconds before the wall-clock time in `arrival`.
     pub early_ms: u32,
     /// How many requests came before it on its connection.

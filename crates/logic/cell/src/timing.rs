@@ -42,6 +42,12 @@ impl Timing {
         self.deadline - self.wire_margin()
     }
 
+    /// A write with less time left than this isn't worth sending. If the fence stops it after all,
+    /// only a reset of the connection gets it out of the socket.
+    pub fn send_time(&self) -> Duration {
+        (self.deadline / 25).min(Duration::from_millis(2))
+    }
+
     /// How much sooner than the cutoff a write must leave for a controller that is this far away.
     ///
     /// The wire gets a whole round trip, half for the way and half for delays. It never gets over

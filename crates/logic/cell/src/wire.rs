@@ -155,6 +155,8 @@ pub(crate) struct Proposal<'a> {
     pub(crate) condition: Condition,
     /// On the receiver's clock, or why the write is to be logged as dropped.
     pub(crate) deadline: Result<Instant, DropReason>,
+    /// The best estimate of a write's arrival, on the receiver's clock.
+    pub(crate) arrival: Instant,
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
 }

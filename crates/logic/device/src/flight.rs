@@ -28,6 +28,8 @@ pub(crate) struct Flight<Q: Queue> {
     pub(crate) timeout_at: Instant,
     /// The number of the latest demand for a read when it was sent.
     pub(crate) demand: u64,
+    /// Whether the kernel got it so late that the fence may have stopped it.
+    pub(crate) has_missed_fence: bool,
     /// Whether it was seen unacknowledged for longer than devices usually take.
     pub(crate) was_ack_delayed: bool,
     /// The last time that it was seen unacknowledged on a path that passed nothing.
@@ -106,10 +108,11 @@ impl<Q: Queue> Flight<Q> {
 
     /// Gives back a request that reached the device, with its answer if one came.
     pub(crate) fn finish_arrived(self, step: &mut Step<'_, Q>, answer: Option<&[u8]>) {
-        if let (Job::Write(permit, _), Some(stalled_at)) = (&self.job, self.stalled_at) {
+        if let Job::Write(permit, _) = &self.job {
             let due_at = permit.deadline() + step.queue.timing_of(step.key).wire_margin();
-            if stalled_at > due_at {
-                step.queue.handle_late(step.now, step.key, permit, stalled_at.since(due_at));
+            let missing_at = self.stalled_at.unwrap_or_default().max(self.sent_at);
+            if missing_at > due_at {
+                step.queue.handle_late(step.now, step.key, permit, missing_at.since(due_at));
             }
         }
         let sent_at = self.sent_at;

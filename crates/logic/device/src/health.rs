@@ -75,6 +75,10 @@ pub(crate) enum Trouble {
     Broke(#[from] io::Error),
     #[error("a request went unacknowledged; check the network, and that the device has power")]
     Unacknowledged,
+    #[error(
+        "this node stalled while it sent a write, and reconnected to keep that from arriving late"
+    )]
+    MissedFence,
     #[error("it sent something that is not Modbus: {0}")]
     Garbled(#[from] Garbled),
     #[error("it keeps sending what nobody asked for; check address and protocol")]

@@ -80,13 +80,21 @@ impl Stream {
         now: Instant,
     ) -> io::Result<()> {
         let has_time = now + FENCE_SLACK < self.passes_until;
-        let is_exact = self.fenced_from == limit && self.fence_due_at(limit) == Instant::NEVER;
+        // A mark expires early by a share of the time that was left when it was made.
+        let is_exact = self.fenced_from == limit
+            && self.fence_due_at(limit) == Instant::NEVER
+            && (limit <= now || limit - limit.since(now) / 2 <= self.passes_until);
         let serves = self.fenced_from <= limit && (has_time || is_exact);
         if self.path.guard == Guard::Fence && !serves {
             self.passes_until = sockets.fence(self.socket, limit)?;
             self.fenced_from = limit;
         }
         Ok(())
+    }
+
+    /// Whether the fence, as it stands, may stop payload at this time.
+    pub(crate) fn may_stop(&self, at: Instant) -> bool {
+        at >= self.passes_until
     }
 
     /// When to call [`Self::fence_by`] again, so that the fence stops nothing long before `limit`.

@@ -22,6 +22,8 @@ use crate::sys;
 /// `TC_PRIO_INTERACTIVE`: the first band of `pfifo_fast`, `prio` and `fq`.
 const PRIORITY_INTERACTIVE: u32 = 6;
 const IDLE_CHECK: Duration = Duration::from_secs(2);
+/// The length of the kernel's tick at the usual 250 Hz.
+const TICK: Duration = Duration::from_millis(4);
 /// Gives a lost request two more chances inside the default deadline.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
 
@@ -189,8 +191,15 @@ impl Sockets for TcpSockets {
         self.get(id).stream.send(bytes)
     }
 
-    fn sent_at(&self, id: SocketId) -> Option<Instant> {
-        self.get(id).stream.sent_at_ns().map(Instant)
+    fn sent_at(&self, id: SocketId, offered_at: Instant) -> Option<Instant> {
+        let stream = &self.get(id).stream;
+        let returned_at = Instant(stream.sent_at_ns()?);
+        if returned_at.since(offered_at) < TICK {
+            return Some(returned_at);
+        }
+        // A pause came before the bytes left or after, and the kernel knows which to within a tick.
+        let ago = sys::tcp_info(&*stream.socket()).tcpi_last_data_sent;
+        Some((self.now() - Duration::from_millis(ago.into())).clamp(offered_at, returned_at))
     }
 
     fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {

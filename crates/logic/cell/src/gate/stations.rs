@@ -104,6 +104,7 @@ impl Gate {
                     term,
                     condition,
                     deadline: deadline.at(host.instant()),
+                    arrival: deadline.arrival,
                     body: &body,
                 };
                 self.log_proposal(host, consensus, None, proposal)
@@ -126,8 +127,9 @@ impl Gate {
         while out.len() < limit
             && let Some(Outgoing { deadline, body, condition }) = self.relay.next_outgoing()
         {
+            let arrival = leader.on_their_clock(deadline.arrival);
             let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
-            let proposal = Proposal { term, condition, deadline, body: &body };
+            let proposal = Proposal { term, condition, deadline, arrival, body: &body };
             wire::put_message(out, self.cell, &Message::Propose(proposal));
         }
     }

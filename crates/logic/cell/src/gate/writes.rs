@@ -64,20 +64,18 @@ impl Gate {
         permit: Permit,
         result: WriteResult<'_>,
     ) {
-        let Permit { controller, write, deadline, unit, requester, .. } = permit;
+        let Permit { controller, write, arrival, unit, requester, .. } = permit;
         // A cell that was removed and added again can get back a permit of its earlier self.
         if !self.controllers.slots().contains(&controller.slot) {
             return;
         }
-        let Controller { config, queue, holds, permits_out, .. } =
-            &mut self.controllers[controller.slot];
+        let Controller { queue, holds, permits_out, .. } = &mut self.controllers[controller.slot];
         *permits_out = permits_out.saturating_sub(1);
         queue.handle_write_ended(
             host.instant(),
             write,
             matches!(result, WriteResult::Answered { .. }),
         );
-        let arrival = deadline - config.timing().cutoff();
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),
             answer,
@@ -141,7 +139,7 @@ impl Gate {
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
-        let Proposal { term, condition, deadline, body } = proposal;
+        let Proposal { term, condition, deadline, arrival, body } = proposal;
         let record = Record::decode(body)?;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
@@ -168,7 +166,7 @@ impl Gate {
                     }
                     _ => deadline,
                 };
-                self.log_write(host, consensus, (write, body), requester, deadline);
+                self.log_write(host, consensus, (write, body), requester, deadline, arrival);
             }
             Record::Late { time, of, late_us, .. } => {
                 let overtaken = self.was_overtaken(consensus.log(), of);
@@ -222,7 +220,8 @@ impl Gate {
         if holds.is_to_blame(now, config.timing().cutoff(), |write| queue.is_in_flight(write)) {
             *held_at = now;
         }
-        while let Some(queued) = self.controllers[slot].queue.pop_expired_write(now) {
+        let leaves_at = now + config.timing().send_time();
+        while let Some(queued) = self.controllers[slot].queue.pop_expired_write(leaves_at) {
             let Controller { config, held_at, reach, .. } = &self.controllers[slot];
             // The controller is to blame only if the write had half of its time left for it.
             let was_held_long = queued.deadline.since(*held_at) < config.timing().cutoff() / 2;
@@ -264,6 +263,7 @@ impl Gate {
         (record, body): (Write<'_>, &[u8]),
         requester: Requester,
         deadline: Result<Instant, DropReason>,
+        arrival: Instant,
     ) {
         let now = host.instant();
         let slot = self.controllers.slot_of(record.controller).ok_or(DropReason::ControllerDown);
@@ -282,6 +282,7 @@ impl Gate {
             self.controllers[slot].queue.push_write(QueuedWrite {
                 write,
                 deadline,
+                arrival: arrival.min(now),
                 came_late,
                 unit,
                 pdu,

@@ -60,6 +60,9 @@ impl<Q: Queue> Channel<Q> {
             step.device.probe.demand(None);
         }
         let Ending::Failed(trouble) = ending else { return };
+        if matches!(trouble, Trouble::MissedFence) {
+            return step.note(trouble);
+        }
         if was_probing && !matches!(trouble, Trouble::SingleUse | Trouble::Unacknowledged) {
             step.device.probe.note_failure();
         }

@@ -136,16 +136,19 @@ impl<Q: Queue> Connection<Q> {
         self.answers == 0 && self.silences > 0
     }
 
-    /// Sends all of `jobs` in one system call, except for writes whose time has run out.
+    /// Sends all of `jobs` in one system call, except for writes with too little time left.
     pub(crate) fn send(
         &mut self,
         step: &mut Step<'_, Q>,
         jobs: &mut Vec<Job<Q>>,
     ) -> Result<(), Trouble> {
+        self.date_requests(step.sockets);
         let sent_at = step.sockets.now();
+        // The queue has left them the whole of that time, and they needn't be dropped for using some.
+        let leaves_at = sent_at + step.queue.timing_of(step.key).send_time() / 2;
         self.output.clear();
         for job in jobs.drain(..) {
-            match sent_at < job.send_by() {
+            match leaves_at < job.send_by() {
                 true => self.stage(job, sent_at, step.device),
                 false => job.finish(step, WriteResult::NotSent(DropReason::Late)),
             }
@@ -159,13 +162,15 @@ impl<Q: Queue> Connection<Q> {
     }
 
     /// Corrects the times of the latest requests. The process may have been paused between its look
-    /// at the clock and the system call, and the log must not understate how long a write waited.
+    /// at the clock and the system call.
     pub(crate) fn date_requests(&mut self, sockets: &dyn Sockets) {
         if self.dated < self.stream.written
-            && let Some(sent_at) = sockets.sent_at(self.stream.socket)
+            && let Some(newest) = self.flights.back()
+            && let Some(sent_at) = sockets.sent_at(self.stream.socket, newest.sent_at)
         {
             for flight in self.flights.iter_mut().rev().take_while(|it| it.bytes.end > self.dated) {
-                flight.sent_at = sent_at.min(flight.job.send_by());
+                (flight.sent_at, flight.has_missed_fence) =
+                    (sent_at, self.stream.may_stop(sent_at));
             }
             self.dated = self.stream.written;
         }
@@ -188,10 +193,12 @@ impl<Q: Queue> Connection<Q> {
 
         let mut has_unknown_write = false;
         let mut unanswered_unit = self.unanswered_write.map(|(unit, _)| unit);
+        let mut reason = DropReason::ControllerDown;
         for flight in self.flights {
             let job = &flight.job;
             if flight.bytes.start >= departed {
-                flight.job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
+                reason = if flight.has_missed_fence { DropReason::Late } else { reason };
+                flight.job.finish(step, WriteResult::NotSent(reason));
                 continue;
             }
             if self.codec != Codec::Ids && !flight.is_broadcast && !step.device.is_single_use() {
@@ -238,6 +245,7 @@ impl<Q: Queue> Connection<Q> {
             sent_at,
             timeout_at: sent_at + patience.min(device.settings.timeout),
             demand: device.probe.latest_demand(),
+            has_missed_fence: false,
             was_ack_delayed: false,
             stalled_at: None,
             is_crowded: device.is_crowded(self.stream.socket),

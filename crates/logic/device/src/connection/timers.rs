@@ -127,7 +127,14 @@ impl<Q: Queue> Connection<Q> {
                 || has_expired && flight.bytes.end > self.stream.departed(step.sockets)
         };
         if self.unacknowledged().any(is_lost) {
-            return Err(Trouble::Unacknowledged);
+            let departed = self.stream.departed(step.sockets);
+            let oldest = self.unacknowledged().next();
+            return Err(
+                match oldest.is_some_and(|it| it.has_missed_fence && it.bytes.start >= departed) {
+                    true => Trouble::MissedFence,
+                    false => Trouble::Unacknowledged,
+                },
+            );
         }
 
         for flight in self.unacknowledged() {

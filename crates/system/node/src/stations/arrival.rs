@@ -7,7 +7,7 @@
 //! - The kernel's receive timestamp. TCP merges segments and keeps the newest one's, so it speaks
 //!   only for the last byte received, and not even for that once a FIN has been merged in.
 
-use std::io::{self, IoSliceMut, Read};
+use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use qgate_chain::WallTime;
 
 use crate::clock;
 
-/// A bound that is this close needs no timestamp.
+/// A bound that is this close is good enough for a deadline.
 const TIGHT: Duration = Duration::from_millis(2);
 
 /// What one read brought.
@@ -29,41 +29,46 @@ pub(super) struct Receipt {
     /// The last of those bytes arrived no earlier than this.
     pub(super) last_byte: Instant,
     /// When they did, for the record: all of them had come by then.
-    pub(super) time: WallTime,
+    pub(super) time: Now,
 }
 
 /// Reads from a socket that was empty at `empty_at`.
 pub(super) fn receive(
     stamps: &mut Stamps,
-    mut socket: &TcpStream,
+    socket: &TcpStream,
     buffer: &mut [u8],
     empty_at: Now,
     now: Now,
 ) -> io::Result<Receipt> {
-    if now.instant.since(empty_at.instant) <= TIGHT {
-        return Ok(Receipt {
-            len: socket.read(buffer)?,
-            last_byte: empty_at.instant,
-            time: now.wall,
-        });
-    }
     let (len, stamp) = read_stamped(socket, buffer)?;
+    if now.instant.since(empty_at.instant) <= TIGHT {
+        // It may have come since `now` was read. A stamp that is further off has met a step.
+        let stamp = stamp.filter(|&it| empty_at.wall <= it && it.since(now.wall) <= TIGHT);
+        return Ok(Receipt { len, last_byte: empty_at.instant, time: dated(stamp, now) });
+    }
     let after = clock::now();
     let placed =
         stamp.and_then(|stamp| stamps.place(stamp, empty_at.instant, after, wall_offset()));
     let exact = placed.filter(|_| len < buffer.len() && is_open(socket));
-    Ok(Receipt {
-        len,
-        last_byte: exact.unwrap_or(empty_at.instant),
-        time: placed.and(stamp).unwrap_or(after.wall),
-    })
+    let last_byte = exact.unwrap_or(empty_at.instant);
+    Ok(Receipt { len, last_byte, time: dated(placed.and(stamp), after) })
 }
 
+/// The moment of `stamp` on both clocks, or else `now`.
+fn dated(stamp: Option<WallTime>, now: Now) -> Now {
+    let wall = stamp.unwrap_or(now.wall);
+    Now { instant: now.instant + wall.since(now.wall) - now.wall.since(wall), wall }
+}
+
+/// Room for one timestamp, aligned as the kernel's header is.
+#[repr(align(8))]
+struct Control([u8; nix::sys::socket::cmsg_space::<nix::sys::time::TimeSpec>()]);
+
 fn read_stamped(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Option<WallTime>)> {
-    let mut control = nix::cmsg_space!(nix::sys::time::TimeSpec);
+    let mut control = Control([0; _]);
     let buffers = &mut [IoSliceMut::new(buffer)];
     let message =
-        recvmsg::<()>(socket.as_raw_fd(), buffers, Some(&mut control), MsgFlags::empty())?;
+        recvmsg::<()>(socket.as_raw_fd(), buffers, Some(&mut control.0), MsgFlags::empty())?;
     let stamp = message.cmsgs().into_iter().flatten().find_map(|control| match control {
         ControlMessageOwned::ScmTimestampns(at) => {
             Some(clock::wall_time(at.tv_sec(), at.tv_nsec()))
@@ -167,6 +172,19 @@ mod tests {
         sleep(PAUSE);
         let arrival = last_byte(&node, empty_at);
         assert!(before - clock::instant().since(before) / 2 < arrival && arrival <= received_by);
+    }
+
+    #[test]
+    fn a_fresh_request_is_timed_by_the_kernel_and_not_by_the_loop() {
+        let (mut station, node, _) = pair();
+        let empty_at = clock::now();
+        let before = clock::now().wall;
+        station.write_all(b"request").unwrap();
+        let (sent, mut stamps) = (before..=clock::now().wall, Stamps::default());
+        let soon = Now { instant: empty_at.instant + TIGHT, wall: WallTime(sent.end().0 + 900) };
+        let receipt = receive(&mut stamps, &node, &mut [0; 64], empty_at, soon).unwrap();
+        assert!(sent.contains(&receipt.time.wall));
+        assert_eq!(soon.instant.since(receipt.time.instant), soon.wall.since(receipt.time.wall));
     }
 
     #[test]

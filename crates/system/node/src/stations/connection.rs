@@ -98,6 +98,8 @@ pub(super) struct Arrived<'a> {
     pub(super) frame: Frame<'a>,
     /// A time no later than its arrival for the deadline, and one no earlier for the record.
     pub(super) at: Now,
+    /// When it most likely came.
+    pub(super) came_at: Instant,
     /// By how much the record's time may be too late, if that is enough to mislead a search.
     pub(super) early_ms: u32,
     /// How many frames came before it on its connection.
@@ -347,9 +349,10 @@ impl Connection {
             let held = if std::mem::take(&mut is_first) { Duration::ZERO } else { ACK_DELAY_MAX };
             let (instant, early) = match is_dated {
                 true => (empty_at.instant.max(last_byte - held), Duration::ZERO),
-                false => (empty_at.instant, time.since(empty_at.wall)),
+                false => (empty_at.instant, time.wall.since(empty_at.wall)),
             };
-            let at = Now { instant, wall: time };
+            let at = Now { instant, wall: time.wall };
+            let came_at = time.instant.max(instant);
             let early_ms = if early < UNCERTAINTY_MIN { 0 } else { early.as_millis() + 1 };
             let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
 
@@ -359,7 +362,7 @@ impl Connection {
             }
             self.frames = earlier.saturating_add(1);
             let first_transaction = self.first_transaction;
-            let arrived = Arrived { frame, at, early_ms, earlier, first_transaction };
+            let arrived = Arrived { frame, at, came_at, early_ms, earlier, first_transaction };
             self.outstanding += usize::from(take(arrived));
             self.partial_since = Instant::NEVER;
         }

@@ -3,7 +3,7 @@
 //! An RTU request for address 0 also reads as a Modbus TCP frame, and then as a command that nobody
 //! sent. Only the first frame is examined, because on a long-lived connection some transaction id
 //! would sooner or later give a true Modbus TCP frame a valid RTU checksum. For the same
-//! reason, a controller that doesn't take RTU gets every frame that is whole and well formed.
+//! reason, a controller that doesn't take RTU gets every whole request of the standard.
 
 use qgate_modbus::function::{
     MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
@@ -35,8 +35,6 @@ impl Framing {
     /// needed. RTU is served where a direct connection would have taken it.
     pub(super) fn choose(start: &[u8], takes_rtu: bool) -> Result<Option<Self>, BadFraming> {
         let is_write = |it: rtu::Frame<'_>| classify(it.pdu) != Ok(Access::Read);
-        let is_plausible =
-            |it: Frame<'_>| !function::is_vendor(it.pdu[0]) && classify(it.pdu).is_ok();
         if !takes_rtu {
             return Self::choose_without_rtu(start);
         }
@@ -54,7 +52,7 @@ impl Framing {
     fn choose_without_rtu(start: &[u8]) -> Result<Option<Self>, BadFraming> {
         let well_formed = |stream: &[u8]| {
             let frame = Frame::parse(stream).ok()??;
-            classify(frame.pdu).is_ok().then(|| frame.wire_len())
+            is_plausible(frame).then(|| frame.wire_len())
         };
         match (Frame::parse(start), count_rtu_frames(start)) {
             _ if count_frames(start, well_formed) > 0 => Ok(Some(Self::Mbap)),
@@ -81,6 +79,11 @@ impl Framing {
             Self::Rtu => rtu::Frame { unit: reply.unit, pdu: reply.pdu }.encode(out),
         }
     }
+}
+
+/// Whether a frame is a request of the standard. Any bytes would pass for a vendor's.
+fn is_plausible(frame: Frame<'_>) -> bool {
+    !function::is_vendor(frame.pdu[0]) && classify(frame.pdu).is_ok()
 }
 
 /// How many RTU requests `stream` consists of, or 0 if it has anything else.

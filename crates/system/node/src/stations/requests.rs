@@ -133,7 +133,8 @@ impl Stations {
         let (was_outstanding, mut admitted, mut has_backlog) = (connection.outstanding, 0, false);
         let (mut refusals, mut shed_writes, mut shed_polls) = (Vec::new(), 0, 0);
 
-        let take = |Arrived { frame, at, early_ms, earlier, first_transaction }: Arrived<'_>| {
+        let take = |arrived: Arrived<'_>| {
+            let Arrived { frame, at, came_at, early_ms, earlier, first_transaction } = arrived;
             let Frame { transaction, unit, pdu } = frame;
             let ticket = Ticket { connection: id, transaction, unit, function: pdu[0] };
             let arrival = at;
@@ -144,6 +145,7 @@ impl Stations {
                 station_name: &identity.name,
                 denied: false,
                 arrival,
+                came_at,
                 early_ms,
                 earlier,
                 first_transaction,

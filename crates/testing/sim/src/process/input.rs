@@ -151,6 +151,7 @@ impl Process {
             denied: false,
             station: sent.source,
             arrival,
+            came_at: arrival.instant,
             early_ms: 0,
             earlier: sent.earlier,
             first_transaction: sent.first_transaction,

@@ -41,6 +41,7 @@ impl Rig {
             denied: false,
             station: ([10, 0, 0, 1], 1).into(),
             arrival: Now { instant: self.now, ..Now::default() },
+            came_at: Instant(0),
             early_ms: 0,
             earlier: 1,
             first_transaction: 0,

@@ -51,6 +51,7 @@ pub(super) struct Queue {
 pub(super) struct QueuedWrite {
     pub(super) write: WriteRef,
     pub(super) deadline: Instant,
+    pub(super) arrival: Instant,
     /// Most of its time was gone before it was appended, so the controller is not to blame.
     pub(super) came_late: bool,
     pub(super) unit: u8,
@@ -182,10 +183,11 @@ impl Queue {
     }
 
     fn take_write(&mut self, controller: ControllerId, now: Instant) -> Option<Permit> {
-        let QueuedWrite { write, deadline, unit, pdu, requester, .. } = self.writes.pop_front()?;
+        let QueuedWrite { write, deadline, arrival, unit, pdu, requester, .. } =
+            self.writes.pop_front()?;
         self.write_streak += 1;
         self.in_flight.push_write(write, now);
-        Some(Permit { controller, write, deadline, unit, pdu, requester })
+        Some(Permit { controller, write, deadline, arrival, unit, pdu, requester })
     }
 
     fn is_write_free(&self, at: Readiness) -> bool {

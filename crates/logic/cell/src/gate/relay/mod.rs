@@ -175,7 +175,8 @@ impl Relay {
         let awaits = Awaits::Outcome { slot };
         let condition =
             request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch });
-        let record = Outgoing { deadline: Deadline { cutoff, reason }, body, condition };
+        let arrival = request.came_at;
+        let record = Outgoing { deadline: Deadline { cutoff, arrival, reason }, body, condition };
         self.push(Some((request, controller)), awaits, record);
     }
 

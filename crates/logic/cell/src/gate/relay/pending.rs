@@ -40,12 +40,15 @@ pub(in crate::gate) struct Outgoing {
 #[derive(Clone, Copy)]
 pub(in crate::gate) struct Deadline {
     pub(super) cutoff: Instant,
+    /// When it most likely arrived. The cutoff counts from the earliest that it can have.
+    pub(in crate::gate) arrival: Instant,
     pub(super) reason: DropReason,
 }
 
 impl Deadline {
     /// For a record that is never sent to a controller.
-    pub(super) const NONE: Self = Self { cutoff: Instant(0), reason: DropReason::Late };
+    pub(super) const NONE: Self =
+        Self { cutoff: Instant(0), arrival: Instant(0), reason: DropReason::Late };
 
     pub(in crate::gate) fn at(self, now: Instant) -> Result<Instant, DropReason> {
         if self.cutoff > now { Ok(self.cutoff) } else { Err(self.reason) }

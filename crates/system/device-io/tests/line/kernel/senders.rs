@@ -2,6 +2,7 @@
 
 use std::thread::sleep;
 
+use qgate_chain::DropReason;
 use qgate_netlab::Host;
 
 use super::device::{Device, Peer};
@@ -27,7 +28,8 @@ fn a_write_that_its_thread_gets_to_after_the_deadline_is_not_sent() {
         sleep(60 * MS);
         rig.network.senders.hand_over();
         sleep(20 * MS);
-        assert!(matches!(rig.fate(&write), Fate::NotSent(_)));
+        assert_eq!(rig.fate(&write), Fate::NotSent(DropReason::Late));
+        assert!(rig.report().diagnosis.is_none_or(|it| !it.contains("network")));
         assert_eq!((rig.read(1), device.log.all().len()), (Fate::Answered, 2));
     });
 }
@@ -52,12 +54,14 @@ fn a_write_that_waits_for_its_thread_when_the_line_closes_is_dropped_only_if_it_
 fn the_wait_for_a_thread_counts_towards_the_time_of_sending() {
     with_a_sending_thread(|mut rig, _| {
         for _ in 0..2_000 {
-            let write = rig.queue_write(1, AMPLE);
+            let (write, driven_at) = (rig.queue_write(1, AMPLE), now());
             rig.drive();
             let handed_over_at = now();
             rig.network.senders.hand_over();
             assert_eq!(rig.fate(&write), Fate::Answered);
-            assert!(rig.queue.sent_at >= handed_over_at);
+            // After a long wait, the time comes from the kernel's coarse ticks.
+            let is_coarse = now().since(driven_at) >= 4 * MS;
+            assert!(rig.queue.sent_at >= handed_over_at || is_coarse);
         }
     });
 }

@@ -24,6 +24,26 @@ fn a_write_that_expires_on_its_way_from_the_queue_is_not_sent() {
 }
 
 #[test]
+fn a_write_with_too_little_time_left_is_not_sent() {
+    let device = Device::on_request(async |peer, request| peer.answer(&request));
+    let mut rig = Rig::new(device.address, |_| {});
+    assert_eq!(rig.read(1), Fate::Answered);
+    let write = rig.queue_write(1, MS / 2);
+    assert_eq!(rig.fate(&write), Fate::NotSent(DropReason::Late));
+}
+
+#[test]
+fn a_write_that_left_late_for_lack_of_a_fence_is_dated_truly_and_marked() {
+    let device = Device::on_request(async |peer, request| peer.answer(&request));
+    let mut rig = Rig::new(device.address, |_| {});
+    assert_eq!(rig.read(1), Fate::Answered);
+    rig.network.pause_on_send = 168 * MS;
+    let (write, arrival) = (rig.queue_write(1, DEADLINE), now());
+    assert_eq!(rig.fate(&write), Fate::Answered);
+    assert_eq!((rig.queue.sent_at.since(arrival), rig.queue.late[&write]), (168 * MS, 118 * MS));
+}
+
+#[test]
 fn a_slow_answer_comes_back_without_the_fence() {
     let device = Device::on_request(async |peer, request| {
         sleep(300 * MS).await;

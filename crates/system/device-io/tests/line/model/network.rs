@@ -27,6 +27,9 @@ thread_local! {
 #[derive(Default)]
 pub(super) struct Memory {
     target: Option<SocketAddr>,
+    /// A pause of the process between the line's look at the clock and its send.
+    pub(super) pause_on_send: Duration,
+    sent_at: Instant,
     /// By their ids. One whose handshake was refused has no connection.
     open: BTreeMap<usize, Option<Stream>>,
 }
@@ -190,6 +193,8 @@ impl Sockets for Memory {
     }
 
     fn send(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize> {
+        clock::stall(self.pause_on_send);
+        self.sent_at = now();
         let (missing, state) =
             (self.unacknowledged_bytes(socket), &mut *self.stream(socket).0.borrow_mut());
         if state.is_reset {
@@ -207,8 +212,8 @@ impl Sockets for Memory {
         Ok(bytes.len())
     }
 
-    fn sent_at(&self, _: SocketId) -> Option<Instant> {
-        None // No time passes between the line's look at the clock and its send.
+    fn sent_at(&self, _: SocketId, _: Instant) -> Option<Instant> {
+        Some(self.sent_at)
     }
 
     fn receive(&mut self, socket: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
