@@ -103,6 +103,26 @@ impl Plant {
 }
 
 impl Controller {
+    /// Whether the gate is to take the controller's own address. This may look its name up.
+    pub fn is_retrofit(&self) -> bool {
+        self.floating_address.is_some_and(|floating| {
+            self.address
+                .resolve()
+                .is_ok_and(|own| own.ip().to_canonical() == floating.to_canonical())
+        })
+    }
+
+    /// The settings to advise where a write waits for `turns` requests that take `each`. At least
+    /// two are allowed for, since one read of a station can be longer than those that were timed.
+    pub fn cure_for_slowness(each: Duration, turns: u32, may_connect: bool) -> String {
+        let deadline_ms = Self::deadline_for(each.saturating_mul(turns.max(2))).as_millis();
+        let other = ", or max_connections = 2 or more if it serves connections side by side";
+        format!(
+            "set deadline_ms = {deadline_ms}{}",
+            if may_connect && turns == 1 { other } else { "" }
+        )
+    }
+
     /// The deadline to advise where a write may wait this long for its turn. It leaves as much
     /// again for a second write, and the usual 50 ms for the commit and the wire.
     pub fn deadline_for(wait: Duration) -> Duration {

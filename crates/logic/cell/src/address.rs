@@ -97,4 +97,6 @@ pub struct AddressStatus {
     pub is_held: bool,
     /// Why this node can't use it, worded to follow the address.
     pub trouble: Option<String>,
+    /// In a retrofit, its controller still answers for it on the stations' network.
+    pub awaits_cable: bool,
 }

@@ -260,13 +260,9 @@ impl TooSlow {
 
 impl fmt::Display for TooSlow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (each, deadline) = (self.each.as_millis(), Controller::deadline_for(self.wait()));
-        write!(f, "it takes {each} ms for a request, so writes may expire while they wait; ")?;
-        write!(f, "set deadline_ms = {}", deadline.as_millis())?;
-        if self.may_connect && self.turns == 1 {
-            write!(f, ", or max_connections = 2 or more if it serves connections side by side")?;
-        }
-        Ok(())
+        let cure = Controller::cure_for_slowness(self.each, self.turns, self.may_connect);
+        let each = self.each.as_millis();
+        write!(f, "it takes {each} ms for a request, so writes may expire while they wait; {cure}")
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -93,35 +93,89 @@ fn a_successor_takes_over_an_embedded_controller_that_has_many_connections_or_on
     }
 }
 
-#[test]
-#[ignore = "needs root"]
-fn a_retrofit_needs_no_new_address_and_can_be_undone() {
+/// A controller on the stations' network, and an isolated switch that every node is plugged into.
+fn retrofit() -> (Rig, Recorder, Host, Host) {
     let (lan, plc, isolated) = (Lan::new(), Host::new(), Host::new());
-    let attach = |switch: &Host| {
-        plc.plug("wire", switch, "plc");
-        switch.sh("ip link set plc master switch");
-        plc.sh(&format!(
-            "ip addr add {FLOATING}/24 dev wire; sysctl -qw net.ipv4.conf.wire.arp_notify=1"
-        ));
-    };
     isolated.sh("ip link add switch up type bridge");
     for (number, node) in lan.nodes.iter().enumerate() {
         node.plug("isolated", &isolated, &format!("port{number}"));
         node.sh(&format!("ip addr add 10.0.0.20{number}/32 dev isolated"));
         isolated.sh(&format!("ip link set port{number} master switch"));
     }
-    attach(&lan.floor);
+    attach(&plc, &lan.floor);
     let device = plc.run(|| Recorder::on(SocketAddr::from(([0, 0, 0, 0], FLOATING_PORT))));
-    let mut rig = addressed(lan, GATE);
+    (addressed(lan, GATE), device, plc, isolated)
+}
+
+fn attach(plc: &Host, switch: &Host) {
+    plc.plug("wire", switch, "plc");
+    switch.sh("ip link set plc master switch");
+    plc.sh(&format!(
+        "ip addr add {FLOATING}/24 dev wire; sysctl -qw net.ipv4.conf.wire.arp_notify=1"
+    ));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_slow_controller_is_measured_before_its_cable_is_moved() {
+    let (mut rig, device, plc, isolated) = retrofit();
+    device.slow_down(Duration::from_millis(80));
+    rig.plant.deadline = Plant::default().deadline;
+    rig.init();
+    let finding = |output: Output| {
+        let printed = String::from_utf8(output.stdout).unwrap();
+        let line = printed.lines().find(|line| line.contains("on the stations' network keeps"));
+        line.unwrap_or_else(|| panic!("{printed}")).to_owned()
+    };
+    let advised = |line: String| -> u64 {
+        let (_, rest) = line.split_once("set deadline_ms = ").unwrap_or_else(|| panic!("{line}"));
+        rest.split(',').next().unwrap().parse().unwrap()
+    };
+    let on_node = |rig: &Rig| rig.qgate(&["doctor", PLANT_FILE, "--node", "a", "--data", "a"]);
+    let on_floor = |rig: &Rig| {
+        rig.lan().floor.run(|| rig.command(&["doctor", PLANT_FILE, "--all"]).output().unwrap())
+    };
+    assert!(advised(finding(on_node(&rig))) >= 400);
+
+    (0..3).for_each(|node| rig.start(node));
+    eventually("status names the retrofit, and blames nothing else for it", || {
+        let problems = status(&rig)["problems"].as_array()?.clone();
+        let titles = problems.iter().map(|it| it["title"].as_str().unwrap());
+        let about = |it: &&str| it.contains("ontroller") || it.contains("_address");
+        let titles: Vec<_> = titles.filter(about).collect();
+        matches!(titles[..], [only] if only.starts_with("Retrofit in progress")).then_some(())
+    });
+    assert!(advised(finding(on_node(&rig))) >= 400);
+    let deadline = Duration::from_millis(advised(finding(on_floor(&rig))));
+
+    rig.plant.cells[0].controllers[0].deadline = Some(deadline);
+    rig.init();
+    (0..3).for_each(|node| rig.reload(node));
+    eventually("doctor has no more to ask", || {
+        (!finding(on_floor(&rig)).contains("deadline_ms")).then_some(())
+    });
+    plc.sh("ip link del wire");
+    attach(&plc, &isolated);
+    holder(&rig, FLOATING);
+    // Each of two stations waits for the other's write, for longer than the default deadline.
+    let stations = rig.lan().floor.run(|| [0, 1].map(|it| Station::reconnecting(GATE, it)));
+    stations.iter().for_each(Station::wait_until_working);
+    assert!(!status(&rig)["problems"].to_string().contains("Retrofit"));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_retrofit_needs_no_new_address_and_can_be_undone() {
+    let (mut rig, device, plc, isolated) = retrofit();
     rig.init();
     (0..3).for_each(|node| rig.start(node));
-    await_problem(&rig, "floating_address is in use by the host");
+    await_problem(&rig, "Retrofit in progress");
     let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
     station.wait_until_working();
     assert!(rig.writes(0).is_empty());
 
     plc.sh("ip link del wire");
-    attach(&isolated);
+    attach(&plc, &isolated);
     let first = holder(&rig, FLOATING);
     station.wait_until_working();
     rig.kill(first);
@@ -131,7 +185,7 @@ fn a_retrofit_needs_no_new_address_and_can_be_undone() {
 
     (0..3).filter(|&node| node != first).for_each(|node| rig.stop(node));
     plc.sh("ip link del wire");
-    attach(&rig.lan().floor);
+    attach(&plc, &rig.lan().floor);
     rig.lan().floor.sh("ip neigh flush all");
     station.wait_until_working();
 }

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use qgate_modbus::{Access, Exception, Frame, classify};
 
@@ -23,6 +24,8 @@ struct State {
     last_writer: Option<SocketAddr>,
     /// A request's PDU, and the PDU that answers it.
     script: Option<(Vec<u8>, Vec<u8>)>,
+    /// How long each answer takes.
+    delay: Duration,
 }
 
 impl Recorder {
@@ -49,6 +52,10 @@ impl Recorder {
 
     pub(crate) fn answer(&self, request: &[u8], reply: &[u8]) {
         self.state.lock().unwrap().script = Some((request.to_vec(), reply.to_vec()));
+    }
+
+    pub(crate) fn slow_down(&self, delay: Duration) {
+        self.state.lock().unwrap().delay = delay;
     }
 
     /// Where the latest write came from, if one has come since the last call.
@@ -80,6 +87,7 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     loop {
         let (transaction, unit, pdu) = receive(&mut stream)?;
         let mut state = state.lock().unwrap();
+        thread::sleep(state.delay);
         let reply = match &state.script {
             Some((request, reply)) if *request == pdu => reply.clone(),
             _ if classify(&pdu) == Ok(Access::Write) => pdu.clone(),

@@ -278,6 +278,7 @@ impl Speaker {
         let taken = self.stranger.map(|stranger| Trouble::Taken(stranger.id));
         let trouble = match self.isolation.as_ref().and_then(Isolation::trouble) {
             joined @ Some(Trouble::Joined(_)) => joined,
+            Some(_) if taken.is_some() => Some(Trouble::AwaitsCable),
             absent => taken.or(absent.filter(|_| self.is_probed)),
         };
         let trouble = self.site.port.clone().err().filter(|_| !self.site.is_assigned).or(trouble);

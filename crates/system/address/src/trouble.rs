@@ -14,6 +14,11 @@ pub enum Trouble {
          stop that once all three nodes are upgraded"
     )]
     Taken(Mac),
+    #[error(
+        "is still in use by its controller on the stations' network. Move its cable to the \
+         isolated switch"
+    )]
+    AwaitsCable,
     #[error("can't be held without CAP_NET_ADMIN and CAP_NET_RAW. Grant both, or run as root")]
     Unprivileged,
     #[error(

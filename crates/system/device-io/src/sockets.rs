@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub struct TcpSockets {
     timeout: Duration,
     /// By their ids.
     open: Vec<Option<Open>>,
+    /// The interface to leave by, whatever the routes say.
+    interface: Option<NonZeroU32>,
     /// The last handshake from the cell's source address has had no answer.
     is_shared_unanswered: bool,
 }
@@ -56,13 +59,27 @@ impl TcpSockets {
     ) -> Self {
         let (token_of, resolver) = (Box::new(token_of), Resolver::new(fence));
         let (senders, timeout, open) = Default::default();
-        Self { registry, token_of, resolver, senders, timeout, open, is_shared_unanswered: false }
+        Self {
+            registry,
+            token_of,
+            resolver,
+            senders,
+            timeout,
+            open,
+            interface: None,
+            is_shared_unanswered: false,
+        }
     }
 
     /// Lets `senders` make the sends that the fence guards. The others must follow their look at
     /// the clock at once.
     pub fn with_senders(self, senders: Arc<Senders>) -> Self {
         Self { senders, ..self }
+    }
+
+    /// Has sockets that no fence guards leave by `interface`, if one is given.
+    pub fn with_interface(self, interface: Option<NonZeroU32>) -> Self {
+        Self { interface, ..self }
     }
 
     fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
@@ -81,6 +98,8 @@ impl TcpSockets {
             socket.bind_device_by_index_v4(Some(interface))?; // On Linux this serves IPv6 too.
             retransmit_after =
                 Some(RETRANSMIT_AFTER).filter(|&it| sys::retransmit_after(&socket, it));
+        } else if self.interface.is_some() {
+            socket.bind_device_by_index_v4(self.interface)?;
         }
         if dial.is_ping {
             socket.set_tcp_quickack(false)?; // This holds back the handshake's last segment.

@@ -64,8 +64,10 @@ impl CellAddresses {
     /// What the engine and the machine know of a cell's addresses.
     pub(crate) fn statuses(&self, engine: &Engine, cell: CellId) -> Vec<AddressStatus> {
         let explain = |status: AddressStatus| {
-            let trouble = self.watch.state(status.address).trouble.map(|it| it.to_string());
-            AddressStatus { trouble: trouble.or(status.trouble), ..status }
+            let trouble = self.watch.state(status.address).trouble;
+            let awaits_cable = trouble == Some(qgate_address::Trouble::AwaitsCable);
+            let trouble = trouble.map(|it| it.to_string()).or(status.trouble);
+            AddressStatus { trouble, awaits_cable, ..status }
         };
         engine.addresses(cell).into_iter().map(explain).collect()
     }

@@ -10,6 +10,7 @@ mod network;
 mod paths;
 mod peers;
 mod plant;
+mod retrofit;
 
 use std::path::Path;
 
@@ -19,6 +20,7 @@ use qgate_config::{AccessKeys, Node, Plant, Tls};
 pub use self::disk::flush_times;
 pub use self::finding::{Finding, Verdict};
 use self::network::in_parallel;
+use self::retrofit::Held;
 
 /// Checks a running plant through its nodes, with the read token.
 pub fn examine_plant(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
@@ -37,12 +39,14 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
     });
     findings.extend(disk::examine(data, plant.deadline));
     findings.extend(machine::examine(plant, node));
+    let overview = in_parallel(|| plant::overview_around(plant, node));
+    let held = overview.as_ref().map(Held::of).unwrap_or_default();
     in_parallel(|| {
         findings.extend(tls.iter().flat_map(|tls| peers::examine(plant, node, tls)));
-        findings.extend(paths::examine(plant, node));
-        findings.extend(controllers::examine(plant, node));
+        findings.extend(paths::examine(plant, node, &held));
+        findings.extend(controllers::examine(plant, node, &held));
     });
-    findings.extend(plant::problems_of(plant, node));
+    findings.extend(overview.iter().flat_map(|it| plant::problems_of(it, node)));
     findings
 }
 

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use qgate_address::Trouble;
 use qgate_config::{Controller, Node, Plant};
 use qgate_fence::Mode;
 use rustix::process::{Resource, getrlimit};
@@ -38,9 +39,13 @@ fn addresses(plant: &Plant, node: &Node) -> Option<Finding> {
         Ok(states) => states,
         Err(error) => return finding(Verdict::Fail, error.to_string()),
     };
-    let mut troubles =
-        states.iter().filter_map(|(address, it)| Some((address, it.trouble.as_ref()?)));
+    let troubles = states.iter().filter_map(|(address, it)| Some((address, it.trouble.as_ref()?)));
+    let mut troubles = troubles.filter(|(_, trouble)| **trouble != Trouble::AwaitsCable);
     let Some((address, trouble)) = troubles.next() else {
+        if states.iter().any(|(_, it)| it.trouble.is_some()) {
+            let detail = "a retrofit is in progress; move each cable once its controller passes";
+            return finding(Verdict::Warn, detail.into());
+        }
         return finding(Verdict::Pass, format!("this node could hold all {}", states.len()));
     };
     let others = match troubles.count() {

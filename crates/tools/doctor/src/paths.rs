@@ -5,9 +5,11 @@ use qgate_paths::{PROBE_PORT, Reply, probe};
 
 use crate::finding::{Finding, Verdict, abridged};
 use crate::network::NETWORK_TIMEOUT;
+use crate::retrofit::Held;
 
-pub(crate) fn examine(plant: &Plant, node: &Node) -> Option<Finding> {
+pub(crate) fn examine(plant: &Plant, node: &Node, held: &Held) -> Option<Finding> {
     let controllers = plant.cells_of(&node.name).flat_map(|cell| &cell.controllers);
+    let controllers = controllers.filter(|controller| !held.awaits(controller));
     let addresses = controllers.filter_map(|controller| controller.address.resolve().ok());
     let mut hosts: Vec<_> =
         addresses.map(|it| it.ip()).filter(|&ip| !qgate_netlink::stays_on_loopback(ip)).collect();

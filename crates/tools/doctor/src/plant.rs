@@ -6,10 +6,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use qgate_admin::{Client, ClientError, Health, Overview, Problem, Report};
 use qgate_config::{Node, Plant, RuleMode};
+use rayon::prelude::*;
 
 use crate::controllers;
 use crate::finding::{Finding, Verdict, abridged};
 use crate::network::is_running;
+use crate::retrofit::Held;
 
 /// Records of one cell carry three nodes' times, which should not mislead a reader by more.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
@@ -20,7 +22,8 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
     let asked = before..wall_clock();
 
     let mut findings = Vec::from_iter(weak_settings(plant));
-    findings.extend(Overview::new(plant, &reports).problems.iter().map(problem));
+    let overview = Overview::new(plant, &reports);
+    findings.extend(overview.problems.iter().map(problem));
     let mut versions = BTreeSet::new();
     for (node, report) in &reports {
         let Ok(report) = report else {
@@ -40,15 +43,21 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
     }
     let is_up = |node: &&Node| reports.get(&node.name).is_some_and(Result::is_ok);
     let running: Vec<_> = plant.nodes.iter().filter(is_up).collect();
-    findings.extend(controllers::examine_through(plant, &running));
+    findings.extend(controllers::examine_through(plant, &running, &Held::of(&overview)));
     Ok(findings)
 }
 
-/// What `status` holds against `node`, if its token is here and the node runs.
-pub(crate) fn problems_of(plant: &Plant, node: &Node) -> Vec<Finding> {
-    let Some(Ok(client)) = is_running(node).then(|| Client::new(plant)) else { return Vec::new() };
-    let problems = client.overview().problems.into_iter();
-    problems.filter(|it| it.nodes.contains(&node.name)).map(|it| problem(&it)).collect()
+/// What `status` says, if its token is here and `node` or one of its peers runs.
+pub(crate) fn overview_around(plant: &Plant, node: &Node) -> Option<Overview> {
+    let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
+    let client = Client::new(plant).ok().filter(|_| nodes.into_par_iter().any(is_running))?;
+    Some(client.overview())
+}
+
+/// What `status` holds against `node`, if that runs.
+pub(crate) fn problems_of(overview: &Overview, node: &Node) -> Vec<Finding> {
+    let problems = overview.problems.iter().filter(|it| it.nodes.contains(&node.name));
+    if is_running(node) { problems.map(problem).collect() } else { Vec::new() }
 }
 
 /// A node that can't reach a controller fails here, though `status` can still deliver without it.

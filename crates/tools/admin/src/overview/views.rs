@@ -63,6 +63,13 @@ impl<'a> Views<'a> {
         })
     }
 
+    /// Whether a retrofit's controller is still on the stations' network, out of the nodes' reach.
+    pub(super) fn awaits_cable(&self, name: &str) -> bool {
+        let all = self.iter().flat_map(|view| &view.addresses);
+        let own = Vec::from_iter(all.filter(|it| it.controller.as_deref() == Some(name)));
+        own.iter().any(|it| it.awaits_cable) && !own.iter().any(|it| it.is_held)
+    }
+
     /// The nodes that have no path to a controller. Silence counts where a peer gets an answer.
     pub(super) fn cut_off_from(&self, name: &str) -> Vec<&'a str> {
         // A firewall may stop the checks and pass Modbus. They then say nothing about any node.

@@ -1,6 +1,7 @@
 //! Reads a controller over the same lines that a node uses, so that it has the same quirks allowed.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ const UNIT_DEFAULT: u8 = 1;
 /// Clients of one controller, each with one connection.
 pub(super) struct Clients {
     settings: Controller,
+    interface: Option<NonZeroU32>,
     poll: mio::Poll,
     clients: Vec<Client>,
 }
@@ -46,17 +48,18 @@ struct Read {
 }
 
 impl Clients {
-    pub(super) fn new(settings: Controller) -> io::Result<Self> {
+    pub(super) fn new(settings: Controller, interface: Option<NonZeroU32>) -> io::Result<Self> {
         let (keep_alive, idle_close) = Default::default();
         let settings = Controller { max_connections: None, keep_alive, idle_close, ..settings };
-        Ok(Self { settings, poll: mio::Poll::new()?, clients: Vec::new() })
+        Ok(Self { settings, interface, poll: mio::Poll::new()?, clients: Vec::new() })
     }
 
     pub(super) fn add(&mut self) -> io::Result<()> {
         let fence = Fence::raise(Policy::Off, []).map_err(io::Error::other)?;
         let registry = Arc::new(self.poll.registry().try_clone()?);
         let first = self.clients.len() * SocketId::COUNT_MAX;
-        let mut sockets = TcpSockets::new(fence, registry, move |id| Token(first + id.0));
+        let mut sockets = TcpSockets::new(fence, registry, move |id| Token(first + id.0))
+            .with_interface(self.interface);
         let line = Line::new((), self.settings.clone(), &mut sockets);
         self.clients.push(Client { line, sockets, reader: Reader::default() });
         Ok(())

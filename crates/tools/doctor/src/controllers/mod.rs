@@ -1,7 +1,8 @@
 //! The controllers: whether each answers its probe, and which settings its speed calls for.
 //!
 //! Many devices take one connection, and evict the old one for a new one. So while any node of a
-//! cell is running, its controllers are asked through that node, and never directly.
+//! cell is running, its controllers are asked through that node, and never directly. The exception
+//! is a retrofit's controller whose cable has yet to be moved, which no node can reach.
 
 mod clients;
 mod survey;
@@ -12,26 +13,33 @@ use qgate_config::{Cell, Controller, Grant, Node, Plant, RuleMode};
 use qgate_device::allows_further_connections;
 use rayon::prelude::*;
 
-use self::survey::{Connections, Survey, survey};
+use self::survey::{Connections, Survey, Way, survey};
 use crate::finding::{Finding, Verdict};
 use crate::network::{connect, is_running};
+use crate::retrofit::{Held, towards_stations};
 
 /// Reads the controllers of `node`.
-pub(crate) fn examine(plant: &Plant, node: &Node) -> Vec<Finding> {
+pub(crate) fn examine(plant: &Plant, node: &Node, held: &Held) -> Vec<Finding> {
     let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
     let running: Vec<_> = nodes.into_par_iter().filter(|node| is_running(node)).collect();
-    examine_cells(plant, plant.cells_of(&node.name).collect(), &running)
+    examine_cells(plant, plant.cells_of(&node.name).collect(), &running, held)
 }
 
 /// Reads every controller that one of the `running` nodes guards.
-pub(crate) fn examine_through(plant: &Plant, running: &[&Node]) -> Vec<Finding> {
+pub(crate) fn examine_through(plant: &Plant, running: &[&Node], held: &Held) -> Vec<Finding> {
     let cells = plant.cells.iter().filter(|cell| gate_of(cell, running).is_some());
-    examine_cells(plant, cells.collect(), running)
+    examine_cells(plant, cells.collect(), running, held)
 }
 
-fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node]) -> Vec<Finding> {
+fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node], held: &Held) -> Vec<Finding> {
     let examine_cell = |cell: &Cell| -> Vec<_> {
-        let examine = |controller| examine_one(plant, cell, controller, gate_of(cell, running));
+        let examine = |controller| {
+            let in_place =
+                held.awaits(controller).then(|| examine_in_place(plant, cell, controller));
+            in_place
+                .flatten()
+                .or_else(|| examine_one(plant, cell, controller, gate_of(cell, running)))
+        };
         cell.controllers.par_iter().map(examine).collect()
     };
     let results: Vec<_> = cells.into_par_iter().flat_map(examine_cell).collect();
@@ -44,6 +52,13 @@ fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node]) -> Vec<Fin
 
 fn gate_of<'a>(cell: &Cell, running: &[&'a Node]) -> Option<&'a Node> {
     running.iter().find(|node| cell.nodes.contains(&node.name)).copied()
+}
+
+/// Gives `None` if the controller doesn't answer on the stations' network.
+fn examine_in_place(plant: &Plant, cell: &Cell, device: &Controller) -> Option<Finding> {
+    let survey = survey(device, Way::BesideStations(towards_stations(plant, cell))).ok()?;
+    let subject = format!("{}/{}", cell.name, device.name);
+    Some(judge(&subject, " on the stations' network", survey, device, plant.deadline_of(device)))
 }
 
 /// Gives `None` if the station rules don't let this machine read through `gate`.
@@ -72,7 +87,7 @@ fn examine_one(
             (format!(" through {}", node.name), settings)
         }
     };
-    Some(match survey(&settings, gate.is_none()) {
+    Some(match survey(&settings, gate.map_or(Way::Direct, |_| Way::ThroughGate)) {
         Ok(survey) => judge(&subject, &way, survey, device, plant.deadline_of(device)),
         Err(_) if gate.is_some() => {
             let detail = format!("a read{way} got no answer; `qgate status` gives the cause");
@@ -98,8 +113,10 @@ fn judge(
         Some(Connections::Exactly(count @ 2..) | Connections::AtLeast(count)) => {
             format!("set max_connections = {count}")
         }
-        // Stations may read more at once than the probe does.
-        _ => format!("set deadline_ms = {}", Controller::deadline_for(2 * busy).as_millis()),
+        _ => {
+            let is_unknown = connections.is_none() && set.is_none();
+            Controller::cure_for_slowness(busy, 1, is_unknown && allows_further_connections(device))
+        }
     };
     // On a shared connection, a write can find the device busy with a read and must wait that out.
     let step = format!("a read{way} keeps it busy for");

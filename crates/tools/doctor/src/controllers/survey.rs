@@ -1,6 +1,7 @@
 //! Measures a controller: how long a read takes, and how many connections it serves side by side.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use qgate_config::Controller;
@@ -32,9 +33,19 @@ pub(super) enum Connections {
     InTurn,
 }
 
-/// Times reads on one connection and then, if `may_crowd`, on more and more.
-pub(super) fn survey(settings: &Controller, may_crowd: bool) -> io::Result<Survey> {
-    let mut clients = Clients::new(settings.clone())?;
+/// How a controller is reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Way {
+    Direct,
+    ThroughGate,
+    /// By this interface, beside stations that further connections could evict.
+    BesideStations(Option<NonZeroU32>),
+}
+
+/// Times reads on one connection and then, if the way is direct, on more and more.
+pub(super) fn survey(settings: &Controller, way: Way) -> io::Result<Survey> {
+    let interface = if let Way::BesideStations(interface) = way { interface } else { None };
+    let mut clients = Clients::new(settings.clone(), interface)?;
     clients.add()?;
     let mut times = vec![clients.read(0..1)?];
     // A device that closes after each answer costs a line one read before the line adapts.
@@ -46,7 +57,8 @@ pub(super) fn survey(settings: &Controller, may_crowd: bool) -> io::Result<Surve
     times.sort();
     // The slowest may have met a stall, and the first may have come just before a scan.
     let (usual, slowest) = (times[times.len() - 2], times[times.len() - 1]);
-    let may_crowd = may_crowd && allows_further_connections(settings) && clients.are_undisturbed();
+    let may_crowd =
+        way == Way::Direct && allows_further_connections(settings) && clients.are_undisturbed();
     let connections = may_crowd.then(|| count_connections(&mut clients, usual));
     Ok(Survey { busy: slowest + settings.gap, connections })
 }
@@ -127,7 +139,7 @@ mod tests {
             }
         });
         let timeout = Duration::from_secs(2);
-        survey(&Controller { address, timeout, ..Controller::default() }, true).unwrap()
+        survey(&Controller { address, timeout, ..Controller::default() }, Way::Direct).unwrap()
     }
 
     #[test]

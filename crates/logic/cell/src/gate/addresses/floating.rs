@@ -226,6 +226,7 @@ impl Floating {
             controller: Some(controller),
             is_held,
             trouble: None,
+            awaits_cable: false,
         }
     }
 

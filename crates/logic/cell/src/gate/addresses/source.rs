@@ -169,7 +169,13 @@ impl Source {
             }),
         };
         let is_held = self.is_held() && consensus.is_leader();
-        Some(AddressStatus { address: self.address?, controller: None, is_held, trouble })
+        Some(AddressStatus {
+            address: self.address?,
+            controller: None,
+            is_held,
+            trouble,
+            awaits_cable: false,
+        })
     }
 
     fn is_held(&self) -> bool {

@@ -7,8 +7,16 @@ use crate::overview::views::Views;
 impl Found {
     pub(super) fn addresses(&mut self, views: &Views<'_>) {
         let cell = &views.cell.name;
+        // Until its cables are moved, a retrofit has no use for its addresses.
+        let is_awaited = |controller: Option<&str>| match controller {
+            Some(name) => views.awaits_cable(name),
+            None => views.cell.controllers.iter().all(|it| views.awaits_cable(&it.name)),
+        };
         for &(node, view) in &views.by_node {
             for address in &view.addresses {
+                if address.awaits_cable && is_awaited(address.controller.as_deref()) {
+                    continue;
+                }
                 let Some(trouble) = &address.trouble else { continue };
                 let (cause, cure) = trouble.split_once(". ").unwrap_or((trouble, "See its log"));
                 let key = address.controller.as_ref().map_or("source", |_| "floating");
@@ -25,6 +33,9 @@ impl Found {
             return;
         }
         for address in views.addresses().filter(|address| address.holder.is_none()) {
+            if is_awaited(address.controller.as_deref()) {
+                continue;
+            }
             if let Some(controller) = address.controller {
                 let title = "No node holds a floating_address, so stations can't reach it";
                 let advice =

@@ -8,6 +8,13 @@ use crate::{ControllerSnapshot, LineState};
 impl Found {
     pub(super) fn controllers(&mut self, views: &Views<'_>) {
         for name in views.cell.controllers.iter().map(|controller| &*controller.name) {
+            if views.awaits_cable(name) {
+                let title = "Retrofit in progress: stations still reach the controller unlogged";
+                let advice = "Run `qgate doctor`, and give the controller any setting that it \
+                              prints. Then move its cable to the isolated switch.";
+                self.add(Warning, title, advice).controller(views, name);
+                continue;
+            }
             let cut_off = views.cut_off_from(name);
             if let Some((outage, leader)) = views.outage(name) {
                 let problem = self.outage(outage, leader).controller(views, name);

@@ -77,8 +77,7 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::Held => ("held for an earlier leader", failover),
         DropReason::ControllerBusy => (
             "the controller was busy",
-            "Raise its `max_connections` if it takes more, or its own `deadline_ms`, or poll it \
-             less.",
+            "`qgate doctor` times it, and prints the setting that it needs. Or poll it less.",
         ),
         DropReason::ControllerDown => {
             ("the controller was unreachable", "Check the device and its network.")
