@@ -23,10 +23,10 @@ import zstandard
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-WRITE_1, WRITE_2, OUTCOMES, NOTE = 2, 7, 3, 6
+WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE = 2, 7, 12, 3, 6
 LOSS_ACCEPTED = 8
 # Where the time lies in each kind of record that has one.
-TIME_OFFSETS = {1: 9} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11), 17)
+TIME_OFFSETS = {1: 9} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12), 17)
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE = 16, 17, 18
 
@@ -136,7 +136,7 @@ class Columns:
         op = self.number(OP)
         if op == 0:
             body = self.whole()
-            if body[0] in (WRITE_1, WRITE_2):
+            if body[0] in (WRITE_1, WRITE_2, WRITE_3):
                 self.start_flow(body)
             return body
         if op <= 2:
@@ -152,6 +152,8 @@ class Columns:
         if fields.unsigned(1) & 2:  # flags, and then retry_of or early_ms
             fields.take(8 if body[0] == WRITE_1 else 4)
         fields.take(6 if fields.unsigned(1) == 4 else 18)  # station
+        if body[0] == WRITE_3:
+            fields.take(fields.unsigned(1))  # the station's name
         fields.take(fields.unsigned(1) + 1)  # controller and unit
         fixed = fields.data[start : fields.offset]
         self.flows.append(Flow(body[0], incarnation, fixed, fields.unsigned(2)))
@@ -222,7 +224,7 @@ def archived_records(folder: Path) -> Iterator[Record]:
         data = path.read_bytes()
         if not data.startswith((b"qgateSG1", b"qgateSG2", b"qgateSG3")):
             raise NotIntact(f"{path.name} is not a segment")
-        for block in frames(data[8:], b"BD"):
+        for block in frames(data[8:], b"BDE"):
             first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)
             prev, last, checks = block.take(32), block.take(32), block.take(count)
             if (first, prev) != (length, head):

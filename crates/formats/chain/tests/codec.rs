@@ -29,7 +29,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
 prop_compose! {
     /// The fields of a record of any kind.
     fn fields()(
-        kind in 0..12u8,
+        kind in 0..13u8,
         numbers in any::<[u64; 4]>(),
         retry_of in any::<Option<NonZeroU64>>(),
         flag in any::<bool>(),
@@ -68,7 +68,7 @@ impl Fields {
         match self.kind {
             0 => Record::Genesis { version: number as u16, cell: &self.name },
             1 => Record::Term { term: number, time, leader: &self.name },
-            2 | 7 => Record::Write(Write {
+            2 | 7 | 12 => Record::Write(Write {
                 origin,
                 time,
                 version: match self.kind {
@@ -79,7 +79,7 @@ impl Fields {
                         denied: self.flag && number % 2 == 0,
                     },
                 },
-                station_name: "",
+                station_name: if self.kind == 12 { &self.name } else { "" },
                 station,
                 controller: &self.name,
                 unit: (number >> 16) as u8,
@@ -161,7 +161,7 @@ fn the_encoding_of_version_1_never_changes() {
 }
 
 #[test]
-fn the_encoding_of_version_2_never_changes() {
+fn the_encodings_of_later_versions_never_change() {
     let (origin, time) = (Origin { incarnation: 1, sequence: 2 }, WallTime(3));
     let station: SocketAddr = "10.0.0.1:258".parse().unwrap();
     let version = WriteVersion::V2 { resendable: true, early_ms: 9, denied: false };
@@ -194,6 +194,11 @@ fn the_encoding_of_version_2_never_changes() {
         assert_eq!(hex::encode(record.to_body()), expected.replace(' ', ""));
         assert_eq!(record.version(), 2);
     }
+
+    let named = Record::Write(Write { station_name: "s", ..write });
+    let expected = "0c 0000000000000001 0000000000000002 0000000000000003 03 00000009 \
+                    04 0a000001 0102 01 73 01 6f 01 0007 06";
+    assert_eq!((hex::encode(named.to_body()), named.version()), (expected.replace(' ', ""), 3));
 }
 
 #[test]

@@ -168,7 +168,7 @@ fn write() -> impl Strategy<Value = Vec<u8>> {
                         denied: variant == 3,
                     },
                 },
-                station_name: "",
+                station_name: if variant > 1 && transaction % 2 == 0 { "batch" } else { "" },
                 station: station.parse::<SocketAddr>().unwrap(),
                 controller: "oven",
                 unit: 1,

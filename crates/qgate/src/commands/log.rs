@@ -45,7 +45,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let tags = tags.map(|file| Tags::load(file)).transpose()?.unwrap_or_default();
     let labels = Labels { plant: plant.as_ref(), tags: tags.into() };
     let mut searcher: Box<dyn Searcher> = match (&args.place, &plant) {
-        (Some(place), _) => Box::new(Local::new(Source::open(place, args.archive.as_ref())?)),
+        (Some(place), _) => {
+            let source = Source::open(place, args.archive.as_ref())?;
+            Box::new(Local::new(source).knowing(plant.as_ref()))
+        }
         (None, Some(plant)) => Box::new(remote(plant, args.node.as_deref())?),
         (None, None) => unreachable!("clap demands one of them"),
     };

@@ -4,11 +4,11 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { connect } from "node:net";
-import { browse, setting, signIn } from "./session.mjs";
+import { browse, download, log, search, setting, signIn } from "./session.mjs";
 
 /** @import { Page } from "playwright-core" */
 
-const { url, key, cell, controller, gateHost, gatePort, servingPid, otherPids } = setting;
+const { url, key, plant, cell, controller, gateHost, gatePort, servingPid, otherPids } = setting;
 const MARKUP = "<img src=x onerror=alert(1)>";
 
 await browse(async (page) => {
@@ -95,13 +95,35 @@ async function pageAndDownload(page) {
   await page.getByText(second).waitFor();
 
   await search(page, {});
-  await page.getByRole("link", { name: "Show more" }).click();
-  await page.getByText("200 found").waitFor();
-  const download = page.waitForEvent("download");
-  await page.getByRole("button", { name: "Download" }).click();
-  const rows = readFileSync(await (await download).path(), "utf8").trim().split("\n");
+  await growsWithoutAGap(page);
+  const text = readFileSync(await download(page), "utf8");
+  assert.ok(text.startsWith("\ufeffcell,index,"));
+  const rows = text.trim().split("\n");
   assert.ok(rows.length > 200);
   assert.equal(new Set(rows.slice(1).map((row) => row.split(",")[0])).size, 4);
+}
+
+/**
+ * The plant goes on writing, and each cell's rows must still be one unbroken stretch of its log.
+ * @param {Page} page
+ */
+async function growsWithoutAGap(page) {
+  const places = async () =>
+    (await page.locator("td:nth-child(2)").allTextContents()).map((text) => text.replaceAll(",", "").split("record "));
+  await page.getByText("100 found").waitFor();
+  const first = await places();
+  for (const rows of [200, 300, 400]) {
+    await page.getByRole("button", { name: "Show more" }).click();
+    await page.getByText(`${rows} found`).waitFor();
+  }
+  const all = await places();
+  assert.deepEqual(all.slice(0, first.length), first);
+  for (const name of new Set(all.map(([name]) => name))) {
+    const shown = all.flatMap(([cell, index]) => (cell === name ? Number(index) : [])).reverse();
+    const range = ["--start", String(shown[0]), "--before", String(Math.max(...shown) + 1)];
+    const logged = log(["--plant", plant, "--cell", name, "--format", "jsonl", ...range]);
+    assert.deepEqual(shown, logged.map(({ index }) => index));
+  }
 }
 
 /** @param {Page} page */
@@ -140,7 +162,7 @@ async function onlyAConfirmedWriteIsGreen(page) {
   ];
   const lines = [{ note: "Some are archived" }, ...edits.map((edit) => ({ ...real, ...edit }))];
   const body = lines.map((line) => JSON.stringify(line)).join("\n");
-  await page.route(/\/log\?.*partial=true/, (route) => route.fulfill({ body }), { times: 1 });
+  await page.route(/\/api\/log$/, (route) => route.fulfill({ body }), { times: 1 });
   await search(page, { cell, show: "changes" });
   await page.getByText("Some are archived.").waitFor();
   await page.locator("mark", { hasText: /^holding 5 = 7 → 2$/ }).waitFor();
@@ -182,14 +204,6 @@ async function troubleShows(page) {
   await page.getByRole("link", { name: "Audit" }).click();
   await page.getByLabel("Register").waitFor();
   await page.getByText("Not live").waitFor();
-}
-
-/**
- * @param {Page} page
- * @param {Record<string, string>} fields
- */
-function search(page, fields) {
-  return page.goto(`${url}#/audit?${new URLSearchParams(fields)}`);
 }
 
 /**

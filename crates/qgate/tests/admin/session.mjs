@@ -59,3 +59,30 @@ function launchTrusting(authority) {
     args: ["--no-proxy-server"],
   });
 }
+
+/**
+ * The lines that `qgate log` prints.
+ * @param {string[]} words
+ */
+export function log(words) {
+  const text = execFileSync(setting.qgate, ["log", ...words], { encoding: "utf8", maxBuffer: 1 << 28 });
+  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}
+
+/**
+ * @param {import("playwright-core").Page} page
+ * @param {Record<string, string>} fields
+ */
+export function search(page, fields) {
+  return page.goto(`${setting.url}#/audit?${new URLSearchParams(fields)}`);
+}
+
+/**
+ * Clicks for the CSV, and gives the file's path.
+ * @param {import("playwright-core").Page} page
+ */
+export async function download(page) {
+  const started = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download" }).click();
+  return (await started).path();
+}

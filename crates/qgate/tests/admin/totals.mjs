@@ -2,12 +2,11 @@
 // totals and plots against `qgate log`.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { browse, setting, signIn } from "./session.mjs";
+import { browse, log, setting, signIn } from "./session.mjs";
 
 /** @import { Page } from "playwright-core" */
 
-const { url, key, qgate, plant, cell, cells, data, stationsPid, otherPids } = setting;
+const { url, key, plant, cell, cells, data, stationsPid, otherPids } = setting;
 const SAMPLE_MS = 2000;
 
 await browse(async (page) => {
@@ -159,12 +158,6 @@ function onlyCounted(name) {
     const sampleOf = (/** @type {number} */ n) => Math.ceil(((n + 1) * (last + 1 - first)) / count) - 1;
     return Array.from({ length: count }, (_, n) => (first + sampleOf(n)) * SAMPLE_MS);
   });
-}
-
-/** @param {string[]} words */
-function log(words) {
-  const text = execFileSync(qgate, ["log", ...words], { encoding: "utf8", maxBuffer: 1 << 28 });
-  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 }
 
 /**

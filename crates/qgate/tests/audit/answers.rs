@@ -12,8 +12,7 @@ const SET_40: &[u8] = &[6, 0, 40, 0, 3];
 #[test]
 fn a_name_is_found_in_any_case_and_a_wrong_one_is_an_error() {
     let mut bodies = traffic(0);
-    let named = qgate_chain::Write { station_name: "batch", ..command("Oven", 0, SET_40) };
-    settle(&mut bodies, named, CONFIRMED);
+    settle(&mut bodies, Write { station_name: "batch", ..command("Oven", 0, SET_40) }, CONFIRMED);
     settle(&mut bodies, command("retired", 0, SET_40), CONFIRMED);
     let site = Site::honest(&["a"], &bodies);
     site.extend_plant("[[station]]\nname='batch'\nhosts=['10.0.0.0/29']\n");
@@ -34,7 +33,8 @@ fn a_name_is_found_in_any_case_and_a_wrong_one_is_an_error() {
     assert_eq!(log("--controller retired --plant plant --start 0 --cell paint").json().len(), 1);
     assert_eq!(log("--station Batch --plant plant").json()[0]["station_name"], "batch");
     log("--station bach --plant plant").expect(2, "no station named \"bach\"; it has: batch");
-    log("--station batch").expect(2, "add --plant");
+    log("--station bach").expect(2, "no station named \"bach\". Add --plant");
+    log(&format!("--station bach {later} --plant plant")).expect(2, "it has: batch");
     log("--station 10.0.0.300").expect(2, "not an IP address");
     log("--tag speed").expect(2, "no tag named");
     log("--register 40041").expect(0, "search for 40");

@@ -16,7 +16,7 @@ use serde_json::Value;
 use crate::records::{CONFIRMED, command, settle, write};
 use crate::site::{NODES, Site, traffic};
 
-/// The site's folders as nodes, each of which breaks off its answers after some bytes.
+/// The site's folders as nodes, each of which fails for good after some bytes of an answer.
 pub(crate) struct Folders {
     pub(crate) site: Site,
     pub(crate) plant: Plant,
@@ -33,7 +33,10 @@ impl Nodes for Folders {
         let mut answer = Vec::new();
         serve(self.site.source(node), &self.plant, route, query, &mut answer).unwrap();
         let place = NODES.iter().position(|&name| name == node).unwrap();
-        answer.truncate(self.bytes_max.lock().unwrap()[place]);
+        let bytes_max = &mut self.bytes_max.lock().unwrap()[place];
+        if answer.len() > *bytes_max {
+            answer.truncate(std::mem::take(bytes_max));
+        }
         Ok(Box::new(io::Cursor::new(answer)))
     }
 }
@@ -63,6 +66,30 @@ fn run_once(folders: &Arc<Folders>) -> (Round, Vec<Value>) {
 fn writes(lines: &[Value]) -> Vec<(&Value, &Value)> {
     let writes = lines.iter().filter(|line| line["pdu"].is_string());
     writes.map(|line| (&line["hash"], &line["outcome"])).collect()
+}
+
+#[test]
+fn a_node_that_hangs_up_on_a_slow_reader_is_asked_again() {
+    struct Impatient(Arc<Folders>);
+    impl Nodes for Impatient {
+        fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
+            self.0.replicas(cells)
+        }
+
+        fn ask(
+            &self,
+            node: &str,
+            route: &str,
+            query: &str,
+        ) -> Result<Box<dyn Read + Send>, String> {
+            Ok(Box::new(self.0.ask(node, route, query)?.take(20_000)))
+        }
+    }
+    let folders = folders(&traffic(500));
+    let mut remote = Remote::new(&folders.plant, Arc::new(Impatient(folders.clone())));
+    let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
+    let round = feed.round(&mut remote, &Labels::default()).unwrap();
+    assert_eq!((round.lines, round.failures.len()), (502, 0));
 }
 
 #[test]

@@ -164,6 +164,16 @@ fn tags_give_values_their_names_and_scales() {
 }
 
 #[test]
+fn no_spreadsheet_can_take_several_values_for_one_number() {
+    let mut bodies = traffic(0);
+    for value in [100, 200] {
+        settle(&mut bodies, command("oven", 0, &[16, 0, 0, 0, 2, 4, 0, 5, 0, value]), CONFIRMED);
+    }
+    let csv = Site::honest(&["a"], &bodies).qgate("log a --format csv --changes");
+    csv.expect(0, ",[5 200],forwarded,").expect(0, ",[5 100],,");
+}
+
+#[test]
 fn an_amended_outcome_is_an_event() {
     let mut bodies = traffic(0);
     let [soon, late] =

@@ -7,6 +7,7 @@ mod feed;
 mod labels;
 mod log;
 mod many_cells;
+mod past_names;
 mod receivers;
 mod records;
 mod site;

@@ -1,5 +1,6 @@
 //! A search of several cells, which reads each a slice at a time.
 
+use qgate_audit::log::{Labels, Query};
 use qgate_audit::search::{Bounds, Fate, Filter, Item, Kinds, Local, Request, Searcher};
 use qgate_history::History;
 use qgate_history::synthetic::Traffic;
@@ -71,4 +72,37 @@ fn each_cell_gives_what_it_gives_alone() {
             assert!(together.iter().all(|items| found(items, cell) == alone), "{request:?}");
         }
     }
+}
+
+/// What a node's `/api/log` would answer.
+fn ask(site: &Site, query: &str) -> Result<Vec<Value>, String> {
+    let (mut searcher, mut out) = (Local::new(site.source("a")), Vec::new());
+    let query = Query::from_url_query(query).unwrap();
+    let answered = qgate_audit::answer(&mut searcher, &query, &Labels::default(), &mut out);
+    answered.map_err(|error| error.to_string())?;
+    Ok(serde_json::Deserializer::from_slice(&out).into_iter().map(Result::unwrap).collect())
+}
+
+#[test]
+fn pages_hold_every_match_once() {
+    let (site, search) = (site(), "station=10.1.7.21:50004&to=2027-01-01T00:00:20Z");
+    let place = |line: &Value| (line["cell"].to_string(), line["index"].as_u64().unwrap());
+    let (mut paged, mut cursor) = (Vec::new(), Some("newest".to_owned()));
+    while let Some(text) = cursor {
+        let mut page = ask(&site, &format!("{search}&last=77&cursor={text}")).unwrap();
+        let last = page.pop_if(|line| line["cursor"].is_string());
+        cursor = last.map(|line| line["cursor"].as_str().unwrap().to_owned());
+        paged.extend(page.iter().map(place));
+    }
+    let mut all = Vec::from_iter(ask(&site, search).unwrap().iter().map(place));
+    all.sort();
+    paged.sort();
+    assert!(all.len() > 300 && paged == all, "{} of {}", paged.len(), all.len());
+}
+
+#[test]
+fn a_node_gathers_only_so_many_of_the_newest_lines() {
+    let site = site();
+    assert!(ask(&site, "last=100000000").unwrap_err().contains("at most 10000"));
+    assert_eq!(ask(&site, "last=100000000&cell=dry").unwrap().len(), 9_000);
 }

@@ -66,6 +66,7 @@ pub(crate) fn oddities(first: u64) -> Bodies {
         |version| Record::Write(Write { version, ..command("oven", 9, &[6; 5]) }).to_body();
     let early = of_version(WriteVersion::V2 { resendable: false, early_ms: 70_000, denied: false });
     let retry = of_version(WriteVersion::V1 { retry_of: first.try_into().ok(), ids_advance: true });
+    let named = Record::Write(Write { station_name: "batch,hall", ..command("oven", 9, &[6; 5]) });
     let (origin, time) = (ORIGIN, START);
     vec![
         write("oven", -5, &[100]),
@@ -78,6 +79,8 @@ pub(crate) fn oddities(first: u64) -> Bodies {
         early,
         retry.clone(),
         retry,
+        named.to_body(),
+        named.to_body(),
         outcome(first + 6, forwarded(Answer::Unknown)),
         outcome(first + 7, Outcome::Dropped(DropReason::Denied)),
         Record::Late { origin, time, of: first, late_us: 3, overtaken: true }.to_body(),

@@ -1,7 +1,7 @@
 //! What `qgate status` says when writes can't arrive, or soon might not.
 
-use std::fs;
 use std::net::{SocketAddr, TcpListener};
+use std::{fs, thread};
 
 use qgate_netlab::Host;
 use serde_json::{Value, json};
@@ -79,6 +79,38 @@ fn a_controller_that_refuses_or_hangs_is_not_up() {
         found.0["title"].as_str()?.contains("hung").then_some(found)
     });
     assert_eq!((&problem["controllers"], code), (&json!(["paint/oven"]), Some(1)));
+}
+
+#[test]
+fn a_gateway_that_fails_every_write_is_not_up() {
+    const DEAD_UNIT: u8 = 2;
+    let gateway = TcpListener::bind((spare_address(), 0)).unwrap();
+    let mut rig = Rig::on_loopback(gateway.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut socket in gateway.incoming().flatten() {
+            thread::spawn(move || {
+                while let Ok((id, unit, pdu)) = receive(&mut socket) {
+                    let answer = match pdu[0] {
+                        function if unit == DEAD_UNIT => vec![function | 0x80, 0x0B],
+                        3 => vec![3, 2, 0, 0],
+                        _ => pdu,
+                    };
+                    let _ = send(&mut socket, &(id, unit, answer));
+                }
+            });
+        }
+    });
+    rig.start_all();
+    let (mut station, mut id) = (connect(rig.gate(0, PORT)), 0);
+    let mut status_after_write = |unit| {
+        id += 1;
+        send(&mut station, &(id, unit, write_pdu(0, id))).unwrap();
+        receive(&mut station).unwrap();
+        rig.qgate(&["status", PLANT_FILE]).status.code()
+    };
+    eventually("status fails", || (status_after_write(DEAD_UNIT) == Some(1)).then_some(()));
+    assert_eq!(await_problem(&rig, "a gateway answers").0["controllers"], json!(["paint/oven"]));
+    assert_eq!(status_after_write(1), Some(0));
 }
 
 #[test]

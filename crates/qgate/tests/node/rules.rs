@@ -186,3 +186,25 @@ fn a_flood_of_long_forbidden_writes_is_logged_within_a_budget_and_counted_in_ful
         is_complete.then_some(()).ok_or(format!("{logged} logged, {counted} counted"))
     });
 }
+
+#[test]
+fn a_write_keeps_the_names_that_its_host_had() {
+    let mut rig = Rig::start_with(|plant| {
+        plant.stations = vec![listed("hall", "127.0.9.0/24", &[])];
+        plant.stations.push(listed("batch", "127.0.9.1", &["*/*"]));
+    });
+    let mut station = rig.station_at("127.0.9.1", 0, 0);
+    station.set(1);
+    rig.plant.stations = vec![listed("contractor", "127.0.9.1", &["*/*"])];
+    rig.save();
+    rig.signal_reload();
+    await_notes(&rig, "contractor gains host");
+    station.set(2);
+
+    eventually(|| {
+        let lines = log(&rig, "jsonl");
+        let writes = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let names = writes.map(|write| write["station_name"].clone());
+        if names.eq(["batch,hall", "contractor"]) { Ok(()) } else { Err(lines) }
+    });
+}

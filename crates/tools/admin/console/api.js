@@ -45,10 +45,11 @@ export const key = {
 /**
  * @param {string} path
  * @param {AbortSignal} signal
+ * @param {URLSearchParams} [body] A query that may be too long for the address.
  */
-export async function get(path, signal) {
+export async function get(path, signal, body) {
   const authorization = `Bearer ${encodeURIComponent(key.get() ?? "")}`;
-  const response = await fetch(path, { headers: { authorization }, signal });
+  const response = await fetch(path, { method: body ? "POST" : "GET", headers: { authorization }, body, signal });
   if (response.ok) return response;
   const reason = (await response.text()).trim();
   throw response.status === 401 ? new Unauthorised(reason) : new Error(reason);

@@ -3,12 +3,11 @@
 import { Unauthorised, get } from "./api.js";
 import { h, panel } from "./dom.js";
 import { whole } from "./format.js";
+import { Notes } from "./notes.js";
 import { searchForm, toQuery } from "./search-form.js";
 import { eventTable, writeTable } from "./writes.js";
 
 const PAGE_ROWS = 100;
-/** The plant has no order of its own to page through, so its list grows instead, up to this. */
-const PLANT_ROWS_MAX = 1600;
 /** A download is held in the browser's memory until it is whole. */
 const DOWNLOAD_BYTES_MAX = 200e6;
 
@@ -33,82 +32,97 @@ export async function auditPage(main, search, names, signal) {
 }
 
 /**
+ * One cell is paged through by index. The plant's list grows instead, from where each cell's ended.
  * @param {URLSearchParams} search
  * @param {AbortSignal} signal
  */
 async function results(search, signal) {
-  const query = toQuery(search);
-  const rows = Math.min(Number(search.get("rows")) || PAGE_ROWS, PLANT_ROWS_MAX);
+  const notes = new Notes(() => lines(toQuery(search), { notes_only: "true" }, signal));
   // Each step to an older page adds a `before`, so the way back is in the address too.
-  query.set("before", search.getAll("before").at(-1) ?? "");
-  // On a live plant, a longer list must end where the shorter one did.
-  const until = search.get("until");
-  if (until) query.set("to", until);
-  query.set("last", String(rows));
-  query.set("partial", "true");
-  const response = await get(`/api/log?${query}`, signal);
+  const trail = search.getAll("before");
+  /** @param {string} cursor */
+  const load = async (cursor) => {
+    const fields = { before: trail.at(-1) ?? "", last: String(PAGE_ROWS), cursor };
+    const all = await lines(toQuery(search), fields, signal);
+    const next = all.at(-1)?.cursor;
+    notes.add(all, next !== undefined || cursor !== "newest" || trail.length > 0);
+    const found = all.filter((line) => line.hash).reverse();
+    const table = search.get("show") === "events" ? eventTable(found) : writeTable(found, search);
+    return { found, next, table };
+  };
+  let { found, next, table } = await load("newest");
+  if (!found.length && !trail.length) {
+    return [notes.element, notice(notes.isEmpty() ? "Nothing in the log matches." : "Nothing else matches.")];
+  }
+  table.classList.add("writes");
+  const title = () => `${whole(found.length)} found, newest first`;
+  const list = panel(title(), table);
+  const actions = h("div", { class: "actions" }, download(search, signal));
+  if (search.get("cell")) {
+    if (next) actions.prepend(pageLink("Older", search, [...trail, found[found.length - 1].index]));
+    if (trail.length) actions.prepend(pageLink("Newer", search, trail.slice(0, -1)));
+  } else if (next) {
+    const more = action("Show more", "", async () => {
+      const page = await load(next);
+      [found, next] = [[...found, ...page.found], page.next];
+      table.querySelector("tbody")?.append(...page.table.querySelectorAll("tbody tr"));
+      list.querySelector("h2")?.replaceChildren(title());
+      more.hidden = !next;
+    });
+    list.append(h("div", { class: "more" }, more));
+  }
+  return [notes.element, actions, list];
+}
+
+/**
+ * The lines of an answer, which are matches, notes and a cursor.
+ * @param {URLSearchParams} query
+ * @param {Record<string, string>} fields
+ * @param {AbortSignal} signal
+ */
+async function lines(query, fields, signal) {
+  Object.entries({ ...fields, partial: "true" }).forEach(([name, value]) => query.set(name, value));
+  const response = await get("/api/log", signal, query);
   const text = await response.text().catch(() => {
-    throw new Error("The answer broke off, perhaps because none of some cell's nodes answers.");
+    throw new Error("The answer broke off. Search again, or use another node's console.");
   });
-  const lines = text
+  const all = text
     .split("\n")
     .filter(Boolean)
     .map((line) => JSON.parse(line));
   const warning = response.headers.get("qgate-warning");
-  const found = lines.filter((line) => !line.note).reverse();
-  const isPart = found.length === rows || search.has("before") || until;
-  const scope = isPart ? "On this page alone, " : "";
-  const gaps = lines.filter(({ note }) => note).map(({ note }) => scope + note);
-  const notes = [warning && `The tags can't be read: ${warning}`, ...gaps]
-    .filter(Boolean)
-    .map((note) => h("p", { class: "panel note", role: "status" }, `${note}.`));
-  if (!found.length) {
-    return [...notes, notice(notes.length ? "Nothing else matches." : "Nothing in the log matches.")];
-  }
-  const list = search.get("show") === "events" ? eventTable(found) : writeTable(found, search);
-  list.classList.add("writes");
-  const actions = h("div", { class: "actions" }, pager(search, rows, found), download(search, signal));
-  return [...notes, actions, panel(`${whole(found.length)} found, newest first`, list)];
+  return warning ? [{ note: `The tags can't be read: ${warning}` }, ...all] : all;
 }
 
 /**
+ * @param {string} text
  * @param {URLSearchParams} search
- * @param {number} rows
- * @param {{ index: number, time: ?string }[]} found The rows on the page, newest first.
+ * @param {(string | number)[]} trail
  */
-function pager(search, rows, found) {
-  /** @type {(text: string, changes: Record<string, (string | number)[]>) => HTMLElement} */
-  const link = (text, changes) => {
-    const changed = new URLSearchParams(search);
-    for (const [name, values] of Object.entries(changes)) {
-      changed.delete(name);
-      values.forEach((value) => changed.append(name, String(value)));
-    }
-    return h("a", { class: "button", href: `#/audit?${changed}` }, text);
-  };
-  const hasMore = found.length === rows;
-  if (search.get("cell")) {
-    const trail = search.getAll("before");
-    return [
-      trail.length > 0 && link("Newer", { before: trail.slice(0, -1) }),
-      hasMore && link("Older", { before: [...trail, found[rows - 1].index] }),
-    ];
-  }
-  const times = found.flatMap(({ time }) => time ?? []).sort();
-  if (!hasMore || !times.length) return [];
-  if (rows >= PLANT_ROWS_MAX) return [link("Older", { until: [justAfter(times[0])] })];
-  const until = search.get("until") ?? justAfter(times[times.length - 1]);
-  return [link("Show more", { rows: [2 * rows], until: [until] })];
+function pageLink(text, search, trail) {
+  const changed = new URLSearchParams(search);
+  changed.delete("before");
+  trail.forEach((index) => changed.append("before", String(index)));
+  return h("a", { class: "button", href: `#/audit?${changed}` }, text);
 }
 
 /**
- * The next microsecond, since a search leaves out the time at which it ends.
- * @param {string} time In UTC, with six decimals.
+ * A button that does one job at a time, and says if that fails.
+ * @param {string} text
+ * @param {string} advice
+ * @param {() => Promise<void>} job
  */
-function justAfter(time) {
-  const micros = Number(time.slice(20, 26)) + 1;
-  const second = new Date(Date.parse(`${time.slice(0, 19)}Z`) + Math.floor(micros / 1e6) * 1000);
-  return `${second.toJSON().slice(0, 20)}${String(micros % 1e6).padStart(6, "0")}Z`;
+function action(text, advice, job) {
+  const button = h("button", { class: "quiet" }, text);
+  button.addEventListener("click", async () => {
+    // Disabling it would take the keyboard's focus away.
+    if (button.ariaBusy) return;
+    button.ariaBusy = "true";
+    button.nextElementSibling?.remove();
+    await job().catch((error) => button.after(failure(error, advice)));
+    button.ariaBusy = null;
+  });
+  return button;
 }
 
 /**
@@ -116,24 +130,14 @@ function justAfter(time) {
  * @param {AbortSignal} signal
  */
 function download(search, signal) {
-  const button = h("button", { class: "quiet" }, "Download all as CSV");
-  button.addEventListener("click", async () => {
-    button.disabled = true;
-    button.nextElementSibling?.remove();
-    try {
-      const response = await get(`/api/log?${toQuery(search)}&format=csv&partial=true`, signal);
-      const rows = await new Response(response.body?.pipeThrough(limited())).blob();
-      // Without a byte order mark, Excel reads "°C" in a legacy encoding.
-      const file = new Blob(["\ufeff", rows]);
-      const href = URL.createObjectURL(file);
-      h("a", { href, download: `qgate-${search.get("cell") || "plant"}.csv` }).click();
-      signal.addEventListener("abort", () => URL.revokeObjectURL(href));
-    } catch (error) {
-      button.after(failure(error, " If it is very large, narrow it or use `qgate log`."));
-    }
-    button.disabled = false;
+  return action("Download all as CSV", " If it is very large, narrow it or use qgate log.", async () => {
+    const response = await get(`/api/log?${toQuery(search)}&format=csv&partial=true`, signal);
+    const rows = await new Response(response.body?.pipeThrough(limited())).blob();
+    // Without a byte order mark, Excel reads "°C" in a legacy encoding.
+    const href = URL.createObjectURL(new Blob(["\ufeff", rows]));
+    h("a", { href, download: `qgate-${search.get("cell") || "plant"}.csv` }).click();
+    signal.addEventListener("abort", () => URL.revokeObjectURL(href));
   });
-  return button;
 }
 
 /** Passes bytes on until there are too many. */

@@ -70,7 +70,7 @@ export function searchForm(search, names) {
  */
 export function toQuery(search) {
   const query = new URLSearchParams(search);
-  for (const name of ["show", "before", "rows", "until"]) query.delete(name);
+  for (const name of ["show", "before"]) query.delete(name);
   const show = search.get("show");
   if (show) query.set(show, "true");
   for (const name of ["from", "to"]) {

@@ -89,8 +89,9 @@ fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
 
 fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
     if controller.line != LineState::Idle {
-        let help = "Whether it is connected and not hung, on a node that needs a connection.";
-        m.flag("controller_up", help, controller.line == LineState::Up && !controller.hung);
+        let help = "Whether it is connected and takes writes, on a node that needs a connection.";
+        let fails = controller.hung || controller.gateway_fails;
+        m.flag("controller_up", help, controller.line == LineState::Up && !fails);
     }
     if controller.path != Path::Unknown {
         let help = "Whether its machine answers this node's path checks.";

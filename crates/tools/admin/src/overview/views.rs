@@ -53,6 +53,11 @@ impl<'a> Views<'a> {
         self.iter().any(|view| view.status.writable)
     }
 
+    /// Whether all that is known comes from one node, whose peers may be going on without it.
+    pub(super) fn may_be_cut_off(&self) -> bool {
+        self.by_node.len() == 1 && !self.has_quorum()
+    }
+
     /// Each node's view of one controller.
     pub(super) fn of_controller(
         &self,
@@ -87,7 +92,7 @@ impl<'a> Views<'a> {
 
     /// Why committed writes can't arrive at a controller, with the leader's view of it.
     pub(super) fn outage(&self, name: &str) -> Option<(Outage, &'a ControllerSnapshot)> {
-        let leader = self.leader()?;
+        let leader = self.leader().filter(|_| !self.may_be_cut_off())?;
         let (_, view) = self.of_controller(name).find(|&(node, _)| node == leader)?;
         let has_path = match view.line {
             LineState::Down => view.path == Path::Open,

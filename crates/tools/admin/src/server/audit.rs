@@ -26,7 +26,7 @@ const SEARCHES_MAX: usize = 16;
 const ROUTINE_QUERIES_MAX: usize = 4;
 /// A caller that takes nothing of its answer for this long loses its place.
 const READER_STALL_MAX: Duration = Duration::from_secs(60);
-/// A search names each of its cells, and every host of a station.
+/// A search names each of its cells, and so does a cursor.
 pub(super) const QUERY_BYTES_MAX: usize = 1 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -134,4 +134,24 @@ pub(super) fn relay(runtime: &Handle, body: Body) -> impl Stream<Item = io::Resu
         let next = receiver.recv().await.unwrap_or(Some(Err(io::ErrorKind::BrokenPipe.into())));
         Some((next?, receiver))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_that_stalls_loses_its_answer_and_one_that_is_slow_does_not() {
+        let query = Arc::new(());
+        let held = query.clone();
+        let endless = stream::repeat_with(move || Ok::<_, io::Error>(format!("{held:?}")));
+        let mut answer = Box::pin(relay(&Handle::current(), Body::from_stream(endless)));
+        for _ in 0..5 {
+            tokio::time::sleep(READER_STALL_MAX / 2).await;
+            assert!(answer.next().await.unwrap().is_ok());
+        }
+        tokio::time::sleep(READER_STALL_MAX * 2).await;
+        assert_eq!(Arc::strong_count(&query), 1, "the query still runs");
+        assert!(answer.take(3).try_collect::<Vec<_>>().await.is_err(), "it passes for whole");
+    }
 }

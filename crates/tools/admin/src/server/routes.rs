@@ -26,8 +26,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 
 pub(super) fn router(shared: Arc<Shared>) -> Router {
     let needs = |role| from_fn_with_state((shared.clone(), role), authorise);
-    let audit = get(audit::query).post(audit::query);
-    let audit = audit.layer(DefaultBodyLimit::max(audit::QUERY_BYTES_MAX));
+    let long = DefaultBodyLimit::max(audit::QUERY_BYTES_MAX);
     let read = Router::new()
         .route("/metrics", get(scrape))
         .route("/api/node", get(report))
@@ -36,8 +35,8 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/names", get(console::names))
-        .route("/api/log", get(search::log))
-        .route("/audit/{route}", audit)
+        .route("/api/log", get(search::log).post(search::log).layer(long))
+        .route("/audit/{route}", get(audit::query).post(audit::query).layer(long))
         .fallback(async || Refusal(StatusCode::NOT_FOUND, "there is no such page".into()))
         .layer(needs(Role::Read));
     Router::new()

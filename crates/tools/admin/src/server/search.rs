@@ -24,20 +24,20 @@ const WARNING_BYTES_MAX: usize = 500;
 pub(super) async fn log(
     State(shared): Node,
     RawQuery(query): RawQuery,
+    body: String,
 ) -> Result<Response, Refusal> {
-    let query = Query::from_url_query(&query.unwrap_or_default()).map_err(BackendError::from)?;
+    let query = Query::from_url_query(&query.unwrap_or(body)).map_err(BackendError::from)?;
     let (mut remote, plant) = (remote(&shared).await, shared.identity().plant.clone());
     let (warn, warning) = std::sync::mpsc::channel();
     let tags = shared.tags.clone();
     let body = audit::stream(&shared.rooms.searches, move |out| {
         // A bad list of tags mustn't keep anyone from the log.
-        let tags =
-            plant.tags.as_deref().map(|path| tags.load(path)).transpose().unwrap_or_else(|error| {
-                let _ = warn.send(
-                    error.to_string().escape_default().take(WARNING_BYTES_MAX).collect::<String>(),
-                );
-                None
-            });
+        let tags = plant.tags.as_deref().map(|path| tags.load(path)).transpose();
+        let tags = tags.unwrap_or_else(|error| {
+            let text = error.to_string();
+            let _ = warn.send(String::from_iter(text.escape_default().take(WARNING_BYTES_MAX)));
+            None
+        });
         let labels = Labels { plant: Some(&plant), tags: tags.unwrap_or_default() };
         Ok(qgate_audit::answer(&mut remote, &query, &labels, out)?)
     });

@@ -62,6 +62,9 @@ fn queries_are_bounded_and_end_with_their_callers() {
     let client = Client::new(&rig.plant).unwrap();
     let mut open: Vec<_> = (0..16).map(|_| client.audit("a", "endless", "").unwrap()).collect();
     assert!(matches!(client.audit("a", "log", ""), Err(ClientError::Failed(_))));
+    for route in ["feed", "heads"] {
+        assert!(client.audit("a", route, "").is_ok(), "searches have shut out the {route}");
+    }
     assert_eq!(open[0].read(&mut [0]).unwrap(), 1);
 
     drop(open);

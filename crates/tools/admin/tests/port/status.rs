@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use qgate_admin::{Client, FenceMode, Health, LineState, Overview, Path, Snapshot};
-use qgate_cell::Phase;
+use qgate_cell::{AddressStatus, Phase};
 use qgate_config::{FencePolicy, Plant};
 use serde_json::{Value, json};
 
@@ -234,4 +234,47 @@ fn a_cell_that_runs_where_the_file_does_not_put_it_is_critical() {
     edited.cells[1].nodes[2] = "d".into();
     let found = problems(&edited, |node| node.cells = healthy(&plant, &node.name).cells);
     assert!(found[0].0 == Health::Critical && found[0].1.contains("runs on other nodes"));
+}
+
+/// Gives the first controller a floating address, and returns a node's view of it.
+fn float(plant: &mut Plant) -> impl Fn(bool) -> Vec<AddressStatus> + use<> {
+    let address = [10, 0, 1, 11].into();
+    plant.cells[0].controllers[0].floating_address = Some(address);
+    move |is_held| {
+        vec![AddressStatus {
+            address,
+            controller: Some("oven".into()),
+            is_held,
+            awaits_cable: false,
+            trouble: None,
+        }]
+    }
+}
+
+#[test]
+fn a_floating_address_that_nobody_holds_fails_the_status() {
+    let mut plant = Plant::clone(&Rig::start().plant);
+    let view = float(&mut plant);
+    for (holder, delivers) in [("b", true), ("nobody", false)] {
+        let overview =
+            overview_after(&plant, |node| node.cells[0].addresses = view(node.name == holder));
+        assert_eq!((overview.delivers_all(), overview.problems.is_empty()), (delivers, delivers));
+    }
+}
+
+#[test]
+fn a_node_that_may_be_cut_off_claims_nothing_about_the_rest() {
+    let mut plant = Plant::clone(&Rig::start().plant);
+    let view = float(&mut plant);
+    let mut snapshot = healthy(&plant, "a");
+    for cell in &mut snapshot.cells {
+        (cell.status.writable, cell.controllers[0].path) = (false, Path::Cut);
+    }
+    snapshot.cells[0].addresses = view(false);
+    let report = qgate_admin::Report { snapshot, ..Default::default() };
+    let problems = Overview::new(&plant, &[("a".into(), Ok(report))].into()).problems;
+    let critical = Vec::from_iter(problems.iter().filter(|it| it.severity == Health::Critical));
+    assert_eq!(critical.len(), 1, "{problems:#?}");
+    assert!(critical[0].advice.contains("the other two may be taking writes"), "{problems:#?}");
+    assert!(problems.iter().all(|it| !it.title.contains("down")), "{problems:#?}");
 }

@@ -1,6 +1,7 @@
 //! `qgate log`: turns a user's question into a search, and prints what that finds.
 
 mod command;
+mod cursor;
 mod event_line;
 mod names;
 mod notes;
@@ -13,6 +14,7 @@ use std::io::Write;
 use std::thread;
 use std::time::Duration;
 
+pub use cursor::Cursor;
 pub use names::Labels;
 pub use notes::Note;
 pub(crate) use printer::{Line, RawLine};
@@ -21,7 +23,7 @@ pub(crate) use text::{Utc, printable};
 
 use self::printer::Printer;
 use crate::error::Error;
-use crate::search::{Item, Searcher};
+use crate::search::{Gap, Item, Searcher};
 
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
 
@@ -52,10 +54,18 @@ pub fn print(
                     printer.flush()?;
                 }
                 Ok(Item::Progress | Item::Tallies(..)) => printer.flush()?,
+                Err(Error::Unanswered { cells, .. }) if query.partial && query.cell.is_none() => {
+                    cells.iter().for_each(|cell| printer.note(cell, Gap::Unanswered));
+                }
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
-        if printer.is_empty() && failure.is_none() && !(query.follow && printer.has_heading()) {
+        // Each of these comes after an answer that had the names checked.
+        let is_sequel = query.follow && printer.has_heading()
+            || query.notes_only
+            || query.cursor.as_ref().is_some_and(|cursor| !cursor.is_at_newest());
+        if printer.is_empty() && failure.is_none() && !is_sequel {
+            names::check_station(searcher, query, &request, labels)?;
             names::check_controller(searcher, query, &request, labels)?;
         }
         printer.end_round()?;

@@ -71,15 +71,46 @@ pub(super) fn resolve(
         last: query.last,
         settled: query.follow && query.kinds() == Kinds::Writes,
         signed: query.format == Format::Jsonl,
+        gaps_only: query.notes_only,
     };
     if let Some(name) = &writes.tag {
         narrow_to_tag(&mut request, name, &labels.tags)?;
     }
-    // Nothing but a search of every record could show that it is the name of a former controller.
+    // Nothing but a search of every record could show that it is a former name.
     if window.from.is_none() && window.start.is_none() {
-        missing_from_plant(&request, labels).map_or(Ok(()), Err)?;
+        let missing = missing_from_plant(&request, labels);
+        missing.or_else(|| missing_station(&request, labels)).map_or(Ok(()), Err)?;
     }
+    query.cursor.iter().for_each(|cursor| cursor.narrow(&mut request));
     Ok(request)
+}
+
+/// Checks the station's name in a search that found nothing. It must be in the plant file or in the
+/// searched range.
+pub(super) fn check_station(
+    searcher: &mut dyn Searcher,
+    query: &Query,
+    request: &Request,
+    labels: &Labels<'_>,
+) -> Result<(), Error> {
+    let Some(name) = &request.filter.station else { return Ok(()) };
+    let error = match labels.plant {
+        Some(_) => missing_station(request, labels),
+        None => Some(Error::Refused(format!(
+            "this part of the log has no station named {name:?}. Add --plant to check the name \
+             against the plant file"
+        ))),
+    };
+    let Some(error) = error else { return Ok(()) };
+    let cells = request.cells.keys().map(|cell| (cell.clone(), query.window.indexes().into()));
+    let probe = Request {
+        cells: cells.collect(),
+        times: request.times.clone(),
+        filter: Filter { station: Some(name.clone()), ..Filter::default() },
+        last: Some(1),
+        ..Request::default()
+    };
+    if Sighting::of(searcher, &probe)?.controllers.is_empty() { Err(error) } else { Ok(()) }
 }
 
 /// Checks the controller's name in a search that found nothing. It must be in the plant file or in
@@ -155,25 +186,28 @@ fn missing_from_plant(request: &Request, labels: &Labels<'_>) -> Option<Error> {
     })
 }
 
+/// The error to give if the plant file has no such station.
+fn missing_station(request: &Request, labels: &Labels<'_>) -> Option<Error> {
+    let (name, plant) = (request.filter.station.as_ref()?, labels.plant?);
+    let known = plant.stations.iter().map(|station| &station.name);
+    (!known.clone().any(|known| known.eq_ignore_ascii_case(name))).then(|| {
+        let problem = unknown_name("the plant file", "station", name, known);
+        Error::Refused(format!("{problem}. For a former one, search a time when it was there"))
+    })
+}
+
 /// The filter for the hosts that a user means by `text`.
 fn station(text: &str, plant: Option<&Plant>) -> Result<Filter, Error> {
     let (text, stations) = (text.trim(), plant.map_or(&[][..], |plant| &plant.stations));
     let hosts = |hosts| Filter { hosts: Some(hosts), ..Filter::default() };
-    if let Some(station) = stations.iter().find(|station| station.name.eq_ignore_ascii_case(text)) {
-        return Ok(Filter { station: Some(station.name.clone()), ..hosts(station.hosts.clone()) });
+    let is_name = text.starts_with(char::is_alphabetic) && !text.contains([':', '/']);
+    if is_name || stations.iter().any(|station| station.name.eq_ignore_ascii_case(text)) {
+        return Ok(Filter { station: Some(text.to_owned()), ..Filter::default() });
     }
     if let Ok(address) = text.parse::<SocketAddr>() {
         return Ok(Filter { port: Some(address.port()), ..hosts(vec![address.ip().into()]) });
     }
-    text.parse().map(|subnet| hosts(vec![subnet])).map_err(|problem| {
-        let is_name = text.starts_with(char::is_alphabetic) && !text.contains([':', '/']);
-        let known = stations.iter().map(|station| &station.name);
-        Error::Refused(match plant {
-            Some(_) if is_name => unknown_name("the plant file", "station", text, known),
-            None if is_name => format!("{problem}, or add --plant for the stations' names"),
-            _ => problem,
-        })
-    })
+    text.parse().map(|subnet| hosts(vec![subnet])).map_err(Error::Refused)
 }
 
 /// Limits a search to the cells and addresses that have the tag.
@@ -185,7 +219,7 @@ fn narrow_to_tag(request: &mut Request, name: &str, tags: &Tags) -> Result<(), E
             && filter.unit.zip(tag.unit).is_none_or(|(asked, unit)| asked == unit)
     });
     let wanted = name.trim().to_lowercase();
-    let (named, others): (Vec<_>, Vec<_>) =
+    let (named, mut others): (Vec<_>, Vec<_>) =
         in_search.partition(|t| t.name.to_lowercase() == wanted);
     let Some(&tag) = named.first() else {
         let known = BTreeSet::from_iter(others.iter().map(|tag| &tag.name));
@@ -197,6 +231,7 @@ fn narrow_to_tag(request: &mut Request, name: &str, tags: &Tags) -> Result<(), E
         return Err(Error::Refused(problem));
     }
     // A tag that another overrides isn't there, and its addresses mean something else.
+    others.retain(|other| other.span.overlaps(&tag.span));
     let unit = tag.unit.or(filter.unit);
     let rivals = |cell: &str, tag: &Tag| {
         Vec::from_iter(others.iter().filter(|other| other.is_in(cell) && other.overrides(tag)))

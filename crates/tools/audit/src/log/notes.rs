@@ -82,8 +82,8 @@ impl fmt::Display for Note {
             ),
             Gap::Unnamed { count } => write!(
                 f,
-                "{} came from an address that the station has now, and the log has no station's name \
-                 from that time. To see such writes, search by address",
+                "{} can't be told by a station's name, since the log has none for the host at that \
+                 time. To see such writes, search by address",
                 writes(count)
             ),
             Gap::Excerpt { from, until } => {
@@ -99,6 +99,7 @@ impl fmt::Display for Note {
                 "the node that answered is not part of a quorum. Its newest records may be \
                  missing, and writes that are refused now are logged once there is a quorum"
             ),
+            Gap::Unanswered => write!(f, "no node answered, so any of its records may be missing"),
             Gap::Diverged => write!(f, "the chain is no longer the one that was read before"),
         }
     }

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::OnNote;
+use super::cursor::Cursor;
 use super::event_line::EventLine;
 use super::names::Labels;
 use super::notes::Note;
@@ -38,6 +39,8 @@ pub(super) struct Printer<'a, 'b> {
     waiting: VecDeque<Entry>,
     /// Set while only the newest lines of several cells are wanted, which the end will show.
     newest: Option<usize>,
+    /// That of the next page, if the query has one.
+    cursor: Option<Cursor>,
     notes: Vec<Note>,
     /// To be said if nothing matches.
     hint: Option<Note>,
@@ -103,6 +106,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             on_note,
             waiting: VecDeque::new(),
             newest: newest.map(|lines| usize::try_from(lines).unwrap_or(usize::MAX)),
+            cursor: query.cursor.as_ref().map(|_| Cursor::default()),
             notes: Vec::new(),
             hint: numbering,
             lines: 0,
@@ -121,10 +125,14 @@ impl<'a, 'b> Printer<'a, 'b> {
     }
 
     pub(super) fn push(&mut self, entry: Entry) -> Result<(), Error> {
+        self.cursor.iter_mut().for_each(|cursor| cursor.note_found(&entry));
         self.waiting.push_back(entry);
         match self.newest {
-            Some(lines) if self.waiting.len() > lines => _ = self.waiting.pop_front(),
-            None if self.waiting.len() >= BATCH_LINES => self.print_waiting()?,
+            Some(lines) if self.waiting.len() > lines => {
+                let left_out = self.waiting.pop_front().expect("one was just added");
+                self.cursor.iter_mut().for_each(|cursor| cursor.note_left_out(&left_out));
+            }
+            None if self.waiting.len() >= self.style.batch_lines() => self.print_waiting()?,
             _ => {}
         }
         Ok(())
@@ -151,8 +159,8 @@ impl<'a, 'b> Printer<'a, 'b> {
             self.print_notes(Note::comes_first)?;
             self.print_heading()?;
             self.lines += self.waiting.len() as u64;
-            for text in self.style.render_all(self.waiting.make_contiguous()) {
-                self.out.write_all(&text)?;
+            for batch in self.waiting.make_contiguous().chunks(self.style.batch_lines()) {
+                self.style.render_all(batch).iter().try_for_each(|it| self.out.write_all(it))?;
             }
             self.waiting.clear();
             self.printed_at = Instant::now();
@@ -167,6 +175,9 @@ impl<'a, 'b> Printer<'a, 'b> {
         self.notes.extend(self.hint.take().filter(|_| self.lines == 0));
         self.print_notes(|_| true)?;
         self.print_heading()?;
+        if let Some(cursor) = self.cursor.take().filter(|_| Some(self.lines) == self.query.last) {
+            jsonl::write(self.out, &serde_json::json!({ "cursor": cursor }))?;
+        }
         Ok(self.out.flush()?)
     }
 
@@ -211,6 +222,11 @@ impl<'a, 'b> Printer<'a, 'b> {
 }
 
 impl Style<'_> {
+    /// A line with many tags takes kilobytes, so a node makes few at a time.
+    fn batch_lines(self) -> usize {
+        if self.uses_all_cores { BATCH_LINES } else { CHUNK_LINES }
+    }
+
     fn render_all(self, entries: &[Entry]) -> Vec<Vec<u8>> {
         let render = |entries: &[Entry]| {
             let mut text = Vec::with_capacity(entries.len() * 512);
@@ -218,7 +234,7 @@ impl Style<'_> {
             printed.expect("printing into memory can't fail");
             text
         };
-        if !self.uses_all_cores || entries.len() <= CHUNK_LINES {
+        if entries.len() <= CHUNK_LINES {
             return vec![render(entries)];
         }
         entries.par_chunks(CHUNK_LINES).map(render).collect()

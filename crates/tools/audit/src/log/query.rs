@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
+use super::cursor::Cursor;
 use crate::error::Error;
 use crate::search::{Addresses, Fate, Kinds, Reason};
 
@@ -98,6 +99,12 @@ pub struct Query {
     /// Print each note on what the answer may lack as a line of its own.
     #[arg(skip)]
     pub partial: bool,
+    /// Print those notes, and no match.
+    #[arg(skip)]
+    pub notes_only: bool,
+    /// Print the page that this names. If it is full, a last line gives the cursor of the next.
+    #[arg(skip)]
+    pub cursor: Option<Cursor>,
 }
 
 /// How to print.
@@ -177,6 +184,10 @@ impl Query {
             "only a dropped write has a reason; leave out the outcome"
         } else if self.partial && self.format == Format::Table {
             "partial goes only with the formats jsonl, raw and csv"
+        } else if self.notes_only && (!self.partial || self.kinds() != Kinds::Writes) {
+            "notes_only needs partial, and a search for writes"
+        } else if self.cursor.is_some() && (self.last.is_none() || self.format != Format::Jsonl) {
+            "a cursor needs last, and the format jsonl"
         } else if self.format == Format::Raw && self.cell.is_none() {
             "the raw format is for one cell's chain; name the cell"
         } else {

@@ -81,7 +81,7 @@ pub enum Gap {
     UnknownEffect { count: u64 },
     /// Writes passed the other filters, and went to controllers that the cell has no longer.
     FormerController { count: u64 },
-    /// Writes passed the other filters, and came from the station's present hosts without a name.
+    /// Writes passed the other filters, and their records name no station.
     Unnamed { count: u64 },
     /// The copy is an export or an archive, whose records cover only this time.
     Excerpt { from: WallTime, until: WallTime },
@@ -89,6 +89,8 @@ pub enum Gap {
     Numbering { register: u16, on_wire: u16 },
     /// The node that answered isn't part of a quorum, so it may lack the newest records.
     NoQuorum,
+    /// None of the cell's nodes could search it to the end.
+    Unanswered,
     /// The chain is no longer the one that an earlier search read.
     Diverged,
 }

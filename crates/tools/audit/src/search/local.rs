@@ -12,9 +12,9 @@ use qgate_history::BLOCK_RECORDS;
 use super::item::Gap;
 use super::merge::merge;
 use super::pages::Pages;
-use super::request::{Bounds, Request};
+use super::request::{Bounds, Kinds, Request};
 use super::scan::Scan;
-use super::slices::{Reading, Slices};
+use super::slices::{HELD_BY_FEEDS, HELD_BY_SEARCHES, Reading, Slices};
 use super::{Items, Searcher};
 use crate::chain::Chain;
 use crate::error::Error;
@@ -26,20 +26,26 @@ pub struct Local<'a> {
     source: Arc<Source>,
     /// Whether `source` has been searched, and so must be opened again to show what is new.
     is_stale: bool,
+    plant: Option<&'a Plant>,
     /// Set on a node.
-    plant: Option<(&'a Plant, PublicKeys)>,
+    keys: Option<PublicKeys>,
 }
 
 impl<'a> Local<'a> {
     /// Searches on all cores.
     pub fn new(source: Source) -> Self {
-        Self { source: Arc::new(source), is_stale: false, plant: None }
+        Self { source: Arc::new(source), is_stale: false, plant: None, keys: None }
+    }
+
+    /// Has a search by controller note the writes to those that `plant` has no longer.
+    pub fn knowing(self, plant: Option<&'a Plant>) -> Self {
+        Self { plant, ..self }
     }
 
     /// Searches a node's own folder on the calling thread alone, which leaves the node's cores to
     /// its writes. It can check signatures.
     pub(crate) fn on_node(source: Source, plant: &'a Plant) -> Result<Self, Error> {
-        Ok(Self { plant: Some((plant, PublicKeys::load(plant)?)), ..Self::new(source) })
+        Ok(Self { plant: Some(plant), keys: Some(PublicKeys::load(plant)?), ..Self::new(source) })
     }
 
     /// What opens the scan of one cell, on any thread.
@@ -48,9 +54,9 @@ impl<'a> Local<'a> {
         request: &Arc<Request>,
         cell: &str,
     ) -> impl FnOnce() -> Result<Scan, Error> + Send + use<> {
-        let signers = self.plant.as_ref().filter(|_| request.signed);
+        let signers = self.plant.zip(self.keys.as_ref()).filter(|_| request.signed);
         let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
-        let present = self.plant.as_ref().and_then(|(plant, _)| plant.cell(cell));
+        let present = self.plant.and_then(|plant| plant.cell(cell));
         let controllers =
             present.map(|it| it.controllers.iter().map(|it| it.name.clone()).collect());
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
@@ -74,7 +80,7 @@ impl Searcher for Local<'_> {
     }
 
     fn uses_all_cores(&self) -> bool {
-        self.plant.is_none()
+        self.keys.is_none()
     }
 
     fn search(&mut self, request: &Request) -> Result<Items, Error> {
@@ -82,7 +88,11 @@ impl Searcher for Local<'_> {
             self.source = Arc::new(self.source.reopen()?);
         }
         let shared = Arc::new(request.clone());
-        let reading = if self.uses_all_cores() { Reading::Ahead } else { Reading::OnDemand };
+        let reading = match request.kinds {
+            _ if self.uses_all_cores() => Reading::Ahead,
+            Kinds::WritesAndEvents => Reading::OnDemand(&HELD_BY_FEEDS),
+            _ => Reading::OnDemand(&HELD_BY_SEARCHES),
+        };
         let items_of = |cell: &String| -> Items {
             let open = self.opener(&shared, cell);
             if request.cells.len() > 1 {

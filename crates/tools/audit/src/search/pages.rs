@@ -163,7 +163,8 @@ impl Pages {
                 }
                 _ => kinds.has_events(),
             };
-            entries.extend(is_match.then(|| Entry::new(&self.cell, linked)));
+            let is_wanted = is_match && !self.request.gaps_only;
+            entries.extend(is_wanted.then(|| Entry::new(&self.cell, linked)));
         }
         gaps.extend(undecided.gaps());
         (entries, gaps)
@@ -176,15 +177,12 @@ impl Pages {
             return false;
         }
         let is_former = |names: &Vec<String>| !names.iter().any(|name| name == write.controller);
-        let device = match filter.admits_device(write) {
-            false
-                if filter.admits_unit(write)
-                    && self.controllers.as_ref().is_some_and(is_former) =>
-            {
-                None
-            }
-            true => Some(true),
-            false => return false,
+        let device = if filter.admits_device(write) {
+            Some(true)
+        } else if filter.admits_unit(write) && self.controllers.as_ref().is_some_and(is_former) {
+            None
+        } else {
+            return false;
         };
         let count = match (device, filter.admits_station(write), filter.admits_addresses(write)) {
             (_, Some(false), _) | (_, _, Some(false)) => return false,

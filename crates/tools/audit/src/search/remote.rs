@@ -20,7 +20,7 @@ use crate::jsonl;
 const REQUESTS_PER_NODE_MAX: usize = 4;
 /// Each request reads the node's whole write-ahead log, which fewer cells than this don't repay.
 const CELLS_PER_REQUEST_MIN: usize = 8;
-const ITEMS_BUFFERED: usize = 1024;
+const ITEMS_BUFFERED: usize = 256;
 
 /// How a plant's nodes are reached.
 pub trait Nodes: Send + Sync {
@@ -167,7 +167,15 @@ type Sender = SyncSender<Result<Item, Error>>;
 
 impl Part {
     fn run(mut self, sender: &Sender) {
+        let asked = self.request.cells.clone();
         if let Err(why) = self.relay(sender) {
+            // A node hangs up on a reader that pauses, so one that got anywhere is worth a new try.
+            if self.request.cells != asked {
+                for (cell, untried) in &mut self.untried {
+                    let is_current = !self.stale.contains(cell);
+                    untried.push(Replica { node: self.node.clone(), is_current });
+                }
+            }
             self.failures.push(format!("{}: {why}", self.node));
         }
         // If nobody wants the rest, the first send fails and no other node is asked.

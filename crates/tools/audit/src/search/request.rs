@@ -35,6 +35,8 @@ pub struct Request {
     pub settled: bool,
     /// Say whether two nodes' signatures cover each entry, if the keys are at hand.
     pub signed: bool,
+    /// Yield the gaps, and no entry.
+    pub gaps_only: bool,
 }
 
 /// The part of one chain to search.
@@ -75,7 +77,7 @@ pub struct Filter {
     pub unit: Option<u8>,
     /// The station had this name at the time.
     pub station: Option<String>,
-    /// The station's address lies in one of these. With `station`, they are its present hosts.
+    /// The station's address lies in one of these.
     pub hosts: Option<Vec<Subnet>>,
     /// The station's port.
     pub port: Option<u16>,
@@ -197,19 +199,15 @@ impl Filter {
         self.unit.is_none_or(|unit| unit == write.unit)
     }
 
-    /// Whether the write came from the station asked about, unless it came without a name from one
-    /// of that station's present hosts.
+    /// Whether the write came from the station asked about, unless its record names none.
     pub(super) fn admits_station(&self, write: &Write<'_>) -> Option<bool> {
-        let has_host = |hosts: &Vec<Subnet>| hosts.iter().any(|h| h.contains(write.station.ip()));
-        let is_from_there = self.hosts.as_ref().is_none_or(has_host)
-            && self.port.is_none_or(|port| port == write.station.port());
-        match &self.station {
-            None => Some(is_from_there),
-            Some(_) if write.station_name.is_empty() && is_from_there => None,
-            Some(name) => {
-                Some(write.station_name.split(',').any(|it| it.eq_ignore_ascii_case(name)))
-            }
+        if let Some(name) = &self.station {
+            let is_among = |names: &str| names.split(',').any(|it| it.eq_ignore_ascii_case(name));
+            return Some(write.station_name).filter(|names| !names.is_empty()).map(is_among);
         }
+        let has_host = |hosts: &Vec<Subnet>| hosts.iter().any(|h| h.contains(write.station.ip()));
+        let has_port = self.port.is_none_or(|port| port == write.station.port());
+        Some(has_port && self.hosts.as_ref().is_none_or(has_host))
     }
 
     /// Whether the write touches the addresses asked about, unless its function doesn't say.

@@ -18,10 +18,12 @@ const ITEMS_MAX: usize = 1024;
 /// or once it has this many pages, which repay decoding the runs around them again.
 const PAGES_MAX: usize = 32;
 
-/// What all the searches on a node may hold at once, which is about 300 MB.
-const HELD_ON_A_NODE_MAX: usize = 1 << 20;
+/// What all the searches on a node may hold between slices, and likewise all the feeds. That is a
+/// slice of ordinary writes for each of 400 busy cells.
+const HELD_BYTES_MAX: usize = 256 << 20;
 
-static HELD_ON_THIS_NODE: AtomicUsize = AtomicUsize::new(0);
+pub(super) static HELD_BY_SEARCHES: AtomicUsize = AtomicUsize::new(0);
+pub(super) static HELD_BY_FEEDS: AtomicUsize = AtomicUsize::new(0);
 
 /// Some items of one cell, and the scan that yields the rest.
 type Slice = (VecDeque<Result<Item, Error>>, Option<Scan>);
@@ -29,10 +31,10 @@ type Slice = (VecDeque<Result<Item, Error>>, Option<Scan>);
 type Coming = Box<dyn FnOnce() -> Slice + Send>;
 
 /// Where slices are read.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(super) enum Reading {
-    /// On the caller's thread, when it needs one.
-    OnDemand,
+    /// On the caller's thread, when it needs one. The bytes that slices hold are counted here.
+    OnDemand(&'static AtomicUsize),
     /// On any core, one slice ahead of the caller.
     Ahead,
 }
@@ -42,7 +44,7 @@ pub(super) struct Slices {
     reading: Reading,
     ready: VecDeque<Result<Item, Error>>,
     coming: Option<Coming>,
-    /// Its share of [`HELD_ON_THIS_NODE`].
+    /// The bytes of its present slice.
     held: usize,
 }
 
@@ -58,10 +60,11 @@ impl Slices {
         Self { reading, ready: VecDeque::new(), coming: Some(reading.begin(first)), held: 0 }
     }
 
-    /// Changes how many items it holds, and says whether the node has room for them.
-    fn hold(&mut self, items: usize) -> bool {
-        HELD_ON_THIS_NODE.fetch_sub(std::mem::replace(&mut self.held, items), Relaxed);
-        HELD_ON_THIS_NODE.fetch_add(items, Relaxed) + items <= HELD_ON_A_NODE_MAX
+    /// Changes how many bytes it holds, and says whether there is room for them.
+    fn hold(&mut self, bytes: usize) -> bool {
+        let Reading::OnDemand(total) = self.reading else { return true };
+        total.fetch_sub(std::mem::replace(&mut self.held, bytes), Relaxed);
+        total.fetch_add(bytes, Relaxed) + bytes <= HELD_BYTES_MAX
     }
 }
 
@@ -76,8 +79,9 @@ impl Iterator for Slices {
 
     fn next(&mut self) -> Option<Self::Item> {
         while self.ready.is_empty() {
-            let (reading, (items, rest)) = (self.reading, self.coming.take()?());
-            if reading == Reading::OnDemand && !self.hold(items.capacity()) {
+            let (reading, (mut items, rest)) = (self.reading, self.coming.take()?());
+            items.shrink_to_fit();
+            if !self.hold(items.iter().map(bytes_of).sum()) {
                 self.hold(0);
                 let problem = "this node has no room for so wide a search now; search fewer cells";
                 return Some(Err(Error::Refused(problem.into())));
@@ -91,7 +95,7 @@ impl Iterator for Slices {
 
 impl Reading {
     fn begin(self, read: impl FnOnce() -> Slice + Send + 'static) -> Coming {
-        if self == Self::OnDemand {
+        if let Self::OnDemand(_) = self {
             return Box::new(read);
         }
         let (sender, slice) = channel();
@@ -104,7 +108,7 @@ impl Reading {
         let (mut items, pages_max) = (VecDeque::new(), scan.pages_read() + PAGES_MAX);
         // A node must show its caller that it's at work. Elsewhere a slice goes on to an entry, or
         // the merge would wait for this cell's slices one after another.
-        let mut may_end = self == Self::OnDemand;
+        let mut may_end = matches!(self, Self::OnDemand(_));
         while let Some(item) = scan.next() {
             may_end |= matches!(item, Ok(Item::Entry(_)));
             if let Ok(Item::Position(_)) = item {
@@ -117,5 +121,31 @@ impl Reading {
             }
         }
         (items, None)
+    }
+}
+
+fn bytes_of(item: &Result<Item, Error>) -> usize {
+    let Ok(Item::Entry(entry)) = item else { return size_of_val(item) };
+    size_of_val(item) + entry.body().len() + entry.old_values.as_deref().map_or(0, size_of_val)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slice_beyond_the_bound_is_refused_until_another_search_ends() {
+        static HELD: AtomicUsize = AtomicUsize::new(0);
+        let slices = || {
+            let coming = Box::new(|| ([Ok(Item::Progress)].into(), None));
+            let (reading, ready) = (Reading::OnDemand(&HELD), VecDeque::new());
+            Slices { reading, ready, coming: Some(coming), held: 0 }
+        };
+        let mut wide = slices();
+        assert!(wide.hold(HELD_BYTES_MAX));
+        assert!(slices().next().unwrap().unwrap_err().to_string().contains("no room"));
+        drop(wide);
+        assert!(slices().next().unwrap().is_ok());
+        assert_eq!(HELD.load(Relaxed), 0);
     }
 }

@@ -28,8 +28,7 @@ impl Found {
                     .extend(address.controller.iter().map(|it| format!("{cell}/{it}")));
             }
         }
-        // A node of an earlier release reports none, and may be the holder.
-        if views.by_node.is_empty() || views.iter().any(|view| view.addresses.is_empty()) {
+        if views.by_node.is_empty() || views.may_be_cut_off() {
             return;
         }
         for address in views.addresses().filter(|address| address.holder.is_none()) {
@@ -37,7 +36,10 @@ impl Found {
                 continue;
             }
             if let Some(controller) = address.controller {
-                let title = "No node holds a floating_address, so stations can't reach it";
+                let title = match views.by_node.len() {
+                    3 => "No node holds a floating_address, so stations can't reach it",
+                    _ => "No node that answers holds a floating_address",
+                };
                 let advice =
                     "A node takes it within seconds, unless another problem here says why not.";
                 let problem = self.add(Critical, title, advice).cell(cell);

@@ -15,7 +15,7 @@ impl Found {
                     .into()
             }
             _ => format!(
-                "Start the node or mend its network, since its cells have no spare. \
+                "It is down, or out of this machine's reach. Start it or mend its network. \
                  {REPLACE_LAST}"
             ),
         };

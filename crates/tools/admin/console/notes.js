@@ -1,0 +1,54 @@
+// What the rows of a search may lack.
+
+import { h } from "./dom.js";
+
+/** @typedef {{ note?: string, count?: number }} Line */
+
+export class Notes {
+  element = h("div", { class: "notes" });
+  /** @type {Set<string>} */
+  #plain = new Set();
+  /** @type {string[]} */
+  #counts = [];
+  #isCounting = false;
+  #askForAll;
+
+  /** @param {() => Promise<Line[]>} askForAll Gets the notes on the whole search, which may be slow. */
+  constructor(askForAll) {
+    this.#askForAll = askForAll;
+  }
+
+  isEmpty() {
+    return !this.element.hasChildNodes();
+  }
+
+  /**
+   * Takes in a page's notes. If one counts writes, the count for the whole search follows.
+   * @param {Line[]} lines
+   * @param {boolean} isPart Whether the search has other pages.
+   */
+  add(lines, isPart) {
+    lines.forEach(({ note, count }) => note && count === undefined && this.#plain.add(note));
+    if (!this.#isCounting && lines.some(({ note, count }) => note && count)) {
+      this.#isCounting = isPart;
+      this.#count(lines, isPart ? " That covers only part of the search." : "");
+      // If this fails, the note goes on saying that it covers only a part.
+      if (isPart) this.#askForAll().then((all) => this.#count(all, " That covers the whole search."), () => {});
+    }
+    this.#show();
+  }
+
+  /**
+   * @param {Line[]} lines
+   * @param {string} scope
+   */
+  #count(lines, scope) {
+    this.#counts = lines.flatMap(({ note, count }) => (note && count ? `${note}.${scope}` : []));
+    this.#show();
+  }
+
+  #show() {
+    const texts = [...[...this.#plain].map((note) => `${note}.`), ...this.#counts];
+    this.element.replaceChildren(...texts.map((text) => h("p", { class: "panel note", role: "status" }, text)));
+  }
+}
