@@ -79,6 +79,14 @@ impl Block {
         self.decode().map(|records| Checked { block: self, records })
     }
 
+    /// Shows each record to `visit` without computing any hash, so only the frame's checksum vouches
+    /// for them. Returns whether the block is sound as far as that shows.
+    pub fn skim(&self, mut visit: impl FnMut(&Record<'_>)) -> bool {
+        let (_, checks, packed) = Header::split(&self.bytes).expect("it has a header");
+        (1..=FORMAT_VERSION).any(|version| Fields(&self.bytes).frame(kind_of(version)).is_some())
+            && columns::unpack(packed, checks.len(), &mut visit).is_some()
+    }
+
     /// Rebuilds the records, recomputes every link, and checks all that the block claims.
     pub fn decode(&self) -> Result<Records, Damage> {
         let (header, checks, packed) = Header::split(&self.bytes).expect("it has a header");

@@ -38,8 +38,31 @@ pub(crate) fn compress(packer: &Packer<'_>, out: &mut Vec<u8>) {
     COMPRESSOR.with_borrow_mut(compress).expect("compressing into memory can't fail");
 }
 
+/// What takes the records of a block as they are unpacked.
+pub(crate) trait Sink {
+    fn reserve(&mut self, _records: usize, _bytes: usize) {}
+    fn push_record(&mut self, record: &Record<'_>);
+}
+
+impl Sink for Records {
+    fn reserve(&mut self, records: usize, bytes: usize) {
+        Records::reserve(self, records, bytes);
+    }
+
+    #[inline]
+    fn push_record(&mut self, record: &Record<'_>) {
+        Records::push_record(self, record);
+    }
+}
+
+impl<F: FnMut(&Record<'_>)> Sink for F {
+    fn push_record(&mut self, record: &Record<'_>) {
+        self(record);
+    }
+}
+
 /// Adds `count` packed records to `records`, or as many as it can before returning `None`.
-pub(crate) fn unpack(packed: &[u8], count: usize, records: &mut Records) -> Option<Scope> {
+pub(crate) fn unpack(packed: &[u8], count: usize, records: &mut impl Sink) -> Option<Scope> {
     let len = zstd::zstd_safe::get_frame_content_size(packed).ok()??;
     let len = usize::try_from(len).ok().filter(|&len| len <= FRAME_BYTES_MAX)?;
     let mut plain = Vec::with_capacity(len);
@@ -232,7 +255,7 @@ struct Unpacker<'a> {
 }
 
 impl<'a> Unpacker<'a> {
-    fn record(&mut self, records: &mut Records) -> Option<()> {
+    fn record(&mut self, records: &mut impl Sink) -> Option<()> {
         match self.number(Numbers::Op)? {
             OP_WHOLE => {
                 let record = Record::decode(self.whole()?).ok()?;
@@ -252,7 +275,7 @@ impl<'a> Unpacker<'a> {
         }
     }
 
-    fn write(&mut self, flow: usize, records: &mut Records) -> Option<()> {
+    fn write(&mut self, flow: usize, records: &mut impl Sink) -> Option<()> {
         let sequence_step = self.number(Numbers::Sequence)?;
         let time_step = self.signed(Numbers::Time)?;
         let transaction_step = u16::try_from(self.number(Numbers::Transaction)?).ok()?;
@@ -276,7 +299,7 @@ impl<'a> Unpacker<'a> {
         Some(())
     }
 
-    fn outcomes(&mut self, count: u64, records: &mut Records) -> Option<()> {
+    fn outcomes(&mut self, count: u64, records: &mut impl Sink) -> Option<()> {
         self.scratch.clear();
         for _ in 0..count {
             let step = self.signed(Numbers::Target)?;

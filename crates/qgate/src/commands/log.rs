@@ -42,13 +42,13 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = args.plant.as_ref().map(Plant::load).transpose()?;
     let tags = args.tags.as_ref().or(plant.as_ref().and_then(|plant| plant.tags.as_ref()));
-    let tags = tags.map(|file| Tags::load(file)).transpose()?.unwrap_or_default();
+    let source = args.place.as_ref().map(|place| Source::open(place, args.archive.as_ref()));
+    let source = source.transpose()?;
+    let tags = tags.map(|file| Tags::load(file)).transpose()?;
+    let tags = tags.or_else(|| source.as_ref()?.tags()).unwrap_or_default();
     let labels = Labels { plant: plant.as_ref(), tags: tags.into() };
-    let mut searcher: Box<dyn Searcher> = match (&args.place, &plant) {
-        (Some(place), _) => {
-            let source = Source::open(place, args.archive.as_ref())?;
-            Box::new(Local::new(source).knowing(plant.as_ref()))
-        }
+    let mut searcher: Box<dyn Searcher> = match (source, &plant) {
+        (Some(source), _) => Box::new(Local::new(source).knowing(plant.as_ref())),
         (None, Some(plant)) => Box::new(remote(plant, args.node.as_deref())?),
         (None, None) => unreachable!("clap demands one of them"),
     };

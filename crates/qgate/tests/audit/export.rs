@@ -43,6 +43,20 @@ fn records_that_two_nodes_have_not_signed_are_left_out() {
     site.qgate("export plant a --cell paint --start 9999").expect(2, "holds no records");
 }
 
+#[test]
+fn an_export_that_is_compressed_as_it_is_read_loses_nothing() {
+    let site = Site::honest(&["a"], &traffic(70_000));
+    let export = site.qgate("export plant a --cell paint --start 100").expect(0, "Exported").out;
+    assert!(export.len() > 32 << 20);
+    fs::write(site.path("export"), export).unwrap();
+    site.qgate("export --check export").expect(0, "all signed by two nodes");
+    for filter in ["--changes --register 7", "--from 2027-01-01T00:02:30Z --outcome dropped"] {
+        let words = format!("--cell paint --start 100 --format jsonl {filter}");
+        let log = |place| site.qgate(&format!("log {place} {words}")).json();
+        assert!(!log("a").is_empty() && log("export") == log("a"), "{filter}");
+    }
+}
+
 fn exported() -> Site {
     let site = Site::honest(&["a"], &traffic(9_000));
     let export = site.qgate(&format!("export plant a {WINDOW}")).expect(0, "Exported").out;

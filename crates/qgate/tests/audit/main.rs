@@ -7,6 +7,7 @@ mod feed;
 mod labels;
 mod log;
 mod many_cells;
+mod old_values;
 mod past_names;
 mod receivers;
 mod records;

@@ -6,7 +6,8 @@
 //!
 //! Each node's folder is `DIR/NODE`, and the key folder must hold every node's secret key. Nodes
 //! that are started on these folders wait for `qgate accept-loss --all`, since they have no votes.
-//! One write in 200 comes from the batch server 10.0.0.7.
+//! One write in 200 comes from the batch server 10.0.0.7. Each cell's last write is the only one to
+//! register 65280, so a search for its old value reads the whole chain.
 
 use std::error::Error;
 use std::path::PathBuf;
@@ -68,14 +69,17 @@ fn fill(args: &Args, plant: &Plant, id: PlantId, cell: &Cell, node: &str) -> Res
 }
 
 fn bodies(args: &Args, cell: &str) -> impl Iterator<Item = Vec<u8>> {
-    let (gap_us, mut writes) = (1e6 * f64::from(args.seconds) / args.writes as f64, 0);
+    let (gap_us, mut writes) = (1e6 * f64::from(args.seconds) / args.writes as f64, 0u32);
     Traffic::new(cell, args.writes, 1).map(move |body| {
         let Ok(Record::Write(write)) = Record::decode(&body) else { return body };
         let time = WallTime(START.0 + (f64::from(writes) * gap_us) as i64);
-        let station =
-            if writes % 200 == 0 { ([10, 0, 0, 7], 50_122).into() } else { write.station };
+        let (station, station_name) = match writes % 200 {
+            0 => (([10, 0, 0, 7], 50_122).into(), "batch"),
+            _ => (write.station, "line"),
+        };
         writes += 1;
+        let pdu = if u64::from(writes) == args.writes { &[6, 0xff, 0, 0, 1] } else { write.pdu };
         let version = WriteVersion::V2 { resendable: true, early_ms: 0, denied: false };
-        Record::Write(Write { time, station, version, ..write }).to_body()
+        Record::Write(Write { time, station, station_name, version, pdu, ..write }).to_body()
     })
 }

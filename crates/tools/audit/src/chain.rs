@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use qgate_chain::{Hash, WallTime};
+use qgate_chain::{Hash, Record, WallTime, Write};
 use qgate_history::{
     BLOCK_RECORDS, Block, Damage, Flaw, Records, SEGMENT_RECORDS, Scope, Segment, SignedHead,
     Snapshot, block_of, segment_of,
 };
 use qgate_store::format::RecordBuffer;
+use rayon::prelude::*;
 
 use crate::cache::RunCache;
 use crate::error::Error;
+use crate::search::Values;
 
 /// One copy of a chain. It's read in *runs*, which are cut where whole blocks are.
 #[derive(Clone)]
@@ -20,7 +22,11 @@ pub struct Chain {
     cell: String,
     place: String,
     snapshot: Arc<Snapshot>,
-    /// The runs after the segments: from the tail and the write-ahead log, or from an export.
+    /// The older runs of an export.
+    packed: Vec<Arc<Block>>,
+    /// What an export says about the values before its first record.
+    stated_values: Option<Arc<Values>>,
+    /// The runs after those or the segments: from the tail and the write-ahead log, or from an export.
     recent: Vec<Arc<Records>>,
     /// Heads that the snapshot doesn't hold.
     heads: Vec<SignedHead>,
@@ -35,7 +41,10 @@ const OPEN_SEGMENTS_MAX: usize = 4;
 impl Chain {
     /// The indexes of the records that this copy holds.
     pub fn range(&self) -> Range<u64> {
-        let stored = self.snapshot.range();
+        let stored = match self.packed.first() {
+            Some(first) => first.range(),
+            None => self.snapshot.range(),
+        };
         match (self.recent.first(), self.recent.last()) {
             (Some(first), Some(last)) if stored.is_empty() => first.range().start..last.range().end,
             (_, Some(last)) => stored.start..last.range().end,
@@ -50,6 +59,8 @@ impl Chain {
             cell: cell.to_owned(),
             place,
             recent: recent.map(Arc::new).into_iter().collect(),
+            packed: Vec::new(),
+            stated_values: None,
             heads: Vec::new(),
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),
@@ -98,6 +109,20 @@ impl Chain {
             let last = self.recent.last_mut().expect("there is a run");
             self.damage = Arc::make_mut(last).push_stored(body, hash).err();
         }
+    }
+
+    /// Compresses all but the last run of an export, so that a long one fits in memory.
+    pub(crate) fn pack(&mut self) {
+        let whole = Vec::from_iter(self.recent.drain(..self.recent.len().saturating_sub(1)));
+        self.packed.par_extend(whole.par_iter().map(|run| Arc::new(Block::encode(run))));
+    }
+
+    pub(crate) fn state_values(&mut self, values: Values) {
+        self.stated_values = Some(Arc::new(values));
+    }
+
+    pub(crate) fn stated_values(&self) -> Option<Arc<Values>> {
+        self.stated_values.clone()
     }
 
     /// Ends the chain here, unless it has ended already.
@@ -154,8 +179,33 @@ impl Chain {
                 self.segment(segment_of(index))?.records(index).map_err(|error| self.locate(error))
             });
         }
+        if let Some(block) =
+            self.packed.get(self.packed.partition_point(|it| it.range().end <= index))
+        {
+            return self
+                .decoded
+                .get(block_of(index), || block.decode().map_err(|it| self.damaged(it)));
+        }
         let run = self.recent.get(self.recent.partition_point(|run| run.range().end <= index));
         run.cloned().ok_or_else(|| self.damaged(Flaw::Missing.at(index)))
+    }
+
+    /// Whether the run of record `index` is worth reading for a write that `is_wanted`. Finding that
+    /// out costs less than reading it, since no link is checked.
+    pub(crate) fn may_have_write(
+        &self,
+        index: u64,
+        is_wanted: impl Fn(&Write<'_>) -> bool,
+    ) -> Result<bool, Error> {
+        if index >= self.snapshot.blocks_end() {
+            return Ok(true);
+        }
+        let block = self.segment(segment_of(index))?.block(index).map_err(|it| self.locate(it))?;
+        let mut has_one = false;
+        let is_sound = block.skim(|record| {
+            has_one = has_one || matches!(record, Record::Write(write) if is_wanted(write));
+        });
+        Ok(has_one || !is_sound)
     }
 
     /// The same, for a reader of several copies. A block with the very bytes of one that is in
@@ -199,6 +249,8 @@ impl Chain {
         if first < self.snapshot.blocks_end() {
             scopes.extend(self.segment(first)?.scopes());
         }
+        let packed = self.packed.iter().map(|block| (block_of(block.range().start), block.scope()));
+        scopes.extend(packed.filter(|&(run, _)| segment_of(run) == first));
         let recent = self.recent.iter().filter(|run| segment_of(run.range().start) == first);
         let recent = recent.filter(|run| !run.range().is_empty());
         scopes.extend(recent.map(|run| (block_of(run.range().start), Scope::of(run))));

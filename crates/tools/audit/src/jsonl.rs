@@ -13,11 +13,18 @@ pub(crate) fn write<W: Write + ?Sized>(out: &mut W, value: &impl Serialize) -> i
 /// The lines that aren't blank, without the mark that Windows editors put first. An overlong line
 /// comes in pieces, none of which parses.
 pub(crate) fn read(file: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
-    const LINE_BYTES_MAX: u64 = 1 << 20;
+    read_long(file, 1 << 20)
+}
+
+/// The same, for lines of up to `bytes_max`.
+pub(crate) fn read_long(
+    file: impl Read,
+    bytes_max: u64,
+) -> impl Iterator<Item = io::Result<Vec<u8>>> {
     let mut reader = BufReader::new(file);
     let lines = std::iter::from_fn(move || {
         let mut line = Vec::new();
-        let read = reader.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line);
+        let read = reader.by_ref().take(bytes_max).read_until(b'\n', &mut line);
         if line.starts_with("\u{feff}".as_bytes()) {
             line.drain(.."\u{feff}".len());
         }

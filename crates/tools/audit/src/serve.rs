@@ -10,6 +10,7 @@ use crate::log::{self, Labels, Note, Query};
 use crate::search::{self, Gap, Item, Local, Request, Searcher};
 use crate::signers::Signers;
 use crate::source::Source;
+use crate::tags::Tags;
 use crate::{export, jsonl, witness};
 
 /// Well inside the time that clients and proxies wait for an answer's next bytes.
@@ -25,7 +26,7 @@ const LAST_OF_SEVERAL_CELLS_MAX: u64 = 10_000;
 /// | `log` | see [`Query::from_url_query`] | as `qgate log`, with `signed` in each JSON line |
 /// | `search` | a [`Request`] | its [`Item`]s, for a search of the whole plant |
 /// | `feed` | the same | the same, with room that searches can't take |
-/// | `export` | a cell, and a [`log::Window`] | as `qgate export` |
+/// | `export` | a cell, and a [`log::Window`] | as `qgate export`, without tags |
 /// | `heads` | `CELL=LEN&…` | a JSON line per cell, for a [`witness`] |
 pub fn serve(
     source: Source,
@@ -59,7 +60,8 @@ pub fn serve(
                 return Err(refusal(&Note::new(&cell, gap)));
             }
             let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
-            export::write(&chain, &window, &signers, out).map(drop)
+            let out = &mut Heartbeat::new(out, SILENCE_MAX);
+            export::write(&chain, &window, &signers, &Tags::default(), out).map(drop)
         }
         "heads" => witness::answer(&source, query, out),
         _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or export"))),

@@ -1,7 +1,7 @@
 //! A place that holds chains: a node's folder, an archive or an export.
 
 use std::collections::BTreeMap;
-use std::io::Read;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
@@ -12,8 +12,9 @@ use qgate_store::{Owner, Store, Tail};
 
 use crate::chain::Chain;
 use crate::error::{Error, at, unknown_name};
-use crate::export::Export;
+use crate::export::{self, Export};
 use crate::location::Location;
+use crate::tags::Tags;
 
 /// A place that holds chains, as it was when it was opened.
 pub struct Source {
@@ -43,7 +44,7 @@ impl Source {
         let (cells, contents) = match location.path() {
             Some(path) if path.is_file() => {
                 let file = fs::File::open(path).map_err(at(location))?;
-                return Self::of_export(location, file);
+                return Self::of_export(location, export::lines(file));
             }
             Some(path) if is_node_folder(path) => {
                 // The log comes first: whatever leaves it meanwhile is then in the histories.
@@ -61,9 +62,12 @@ impl Source {
         Ok(Self { location: store.dir().into(), archive: None, cells, contents })
     }
 
-    /// Reads an export from `text`, which messages will say is at `location`.
-    pub(crate) fn of_export(location: &Location, text: impl Read) -> Result<Self, Error> {
-        let export = Box::new(Export::read(&location.to_string(), text)?);
+    /// Reads an export from its `lines`, which messages will say is at `location`.
+    pub(crate) fn of_export(
+        location: &Location,
+        lines: impl Iterator<Item = io::Result<Vec<u8>>>,
+    ) -> Result<Self, Error> {
+        let export = Box::new(Export::read(&location.to_string(), lines)?);
         let (cells, contents) = (vec![export.signers.cell.clone()], Contents::Export(export));
         Ok(Self { location: location.clone(), archive: None, cells, contents })
     }
@@ -79,6 +83,11 @@ impl Source {
     /// The names of its cells, in order.
     pub fn cells(&self) -> &[String] {
         &self.cells
+    }
+
+    /// The tags that it carries, if it is an export.
+    pub fn tags(&self) -> Option<Tags> {
+        self.export().map(|export| Tags::of_listed(export.tags.clone()))
     }
 
     /// Whether this is a node's data folder.

@@ -94,6 +94,11 @@ impl fmt::Display for Note {
                 "addresses count from 0, as on the wire. If {register} is from a manual that calls \
                  the first holding register 40001, search for {on_wire}"
             ),
+            Gap::OldValues { .. } => write!(
+                f,
+                "some old values are unknown, since earlier records are archived, damaged or not in \
+                 this copy. To find them, search a whole copy with its archive"
+            ),
             Gap::NoQuorum => write!(
                 f,
                 "the node that answered is not part of a quorum. Its newest records may be \

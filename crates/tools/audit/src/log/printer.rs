@@ -20,7 +20,7 @@ use super::text::{csv_row, printable, spreadsheet_text};
 use super::write_line::WriteLine;
 use crate::error::Error;
 use crate::jsonl;
-use crate::search::{Entry, Gap, Request};
+use crate::search::{Entry, Gap, Request, Value};
 use crate::signers::Hex;
 use crate::tags::on_wire;
 
@@ -78,6 +78,9 @@ pub(crate) struct RawLine {
     #[serde(with = "hex::serde::no_prefix")]
     pub(crate) body: Vec<u8>,
     pub(crate) hash: Hex<32>,
+    /// In an export, what a write's addresses held before the export's first record.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) earlier_values: Option<Vec<Value>>,
 }
 
 impl<'a, 'b> Printer<'a, 'b> {
@@ -277,6 +280,13 @@ impl<'a> Line<'a> {
 impl RawLine {
     pub(crate) fn new(index: u64, prev: Hash, body: &[u8], hash: Hash) -> Self {
         let kind = Record::decode(body).expect("the body came from a checked run").kind().into();
-        Self { index, kind, prev: Hex(prev.0), body: body.to_vec(), hash: Hex(hash.0) }
+        Self {
+            index,
+            kind,
+            prev: Hex(prev.0),
+            body: body.to_vec(),
+            hash: Hex(hash.0),
+            earlier_values: None,
+        }
     }
 }

@@ -1,118 +1,112 @@
-//! Follows each address's last forwarded value, to tell the writes that change something.
+//! Gives writes their old values, and so tells those that change something.
 
-use foldhash::HashMap;
-use qgate_chain::{Outcome, Record, Write};
+use qgate_chain::Record;
 use qgate_history::SEGMENT_RECORDS;
-use qgate_modbus::{Span, Table};
 
-use super::item::{Entry, Resolution};
-use super::outcomes::{Resolved, Resolver};
-use super::request::Filter;
+use super::earlier::Earlier;
+use super::item::{Entry, Gap};
+use super::outcomes::Resolved;
+use super::pages::{Page, Pages};
+use super::request::{Filter, Kinds, Request};
+use super::values::{Values, span_of};
+use crate::chain::Chain;
 
-/// How far before a search's first record it looks for old values.
-pub(super) const LOOKBACK_RECORDS: u64 = SEGMENT_RECORDS;
+/// A feed sends a write whose old value is further back than this, and doesn't hold up the plant's
+/// other lines to look for it.
+const FEED_LOOKBACK_RECORDS: u64 = SEGMENT_RECORDS;
 
-/// The values of one unit's addresses. `None` means that the last write left it unknown.
-type Unit = HashMap<(Table, u16), Option<u32>>;
-
-/// The values of a cell's addresses after some record.
+/// Follows a cell's values through consecutive pages.
 #[derive(Default)]
-pub(super) struct Values {
-    controllers: HashMap<String, HashMap<u8, Unit>>,
-    /// The index of the next record.
+pub(super) struct Changes {
+    /// The values from before those pages,
+    earlier: Earlier,
+    /// and the values that they have set.
+    since: Values,
+    /// The index of the record after them.
     len: Option<u64>,
-    /// The runs before the first that haven't been needed yet, oldest first.
-    unread: Vec<u64>,
+    /// The old values that the last page still lacks, by the entry's place and the address.
+    lacking: Vec<(usize, u16)>,
 }
 
-/// What [`Values`] reads its past from.
-#[derive(Clone, Copy)]
-pub(super) struct Past<'a> {
-    pub(super) resolver: &'a Resolver,
-    pub(super) filter: &'a Filter,
-}
+impl Changes {
+    /// Gives the entries of the next page their old values, and removes mere repeats. If it takes a
+    /// step back in the chain instead, it returns false, and must get the same page again.
+    pub(super) fn complete(&mut self, pages: &mut Pages, page: &mut Page) -> bool {
+        let Pages { resolver, request, batch_len, .. } = pages;
+        if !request.filter.changes {
+            return true;
+        }
+        if let Some(resolved) = page.resolved.take() {
+            self.take_in(request, &resolver.chain, &resolved, &mut page.entries);
+        }
+        self.lacking
+            .retain(|&(place, address)| !fill(&self.earlier, &mut page.entries[place], address));
+        if !self.lacking.is_empty() {
+            if !self.earlier.is_exhausted() {
+                self.earlier.step(resolver, &request.filter, *batch_len);
+                return false;
+            }
+            let stopped_at = self.earlier.stopped_at().filter(|_| !is_for_feed(request));
+            page.gaps.extend(stopped_at.map(|unread_before| Gap::OldValues { unread_before }));
+            self.lacking.clear();
+        }
+        page.entries.retain(|entry| !is_repeat(&request.filter, entry));
+        true
+    }
 
-impl Values {
-    /// Takes in the next run. Gives its `entries` their old values, and removes mere repeats.
-    pub(super) fn apply(&mut self, past: Past<'_>, resolved: &Resolved, entries: &mut Vec<Entry>) {
+    fn take_in(
+        &mut self,
+        request: &Request,
+        chain: &Chain,
+        resolved: &Resolved,
+        entries: &mut [Entry],
+    ) {
         let records = resolved.run.range();
-        if self.len != Some(records.start) {
-            *self = Self::default();
-            self.unread
-                .extend(past.resolver.chain.runs_before(records.start, LOOKBACK_RECORDS).rev());
+        if self.len.replace(records.end) != Some(records.start) {
+            let reach = if is_for_feed(request) { FEED_LOOKBACK_RECORDS } else { u64::MAX };
+            self.earlier =
+                Earlier::after(records.start.saturating_sub(reach)..records.start, chain);
+            self.since = Values::default();
         }
-        self.len = Some(records.end);
-        let mut waiting = std::mem::take(entries).into_iter().peekable();
+        let mut entries = entries.iter_mut().enumerate().peekable();
         for linked in resolved.run.iter() {
+            let entry = entries.next_if(|(_, entry)| entry.index == linked.index);
             let Record::Write(write) = linked.record() else { continue };
-            let entry = waiting.next_if(|entry| entry.index == linked.index);
-            entries.extend(entry.and_then(|entry| self.compare(past, &write, entry)));
-            if past.filter.admits_device(&write) {
-                self.unit(&write).extend(effects(&write, resolved.of(linked.index)));
-            }
-        }
-    }
-
-    /// The entry with its old values, unless the addresses asked about stay as they were.
-    fn compare(&mut self, past: Past<'_>, write: &Write<'_>, mut entry: Entry) -> Option<Entry> {
-        let Some(effect) = qgate_modbus::Write::decode(write.pdu) else { return Some(entry) };
-        let Span { table, start, last } = effect.span;
-        while !self.unread.is_empty() {
-            let unit = self.unit(write);
-            if (start..=last).all(|address| unit.contains_key(&(table, address))) {
-                break;
-            }
-            self.look_back(past);
-        }
-        let unit = self.unit(write);
-        let old = |address| unit.get(&(table, address)).copied().flatten();
-        let mut asked =
-            (start..=last).filter(|&a| past.filter.span().is_none_or(|s| s.contains(a)));
-        if asked.all(|address| old(address).is_some() && old(address) == effect.value_at(address)) {
-            return None;
-        }
-        entry.old_values = Some((start..=last).map(old).collect());
-        Some(entry)
-    }
-
-    /// Reads one more of the earlier runs. Values that lie behind damage stay unknown.
-    fn look_back(&mut self, Past { resolver, filter }: Past<'_>) {
-        let run = self.unread.pop().and_then(|index| resolver.chain.run(index).ok());
-        let Some(resolved) = run.and_then(|run| resolver.resolve(run).ok()) else {
-            return self.unread.clear();
-        };
-        for linked in resolved.run.range().rev().filter_map(|index| resolved.run.get(index)) {
-            if let Record::Write(write) = linked.record()
-                && filter.admits_device(&write)
+            if let Some(((place, entry), span)) = entry.and_then(|it| Some((it, span_of(&write)?)))
             {
-                let unit = self.unit(&write);
-                for (address, value) in effects(&write, resolved.of(linked.index)) {
-                    unit.entry(address).or_insert(value);
-                }
+                let old_value = |address| {
+                    let found = self.since.get(&write, span.table, address);
+                    self.lacking.extend(found.is_none().then_some((place, address)));
+                    found.flatten()
+                };
+                entry.old_values = Some((span.start..=span.last).map(old_value).collect());
+            }
+            if request.filter.admits_device(&write) {
+                self.since.add_later(&write, resolved.of(linked.index));
             }
         }
-    }
-
-    fn unit(&mut self, write: &Write<'_>) -> &mut Unit {
-        if !self.controllers.contains_key(write.controller) {
-            self.controllers.insert(write.controller.to_owned(), HashMap::default());
-        }
-        let units = self.controllers.get_mut(write.controller).expect("it is there by now");
-        units.entry(write.unit).or_default()
     }
 }
 
-/// The addresses that a write may have changed, and their values if those are certain.
-fn effects<'a>(
-    write: &Write<'a>,
-    resolution: &Resolution,
-) -> impl Iterator<Item = ((Table, u16), Option<u32>)> + use<'a> {
-    let had_no_effect = matches!(resolution.outcome, Some(Outcome::Dropped(_)))
-        || resolution.exception(write.pdu).is_some();
-    let is_certain = matches!(resolution.outcome, Some(Outcome::Forwarded { .. }));
-    let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| !had_no_effect);
-    effect.into_iter().flat_map(move |effect| {
-        let Span { table, start, last } = effect.span;
-        (start..=last).map(move |at| ((table, at), effect.value_at(at).filter(|_| is_certain)))
-    })
+fn is_for_feed(request: &Request) -> bool {
+    request.kinds == Kinds::WritesAndEvents
+}
+
+/// Gives an entry the old value of `address`, and says whether `earlier` had found it.
+fn fill(earlier: &Earlier, entry: &mut Entry, address: u16) -> bool {
+    let found = entry.write().and_then(|write| {
+        let span = span_of(&write)?;
+        Some((usize::from(address - span.start), earlier.get(&write, span.table, address)?))
+    });
+    let slot = found.zip(entry.old_values.as_mut());
+    slot.map(|((place, value), old_values)| old_values[place] = value).is_some()
+}
+
+/// Whether the addresses that were asked about are known to stay as they were.
+fn is_repeat(filter: &Filter, entry: &Entry) -> bool {
+    let effect = entry.write().and_then(|write| qgate_modbus::Write::decode(write.pdu));
+    let Some((effect, old_values)) = effect.zip(entry.old_values.as_ref()) else { return false };
+    let is_asked = |address| filter.span().is_none_or(|span| span.contains(address));
+    let mut pairs = (effect.span.start..=effect.span.last).zip(old_values);
+    pairs.all(|(at, &old)| !is_asked(at) || old.is_some() && old == effect.value_at(at))
 }

@@ -87,6 +87,8 @@ pub enum Gap {
     Excerpt { from: WallTime, until: WallTime },
     /// Nothing matched a register whose number looks as if it were counted from 40001.
     Numbering { register: u16, on_wire: u16 },
+    /// Old values are missing that may lie before this index, which the copy lacks or can't read.
+    OldValues { unread_before: u64 },
     /// The node that answered isn't part of a quorum, so it may lack the newest records.
     NoQuorum,
     /// None of the cell's nodes could search it to the end.

@@ -5,11 +5,13 @@
 //! [`Local`] search. Printing is left to [`log`](crate::log) and [`feed`](crate::feed).
 
 mod changes;
+mod earlier;
 mod item;
 mod local;
 mod merge;
 mod outcomes;
 mod pages;
+mod pass;
 mod remote;
 mod request;
 mod retries;
@@ -17,7 +19,9 @@ mod running;
 mod scan;
 mod slices;
 mod tally;
+mod values;
 
+pub(crate) use earlier::ValuesBefore;
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::reaches_archive;
@@ -26,6 +30,7 @@ pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request};
 pub use running::RunningTallies;
 pub(crate) use scan::extent;
 pub use tally::{Tallies, Tally};
+pub(crate) use values::{Value, Values, span_of};
 
 use crate::error::Error;
 

@@ -45,11 +45,20 @@ impl Resolver {
         }
     }
 
-    /// Takes in the scope of the next run.
+    /// Takes in the scope of a run. A run can be resolved once all later ones have been noted.
     pub(super) fn note(&mut self, run: u64, scope: &Scope) {
-        if scope.settles_from < run.saturating_sub(BLOCK_RECORDS) {
-            self.amending.push((run, scope.settles_from));
+        let amending = (run, scope.settles_from);
+        if scope.settles_from < run.saturating_sub(BLOCK_RECORDS)
+            && let Err(place) = self.amending.binary_search(&amending)
+        {
+            self.amending.insert(place, amending);
         }
+    }
+
+    /// Takes in the scopes of the segment that starts at `first`.
+    pub(super) fn note_segment(&mut self, first: u64) -> Result<(), Error> {
+        self.chain.scopes(first)?.iter().for_each(|(run, scope)| self.note(*run, scope));
+        Ok(())
     }
 
     /// Makes room for a reader that has gone back to earlier runs.

@@ -8,7 +8,6 @@ use qgate_chain::{Category, Record, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
-use super::changes::{LOOKBACK_RECORDS, Past, Values};
 use super::item::{Entry, Gap};
 use super::outcomes::{Resolved, Resolver};
 use super::request::{Fate, Kinds, Request};
@@ -26,7 +25,7 @@ const BACKLOG_RUNS_MAX: usize = 64;
 pub(super) struct Pages {
     pub(super) cell: Arc<str>,
     pub(super) resolver: Resolver,
-    request: Arc<Request>,
+    pub(super) request: Arc<Request>,
     signers: Option<Signers>,
     /// The names that the cell's controllers have now, if those are known.
     pub(super) controllers: Option<Vec<String>>,
@@ -42,7 +41,7 @@ pub(super) struct Page {
     /// Each with the index at which its records end.
     pub(super) tallies: Vec<(u64, Tallies)>,
     /// Kept for a search for changes.
-    resolved: Option<Resolved>,
+    pub(super) resolved: Option<Resolved>,
 }
 
 impl Pages {
@@ -59,11 +58,8 @@ impl Pages {
 
     /// Reads the segments' indexes, and returns the runs in `records` that may hold a match.
     pub(super) fn plan(&mut self, records: &Range<u64>) -> Result<Vec<u64>, Error> {
-        let lookback = if self.request.filter.changes { LOOKBACK_RECORDS } else { 0 };
         let end = if self.request.kinds.needs_outcomes() { u64::MAX } else { records.end };
-        let segments = Vec::from_iter(
-            self.resolver.chain.segments(records.start.saturating_sub(lookback)..end),
-        );
+        let segments = Vec::from_iter(self.resolver.chain.segments(records.start..end));
         let mut scopes = Vec::new();
         for batch in segments.chunks(self.batch_len) {
             for segment in map(batch, |first| self.resolver.chain.scopes(first)) {
@@ -77,21 +73,9 @@ impl Pages {
         Ok(runs.filter(|run| *run < records.end && run + BLOCK_RECORDS > records.start).collect())
     }
 
-    /// The pages of `runs`, cut to `records`. `values` is carried from one call to the next.
-    pub(super) fn make(
-        &self,
-        runs: &[u64],
-        records: &Range<u64>,
-        values: &mut Values,
-    ) -> Vec<Result<Page, Error>> {
-        let mut pages = map(runs, |run| self.page(run, records));
-        let past = Past { resolver: &self.resolver, filter: &self.request.filter };
-        for page in pages.iter_mut().flatten() {
-            if let Some(resolved) = page.resolved.take() {
-                values.apply(past, &resolved, &mut page.entries);
-            }
-        }
-        pages
+    /// The pages of `runs`, cut to `records`, without old values.
+    pub(super) fn make(&self, runs: &[u64], records: &Range<u64>) -> Vec<Result<Page, Error>> {
+        map(runs, |run| self.page(run, records))
     }
 
     fn page(&self, index: u64, records: &Range<u64>) -> Result<Page, Error> {
@@ -223,7 +207,7 @@ fn may_cover(scopes: &[(u64, Scope)], place: usize, times: &Range<WallTime>) -> 
 }
 
 /// A batch of one stays on this thread, so that a node's search leaves the other cores alone.
-fn map<T: Send>(batch: &[u64], job: impl Fn(u64) -> T + Sync) -> Vec<T> {
+pub(super) fn map<T: Send>(batch: &[u64], job: impl Fn(u64) -> T + Sync) -> Vec<T> {
     match *batch {
         [only] => vec![job(only)],
         _ => batch.par_iter().map(|&item| job(item)).collect(),

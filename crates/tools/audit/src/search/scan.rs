@@ -7,15 +7,15 @@ use std::sync::Arc;
 use qgate_chain::{Hash, WallTime};
 use qgate_history::{BLOCK_RECORDS, Flaw, block_of};
 
-use super::changes::Values;
 use super::item::{Gap, Item, Position};
 use super::pages::{Page, Pages};
+use super::pass::Pass;
 use super::request::{Kinds, Request};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::signers::Hex;
 
-/// The most runs that a search for the newest matches reads between two signs of progress.
+/// The most runs that a search for the newest matches reads in one pass.
 const SEEK_RUNS_MAX: usize = 256;
 
 /// Yields one cell's items.
@@ -24,10 +24,9 @@ pub(super) struct Scan {
     pages_read: usize,
     records: Range<u64>,
     /// The runs that may hold a match and haven't been yielded.
-    runs: VecDeque<u64>,
+    pass: Pass,
     /// Set until the first of the newest matches has been found.
     seek: Option<Seek>,
-    values: Values,
     /// The length and hash of the chain after the last page.
     reached: Option<(u64, Hash)>,
     ready: VecDeque<Result<Item, Error>>,
@@ -44,6 +43,9 @@ struct Seek {
     /// How many of the runs are older than those read.
     unread: usize,
     step: usize,
+    /// The runs of this step, and the indexes of their matches so far.
+    pass: Pass,
+    indexes: Vec<u64>,
     /// To be reported if the chain runs out first, each with the index where its run ends.
     gaps: Vec<(u64, Gap)>,
 }
@@ -57,7 +59,7 @@ impl Scan {
         archived: Option<Gap>,
         damage: Option<Error>,
     ) -> Result<Self, Error> {
-        let runs = VecDeque::from(pages.plan(&records)?);
+        let runs = pages.plan(&records)?;
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
@@ -66,11 +68,13 @@ impl Scan {
             start: records.end,
             unread: runs.len(),
             step: 1,
+            pass: Pass::default(),
+            indexes: Vec::new(),
             gaps: archived.map(|gap| (0, gap)).into_iter().collect(),
         });
         let archived = archived.filter(|_| seek.is_none());
         let end = damage.map_or(Ok(Item::Position(position)), Err);
-        let mut scan = Self { records, runs, seek, ..Self::empty(pages, end) };
+        let mut scan = Self { records, pass: Pass::of(runs), seek, ..Self::empty(pages, end) };
         archived.into_iter().for_each(|gap| scan.begin_with(gap));
         Ok(scan)
     }
@@ -84,8 +88,8 @@ impl Scan {
     }
 
     fn empty(pages: Pages, end: Result<Item, Error>) -> Self {
-        let (pages_read, records, runs, seek, values, reached, ready) = Default::default();
-        Self { pages, pages_read, records, runs, seek, values, reached, ready, end: Some(end) }
+        let (pages_read, records, pass, seek, reached, ready) = Default::default();
+        Self { pages, pages_read, records, pass, seek, reached, ready, end: Some(end) }
     }
 
     /// Has `gap` be the first item.
@@ -100,7 +104,7 @@ impl Scan {
     /// Frees the decoded runs, if it has yielded all that it has read and has more to read. Says
     /// whether that was so.
     pub(super) fn pause(&mut self) -> bool {
-        let is_between_pages = self.ready.is_empty() && !self.runs.is_empty();
+        let is_between_pages = self.ready.is_empty() && !self.pass.is_over();
         if is_between_pages {
             self.pages.resolver.forget_runs();
             self.ready = VecDeque::new();
@@ -109,23 +113,27 @@ impl Scan {
     }
 
     fn step_back(&mut self, mut seek: Seek) -> Result<(), Error> {
-        let from = seek.unread.saturating_sub(seek.step);
-        let runs = Vec::from_iter(self.runs.range(from..seek.unread).copied());
-        self.pages_read += runs.len();
-        let (mut indexes, mut values) = (Vec::new(), Values::default());
-        self.pages.resolver.forget_runs();
-        for batch in runs.chunks(self.pages.batch_len) {
-            for page in self.pages.make(batch, &self.records, &mut values) {
-                let Page { run, entries, gaps, .. } = page?;
-                indexes.extend(entries.iter().map(|entry| entry.index));
-                seek.gaps.extend(gaps.into_iter().map(|gap| (run.range().end, gap)));
-            }
+        if seek.pass.is_over() {
+            let from = seek.unread.saturating_sub(seek.step);
+            seek.pass = Pass::of(self.pass.runs.range(from..seek.unread).copied());
+            (seek.unread, seek.step) = (from, SEEK_RUNS_MAX.min(2 * seek.step));
+            self.pages.resolver.forget_runs();
         }
-        for &index in indexes.iter().rev().take(seek.wanted) {
+        let pages = seek.pass.step(&mut self.pages, &self.records);
+        self.pages_read += pages.len().max(1);
+        for page in pages {
+            let Page { run, entries, gaps, .. } = page?;
+            seek.indexes.extend(entries.iter().map(|entry| entry.index));
+            seek.gaps.extend(gaps.into_iter().map(|gap| (run.range().end, gap)));
+        }
+        self.ready.push_back(Ok(Item::Progress));
+        if !seek.pass.is_over() {
+            self.seek = Some(seek);
+            return Ok(());
+        }
+        for index in std::mem::take(&mut seek.indexes).into_iter().rev().take(seek.wanted) {
             (seek.start, seek.wanted) = (index, seek.wanted - 1);
         }
-        (seek.unread, seek.step) = (from, SEEK_RUNS_MAX.min(2 * seek.step));
-        self.ready.push_back(Ok(Item::Progress));
         if seek.wanted == 0 {
             self.records.start = seek.start;
         } else if seek.unread == 0 {
@@ -136,15 +144,16 @@ impl Scan {
             self.seek = Some(seek);
             return Ok(());
         }
-        self.runs.retain(|run| run + BLOCK_RECORDS > seek.start);
+        self.pass.runs.retain(|run| run + BLOCK_RECORDS > seek.start);
         self.pages.resolver.forget_runs();
         Ok(())
     }
 
     fn step_forward(&mut self) -> Result<(), Error> {
-        let batch = Vec::from_iter(self.runs.drain(..self.pages.batch_len.min(self.runs.len())));
-        self.pages_read += batch.len();
-        for page in self.pages.make(&batch, &self.records, &mut self.values) {
+        let pages = self.pass.step(&mut self.pages, &self.records);
+        self.pages_read += pages.len().max(1);
+        self.ready.extend(pages.is_empty().then_some(Ok(Item::Progress)));
+        for page in pages {
             let Page { run, entries, gaps, tallies, .. } = page?;
             let Range { start, end } = run.range();
             let previous = self.reached.replace((end, run.head()));
@@ -173,11 +182,11 @@ impl Iterator for Scan {
         if self.ready.is_empty() {
             let step = match self.seek.take() {
                 Some(seek) => self.step_back(seek),
-                None if self.runs.is_empty() => return self.end.take(),
+                None if self.pass.is_over() => return self.end.take(),
                 None => self.step_forward(),
             };
             if let Err(error) = step {
-                self.runs.clear();
+                self.pass = Pass::default();
                 self.end = None;
                 self.ready.push_back(Err(error));
             }

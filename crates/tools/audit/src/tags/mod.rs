@@ -2,6 +2,7 @@
 
 mod cache;
 mod columns;
+mod listed;
 mod numbers;
 mod own_form;
 mod place;
@@ -15,6 +16,7 @@ use std::fmt;
 use std::path::Path;
 
 pub use cache::TagCache;
+pub(crate) use listed::ListedTag;
 pub(crate) use place::on_wire;
 use qgate_config::Plant;
 use qgate_modbus::Span;

@@ -1,26 +1,32 @@
 //! A part of a chain in one text file, with all that a third party needs to check it offline.
 
+mod read;
+
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::Path;
 
-use qgate_chain::{Hash, Record};
+use qgate_chain::Record;
 use qgate_config::{Plant, PublicKeys};
-use qgate_history::{BLOCK_RECORDS, Flaw, SignedHead};
+use qgate_history::BLOCK_RECORDS;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::read::Export;
 use crate::chain::Chain;
-use crate::error::{Error, at};
+use crate::error::Error;
 use crate::jsonl;
 use crate::log::{RawLine, Window};
-use crate::search::{self, Remote};
-use crate::signers::{HeadLine, Signers, reach};
+use crate::search::{self, Remote, Values, ValuesBefore, span_of};
+use crate::signers::{HeadLine, Signers};
 use crate::source::Source;
+use crate::tags::{ListedTag, Tags};
 use crate::verify::{self, Report};
 
-/// An export is checked in memory. A larger range is better handed over as an archive.
-pub const RECORDS_MAX: u64 = 10_000_000;
+/// Every format that can be read. The last is written.
+const FORMATS: [&str; 3] = ["qgate export 1", "qgate export 2", "qgate export 3"];
+/// The first line has all of a cell's tags.
+const LINE_BYTES_MAX: u64 = 256 << 20;
 
 /// What [`write()`] wrote.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +42,7 @@ pub fn write(
     chain: &Chain,
     window: &Window,
     signers: &Signers,
+    tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
     let wanted = extent(chain, window)?;
@@ -46,34 +53,36 @@ pub fn write(
             return Err(Error::Refused("two nodes haven't signed any of those records yet".into()));
         }
     };
-    if end - wanted.start > RECORDS_MAX {
-        let problem = format!("an export holds at most {RECORDS_MAX} records; narrow the range");
-        return Err(Error::Refused(problem));
-    }
     let heads = heads.iter().map(HeadLine::from).collect();
-    let (first, signers) = (wanted.start, signers.clone());
-    let mut version = if signers.former.is_empty() { 1 } else { 2 };
-    for run in chain.walk(first..end) {
-        version = version.max(run?.version());
-    }
-    let format = FORMATS[usize::from(version) - 1].into();
-    jsonl::write(out, &Manifest { format, signers, first, heads })?;
+    let (first, signers, tags) = (wanted.start, signers.clone(), tags.listed_for(chain.cell()));
+    let format = FORMATS[FORMATS.len() - 1].into();
+    let (mut before, mut stated) = (ValuesBefore::new(chain, first)?, Values::default());
+    jsonl::write(out, &Manifest { format, signers, first, heads, tags })?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
-            jsonl::write(out, &RawLine::new(linked.index, linked.prev, linked.body, linked.hash))?;
+            let mut line = RawLine::new(linked.index, linked.prev, linked.body, linked.hash);
+            if let Record::Write(write) = linked.record()
+                && let Some(span) = span_of(&write).filter(|&span| !stated.covers(&write, span))
+            {
+                let values = before.of(&write, span, || Ok(out.flush()?))?;
+                line.earlier_values = values.iter().any(Option::is_some).then_some(values);
+                stated.fill(&write, span, |_| None);
+            }
+            jsonl::write(out, &line)?;
         }
     }
     out.flush()?;
     Ok(Written { records: first..signed_len, unsigned: wanted.end.saturating_sub(signed_len) })
 }
 
-/// Has one of the cell's nodes make the export, and checks it against the plant's keys as it goes
-/// to `out`. Once some of it has, no other node is asked.
+/// Has one of the cell's nodes make the export, adds `tags`, and checks it against the plant's keys
+/// as it goes to `out`. Once some of it has, no other node is asked.
 pub fn fetch(
     remote: &Remote,
     plant: &Plant,
     cell: &str,
     window: &Window,
+    tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Report, Error> {
     window.check()?;
@@ -86,7 +95,11 @@ pub fn fetch(
         match remote.nodes().ask(&replica.node, "export", &query) {
             Ok(answer) => {
                 let place = format!("the export from {}", replica.node);
-                let source = Source::of_export(&Path::new(&place).into(), Tee(answer, &mut *out))?;
+                let copied = lines(answer).enumerate().map(|(number, line)| {
+                    let line = if number == 0 { with_tags(&line?, tags)? } else { line? };
+                    out.write_all(&line).map(|()| line)
+                });
+                let source = Source::of_export(&Path::new(&place).into(), copied)?;
                 out.flush()?;
                 source.check_plant(&keys)?;
                 source.named_cell(cell)?;
@@ -98,28 +111,16 @@ pub fn fetch(
     Err(Error::Unanswered { cells: vec![cell.to_owned()], failures })
 }
 
-/// Writes out whatever is read through it.
-struct Tee<R, W>(R, W);
-
-impl<R: Read, W: Write> Read for Tee<R, W> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let len = self.0.read(buffer)?;
-        self.1.write_all(&buffer[..len]).map(|()| len)
-    }
+/// The lines of an export.
+pub(crate) fn lines(text: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    jsonl::read_long(text, LINE_BYTES_MAX)
 }
 
-/// An export that has been read. Its links are checked, but not its signatures.
-pub(crate) struct Export {
-    pub(crate) signers: Signers,
-    pub(crate) heads: Vec<SignedHead>,
-    /// All its records.
-    pub(crate) chain: Chain,
-    /// Without the last ones, which only one node vouches for and which only lead to its head.
-    pub(crate) shown: Chain,
+fn with_tags(first_line: &[u8], tags: &Tags) -> io::Result<Vec<u8>> {
+    let (mut manifest, mut line) = (serde_json::from_slice::<Manifest>(first_line)?, Vec::new());
+    manifest.tags = tags.listed_for(&manifest.signers.cell);
+    jsonl::write(&mut line, &manifest).map(|()| line)
 }
-
-/// Format 2 may have records of format 2, and signatures of former nodes.
-const FORMATS: [&str; 3] = ["qgate export 1", "qgate export 2", "qgate export 3"];
 
 /// The first line.
 #[derive(Serialize, Deserialize)]
@@ -129,50 +130,8 @@ struct Manifest {
     signers: Signers,
     first: u64,
     heads: Vec<HeadLine>,
-}
-
-impl Export {
-    pub(crate) fn read(place: &str, text: impl Read) -> Result<Self, Error> {
-        let (place, mut lines) = (place.to_owned(), jsonl::read(text));
-        let first_line = lines.next().transpose().map_err(at(&place))?.unwrap_or_default();
-        let manifest = serde_json::from_slice::<Manifest>(&first_line).ok();
-        let manifest = manifest.filter(|m| FORMATS.contains(&&*m.format) && m.first < 1 << 62);
-        let Manifest { signers, first, heads, .. } =
-            manifest.ok_or(Error::NoChains(place.clone()))?;
-
-        let start = |prev| Chain::starting_at(&signers.cell, place.clone(), first, prev);
-        let heads: Vec<SignedHead> = heads.into_iter().map(Into::into).collect();
-        let signed_len = reach(heads.iter().map(|head| head.len));
-        let (mut chain, mut head, mut shown) = (start(Hash::ZERO), None, None);
-        for (count, line) in (1..).zip(lines) {
-            if count > RECORDS_MAX {
-                return Err(Error::Refused(format!("{place} has over {RECORDS_MAX} records")));
-            }
-            let Ok(raw) = serde_json::from_slice::<RawLine>(&line.map_err(at(&place))?) else {
-                chain.spoil(Flaw::Corrupt("line"));
-                break;
-            };
-            match head.replace(raw.hash) {
-                None => chain = start(Hash(raw.prev.0)),
-                Some(head) if head != raw.prev => chain.spoil(Flaw::Unlinked),
-                Some(_) => {}
-            }
-            if Record::decode(&raw.body).is_ok_and(|record| record.kind() != raw.kind) {
-                chain.spoil(Flaw::Changed);
-            }
-            chain.push(raw.index, &raw.body, Hash(raw.hash.0));
-            if chain.range().end == signed_len {
-                shown.get_or_insert_with(|| chain.clone());
-            }
-        }
-        heads.iter().for_each(|head| chain.add_head(head.clone()));
-        let shown = shown.unwrap_or_else(|| {
-            let mut cut = chain.clone();
-            cut.spoil(Flaw::Missing);
-            cut
-        });
-        Ok(Self { signers, heads, chain, shown })
-    }
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    tags: Vec<ListedTag>,
 }
 
 /// From the first record in `window` to the last.

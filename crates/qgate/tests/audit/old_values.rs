@@ -1,0 +1,85 @@
+//! Old values from long before the records that a search or an export covers.
+
+use std::fs;
+
+use qgate_chain::Outcome;
+use qgate_history::{Folder, SEGMENT_RECORDS};
+use serde_json::{Value, json};
+
+use crate::records::{CONFIRMED, DROPPED, SECOND, command, outcome, pad, settle};
+use crate::site::{Bodies, Site, traffic};
+
+const RECENT: &str = "--cell paint --from 2027-01-01T00:00:09Z";
+
+/// Registers 62 to 66 are set, and set again after `gap` other records. Gives the changes.
+fn chain(gap: usize) -> (Bodies, Value) {
+    let mut bodies = traffic(0);
+    let set = |bodies: &mut Bodies, second: i64, register, value, end| {
+        settle(bodies, command("oven", second * SECOND, &[6, 0, register, 0, value]), end)
+    };
+    (62..=65).for_each(|register| _ = set(&mut bodies, 0, register, 1, CONFIRMED));
+    let amended = set(&mut bodies, 0, 64, 2, Outcome::InDoubt);
+    set(&mut bodies, 0, 65, 2, Outcome::InDoubt);
+    pad(&mut bodies, 2 * 4096);
+    set(&mut bodies, 1, 63, 9, DROPPED);
+    pad(&mut bodies, 4 * 4096);
+    bodies.push(outcome(amended, CONFIRMED));
+    pad(&mut bodies, gap);
+    set(&mut bodies, 2, 62, 3, CONFIRMED);
+
+    set(&mut bodies, 9, 63, 1, CONFIRMED);
+    let dropped = set(&mut bodies, 9, 62, 4, DROPPED);
+    let all = [16, 0, 62, 0, 5, 10, 0, 7, 0, 7, 0, 7, 0, 7, 0, 7];
+    let whole = settle(&mut bodies, command("oven", 9 * SECOND, &all), CONFIRMED);
+    (bodies, json!([[dropped, [3]], [whole, [3, 1, 2, null, null]]]))
+}
+
+fn changes(site: &Site, words: &str) -> Value {
+    let lines = site.qgate(&format!("log {words} --changes --format jsonl")).json();
+    lines.iter().map(|line| json!([line["index"], line["old_values"]])).collect()
+}
+
+#[test]
+fn an_old_value_is_found_however_old_it_is() {
+    let (bodies, expected) = chain(SEGMENT_RECORDS as usize + 5 * 4096 + 7);
+    let site = Site::honest(&["a"], &bodies);
+    assert_eq!(changes(&site, &format!("a {RECENT}")), expected);
+    assert_eq!(changes(&site, "a --last 2"), expected);
+    let served = site.serve("log", "cell=paint&changes=true&last=1").unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&served).unwrap()["old_values"], expected[1][1]);
+
+    fs::create_dir(site.path("archive")).unwrap();
+    site.qgate("archive plant a --to archive").expect(0, "");
+    Folder(site.path("a/history/paint")).release(SEGMENT_RECORDS).unwrap();
+    assert_eq!(changes(&site, &format!("a {RECENT} --archive archive")), expected);
+    site.qgate(&format!("log a {RECENT} --changes")).expect(0, "some old values are unknown");
+}
+
+#[test]
+fn an_export_carries_old_values_and_tags() {
+    let (bodies, expected) = chain(5 * 4096 + 7);
+    let site = Site::honest(&["a"], &bodies);
+    let tags = "name,cell,controller,address,type,scale,units\n\
+                setpoint,,oven,62,int16,0.1,°C\nsecret,other,oven,63,int16,1,\n";
+    fs::write(site.path("tags.csv"), tags).unwrap();
+    let export = site.qgate(&format!("export plant a {RECENT} --tags tags.csv")).expect(0, "").out;
+    fs::write(site.path("export"), &export).unwrap();
+    assert_eq!(changes(&site, "export"), expected);
+    site.qgate("log export --changes --tag setpoint").expect(0, "setpoint 0.3 → 0.7 °C");
+    site.qgate("export --check export").expect(0, "No signature covers an export's tags");
+    assert!(!export.contains("secret"));
+
+    fs::write(site.path("export"), export.replace("[3,1,2,null,null]", "[3]")).unwrap();
+    site.qgate("export --check export").expect(1, "NOT INTACT");
+}
+
+#[test]
+fn a_tag_that_runs_past_the_last_address_does_not_stop_a_reader() {
+    let site = Site::honest(&["a"], &chain(5 * 4096).0);
+    fs::write(site.path("tags.csv"), "name,controller,address,type\nflow,oven,62,real\n").unwrap();
+    let export = site.qgate(&format!("export plant a {RECENT} --tags tags.csv")).expect(0, "").out;
+    let edited = export.replace("\"address\":62", "\"address\":65535");
+    assert!(edited != export);
+    fs::write(site.path("export"), edited).unwrap();
+    site.qgate("log export --register 62").expect(0, "holding 62 = 4");
+}

@@ -1,0 +1,155 @@
+//! Reads a chain backwards for the values that addresses had before some record.
+//!
+//! It goes only as far as its caller needs, and a step at a time, so that a node can show that it is
+//! at work. A run that writes only addresses whose values are already known is just skimmed.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use qgate_chain::{Record, Write};
+use qgate_history::{BLOCK_RECORDS, block_of, segment_of};
+use qgate_modbus::{Span, Table};
+
+use super::outcomes::{Resolved, Resolver};
+use super::pages::map;
+use super::request::Filter;
+use super::values::{Value, Values, span_of};
+use crate::chain::Chain;
+use crate::error::Error;
+
+/// Each step reads twice as many runs as the one before, up to this many.
+const STEP_RUNS_MAX: u64 = 128;
+
+/// The values before a record, as far as they have been looked for.
+#[derive(Default)]
+pub(super) struct Earlier {
+    values: Values,
+    unread: Range<u64>,
+    step_runs: u64,
+    /// Where reading had to stop, at damage or at the start of a partial copy.
+    stopped_at: Option<u64>,
+    /// What an export says about the time before it, once all of its records have been read.
+    stated: Option<Arc<Values>>,
+}
+
+impl Earlier {
+    /// The values that `records` leave.
+    pub(super) fn after(records: Range<u64>, chain: &Chain) -> Self {
+        let unread = records.start.max(chain.range().start)..records.end;
+        let mut earlier = Self { unread, step_runs: 1, ..Self::default() };
+        earlier.notice_start_of(chain);
+        earlier
+    }
+
+    /// The value of an address, unless no write to it has been found.
+    pub(super) fn get(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
+        let stated = || self.stated.as_ref()?.get(write, table, address);
+        self.values.get(write, table, address).or_else(stated)
+    }
+
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.unread.is_empty()
+    }
+
+    /// The index before which records exist that it couldn't read.
+    pub(super) fn stopped_at(&self) -> Option<u64> {
+        self.stopped_at
+    }
+
+    /// Reads some more runs, `batch_len` at once, for the devices that `filter` admits.
+    pub(super) fn step(&mut self, resolver: &mut Resolver, filter: &Filter, batch_len: usize) {
+        match self.read_runs(resolver, filter, batch_len) {
+            Ok(()) => self.notice_start_of(&resolver.chain),
+            Err(_) => (self.stopped_at, self.unread) = (Some(self.unread.end), 0..0),
+        }
+        resolver.forget_runs();
+    }
+
+    fn notice_start_of(&mut self, chain: &Chain) {
+        let start = chain.range().start;
+        if start > 0 && self.unread.end <= start {
+            self.stated = chain.stated_values();
+            self.stopped_at = self.stated.is_none().then_some(start);
+        }
+    }
+
+    fn read_runs(
+        &mut self,
+        resolver: &mut Resolver,
+        filter: &Filter,
+        batch_len: usize,
+    ) -> Result<(), Error> {
+        let Some(last) = self.unread.clone().next_back() else { return Ok(()) };
+        resolver.note_segment(segment_of(last))?;
+        let from = block_of(last).saturating_sub((self.step_runs - 1) * BLOCK_RECORDS);
+        let from = from.max(segment_of(last)).max(self.unread.start);
+        self.step_runs = STEP_RUNS_MAX.min(2 * self.step_runs);
+        for batch in Vec::from_iter(resolver.chain.runs(from..last + 1)).rchunks(batch_len) {
+            resolver.forget_runs();
+            let read = map(batch, |run| self.read_if_needed(resolver, filter, run));
+            for (&run, resolved) in batch.iter().zip(read).rev() {
+                resolved?.into_iter().for_each(|resolved| self.take_in(filter, &resolved));
+                self.unread.end = run;
+            }
+        }
+        self.unread.end = from;
+        Ok(())
+    }
+
+    fn read_if_needed(
+        &self,
+        resolver: &Resolver,
+        filter: &Filter,
+        run: u64,
+    ) -> Result<Option<Resolved>, Error> {
+        let is_needed = |write: &Write<'_>| {
+            filter.admits_device(write)
+                && span_of(write).is_some_and(|span| !self.values.covers(write, span))
+        };
+        if !resolver.chain.may_have_write(run, is_needed)? {
+            return Ok(None);
+        }
+        resolver.resolve(resolver.chain.run(run)?).map(Some)
+    }
+
+    fn take_in(&mut self, filter: &Filter, resolved: &Resolved) {
+        let indexes = resolved.run.range().rev().filter(|index| self.unread.contains(index));
+        for linked in indexes.filter_map(|index| resolved.run.get(index)) {
+            if let Record::Write(write) = linked.record()
+                && filter.admits_device(&write)
+            {
+                self.values.add_earlier(&write, resolved.of(linked.index));
+            }
+        }
+    }
+}
+
+/// Looks up the values that a chain's addresses had before one record.
+pub(crate) struct ValuesBefore {
+    resolver: Resolver,
+    earlier: Earlier,
+}
+
+impl ValuesBefore {
+    pub(crate) fn new(chain: &Chain, index: u64) -> Result<Self, Error> {
+        // The outcomes of a run's writes are in that run and the next.
+        let mut resolver = Resolver::new(chain.clone(), 2);
+        chain.segments(index..u64::MAX).try_for_each(|first| resolver.note_segment(first))?;
+        Ok(Self { resolver, earlier: Earlier::after(0..index, chain) })
+    }
+
+    /// The value of each address in `span`. It calls `on_step` after each step of the search.
+    pub(crate) fn of(
+        &mut self,
+        write: &Write<'_>,
+        span: Span,
+        mut on_step: impl FnMut() -> Result<(), Error>,
+    ) -> Result<Vec<Value>, Error> {
+        while !self.earlier.is_exhausted() && !self.earlier.values.covers(write, span) {
+            self.earlier.step(&mut self.resolver, &Filter::default(), 1);
+            on_step()?;
+        }
+        let value = |address| self.earlier.get(write, span.table, address).flatten();
+        Ok((span.start..=span.last).map(value).collect())
+    }
+}

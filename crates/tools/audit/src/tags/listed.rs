@@ -1,0 +1,80 @@
+//! A cell's tags as an export carries them.
+
+use qgate_modbus::{Span, Table};
+use serde::{Deserialize, Serialize};
+
+use super::value::{Encoding, Type};
+use super::{Tag, Tags, key};
+
+/// One tag in an export's first line.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListedTag {
+    name: String,
+    cell: Option<String>,
+    controller: String,
+    unit: Option<u8>,
+    table: WritableTable,
+    address: u16,
+    #[serde(rename = "type")]
+    kind: Type,
+    low_word_first: bool,
+    scale: f64,
+    offset: f64,
+    units: String,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum WritableTable {
+    Coil,
+    Holding,
+}
+
+impl Tags {
+    /// The tags that a write in `cell` can set.
+    pub(crate) fn listed_for(&self, cell: &str) -> Vec<ListedTag> {
+        let listed = |tag: &Tag| {
+            let Tag { name, cell, controller, unit, span, encoding, units } = tag.clone();
+            let Encoding { kind, low_word_first, scale, offset } = encoding;
+            let table = match span.table {
+                Table::Coils => WritableTable::Coil,
+                Table::HoldingRegisters => WritableTable::Holding,
+                Table::DiscreteInputs | Table::InputRegisters => return None,
+            };
+            let address = span.start;
+            Some(ListedTag {
+                name,
+                cell,
+                controller,
+                unit,
+                table,
+                address,
+                kind,
+                low_word_first,
+                scale,
+                offset,
+                units,
+            })
+        };
+        self.iter().filter(|tag| tag.is_in(cell)).filter_map(listed).collect()
+    }
+
+    pub(crate) fn of_listed(mut listed: Vec<ListedTag>) -> Self {
+        let mut tags = Self::default();
+        listed.sort_by_key(|tag| tag.address);
+        for tag in listed {
+            let ListedTag { name, cell, controller, unit, units, .. } = tag;
+            let ListedTag { kind, low_word_first, scale, offset, .. } = tag;
+            let table = match tag.table {
+                WritableTable::Coil => Table::Coils,
+                WritableTable::Holding => Table::HoldingRegisters,
+            };
+            let span = Span::new(table, tag.address, kind.registers());
+            let encoding = Encoding { kind, low_word_first, scale, offset };
+            let list =
+                tags.by_controller.entry(key(cell.as_deref().unwrap_or_default(), &controller));
+            list.or_default().push(Tag { name, cell, controller, unit, span, encoding, units });
+        }
+        tags
+    }
+}
