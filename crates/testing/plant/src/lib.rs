@@ -45,8 +45,8 @@ pub use host::HostRun;
 pub use kind::Kind;
 pub use layout::{Cell, Controller, Hosts, Layout, Node};
 pub use report::{
-    CellFigures, Counts, Distribution, Fault, FaultScore, Harm, LateWrites, Loss, Report, Second,
-    Times, Usage,
+    CellFigures, Counts, Distribution, Fault, FaultCost, FaultScore, Harm, LateWrites, Loss,
+    MedianAndWorst, Report, Second, Times, Usage,
 };
 pub use rustix::process::Signal;
 pub use scenario::Scenario;

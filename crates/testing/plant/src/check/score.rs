@@ -34,11 +34,11 @@ impl Inquiry<'_> {
             if survivors_ns > OUTAGE_MAX_NS + deadline_ns {
                 self.check_outage(fault, survivors_ns);
             }
-            let polls = &self.evidence.lost_polls;
-            let first_at = |ns| polls.partition_point(|poll| poll.0.scheduled_ns < ns);
-            let end = first_at(from_seconds(fault.end).max(earliest_ns));
-            for poll in &polls[first_at(earliest_ns)..end] {
-                self.loss_of(&mut harm, &Trace::new(poll.0), &hit).polls_lost += 1;
+            for poll in self.polls_lost_between(earliest_ns, from_seconds(fault.end)) {
+                self.loss_of(&mut harm, &poll, &hit).polls_lost += 1;
+            }
+            if let (Some([_, until]), 2) = (fault.disabled, hit.len()) {
+                harm.alone = self.loss_alone(earliest_ns, from_seconds(until), &hit);
             }
             let (led, followed) = match self.leader_at(start_ns) {
                 Some(leader) if !hit.contains(&leader) => (Harm::default(), harm),
@@ -51,6 +51,23 @@ impl Inquiry<'_> {
             outside.record(trace.arrived_us());
         }
         self.report.counts.lost_outside_faults = outside.never();
+    }
+
+    fn polls_lost_between(&self, from_ns: u64, until_ns: u64) -> impl Iterator<Item = Trace> {
+        let polls = &self.evidence.lost_polls;
+        let first_at = |ns| polls.partition_point(|poll| poll.0.scheduled_ns < ns);
+        let range = first_at(from_ns)..first_at(until_ns.max(from_ns));
+        polls[range].iter().map(|poll| Trace::new(poll.0))
+    }
+
+    /// What the stations lost that use the own address of the one node that wasn't `hit`.
+    fn loss_alone(&self, from_ns: u64, until_ns: u64, hit: &[usize]) -> Loss {
+        let is_there = |trace: &Trace| self.node_of(trace).is_some_and(|it| !hit.contains(&it));
+        let polls = self.polls_lost_between(from_ns, until_ns).filter(is_there);
+        let mut loss = Loss { polls_lost: polls.count() as u64, ..Loss::default() };
+        let writes = self.traces[self.scheduled_between(from_ns, until_ns)].iter();
+        writes.filter(|it| is_there(it)).for_each(|write| loss.count(write, from_ns));
+        loss
     }
 
     fn check_outage(&mut self, fault: &Fault, outage_ns: u64) {
@@ -86,10 +103,7 @@ impl Inquiry<'_> {
         arrivals.iter_mut().for_each(|times| times.sort_unstable());
         for trace in traces {
             let scheduled_ns = trace.sent.scheduled_ns;
-            let loss = self.loss_of(&mut harm, trace, hit);
-            loss.scheduled += u64::from(scheduled_ns >= from_seconds(fault.start));
-            loss.lost += u64::from(trace.arrived_ns.is_none());
-            loss.in_doubt += u64::from(trace.logged.is_some_and(|l| l.outcome == Outcome::InDoubt));
+            self.loss_of(&mut harm, trace, hit).count(trace, from_seconds(fault.start));
             if !self.is_on(trace, hit) {
                 let times = &arrivals[usize::from(trace.sent.controller)];
                 let next = times.get(times.partition_point(|&at_ns| at_ns < scheduled_ns));
@@ -137,5 +151,14 @@ impl Inquiry<'_> {
             let name = self.checker.scenario.layout.nodes[node].name.as_bytes();
             term.windows(name.len()).any(|window| window == name)
         })
+    }
+}
+
+impl Loss {
+    /// A write from before `start_ns` may be lost to the fault, but is no part of the load during it.
+    fn count(&mut self, write: &Trace, start_ns: u64) {
+        self.scheduled += u64::from(write.sent.scheduled_ns >= start_ns);
+        self.lost += u64::from(write.arrived_ns.is_none());
+        self.in_doubt += u64::from(write.logged.is_some_and(|it| it.outcome == Outcome::InDoubt));
     }
 }

@@ -40,9 +40,12 @@ const CLIENTS: u8 = 5;
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Faults")]
 pub struct Campaign {
-    /// How many faults to make [default: each kind once with each aim]
+    /// How many faults to make in all
     #[arg(long)]
     pub count: Option<usize>,
+    /// How many faults to make of each kind with each aim
+    #[arg(long, default_value_t = 1, conflicts_with = "count")]
+    pub each: usize,
     /// The kinds to make [default: all that the plant's promises cover]
     #[arg(long, value_enum, value_delimiter = ',')]
     pub kinds: Vec<Kind>,
@@ -125,7 +128,7 @@ impl Campaign {
         if deck.is_empty() {
             return Err(Error::Invalid("none of those kinds can take any of those aims".into()));
         }
-        let count = self.count.unwrap_or(deck.len());
+        let count = self.count.unwrap_or(self.each.saturating_mul(deck.len()));
         let decks = std::iter::repeat_with(|| {
             random.shuffle(&mut deck);
             deck.clone()

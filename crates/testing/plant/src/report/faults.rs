@@ -51,6 +51,9 @@ pub struct Harm {
     pub survivors: Loss,
     /// For the stations on the fault's nodes.
     pub own: Loss,
+    /// For the stations on the last node, while the fault disabled the other two.
+    #[serde(default)]
+    pub alone: Loss,
     /// The longest that a controller went without a write, from the time that a station on
     /// another node had one for it.
     pub longest_gap_ms: f64,
@@ -146,6 +149,7 @@ impl Harm {
         self.cells += other.cells;
         self.survivors += other.survivors;
         self.own += other.own;
+        self.alone += other.alone;
         self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
         self.outage_ms = self.outage_ms.max(other.outage_ms);
     }

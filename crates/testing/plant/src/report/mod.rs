@@ -1,5 +1,6 @@
 //! What a run showed. Reports of different cells and machines merge into one.
 
+mod costs;
 mod distribution;
 mod faults;
 mod late;
@@ -13,6 +14,7 @@ use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+pub use self::costs::{FaultCost, MedianAndWorst};
 pub use self::distribution::Distribution;
 pub use self::faults::{Fault, FaultScore, Harm, Loss};
 pub use self::late::LateWrites;
@@ -248,6 +250,8 @@ impl Report {
             "late": self.findings.get(&Rule::Late).map_or(0, |finding| finding.count),
             "polls": self.times.poll_round_trip.count(),
             "polls_unanswered": self.times.poll_round_trip.never(),
+            "polls_lost_without_quorum": self.polls_lost_without_quorum(),
+            "fault_costs": self.fault_costs(),
             "writes_per_second": self.counts.received as f64 / self.seconds,
             "writes_per_cpu_second": self.writes_per_cpu_second(),
             "packets_per_write": self.counts.packets_sent as f64 / self.counts.scheduled as f64,

@@ -1,10 +1,9 @@
 //! The report as people read it.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 
-use super::{Counts, Distribution, FaultScore, Harm, Report};
+use super::{Counts, Distribution, FaultCost, Report};
 
 /// With cores to spare, the generator's p99 stays well under a millisecond.
 const LATENESS_MS_MAX: f64 = 2.0;
@@ -186,16 +185,7 @@ impl Report {
     }
 
     fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let mut rows: BTreeMap<_, Vec<(&FaultScore, &Harm)>> = BTreeMap::new();
-        for score in &self.faults {
-            let (kind, nodes) = (&score.fault.kind, score.fault.nodes.len());
-            for (role, harm) in [("leader", &score.led), ("follower", &score.followed)] {
-                if harm.cells > 0 {
-                    rows.entry((nodes, Reverse(role), kind)).or_default().push((score, harm));
-                }
-            }
-        }
-        if rows.is_empty() {
+        if self.faults.is_empty() {
             return Ok(());
         }
         let mut counts = BTreeMap::<_, usize>::new();
@@ -206,42 +196,40 @@ impl Report {
                 if line == 0 { format!("Faults: {}", self.faults.len()) } else { String::new() };
             writeln!(f, "{label:13}{}", counts.join(", "))?;
         }
-        writeln!(f, "\nWrites lost to one fault, in the cells that its nodes led or followed")?;
+        writeln!(f, "\nWrites lost to faults, in the cells that their nodes led or followed")?;
         writeln!(
             f,
-            "{:43}{:50}{:19}all stations",
+            "{:43}{:56}{:19}all stations",
             "", "stations on the other nodes", "failed nodes'"
         )?;
         writeln!(
             f,
-            "  kind              nodes as       faults  median  worst (in ms) in doubt gap, ms  polls   \
+            "  kind              nodes as       faults  in all median, ms worst, ms in doubt gap, ms  polls   \
              median in doubt    median  worst outage, ms"
         )?;
-        for ((nodes, Reverse(role), kind), mut scores) in rows {
-            scores.sort_by_key(|(_, harm)| harm.survivors.lost);
-            let mut all = Harm::default();
-            scores.iter().for_each(|(_, harm)| all.merge(harm));
-            let (score, worst) = scores[scores.len() - 1];
-            let median_and_worst = |lost: fn(&Harm) -> u64| {
-                let mut losses: Vec<_> = scores.iter().map(|(_, harm)| lost(harm)).collect();
-                losses.sort_unstable();
-                (losses[losses.len() / 2], losses[losses.len() - 1])
-            };
-            let (all_median, all_worst) = median_and_worst(|harm| harm.all().lost);
+        for cost in self.fault_costs() {
+            let FaultCost { kind, nodes, role, faults, others_lost_ms, all_lost, total, .. } = cost;
             writeln!(
                 f,
-                "  {kind:18}{nodes:5} {role:9}{:6}{:8}{:7}{:8.1}{:9}{:8.0}{:7}{:9}{:9}\
-                 {all_median:10}{all_worst:7}{:11.0}",
-                scores.len(),
-                median_and_worst(|harm| harm.survivors.lost).0,
-                worst.survivors.lost,
-                score.lost_ms(worst),
-                all.survivors.in_doubt,
-                all.longest_gap_ms,
-                median_and_worst(|harm| harm.survivors.polls_lost).0,
-                median_and_worst(|harm| harm.own.lost).0,
-                all.own.in_doubt,
-                all.outage_ms,
+                "  {kind:18}{nodes:5} {role:9}{faults:6}{:8}{:11.1}{:10.1}{:9}{:8.0}{:7}{:9}{:9}{:10}{:7}{:11.0}",
+                total.survivors.lost,
+                others_lost_ms.median,
+                others_lost_ms.worst,
+                total.survivors.in_doubt,
+                total.longest_gap_ms,
+                total.survivors.polls_lost,
+                cost.own_lost.median,
+                total.own.in_doubt,
+                all_lost.median,
+                all_lost.worst,
+                total.outage_ms,
+            )?;
+        }
+        if let Some(share) = self.polls_lost_without_quorum() {
+            let percent = 100.0 * share;
+            writeln!(
+                f,
+                "Without a quorum, the last node left {percent:.2}% of its polls unanswered."
             )?;
         }
         writeln!(f)

@@ -95,3 +95,30 @@ fn a_report_of_another_version_is_refused_by_name() {
     let error = Report::merge_files(&[&file]).unwrap_err().to_string();
     assert!(error.contains("is a report of version 1"), "{error}");
 }
+
+#[test]
+fn faults_of_one_kind_are_summed_up_in_milliseconds_of_load() {
+    // In each fault, the other nodes' stations have two writes.
+    let faults = [0.99, 1.29, 1.59].map(|start| Fault {
+        start,
+        end: start + 0.24,
+        ..fault(&["g1-a"], None)
+    });
+    let report = check(&faults, false, |e| {
+        [0, 4, 7, 8].into_iter().for_each(|sequence| e.lose(sequence, Outcome::Dropped));
+    });
+    let [cost] = &report.fault_costs()[..] else { panic!("{report}") };
+    assert_eq!((cost.role, cost.faults, cost.total.survivors.lost), ("leader", 3, 3));
+    let lost_ms = cost.others_lost_ms;
+    assert_eq!((lost_ms.median.round(), lost_ms.worst.round()), (120.0, 240.0));
+    assert_eq!(report.polls_lost_without_quorum(), None);
+}
+
+#[test]
+fn only_the_last_nodes_polls_count_while_there_is_no_quorum() {
+    let report = check(&[fault(&["g1-a", "g1-b"], Some([1.15, 1.55]))], false, |e| {
+        e.lost_polls = [2, 3, 4, 8].map(|like| LostPoll(e.sent[like])).to_vec();
+    });
+    // That node's station had two writes then, and the load has two polls for each write.
+    assert_says(&report, "the last node left 25.00% of its polls unanswered");
+}
