@@ -248,6 +248,24 @@ fn machine_that_is_replaced_in_the_middle_of_its_recovery_makes_no_second_quorum
 }
 
 #[test]
+fn node_does_not_recover_from_a_replaced_machine_that_waits_for_its_last_flush() {
+    for (seed, delay_us) in (0..).zip((0..6_000).step_by(50)) {
+        // Without C's answer, B stays open to whichever A it hears: the old, the new, the old.
+        let mut world = plant(Settings::default(), seed);
+        world.inject(Fault::CutOneWay(C, B), ms(60));
+        [A, B].into_iter().for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), ms(1)));
+        world.run_for(ms(1) + us(delay_us));
+        world.inject(Fault::StallDisk(A), ms(120));
+        world.inject(Fault::Replace(A, Some(B)), ms(30));
+        world.run_for(ms(110));
+        world.inject(Fault::CutLink(B, C), ms(150));
+        world.set_loaded(true);
+        world.run_for(ms(150));
+        passes(world);
+    }
+}
+
+#[test]
 fn node_that_missed_both_peers_recoveries_rejoins() {
     on_one_cell(|mut world| {
         // A and B reboot together, and recover with the old C while the new one is down.
