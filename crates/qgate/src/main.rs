@@ -49,3 +49,25 @@ fn main() -> ExitCode {
     }
     code
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use clap::error::ErrorKind;
+
+    use super::*;
+
+    #[test]
+    fn every_command_that_status_advises_is_complete() {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../tools/admin/src/overview/problems");
+        let sources = fs::read_dir(folder).unwrap().map(|it| fs::read_to_string(it?.path()));
+        let text = sources.collect::<io::Result<String>>().unwrap().replace("\\\n", "");
+        let commands = Vec::from_iter(text.split('`').filter(|part| part.starts_with("qgate ")));
+        assert!(commands.len() > 10);
+        for command in commands {
+            let error = Cli::try_parse_from(command.split_whitespace()).err();
+            assert!(error.is_none_or(|it| it.kind() == ErrorKind::DisplayHelp), "{command}");
+        }
+    }
+}

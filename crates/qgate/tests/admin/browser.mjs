@@ -1,14 +1,12 @@
 // Uses the console as an engineer would.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { connect } from "node:net";
-import { browse, download, log, search, setting, signIn } from "./session.mjs";
+import { browse, download, log, search, send, setting, signIn } from "./session.mjs";
 
 /** @import { Page } from "playwright-core" */
 
-const { url, key, plant, cell, controller, gateHost, gatePort, servingPid, otherPids } = setting;
+const { url, key, plant, cell, controller, servingPid, otherPids } = setting;
 const MARKUP = "<img src=x onerror=alert(1)>";
 
 await browse(async (page) => {
@@ -133,6 +131,7 @@ async function mistakesAreNamed(page) {
     [{ controller: "Ovn" }, 'no controller named "Ovn"'],
     [{ cell: "nowhere" }, 'no cell named "nowhere"'],
     [{ from: "2020-01-02", to: "2020-01-01" }, "the time range ends before it starts"],
+    [{ unit: "300" }, "unit: write a unit id from 0 to 255."],
     [{ from: "noon" }, '"noon" is not a time'],
     [{ cell, controller: MARKUP, [MARKUP]: "1" }, MARKUP],
   ];
@@ -204,21 +203,4 @@ async function troubleShows(page) {
   await page.getByRole("link", { name: "Audit" }).click();
   await page.getByLabel("Register").waitFor();
   await page.getByText("Not live").waitFor();
-}
-
-/**
- * Sends each PDU to unit 9. Like any station, it tries again if one times out.
- * @param {string[]} pdus
- */
-async function send(pdus) {
-  const station = connect(gatePort, gateHost);
-  for (const pdu of pdus) {
-    const length = (1 + pdu.length / 2).toString(16).padStart(4, "0");
-    const write = () => station.write(Buffer.from(`00070000${length}09${pdu}`, "hex"));
-    const retries = setInterval(write, 500);
-    write();
-    await once(station, "data");
-    clearInterval(retries);
-  }
-  station.destroy();
 }

@@ -1,11 +1,12 @@
 //! The console, in a real browser.
 
+use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use qgate_config::{Plant, Role};
-use qgate_plant::{Cluster, RunningLoad};
+use qgate_config::{OnDrop, Plant, Role, Station};
+use qgate_plant::{Cluster, RunningLoad, Spec};
 
 use crate::{QGATE, qgate};
 
@@ -15,7 +16,7 @@ fn the_console_works_in_a_browser() {
     let mut cluster = Cluster::launch(QGATE, "--cells 4 --halls 2 --seconds 600").unwrap();
     let load = cluster.start_load().unwrap();
     // The console of the first hall's first node looks at a cell of the second hall.
-    run_script(&cluster, &load, "browser.mjs", 3);
+    run_script(&cluster, Some(&load), "browser.mjs", 3);
 }
 
 #[test]
@@ -34,11 +35,31 @@ fn totals_and_plots_agree_with_the_log_after_a_pause_a_restart_and_a_lost_quorum
     cluster.nodes[restarted].kill();
     cluster.nodes[restarted].start().unwrap();
     cluster.wait_until_ready().unwrap();
-    run_script(&cluster, &load, "totals.mjs", 0);
+    run_script(&cluster, Some(&load), "totals.mjs", 0);
+}
+
+#[test]
+#[ignore = "needs Chromium, certutil, LibreOffice and `npm ci`"]
+fn the_console_shows_denied_writes_a_hung_controller_and_a_dead_cell() {
+    let spec = Spec::from_options("--cells 2 --halls 2 --controllers 2 --deadline-ms 1000");
+    let mut cluster = Cluster::temporary(QGATE, spec.unwrap()).unwrap();
+    let (file, hung) = (cluster.scenario.plant_file(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut plant = Plant::load(&file).unwrap();
+    let [oven, second] = &mut plant.cells[0].controllers[..] else { panic!("it has two") };
+    (oven.on_drop, second.port) = (OnDrop::Exception, oven.port + 1);
+    second.address = hung.local_addr().unwrap().to_string().parse().unwrap();
+    let tags = format!("name,controller,address,scale,units\nsetpoint,{},0,0.1,°C\n", oven.name);
+    fs::write(plant.tags.insert(file.with_file_name("tags.csv")), tags).unwrap();
+    let (hosts, rule) = (vec!["127.0.0.0/8".parse().unwrap()], "*/* holding 0-99".parse().unwrap());
+    plant.stations = vec![Station { name: "panel".into(), hosts, write: vec![rule] }];
+    fs::write(&file, plant.to_toml()).unwrap();
+    cluster.start().unwrap();
+    cluster.wait_until_ready().unwrap();
+    run_script(&cluster, None, "trouble.mjs", 0);
 }
 
 /// Points a script at the first node's console, and at one cell.
-fn run_script(cluster: &Cluster, load: &RunningLoad, script: &str, cell: usize) {
+fn run_script(cluster: &Cluster, load: Option<&RunningLoad>, script: &str, cell: usize) {
     let (layout, home) = (&cluster.scenario.layout, &cluster.scenario.dir);
     let authority = qgate(cluster, "trust", &["--node", &cluster.nodes[0].name]).stdout;
     fs::write(home.join("authority.pem"), authority).unwrap();
@@ -56,8 +77,9 @@ fn run_script(cluster: &Cluster, load: &RunningLoad, script: &str, cell: usize) 
         "controller": cell.controllers[0].name,
         "gateHost": layout.nodes[cell.nodes[0]].host,
         "gatePort": cell.controllers[0].gate_port,
-        "stationsPid": load.id(),
+        "stationsPid": load.map(RunningLoad::id),
         "servingPid": cluster.nodes[0].id(),
+        "pids": Vec::from_iter(cluster.nodes.iter().map(|node| node.id())),
         "otherPids": Vec::from_iter(others.map(|&node| cluster.nodes[node].id())),
     });
     let script = format!("{}/tests/admin/{script}", env!("CARGO_MANIFEST_DIR"));

@@ -1,15 +1,17 @@
-// A browser that trusts one node. main.rs starts the plant, and says where it is.
+// A browser that trusts one node. console.rs starts the plant, and says where it is.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdirSync } from "node:fs";
+import { connect } from "node:net";
 import { chromium } from "playwright-core";
 
 /**
  * @type {{ url: string, key: string, home: string, qgate: string, plant: string, cell: string,
  *   cells: string[], data: string, controller: string, gateHost: string, gatePort: number,
- *   stationsPid: number, servingPid: number, otherPids: number[] }} The other pids are those of
- *   the cell's nodes, without the serving one. The data folder is the serving node's.
+ *   stationsPid: number, servingPid: number, otherPids: number[], pids: number[] }} The other pids
+ *   are those of the cell's nodes, without the serving one. The data folder is the serving node's.
  */
 export const setting = JSON.parse(process.argv[2]);
 
@@ -85,4 +87,21 @@ export async function download(page) {
   const started = page.waitForEvent("download");
   await page.getByRole("button", { name: "Download" }).click();
   return (await started).path();
+}
+
+/**
+ * Sends each PDU to unit 9. Like any station, it tries again if one times out.
+ * @param {string[]} pdus
+ */
+export async function send(pdus, port = setting.gatePort) {
+  const station = connect(port, setting.gateHost);
+  for (const pdu of pdus) {
+    const length = (1 + pdu.length / 2).toString(16).padStart(4, "0");
+    const write = () => station.write(Buffer.from(`00070000${length}09${pdu}`, "hex"));
+    const retries = setInterval(write, 500);
+    write();
+    await once(station, "data");
+    clearInterval(retries);
+  }
+  station.destroy();
 }

@@ -16,10 +16,14 @@ await browse(async (page) => {
   await page.goto(`${url}#/cell/${cell}`);
   await page.locator(".replica").first().waitFor();
   await checkRate(page, ["--cell", cell]);
+  await pollsEndAtTheRestart(page);
 
   otherPids.forEach((pid) => process.kill(pid, "SIGSTOP"));
   await page.locator(".figure", { hasText: /Writes refused[1-9]/ }).waitFor();
   await page.locator(".figure", { hasText: /Writes forwarded0/ }).waitFor();
+  // No log has these drops yet, and the page must not deny them.
+  const [stated, shown] = await statedAndShownDrops(page);
+  assert.ok(shown >= stated, `${shown} dropped, beside a problem that has ${stated}`);
   otherPids.forEach((pid) => process.kill(pid, "SIGCONT"));
   await page.locator(".figure", { hasText: /Writes forwarded[1-9]/ }).waitFor();
   await page.getByText("left out").waitFor({ state: "detached" });
@@ -36,6 +40,27 @@ await browse(async (page) => {
   await page.locator("a.tile").first().waitFor();
   await checkTotals(page, [], settledAt);
 });
+
+/** @param {Page} page */
+async function statedAndShownDrops(page) {
+  const found = await page.waitForFunction(() => {
+    const text = document.querySelector("main")?.textContent?.replaceAll(",", "") ?? "";
+    const counts = [...text.matchAll(/(\d+) writes? (?:dropped|refused) in the last/g)];
+    const stated = counts.reduce((total, [, count]) => total + Number(count), 0);
+    return stated > 0 && [stated, Number(/Dropped(\d+)/.exec(text)?.[1])];
+  });
+  return /** @type {number[]} */ (await found.jsonValue());
+}
+
+/**
+ * The restarted node has forgotten its share of the earlier polls, so their line is the shorter one.
+ * @param {Page} page
+ */
+async function pollsEndAtTheRestart(page) {
+  const { paths } = (await page.evaluate(snapshot)).plots[1];
+  const [polls, writes] = [paths.faint, paths.teal].map((path) => path.split("h0").length);
+  assert.ok(polls + 3 < writes, `${polls} samples of polls, and ${writes} of writes`);
+}
 
 /**
  * What the page shows, once its counts reach beyond the time `since`.
@@ -83,10 +108,12 @@ function snapshot() {
   ];
   const number = (/** @type {?Node | undefined} */ node) =>
     Number(node?.textContent?.replace(/[^\d.]/g, ""));
+  const inLog = (/** @type {Element} */ figure) =>
+    all(figure, "small").find((note) => note.textContent?.endsWith("in the log"));
   return {
     until: Number(document.querySelector("[data-until]")?.getAttribute("data-until")),
     figures: Object.fromEntries(
-      all(document, ".figure").map((f) => [f.firstChild?.textContent, number(f.lastChild?.firstChild)]),
+      all(document, ".figure").map((f) => [f.firstChild?.textContent, number(inLog(f) ?? f.lastChild?.firstChild)]),
     ),
     plots: all(document, ".plot svg").map((plot) => {
       const [lines, values] = [all(plot, "line"), all(plot, "[text-anchor=end]")];

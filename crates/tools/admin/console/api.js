@@ -4,7 +4,8 @@
  * @typedef {"ok" | "warning" | "critical"} Health
  * @typedef {{ name: string, hall: ?string, leader: ?string, writable: boolean,
  *   commit_index: number, health: Health, polls_per_second: number,
- *   wait_p99_us: ?number }} Cell
+ *   wait_p99_us: ?number, controllers_down: string[], dropped_last_minute: number,
+ *   in_doubt_last_minute: number }} Cell
  * @typedef {{ name: string, state: "up" | "recovering" | "unreachable", error: ?string,
  *   cells: number, leads: number, version: ?string, fence: ?string, flush_p99_us: ?number,
  *   disk: ?{ free_bytes: number, days_left: ?number } }} GateNode
@@ -16,7 +17,7 @@
  *   cells: Record<string, Tally & { forwarded_per_second: number }> }} Logged The last minute.
  * @typedef {{ served_by: string, cells: Cell[], nodes: GateNode[], problems: Problem[],
  *   logged: ?Logged, refused_per_second: number }} Plant
- * @typedef {{ name: string, line: string, diagnosis: ?string, connects: number,
+ * @typedef {{ name: string, line: string, hung: boolean, diagnosis: ?string, connects: number,
  *   timeouts: number, bad_answers: number, stations: number, malformed: number }} Line
  * @typedef {{ status: { phase: string, term: number, committed: number, silent: string[] },
  *   signed: number, controllers: Line[] }} View
@@ -33,6 +34,19 @@ const KEY_ITEM = "qgate key";
 
 /** The node doesn't accept the key. */
 export class Unauthorised extends Error {}
+
+/** The message is a sentence for the user. Any other error has the browser's own words. */
+export class Explained extends Error {}
+
+/**
+ * Why a request failed, in words that are the same in every browser.
+ * @param {unknown} error
+ */
+export function reason(error) {
+  if (error instanceof Explained || error instanceof Unauthorised) return error.message;
+  const isLate = error instanceof DOMException && error.name === "TimeoutError";
+  return isLate ? "this node isn't answering" : "the connection to this node failed";
+}
 
 /** Kept per tab and never in a cookie, so no other site can ride on it. */
 export const key = {
@@ -51,6 +65,6 @@ export async function get(path, signal, body) {
   const authorization = `Bearer ${encodeURIComponent(key.get() ?? "")}`;
   const response = await fetch(path, { method: body ? "POST" : "GET", headers: { authorization }, body, signal });
   if (response.ok) return response;
-  const reason = (await response.text()).trim();
-  throw response.status === 401 ? new Unauthorised(reason) : new Error(reason);
+  const why = (await response.text()).trim();
+  throw response.status === 401 ? new Unauthorised(why) : new Explained(why);
 }

@@ -1,6 +1,6 @@
 // Searches the log of one cell or of the whole plant.
 
-import { Unauthorised, get } from "./api.js";
+import { Explained, Unauthorised, get, reason } from "./api.js";
 import { h, panel } from "./dom.js";
 import { whole } from "./format.js";
 import { Notes } from "./notes.js";
@@ -62,7 +62,7 @@ async function results(search, signal) {
     if (next) actions.prepend(pageLink("Older", search, [...trail, found[found.length - 1].index]));
     if (trail.length) actions.prepend(pageLink("Newer", search, trail.slice(0, -1)));
   } else if (next) {
-    const more = action("Show more", "", async () => {
+    const more = action("Show more", async () => {
       const page = await load(next);
       [found, next] = [[...found, ...page.found], page.next];
       table.querySelector("tbody")?.append(...page.table.querySelectorAll("tbody tr"));
@@ -84,7 +84,7 @@ async function lines(query, fields, signal) {
   Object.entries({ ...fields, partial: "true" }).forEach(([name, value]) => query.set(name, value));
   const response = await get("/api/log", signal, query);
   const text = await response.text().catch(() => {
-    throw new Error("The answer broke off. Search again, or use another node's console.");
+    throw new Explained("The answer broke off. Search again, or use another node's console.");
   });
   const all = text
     .split("\n")
@@ -109,17 +109,16 @@ function pageLink(text, search, trail) {
 /**
  * A button that does one job at a time, and says if that fails.
  * @param {string} text
- * @param {string} advice
  * @param {() => Promise<void>} job
  */
-function action(text, advice, job) {
+function action(text, job) {
   const button = h("button", { class: "quiet" }, text);
   button.addEventListener("click", async () => {
     // Disabling it would take the keyboard's focus away.
     if (button.ariaBusy) return;
     button.ariaBusy = "true";
     button.nextElementSibling?.remove();
-    await job().catch((error) => button.after(failure(error, advice)));
+    await job().catch((error) => button.after(failure(error)));
     button.ariaBusy = null;
   });
   return button;
@@ -130,35 +129,32 @@ function action(text, advice, job) {
  * @param {AbortSignal} signal
  */
 function download(search, signal) {
-  return action("Download all as CSV", " If it is very large, narrow it or use qgate log.", async () => {
+  return action("Download all as CSV", async () => {
     const response = await get(`/api/log?${toQuery(search)}&format=csv&partial=true`, signal);
-    const rows = await new Response(response.body?.pipeThrough(limited())).blob();
+    const rows = await gather(response);
     // Without a byte order mark, Excel reads "°C" in a legacy encoding.
-    const href = URL.createObjectURL(new Blob(["\ufeff", rows]));
+    const href = URL.createObjectURL(new Blob(["\ufeff", ...rows]));
     h("a", { href, download: `qgate-${search.get("cell") || "plant"}.csv` }).click();
     signal.addEventListener("abort", () => URL.revokeObjectURL(href));
   });
 }
 
-/** Passes bytes on until there are too many. */
-function limited() {
-  let bytes = 0;
-  return new TransformStream({
-    transform(chunk, stream) {
-      bytes += chunk.length;
-      if (bytes > DOWNLOAD_BYTES_MAX) stream.error(new Error("too large"));
-      else stream.enqueue(chunk);
-    },
-  });
+/** @param {Response} response */
+async function gather(response) {
+  const [chunks, reader] = [/** @type {BlobPart[]} */ ([]), response.body?.getReader()];
+  for (let bytes = 0; bytes <= DOWNLOAD_BYTES_MAX; ) {
+    const chunk = (await reader?.read())?.value;
+    if (!chunk) return chunks;
+    chunks.push(chunk);
+    bytes += chunk.length;
+  }
+  await reader?.cancel();
+  throw new Explained("That is too much for a browser. Narrow the search, or use qgate log --plant PLANT --format csv");
 }
 
-/**
- * @param {unknown} error
- * @param {string} advice
- */
-function failure(error, advice = "") {
-  const reason = error instanceof Error ? error.message : String(error);
-  return h("p", { class: "critical", role: "alert" }, reason.replace(/\.?$/, "."), advice);
+/** @param {unknown} error */
+function failure(error) {
+  return h("p", { class: "critical", role: "alert" }, reason(error).replace(/\.?$/, "."));
 }
 
 /** @param {string} text */

@@ -5,7 +5,7 @@ import { NONE, millis, room, sum, whole } from "./format.js";
 import { nodeState, problemList, source, traffic } from "./plant.js";
 import { plot } from "./plot.js";
 
-/** @import { CellPage, Replica, Tally } from "./api.js" */
+/** @import { CellPage, Line, Replica, Tally } from "./api.js" */
 
 /** @param {CellPage} page */
 export function cellPage(page) {
@@ -23,10 +23,10 @@ export function cellPage(page) {
       h("span", {}, `record ${whole(cell.commit_index)} committed`),
       h("a", { class: "button", href: `#/audit?cell=${cell.name}` }, "Search its audit log"),
     ),
+    problems.length > 0 && problemList(problems),
     h("div", { class: "figures" }, traffic([cell], logged, page.refused_per_second)),
     source([cell], logged, absent.length > 0 && `Polls through ${absent.join(" and ")} are left out.`),
     h("div", { class: "thirds" }, plots(page)),
-    problems.length > 0 && problemList(problems),
     h(
       "div",
       { class: "thirds" },
@@ -107,7 +107,7 @@ function controllerTable({ cell, controllers, replicas }) {
     const counts = ["stations", "connects", "timeouts", "bad_answers", "malformed"];
     return [
       h("a", { href: `#/audit?cell=${cell.name}&controller=${name}` }, name),
-      line ? [badge(line.line === "up" ? "ok" : "critical", line.line), line.diagnosis] : NONE,
+      line ? connection(line, cell.controllers_down.includes(name)) : NONE,
       address,
       String(port),
       ...counts.map((count) => whole(sum(lines, (each) => each[count]))),
@@ -115,4 +115,14 @@ function controllerTable({ cell, controllers, replicas }) {
   });
   const counts = [">Stations", ">Connects", ">Timeouts", ">Bad answers", ">Malformed frames"];
   return table(["Controller", "Connection", "Device", ">Port", ...counts], rows);
+}
+
+/**
+ * Only a controller at which writes arrive is green.
+ * @param {Line} line
+ * @param {boolean} isDown
+ */
+function connection({ line, hung, diagnosis }, isDown) {
+  const state = hung ? "hung" : isDown ? "down" : line;
+  return [badge(state === "up" ? "ok" : "critical", state), diagnosis && h("div", { class: "diagnosis" }, diagnosis)];
 }

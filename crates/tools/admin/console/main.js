@@ -1,6 +1,6 @@
 // Signing in, choosing the page from the address, and keeping it live.
 
-import { Unauthorised, get, key } from "./api.js";
+import { Explained, Unauthorised, get, key, reason } from "./api.js";
 import { auditPage } from "./audit.js";
 import { cellPage } from "./cell.js";
 import { h, patch } from "./dom.js";
@@ -52,7 +52,7 @@ async function show() {
   } catch (error) {
     if (signal.aborted) return;
     if (error instanceof Unauthorised) signOut(`Refused: ${error.message}.`);
-    else warn(error, "This page can't be shown");
+    else warn(reason(error), "This page can't be shown");
   }
 }
 
@@ -72,7 +72,7 @@ async function keepLive(path, render, signal) {
     );
     try {
       // A tab that nobody looks at costs the plant nothing.
-      if (document.hidden) throw new Error("the tab was in the background");
+      if (document.hidden) throw new Explained("the tab was in the background");
       const answer = await get(path, AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]));
       const page = render?.(await answer.json());
       signal.throwIfAborted();
@@ -84,7 +84,7 @@ async function keepLive(path, render, signal) {
       find("#link").textContent = `Live at ${clock(Date.now())}`;
     } catch (error) {
       if (signal.aborted || error instanceof Unauthorised) throw error;
-      warn(error, effect);
+      warn(reason(error), effect);
     } finally {
       clearTimeout(overdue);
     }
@@ -94,21 +94,21 @@ async function keepLive(path, render, signal) {
 
 /**
  * Old figures must never pass for live ones.
- * @param {unknown} cause
+ * @param {string} cause
  * @param {string} effect
  */
 function warn(cause, effect) {
   const links = otherConsoles.map(({ node, url }) => h("a", { href: url + location.hash }, node));
-  const text = `${effect} (${cause instanceof Error ? cause.message : cause}).`;
+  const text = `${effect} (${cause}).`;
   const elsewhere = links.length > 0 && " Try the console on:";
   patch(find("#stale"), h("p", { id: "stale", role: "alert" }, text, elsewhere, links));
   find("#link").textContent = "";
 }
 
-/** @param {string} reason */
-function signOut(reason) {
+/** @param {string} why */
+function signOut(why) {
   key.forget();
-  find("#refusal").textContent = reason;
+  find("#refusal").textContent = why;
   show();
 }
 

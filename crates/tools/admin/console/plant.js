@@ -44,8 +44,8 @@ export function plantPage({ cells, nodes, problems, served_by, logged, refused_p
     h(
       "div",
       { class: "columns" },
-      panel("Halls and cells", h("div", { class: "halls" }, halls), legend()),
       problemList(problems),
+      panel("Halls and cells", h("div", { class: "halls" }, halls), legend()),
     ),
     panel(`Nodes, as ${served_by} sees them`, nodeTable(nodes)),
   );
@@ -58,20 +58,24 @@ export function plantPage({ cells, nodes, problems, served_by, logged, refused_p
  */
 export function traffic(cells, logged, refused) {
   const tallies = cells.flatMap((cell) => logged?.cells[cell.name] ?? []);
-  /** @type {(label: string, count: keyof typeof tallies[0], note: string, tone?: string) => HTMLElement} */
-  const total = (label, count, note, tone) => {
-    const value = sum(tallies, (tally) => tally[count] ?? 0);
-    return figure(label, tallies.length ? whole(value) : NONE, note, value > 0 && (tone ?? false));
+  /** @type {(label: string, outcome: "dropped" | "in_doubt") => HTMLElement} */
+  const losses = (label, outcome) => {
+    // The problems use the nodes' counts, which can be ahead of the log, as without a quorum.
+    const inLog = sum(tallies, (tally) => tally[outcome]);
+    const most = Math.max(inLog, sum(cells, (cell) => cell[`${outcome}_last_minute`]));
+    const note = most > inLog && tallies.length ? `last minute, ${whole(inLog)} in the log` : "last minute";
+    return figure(label, tallies.length || most ? whole(most) : NONE, note, most > 0 && "warning");
   };
+  const forwarded = sum(tallies, (tally) => tally.forwarded_per_second);
   const waits = cells.flatMap((cell) => logged?.cells[cell.name]?.p99_us ?? cell.wait_p99_us ?? []);
   const wait = millis(waits.length ? Math.max(...waits) : null);
   return [
-    total("Writes forwarded", "forwarded_per_second", "a second"),
+    figure("Writes forwarded", tallies.length ? whole(forwarded) : NONE, "a second"),
     refused > 0 && figure("Writes refused", whole(refused), "a second", "critical"),
     figure("Polls", whole(sum(cells, (cell) => cell.polls_per_second)), "a second"),
     figure("Wait, 99th percentile", wait, cells.length > 1 ? "worst cell" : "last minute"),
-    total("Dropped", "dropped", "last minute", "warning"),
-    total("In doubt", "in_doubt", "last minute", "warning"),
+    losses("Dropped", "dropped"),
+    losses("In doubt", "in_doubt"),
   ];
 }
 
@@ -99,7 +103,7 @@ export function problemList(problems) {
   const items = problems.map(({ severity, title, advice, nodes, cells, controllers }) =>
     h(
       "article",
-      { class: `problem ${severity}`, "data-key": title.replace(/[\d,]+/g, "") },
+      { class: `problem ${severity}`, tabindex: 0, "data-key": title.replace(/[\d,]+/g, "") },
       h("h3", {}, badge(severity, severity), title),
       names(nodes, (name) => h("span", {}, name)),
       names(controllers.length ? controllers : cells, (name) =>

@@ -1,11 +1,19 @@
 // The form of the Audit page. The search lives in the address, so it can be bookmarked and shared.
 
+import { Explained } from "./api.js";
 import { h } from "./dom.js";
 
 /** @import { Names } from "./api.js" */
 
 const OUTCOMES = { "": "any", forwarded: "forwarded", dropped: "dropped", in_doubt: "in doubt", pending: "pending" };
-const KINDS = { "": "all writes", changes: "changes only", events: "events" };
+/** What can be shown, each with its label and the field that asks for it. */
+const KINDS = {
+  "": ["all writes"],
+  changes: ["changes only", "changes", "true"],
+  denied: ["denied writes", "reason", "denied"],
+  reported: ["would be denied", "reported", "true"],
+  events: ["events", "events", "true"],
+};
 
 /**
  * It is shown at once, and gets its suggestions when they come.
@@ -41,7 +49,7 @@ export function searchForm(search, names) {
     tag,
     input("Station", "station", { placeholder: "name or address", list: "stations" }),
     select("Outcome", "outcome", OUTCOMES),
-    select("Show", "show", KINDS),
+    select("Show", "show", Object.fromEntries(Object.entries(KINDS).map(([kind, [label]]) => [kind, label]))),
     time("From (UTC)", "from"),
     time("To (UTC)", "to"),
     h("button", {}, "Search"),
@@ -71,13 +79,13 @@ export function searchForm(search, names) {
 export function toQuery(search) {
   const query = new URLSearchParams(search);
   for (const name of ["show", "before"]) query.delete(name);
-  const show = search.get("show");
-  if (show) query.set(show, "true");
+  const [, field, value] = Object.entries(KINDS).find(([kind]) => kind === search.get("show"))?.[1] ?? [];
+  if (field) query.set(field, value);
   for (const name of ["from", "to"]) {
     const text = search.get(name);
     if (!text) continue;
     const time = utc(text);
-    if (!time) throw new Error(`"${text}" is not a time such as 2027-01-05T02:00:00Z.`);
+    if (!time) throw new Explained(`"${text}" is not a time such as 2027-01-05T02:00:00Z.`);
     query.set(name, time);
   }
   return query;

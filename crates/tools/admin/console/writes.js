@@ -107,9 +107,11 @@ function command(write, search) {
   const start = `${table} ${span} = ${values.slice(0, VALUES_SHOWN).join(" ")}`;
   const rest = values.slice(VALUES_SHOWN).join(" ");
   const all = rest ? h("details", {}, h("summary", {}, `${start} …`), rest) : start;
-  const marks = picked.slice(0, VALUES_SHOWN).map((text) => h("mark", {}, text));
-  const more = picked.length > VALUES_SHOWN && `and ${picked.length - VALUES_SHOWN} more in`;
-  return picked.length ? [...marks, h("small", {}, more, all)] : [all];
+  const marks = picked.map((text) => h("mark", {}, text));
+  // Changes are what was asked for, so none of them is folded away.
+  const folded = write.old_values ? [] : marks.splice(VALUES_SHOWN);
+  const more = folded.length > 0 && h("details", {}, h("summary", {}, `and ${folded.length} more`), folded);
+  return picked.length ? [...marks, more, h("small", {}, all)] : [all];
 }
 
 /**

@@ -13,7 +13,7 @@ pub enum ClientError {
     #[error(transparent)]
     Key(#[from] KeyError),
     /// There was no connection, or it broke.
-    #[error("{0}")]
+    #[error("{}", in_words(.0))]
     Unreachable(#[from] io::Error),
     /// The node took too long.
     #[error("no answer in time")]
@@ -37,8 +37,22 @@ impl From<hyper_util::client::legacy::Error> for ClientError {
             Some(Self::Silent) => Self::Silent,
             Some(Self::Distrust(why)) => Self::Distrust(why.clone()),
             Some(Self::Failed(why)) => Self::Failed(why.clone()),
-            _ => Self::Unreachable(io::Error::other(cause.to_string())),
+            Some(Self::Unreachable(why)) => io::Error::new(why.kind(), why.to_string()).into(),
+            _ => io::Error::new(io::ErrorKind::ConnectionAborted, cause.to_string()).into(),
         }
+    }
+}
+
+fn in_words(error: &io::Error) -> String {
+    use io::ErrorKind as Kind;
+
+    match error.kind() {
+        Kind::ConnectionRefused => "its admin port refuses connections".into(),
+        Kind::HostUnreachable | Kind::NetworkUnreachable => "there is no route to it".into(),
+        Kind::ConnectionReset | Kind::ConnectionAborted | Kind::UnexpectedEof => {
+            "the connection to it broke".into()
+        }
+        _ => error.to_string(),
     }
 }
 

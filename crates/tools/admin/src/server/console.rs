@@ -195,7 +195,8 @@ fn point(tally: &Tally) -> Value {
     })
 }
 
-/// Polls aren't logged, so these are the sums of the nodes' own samples, newest first.
+/// Polls aren't logged, so these are the sums of the nodes' own samples, newest first. They
+/// end where a node's samples do, since it has forgotten the polls from before its start.
 async fn polls(shared: &Shared, cell: &Cell, survey: &Surveyed) -> Vec<u64> {
     let (identity, path) = (shared.identity(), format!("/api/node/trend/{}", cell.name));
     let answering =
@@ -206,10 +207,7 @@ async fn polls(shared: &Shared, cell: &Cell, survey: &Surveyed) -> Vec<u64> {
         }
         identity.dialer.get(node, &path).await.unwrap_or_default()
     }));
-    let mut sums = Vec::new();
-    for trend in trends.await {
-        sums.resize(sums.len().max(trend.len()), 0);
-        sums.iter_mut().zip(&trend).for_each(|(sum, sample)| *sum += sample.polls);
-    }
-    sums
+    let trends = trends.await;
+    let known = trends.iter().map(Vec::len).min().unwrap_or(0);
+    (0..known).map(|age| trends.iter().map(|trend| trend[age].polls).sum()).collect()
 }

@@ -213,7 +213,19 @@ fn fields<T: DeserializeOwned>(query: &str, wanted: impl Fn(&str) -> bool) -> Re
     read(&pairs.join("&")).map_err(|error| {
         let bad = pairs.iter().find(|pair| read(pair).is_err());
         let name = bad.and_then(|pair| pair.split_once('=')).map_or("query", |(name, _)| name);
-        Error::Refused(format!("{name}: {error}"))
+        let error = error.to_string();
+        let problem = match name {
+            _ if error.starts_with("unknown field") => {
+                let field = error.split('`').nth(1).unwrap_or(name);
+                return Error::Refused(format!("a search has no field named {field:?}"));
+            }
+            "unit" => "write a unit id from 0 to 255",
+            "start" | "before" | "last" => "write a whole number",
+            "outcome" => "write forwarded, dropped, in_doubt or pending",
+            "format" => "write table, csv, jsonl or raw",
+            _ => &error,
+        };
+        Error::Refused(format!("{name}: {problem}"))
     })
 }
 

@@ -73,13 +73,13 @@ impl Found {
             }
             Phase::Halted => {
                 let advice = "This may be tampering. Copy the three data folders as evidence, and \
-                              run `qgate verify` on them.";
+                              run `qgate verify PLANT DIR...` on them.";
                 self.add(Critical, "Chains contradict each other", advice).node(node).cell(cell);
             }
         }
         for damage in &view.damage {
             let advice = "The node keeps the evidence and repairs itself from a peer. Check its \
-                          disk, and run `qgate verify` on the cell's three folders.";
+                          disk, and run `qgate verify PLANT DIR...` on the cell's folders.";
             self.add(Critical, &format!("History at fault: {damage}"), advice)
                 .node(node)
                 .cell(cell);

@@ -10,8 +10,9 @@ impl Found {
         for name in views.cell.controllers.iter().map(|controller| &*controller.name) {
             if views.awaits_cable(name) {
                 let title = "Retrofit in progress: stations still reach the controller unlogged";
-                let advice = "Run `qgate doctor`, and give the controller any setting that it \
-                              prints. Then move its cable to the isolated switch.";
+                let advice = "Run `qgate doctor PLANT --node NAME --data DIR`, and give the \
+                              controller any setting that it prints. Then move its cable to the \
+                              isolated switch.";
                 self.add(Warning, title, advice).controller(views, name);
                 continue;
             }
@@ -59,8 +60,8 @@ impl Found {
             ),
             Outage::BehindGateway => (
                 "Writes can't arrive: a gateway answers that its device doesn't".into(),
-                "Check the device behind the gateway, its serial line and its unit id. `qgate log` \
-                 shows these writes with exception 10 or 11.",
+                "Check the device behind the gateway, its serial line and its unit id. The log shows \
+                 these writes with exception 10 or 11.",
             ),
             Outage::Hung => (
                 "Controller hung: it is connected, and answers nothing".into(),

@@ -29,8 +29,8 @@ impl Found {
             self.add(severity, title, advice).node(node);
         };
         let free = |parts: u64| disk.free_bytes < disk.total_bytes / parts;
-        let make_room = "Archive old history with `qgate archive`, or enlarge the disk. A node \
-                         whose disk is full stops.";
+        let make_room = "Archive old history with `qgate archive PLANT DIR --to PLACE --keep-days \
+                         90`, or enlarge the disk. A node whose disk is full stops.";
         // Nodes are listed together by title, so each title has one severity.
         match disk.days_left {
             Some(..2.0) => flag(Critical, "Disk full in under 2 days", make_room),
@@ -50,11 +50,13 @@ impl Found {
         let has_this_file = snapshot.plant_digest.starts_with(fingerprint);
         if snapshot.fence == FenceMode::Off && plant.fence != FencePolicy::Off && has_this_file {
             let advice = "The node sends nothing to the controllers that it can't fence. Its log \
-                          says what is in the way, and so does `qgate doctor` on its machine.";
+                          says what is in the way, and so does \
+                          `qgate doctor PLANT --node NAME --data DIR` on its machine.";
             flag(Critical, "The fence is down", advice);
         } else if snapshot.fence == FenceMode::Off {
             let advice = "A paused node could let a late write out. Remove `fence = \"off\"` from \
-                          the plant file, and check the node's privileges with `qgate doctor`.";
+                          the plant file, and check the node's privileges with \
+                          `qgate doctor PLANT --node NAME --data DIR`.";
             flag(Warning, "The fence is off", advice);
         }
         if let Some(error) = &snapshot.reload_error {

@@ -19,11 +19,11 @@ impl Found {
                 self.add(Warning, &title, advice).cell(&views.cell.name);
             }
         };
-        let advice = "Find them with `qgate log --outcome in_doubt`, and check those registers on \
-                      the controller. They are never sent again.";
+        let advice = "Find them with `qgate log --plant PLANT --outcome in_doubt`, and check those \
+                      registers on the controller. They are never sent again.";
         tally("write", "in doubt in the last minute", advice, &|minute| minute.in_doubt);
         let advice = "They left in time and lay in the network, or only the acknowledgement did. \
-                      `qgate log` marks them. Look for a link that stalls.";
+                      The log marks them. Look for a link that stalls.";
         tally("write", "acknowledged late in the last minute", advice, &|minute| minute.late);
         for reason in DropReason::ALL {
             let (cause, advice) = explain(reason);
@@ -38,8 +38,9 @@ impl Found {
         let advice = "Their hosts belong to no [[station]]. The nodes' logs name them.";
         tally("poll", "denied in the last minute", advice, &|minute| minute.polls_denied);
         let what = "let through in the last minute that the rules forbid";
-        let advice = "These cells have rules = \"report\". `qgate log --reported` finds the writes, \
-                      and `qgate draft-rules` prints the rules that would allow all of them.";
+        let advice = "These cells have rules = \"report\". `qgate log --plant PLANT --reported` \
+                      finds the writes, and `qgate draft-rules PLANT` prints the rules that would \
+                      allow all of them.";
         tally("request", what, advice, &|minute| minute.reported);
 
         // A register may stay stale for good, so this outlasts the minute.
@@ -50,7 +51,7 @@ impl Found {
                     _ => (Critical, "in the last minute"),
                 };
                 let title = format!("A late write may have been overtaken {when}");
-                let advice = "It may have undone a newer write. `qgate log` marks it. Check those \
+                let advice = "It may have undone a newer write. The log marks it. Check those \
                               registers on the controller, and give the cell a source_address.";
                 self.add(severity, &title, advice).cell(&views.cell.name);
             }
@@ -72,12 +73,13 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "Look for a node that was stopped or is short of CPU, or for a slow link.",
         ),
         DropReason::NoQuorum => {
-            ("not on two disks in time", "Check the nodes' flush times with `qgate doctor`.")
+            ("not on two disks in time", "Check the nodes' flush times with `qgate doctor PLANT`.")
         }
         DropReason::Held => ("held for an earlier leader", failover),
         DropReason::ControllerBusy => (
             "the controller was busy",
-            "`qgate doctor` times it, and prints the setting that it needs. Or poll it less.",
+            "`qgate doctor PLANT --node NAME --data DIR` times it, and prints the setting that it \
+             needs. Or poll it less.",
         ),
         DropReason::ControllerDown => {
             ("the controller was unreachable", "Check the device and its network.")
@@ -89,7 +91,7 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::LeaderLost => ("the leader was lost", failover),
         DropReason::Denied => (
             "the rules forbid the write",
-            "Find the station with `qgate log --outcome dropped`, and check its rules.",
+            "Find the station with `qgate log --plant PLANT --reason denied`, and check its rules.",
         ),
         DropReason::AddressMoved => ("the address had moved to another node", failover),
         DropReason::Duplicate => (
