@@ -30,6 +30,7 @@ mod stats;
 mod store;
 mod stored_cell;
 mod tail;
+mod turns;
 mod writer;
 
 pub use error::Error;

@@ -3,11 +3,13 @@
 //! A round has three steps, each durable before the next begins: committed records go into the
 //! histories, a checkpoint takes all that is left, and the files before it are renamed for reuse.
 //! After a crash between two steps some records are in both places, and none is in neither.
+//!
+//! Unless the sealer is behind, it seals one cell at a time, in this node's [turn](crate::turns).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use qgate_cell::CellId;
 use qgate_history::UNSIGNED_SECONDS_MAX;
@@ -19,6 +21,8 @@ use crate::format::{CellLog, Checkpoint, LogDamage, LogPosition};
 use crate::parallel::{self, THREADS_MAX};
 use crate::shared::Shared;
 use crate::stats::DiskUsage;
+use crate::stored_cell::StoredCell;
+use crate::turns::{self, CYCLE, Step};
 
 pub(crate) const GO_ON: u8 = 0;
 pub(crate) const FINISH: u8 = 1;
@@ -29,10 +33,11 @@ const ROUND_LOG_BYTES: u64 = 16 << 20;
 /// or once the cells have about a block of records each, but at least this many bytes in all,
 const ROUND_BYTES_MIN: usize = 2 << 20;
 /// or after this long. Such a round leaves no committed record behind, and no signature unflushed.
-const ROUND_INTERVAL: Duration = Duration::from_secs(20);
+const ROUND_INTERVAL: Duration = Duration::from_secs(18);
 // A power cut takes the signatures since the last round, but not their records. Those must still
 // pass as not signed yet, even if signatures were lagging and the round was slow.
-const _: () = assert!(ROUND_INTERVAL.as_secs() + 10 <= UNSIGNED_SECONDS_MAX as u64);
+const _: () =
+    assert!(ROUND_INTERVAL.as_secs() + 4 * CYCLE.as_secs() <= UNSIGNED_SECONDS_MAX as u64);
 /// About what a whole block's records take. A shorter piece is packed again when its block fills.
 const BLOCK_BYTES: usize = 384 << 10;
 /// The engine may free its copy of the committed records each time that this many bytes have come.
@@ -43,6 +48,8 @@ const CELL_BYTES_MIN: usize = 4 << 10;
 /// One thread disturbs the log's flushes least, so another joins only for each this many bytes
 /// that are waiting.
 const THREAD_BYTES: usize = 12 << 20;
+/// With this much log after the checkpoint, waiting for a turn could end in flushes that wait.
+const BEHIND_LOG_BYTES: u64 = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// Behind the event loop, but with enough of a busy core to keep up with them.
 pub(crate) const NICENESS: i32 = 5;
@@ -58,6 +65,18 @@ pub(crate) struct Sealer {
     bytes_announced: usize,
 }
 
+/// A round that has begun.
+struct Round {
+    began: Instant,
+    /// What the log must keep once the cells are sealed. It's taken first, so that what arrives
+    /// meanwhile doesn't swell it.
+    checkpoint: Checkpoint,
+    /// How much of the backlog lies before the checkpoint.
+    covered: u64,
+    /// The cells that are still to be sealed.
+    due: Vec<Arc<StoredCell>>,
+}
+
 impl Sealer {
     pub(crate) fn new(
         shared: Arc<Shared>,
@@ -71,8 +90,9 @@ impl Sealer {
     pub(crate) fn run(mut self) -> Result<(), Error> {
         crate::lower_priority(NICENESS);
         let mut thorough_at = Instant::now() + ROUND_INTERVAL;
+        let (mut round, mut pause) = (None, LOOK_INTERVAL);
         loop {
-            thread::park_timeout(LOOK_INTERVAL);
+            thread::park_timeout(pause.min(LOOK_INTERVAL));
             match self.order.load(Ordering::Acquire) {
                 _ if self.shared.failure().is_some() => return Ok(()),
                 ABANDON => return Ok(()),
@@ -80,24 +100,37 @@ impl Sealer {
                 _ => {}
             }
             DiskUsage::sample(&self.shared)?;
-            let (_, bytes) = self.look();
-            if Instant::now() >= thorough_at {
+            let (end, bytes) = self.look();
+            self.spares.top_up(end.file)?;
+            if round.is_none() && Instant::now() >= thorough_at {
                 thorough_at = Instant::now() + ROUND_INTERVAL;
-                self.round(0)?;
                 self.check_checkpoint()?;
-            } else if self.shared.backlog_bytes.load(Ordering::Relaxed) >= ROUND_LOG_BYTES
-                || bytes >= self.bytes_left + self.round_bytes()
+                round = Some(self.begin(0)?);
+            } else if round.is_none()
+                && (self.backlog() >= ROUND_LOG_BYTES
+                    || bytes >= self.bytes_left + self.round_bytes())
             {
-                self.round(CELL_BYTES_MIN)?;
-            } else if bytes >= self.bytes_announced + ENGINE_BYTES {
-                self.bytes_announced = bytes;
-                self.shared
-                    .cells()
-                    .iter()
-                    .for_each(|cell| cell.announce(cell.committed(&self.shared)));
+                round = Some(self.begin(CELL_BYTES_MIN)?);
             }
-            self.spares.top_up(self.look().0.file)?;
+            pause = round.as_mut().map_or(Ok(LOOK_INTERVAL), |round| self.step(round, bytes))?;
+            if let Some(round) = round.take_if(|round| round.due.is_empty()) {
+                self.end(&round)?;
+            }
+            self.announce(self.look().1);
         }
+    }
+
+    /// Lets the engine free its records, if enough have come for the log to hold `bytes`.
+    fn announce(&mut self, bytes: usize) {
+        self.bytes_announced = self.bytes_announced.min(bytes);
+        if bytes >= self.bytes_announced + ENGINE_BYTES {
+            self.bytes_announced = bytes;
+            self.shared.cells().iter().for_each(|cell| cell.announce(cell.committed(&self.shared)));
+        }
+    }
+
+    fn backlog(&self) -> u64 {
+        self.shared.backlog_bytes.load(Ordering::Relaxed)
     }
 
     /// Where the log ends, and how many bytes of records it holds.
@@ -110,15 +143,30 @@ impl Sealer {
         (self.shared.cells.lock().len() * BLOCK_BYTES).max(ROUND_BYTES_MIN)
     }
 
-    fn round(&mut self, cell_bytes_min: usize) -> Result<(), Error> {
-        let covered = self.shared.backlog_bytes.load(Ordering::Relaxed);
-        let checkpoint = self.seal(cell_bytes_min, 1)?;
-        let reached = (checkpoint.position, checkpoint.size());
-        if reached != (self.checkpointed, self.bytes_left) {
-            self.save(&checkpoint)?;
+    /// Seals what it is time for, while the log holds `bytes`. Says how long to pause.
+    fn step(&self, round: &mut Round, bytes: usize) -> Result<Duration, Error> {
+        if self.backlog() >= BEHIND_LOG_BYTES || round.began.elapsed() > CYCLE {
+            self.seal_rest(round, (bytes / THREAD_BYTES).clamp(1, THREADS_MAX))?;
+            return Ok(Duration::ZERO);
         }
-        self.bytes_announced = self.bytes_left;
-        self.shared.backlog_bytes.fetch_sub(covered, Ordering::Relaxed);
+        let (began, now) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let places = Vec::from_iter(round.due.iter().map(|cell| *cell.place.lock()));
+        let Step { cell, pause } = turns::next_step(now, &places);
+        cell.map_or(Ok(()), |position| round.due.remove(position).seal(&self.shared))?;
+        Ok(pause.saturating_sub(began.elapsed()))
+    }
+
+    fn seal_rest(&self, round: &mut Round, threads: usize) -> Result<(), Error> {
+        parallel::try_for_each(std::mem::take(&mut round.due), threads, |cell| {
+            cell.seal(&self.shared)
+        })
+    }
+
+    fn end(&mut self, Round { checkpoint, covered, .. }: &Round) -> Result<(), Error> {
+        if (checkpoint.position, checkpoint.size()) != (self.checkpointed, self.bytes_left) {
+            self.save(checkpoint)?;
+        }
+        self.shared.backlog_bytes.fetch_sub(*covered, Ordering::Relaxed);
         Ok(())
     }
 
@@ -135,21 +183,27 @@ impl Sealer {
         }
         let report = self.shared.folder.keep_log(LogDamage::Checkpoint)?;
         self.shared.cells().iter().for_each(|stored| stored.note(report.clone()));
-        self.save(&self.seal(0, 1)?)
+        self.save(&self.seal_all(1)?)
     }
 
     /// Leaves a folder that holds each record once, and no batch that could pass for a torn one.
     fn finish(self) -> Result<(), Error> {
-        let mut checkpoint = self.seal(0, THREADS_MAX)?;
+        let mut checkpoint = self.seal_all(THREADS_MAX)?;
         checkpoint.position = checkpoint.position.next_file();
         folder::replace(&self.shared.folder.checkpoint(), &checkpoint.encode())?;
         self.spares.remove_all()
     }
 
-    /// Seals the cells that have at least `cell_bytes_min`, and returns what the log must keep.
-    ///
-    /// The checkpoint is taken first, so that what arrives meanwhile doesn't swell it.
-    fn seal(&self, cell_bytes_min: usize, threads_min: usize) -> Result<Checkpoint, Error> {
+    /// Seals every cell at once, and returns what the log must keep.
+    fn seal_all(&self, threads: usize) -> Result<Checkpoint, Error> {
+        let mut round = self.begin(0)?;
+        self.seal_rest(&mut round, threads)?;
+        Ok(round.checkpoint)
+    }
+
+    /// Begins a round for the cells that have at least `cell_bytes_min`.
+    fn begin(&self, cell_bytes_min: usize) -> Result<Round, Error> {
+        let covered = self.backlog();
         let flushed = self.shared.flushed();
         let (mut others, mut due) = (self.shared.cells.lock().clone(), Vec::new());
         let Checkpoint { owner, position, cells, alignment } = &flushed.state;
@@ -161,12 +215,10 @@ impl Sealer {
         let cells = cells.iter().map(keep).collect();
         let checkpoint =
             Checkpoint { owner: owner.clone(), position: *position, cells, alignment: *alignment };
-        let threads = (flushed.state.size() / THREAD_BYTES).clamp(threads_min, THREADS_MAX);
         drop(flushed);
 
         // A service may have taken one of these cells' records, and be sealing them still.
         others.values().try_for_each(|cell| cell.history.lock().check_intact())?;
-        parallel::try_for_each(due, threads, |cell| cell.seal(&self.shared))?;
-        Ok(checkpoint)
+        Ok(Round { began: Instant::now(), checkpoint, covered, due })
     }
 }

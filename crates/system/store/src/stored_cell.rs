@@ -14,6 +14,7 @@ use crate::error::Error;
 use crate::folder;
 use crate::format::RecordBuffer;
 use crate::shared::Shared;
+use crate::turns::Place;
 use crate::writer::{Notice, Notifier};
 
 pub(crate) struct StoredCell {
@@ -25,6 +26,8 @@ pub(crate) struct StoredCell {
     sealing: Mutex<Option<Arc<RecordBuffer>>>,
     /// How many records two nodes have signed, copied here so that `status` needs no lock.
     pub(crate) signed: AtomicU64,
+    /// Which turn this node has for sealing, once the cell's peers are known.
+    pub(crate) place: Mutex<Option<Place>>,
     /// Where the history starts, as far as the chain has been told.
     first: AtomicU64,
     /// The length in the newest [`Notice::Sealed`].
@@ -62,6 +65,7 @@ impl StoredCell {
             is_guarded: AtomicBool::new(false),
             notifier: Arc::clone(&shared.notifier),
             signed: AtomicU64::default(),
+            place: Mutex::default(),
             announced: AtomicU64::default(),
             findings: Mutex::default(),
         };

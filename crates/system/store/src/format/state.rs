@@ -98,20 +98,17 @@ impl CellLog {
 
     /// Takes the committed records out, to be sealed.
     pub fn take_committed(&mut self) -> RecordBuffer {
-        let rest = self.records.copy_from(self.committed);
-        let mut taken = std::mem::replace(&mut self.records, rest);
-        taken.truncate(taken.count_before(self.committed));
-        // The next round is likely to be as large as this one, and a quiet cell keeps nothing.
-        self.records.bytes.reserve(taken.bytes.len());
-        self.records.ends.reserve(taken.ends.len());
+        let taken = self.copy_committed();
+        self.records.forget_before(self.committed);
         taken
     }
 
     /// A copy of the committed records.
     pub fn copy_committed(&self) -> RecordBuffer {
-        let mut copy = self.records.clone();
-        copy.truncate(copy.count_before(self.committed));
-        copy
+        let RecordBuffer { first, bytes, ends } = &self.records;
+        let count = self.records.count_before(self.committed);
+        let (bytes, ends) = (bytes[..self.records.start(count)].to_vec(), ends[..count].to_vec());
+        RecordBuffer { first: *first, bytes, ends }
     }
 
     /// A copy that lacks the committed records.
@@ -163,8 +160,17 @@ impl RecordBuffer {
         (self.first..self.end()).map_while(|index| self.get(index))
     }
 
+    /// Keeps the room that was in use, since the next round is likely to need as much. New buffers
+    /// of ever different sizes would leave the allocator holding several times their memory.
     fn forget_before(&mut self, index: u64) {
-        *self = self.copy_from(index);
+        let count = self.count_before(index);
+        let start = self.start(count);
+        self.bytes.shrink_to(4 * self.bytes.len());
+        self.ends.shrink_to(4 * self.ends.len());
+        self.bytes.drain(..start);
+        self.ends.drain(..count);
+        self.ends.iter_mut().for_each(|end| *end -= start);
+        self.first += count as u64;
     }
 
     fn copy_from(&self, index: u64) -> Self {

@@ -13,6 +13,7 @@ use super::wire::{HistoryConnection, PeerError, SignRequest};
 use super::{ServiceState, Stream};
 use crate::error::Error;
 use crate::stored_cell::{FindingKind, StoredCell};
+use crate::turns::Place;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A peer may close a connection that has been quiet for much longer than this.
@@ -33,7 +34,10 @@ pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
                 stored.history.lock().add_heads(&[head])?;
             }
             let mut reaches = vec![signed_by(&stored, &node)];
-            for peer in context.network.peers(&stored.name) {
+            let peers = context.network.peers(&stored.name);
+            *stored.place.lock() =
+                Some(peers.iter().filter(|&peer| *peer < node).count() as Place % 3);
+            for peer in peers {
                 let known = signed_by(&stored, &peer);
                 reaches.push(known);
                 if known < len {

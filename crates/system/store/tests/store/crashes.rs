@@ -129,7 +129,8 @@ fn a_crash_before_any_flush_loses_nothing() {
     // Each step takes most of a file, and starts a round of sealing.
     for step in 1..=4 {
         examiner.commit(&mut node, 0, step * STEP);
-        node.wait_for(|notice| matches!(notice, Notice::Sealed { .. }).then_some(()));
+        let history = history_of(&examiner.machine.data(), CELLS[0]);
+        eventually(|| Snapshot::open(&history).unwrap().range().end == (step * STEP) as u64);
     }
     eventually(|| !examiner.machine.data().join("log/0000000000000003.wal").exists());
     drop(node);
