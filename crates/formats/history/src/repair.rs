@@ -1,11 +1,14 @@
 //! Putting damaged files right. Each is first copied into the subfolder `damaged`.
 
+use std::sync::Arc;
+
 use qgate_chain::{Hash, Summary};
 
 use crate::block::Block;
 use crate::error::{Damage, Error, Flaw};
 use crate::frame::{Fields, Kind};
 use crate::heads_file::HeadsFile;
+use crate::part::Parts;
 use crate::segment::{Index, read_frame, read_start};
 use crate::snapshot::{Snapshot, segments_on};
 use crate::storage::{Blob, FileName, Folder, Storage};
@@ -87,7 +90,8 @@ impl History {
         Ok(Some(damage))
     }
 
-    /// Opens a folder without a usable tail: a new one, or one to rebuild from its last segment.
+    /// Opens a folder without a usable tail: a new one, one to rebuild from its last segment, or a
+    /// copy of an archive.
     pub(crate) fn salvage(folder: Folder) -> Result<(Self, Option<Damage>), Error> {
         let mut names = folder.list()?;
         names.sort_unstable();
@@ -102,9 +106,25 @@ impl History {
             history.adopt_blocks(&*blob, offset)?;
             break;
         }
-        history.sync()?;
+        match history.adopt_parts(&names) {
+            // They stay as evidence.
+            Err(Error::Damaged(_)) => history.sync()?,
+            other => other?,
+        }
         let damage = Flaw::Corrupt("tail").at(history.summary().len());
         Ok((history, (!names.is_empty()).then_some(damage)))
+    }
+
+    /// Takes the records and heads of the parts among `names`, durably, and removes their files.
+    fn adopt_parts(&mut self, names: &[FileName]) -> Result<(), Error> {
+        let first = segment_of(self.summary().len());
+        let parts = Parts::among(names, Arc::new(self.folder.clone()), first);
+        let joined = parts.joined()?;
+        joined.blocks.iter().try_for_each(|block| self.install(block))?;
+        self.add_heads(&joined.heads)?;
+        self.sync()?;
+        let is_taken = |name: &&_| matches!(**name, FileName::Part(_, end) if end <= parts.end());
+        names.iter().filter(is_taken).try_for_each(|&name| self.folder.remove(name))
     }
 
     /// Takes the sound blocks from `offset` on, and leaves only those in their segment.

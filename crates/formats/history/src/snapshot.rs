@@ -11,12 +11,13 @@ use crate::block::Block;
 use crate::error::{Damage, Error, Flaw};
 use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
+use crate::part::Parts;
 use crate::records::Records;
 use crate::repair::follows;
 use crate::segment::{Segment, read_start};
 use crate::storage::{Blob, FileName, Folder, Storage};
 use crate::tail::Tail;
-use crate::{SEGMENT_RECORDS, segment_of};
+use crate::{SEGMENT_RECORDS, block_of, segment_of};
 
 /// A cell's history as it was at one moment. Opening one reads the tail and changes nothing.
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub struct Snapshot {
     /// Where the whole blocks end.
     blocks_end: u64,
     tail: Option<Tail>,
+    /// What an archive has in place of a tail and a growing segment.
+    parts: Option<Parts>,
     recent: Records,
     damage: Option<Damage>,
 }
@@ -62,11 +65,33 @@ impl Snapshot {
         Ok(snapshot)
     }
 
-    /// Opens the sealed segments in an archive.
+    /// Opens the sealed segments in an archive, and the parts that follow them.
     pub fn of_archive(archive: Arc<dyn Storage>) -> Result<Self, Error> {
-        let segments = segments_on(&*archive)?;
-        let blocks_end = segments.last().map_or(0, |last| last.saturating_add(SEGMENT_RECORDS));
-        Ok(Self::of_storage(archive, 0..blocks_end))
+        let names = archive.list()?;
+        let sealed_len = segments_in(&names).last().map_or(0, |last| last + SEGMENT_RECORDS);
+        let parts = Parts::among(&names, Arc::clone(&archive), sealed_len);
+        let mut snapshot = Self { damage: parts.gap(), ..Self::of_storage(archive, 0..sealed_len) };
+        match snapshot.add_parts(parts) {
+            Err(Error::Damaged(damage)) => snapshot.damage = Some(damage),
+            other => other?,
+        }
+        Ok(snapshot)
+    }
+
+    fn add_parts(&mut self, parts: Parts) -> Result<(), Error> {
+        let Some(block) = parts.last()?.and_then(|mut part| part.blocks.pop()) else {
+            return Ok(());
+        };
+        let (records, end) = (block.decode()?, parts.end());
+        self.recent =
+            if end == block_of(end) { Records::new(end, records.head()) } else { records };
+        (self.blocks_end, self.parts) = (block_of(end), Some(parts));
+        Ok(())
+    }
+
+    /// Whether it's a node's own history, and so has a summary where its whole blocks end.
+    pub fn has_tail(&self) -> bool {
+        self.tail.is_some()
     }
 
     /// Opens the sealed segments in an archive that should hold exactly `records`.
@@ -92,9 +117,9 @@ impl Snapshot {
         self.damage.as_ref()
     }
 
-    /// The checked records that follow the segments, if there is a tail.
+    /// The checked records that follow the segments, if there is a tail or a part.
     pub fn recent(&self) -> Option<&Records> {
-        self.tail.as_ref().map(|_| &self.recent)
+        (self.tail.is_some() || self.parts.is_some()).then_some(&self.recent)
     }
 
     /// The first index of each segment. All but the last are sealed.
@@ -110,6 +135,10 @@ impl Snapshot {
 
     /// Opens the segment that starts at `first`.
     pub fn segment(&self, first: u64) -> Result<Segment, Error> {
+        if let Some(parts) = self.parts_of(first) {
+            let (file, index) = parts.segment()?;
+            return Ok(Segment::unsealed(first, Box::new(file), index));
+        }
         let blob = self.blob(first)?;
         match &self.tail {
             Some(tail) if first == segment_of(self.blocks_end) => {
@@ -121,6 +150,9 @@ impl Snapshot {
 
     /// The summary of the first `len` records, where a segment or the tail starts.
     pub fn summary_at(&self, len: u64) -> Result<Summary, Error> {
+        if let Some(part) = self.parts_of(len).map(Parts::last).transpose()?.flatten() {
+            return Ok(part.start);
+        }
         match &self.tail {
             Some(tail) if tail.start.len() == len => Ok(tail.start.clone()),
             _ => Ok(read_start(len, &*self.blob(len)?)?.0),
@@ -142,7 +174,7 @@ impl Snapshot {
     /// The blocks as they are stored, unchecked, from the one that holds record `from` to the end.
     pub fn blocks(&self, from: u64) -> impl Iterator<Item = Result<Block, Error>> {
         let mut open: Option<Segment> = None;
-        let whole = (crate::block_of(from)..self.blocks_end).step_by(crate::BLOCK_RECORDS as usize);
+        let whole = (block_of(from)..self.blocks_end).step_by(crate::BLOCK_RECORDS as usize);
         let whole = whole.map(move |index| match &open {
             Some(segment) if segment.range().contains(&index) => segment.block(index),
             _ => open.insert(self.segment(segment_of(index))?).block(index),
@@ -155,6 +187,9 @@ impl Snapshot {
     pub fn heads(&self, first: u64) -> Result<Vec<SignedHead>, Error> {
         let mut heads = self.heads_file(first)?.heads;
         heads.extend(self.tail.iter().flat_map(Tail::all_heads).cloned());
+        if let Some(parts) = self.parts_of(first) {
+            heads.extend(parts.joined()?.heads);
+        }
         heads.retain(|head| head.segment() == first);
         heads.sort_by(|a, b| (a.len, &a.node).cmp(&(b.len, &b.node)));
         heads.dedup();
@@ -193,6 +228,10 @@ impl Snapshot {
         }
     }
 
+    fn parts_of(&self, first: u64) -> Option<&Parts> {
+        self.parts.as_ref().filter(|parts| parts.range().start == first)
+    }
+
     fn heads_file(&self, first: u64) -> Result<HeadsFile, Error> {
         let mut files = self.storages.iter().map(|storage| storage.read(FileName::Heads(first)));
         let file = files.find_map(Result::transpose).transpose()?;
@@ -216,9 +255,13 @@ impl Snapshot {
 }
 
 pub(crate) fn segments_on(storage: &dyn Storage) -> Result<BTreeSet<u64>, Error> {
-    let firsts = storage.list()?.into_iter().filter_map(|name| match name {
+    Ok(segments_in(&storage.list()?))
+}
+
+fn segments_in(names: &[FileName]) -> BTreeSet<u64> {
+    let firsts = names.iter().filter_map(|name| match *name {
         FileName::Segment(first) if first < 1 << 62 => Some(first),
         _ => None,
     });
-    Ok(firsts.collect())
+    firsts.collect()
 }

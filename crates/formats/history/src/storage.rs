@@ -11,7 +11,7 @@ use qgate_durable::{self as durable, if_present};
 
 use crate::error::{Error, at};
 use crate::frame::{self, Fields, Kind};
-use crate::{SEGMENT_RECORDS, segment_of};
+use crate::{SEGMENT_RECORDS, block_of, segment_of};
 
 /// A place that holds one cell's files. It displays as its path or URL.
 pub trait Storage: fmt::Display + Send + Sync {
@@ -51,6 +51,8 @@ pub enum FileName {
     Segment(u64),
     /// Signed heads that end in that segment.
     Heads(u64),
+    /// In an archive, the records from one index to before another, of a segment that was growing.
+    Part(u64, u64),
     /// The newest records and heads.
     Tail,
     /// Says below which index the segments have been moved to an archive.
@@ -64,6 +66,11 @@ pub struct Folder(pub PathBuf);
 impl FileName {
     /// The file that has this name, if any.
     pub fn parse(name: &str) -> Option<Self> {
+        if let Some((start, end)) = name.strip_suffix(".part").and_then(|stem| stem.split_once('-'))
+        {
+            let part = Self::Part(block_of(start.parse().ok()?), end.parse().ok()?);
+            return (part.to_string() == name).then_some(part);
+        }
         let first = name.split('.').next().and_then(|stem| stem.parse().ok()).map_or(0, segment_of);
         let candidates = [Self::Segment(first), Self::Heads(first), Self::Tail, Self::Released];
         candidates.into_iter().find(|candidate| candidate.to_string() == name)
@@ -75,6 +82,7 @@ impl fmt::Display for FileName {
         match self {
             Self::Segment(first) => write!(f, "{first:016}.seg"),
             Self::Heads(first) => write!(f, "{first:016}.heads"),
+            Self::Part(start, end) => write!(f, "{start:016}-{end:016}.part"),
             Self::Tail => f.write_str("tail"),
             Self::Released => f.write_str("released"),
         }
@@ -99,10 +107,13 @@ impl Folder {
     pub fn release(&self, end: u64) -> Result<(), Error> {
         self.mark_released(end)?;
         let first = end - SEGMENT_RECORDS;
-        for path in [FileName::Heads(first), FileName::Segment(first)].map(|name| self.path(name)) {
-            if_present(fs::remove_file(&path)).map_err(at(path.display()))?;
-        }
-        Ok(())
+        self.remove(FileName::Heads(first))?;
+        self.remove(FileName::Segment(first))
+    }
+
+    pub(crate) fn remove(&self, name: FileName) -> Result<(), Error> {
+        let path = self.path(name);
+        if_present(fs::remove_file(&path)).map(drop).map_err(at(path.display()))
     }
 
     pub(crate) fn mark_released(&self, end: u64) -> Result<(), Error> {
@@ -206,5 +217,16 @@ impl Blob for LocalFile {
         let mut bytes = vec![0; self.size.saturating_sub(offset).min(len as u64) as usize];
         self.file.read_exact_at(&mut bytes, offset).map_err(at(self.path.display()))?;
         Ok(bytes)
+    }
+}
+
+impl Blob for Vec<u8> {
+    fn size(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, Error> {
+        let rest = self.get(offset as usize..).unwrap_or_default();
+        Ok(rest[..len.min(rest.len())].to_vec())
     }
 }

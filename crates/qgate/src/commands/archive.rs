@@ -8,7 +8,7 @@ use qgate_audit::archive::{Archived, Archiver};
 use qgate_audit::{Error, Location};
 use qgate_config::Plant;
 
-/// Copy a node's sealed segments to a folder or an S3-compatible store, and check the copies
+/// Copy a node's signed history to a folder or an S3-compatible store, and check the copies
 ///
 /// It's safe beside a running node, and deletes nothing without --keep-days. A bucket needs
 /// AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and perhaps AWS_REGION.
@@ -36,9 +36,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut code = ExitCode::SUCCESS;
     for cell in archiver.cells() {
         match archiver.archive(cell, release_before) {
-            Ok(Archived { copied, released, kept }) => {
+            Ok(Archived { copied, recent, released, kept }) => {
                 let why = if released == 0 { format!(", because {kept}") } else { String::new() };
-                println!("{cell}: segments copied: {copied}, released: {released}{why}");
+                println!(
+                    "{cell}: newer records copied: {recent}; segments copied: {copied}, released: {released}{why}"
+                );
             }
             // One damaged chain mustn't let the others fill the disk.
             Err(error @ Error::Damaged { .. }) => {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use qgate_chain::{Origin, Record, Topic, WallTime};
-use qgate_history::{Folder, SEGMENT_RECORDS};
+use qgate_history::{Folder, History, SEGMENT_RECORDS};
 
 use crate::records::{SECOND, oddities};
 use crate::site::{NODES, Site, traffic};
@@ -27,6 +27,56 @@ fn a_folder_takes_over_old_segments() {
     takes_over(&site, "shelf");
     fs::remove_file(site.path(ARCHIVED)).unwrap();
     assert_eq!(site.qgate("verify plant a --archive shelf").located("a"), (0, 0));
+}
+
+#[test]
+fn a_quiet_cell_is_archived_as_it_grows() {
+    let (bodies, site) = (traffic(12_000), Site::new());
+    fs::create_dir(site.path("shelf")).unwrap();
+    let mut archived = 0;
+    for len in [10, 10, 900, 4_096, 9_000, 9_001, 20_000] {
+        site.fill("a", &bodies[..len], &site.sign(&NODES, &bodies[..len]));
+        site.qgate("archive plant a --to shelf")
+            .expect(0, &format!("newer records copied: {};", len - archived));
+        site.qgate("verify plant shelf")
+            .expect(0, &format!("intact, records 0 to {} ", len - 1))
+            .expect(0, "all signed by two nodes");
+        let raw = |place| site.qgate(&format!("log {place} --cell paint --format raw")).out;
+        assert!(raw("shelf") == raw("a"));
+        archived = len;
+    }
+
+    let middle = "shelf/paint/0000000000004096-0000000000009000.part";
+    site.flip(middle, 20_000);
+    site.qgate("verify plant shelf").expect(1, "NOT INTACT at record 4");
+    fs::remove_file(site.path(middle)).unwrap();
+    site.qgate("verify plant shelf").expect(1, "NOT INTACT at record 4");
+    site.qgate("archive plant a --to shelf").expect(0, "newer records copied: 15904;");
+    site.qgate("verify plant a shelf").expect(0, "Intact");
+}
+
+#[test]
+fn records_that_two_nodes_have_not_signed_stay_out_of_the_archive() {
+    let (bodies, site) = (traffic(1_000), Site::new());
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.fill("a", &bodies, &site.sign(&NODES[..1], &bodies));
+    site.qgate("archive plant a --to shelf").expect(0, "newer records copied: 0;");
+    site.fill("a", &bodies, &site.sign(&NODES, &bodies[..500]));
+    site.qgate("archive plant a --to shelf").expect(0, "newer records copied: 500;");
+}
+
+#[test]
+fn a_copy_of_an_archive_opens_as_a_history() {
+    let site = sealed();
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.qgate("archive plant a --to shelf").expect(0, "segments copied: 1");
+    let open = |folder| History::open(&site.path(folder)).unwrap().0.summary().clone();
+    assert_eq!(open("shelf/paint"), open("a/history/paint"));
+    fs::remove_dir_all(site.path("a/history/paint")).unwrap();
+    fs::rename(site.path("shelf/paint"), site.path("a/history/paint")).unwrap();
+    site.qgate("verify plant a")
+        .expect(0, "all signed by two nodes")
+        .expect(0, "Z\npaint in a: LOSS");
 }
 
 #[test]
@@ -165,7 +215,7 @@ fn a_bucket_with_object_lock_takes_over_old_segments() {
     server.curl(&upload, &format!("audit/{heads}")).unwrap();
     takes_over(&site, "s3://audit/plant+1/hall");
     let versions = server.curl("-XGET", "audit?versions=").unwrap();
-    assert_eq!(versions.matches("<Version>").count(), 2, "{versions}");
+    assert_eq!(versions.matches("<Version>").count(), 3, "{versions}");
     let segment = format!("audit/{}", heads.replace("heads", "seg"));
     let retention = server.curl("-XGET", &format!("{segment}?retention=")).unwrap();
     assert!(retention.contains("COMPLIANCE"), "{retention}");
@@ -216,6 +266,7 @@ fn sealed() -> Site {
 
 fn takes_over(site: &Site, archive: &str) {
     let run = |words: &str| site.qgate(&words.replace("ARCHIVE", archive));
+    let last = site.source("a").chain("paint").unwrap().range().end - 1;
     let before = run(&format!("log a {ACROSS_THE_CUT}")).json();
     run("archive plant a --to ARCHIVE")
         .expect(0, "copied: 1, released: 0, because nothing is released without");
@@ -230,7 +281,7 @@ fn takes_over(site: &Site, archive: &str) {
     run("verify plant a").expect(2, "add --archive");
     run("verify plant a --skip-archived").expect(0, "intact, records 1048576 to");
     run("verify plant a --archive ARCHIVE").expect(0, "intact, records 0 to");
-    run("verify plant ARCHIVE").expect(0, "intact, records 0 to 1048575");
+    run("verify plant ARCHIVE").expect(0, &format!("intact, records 0 to {last} "));
     run(&format!("log a {ACROSS_THE_CUT}")).expect(0, "are archived");
     assert!(run(&format!("log a --archive ARCHIVE {ACROSS_THE_CUT}")).json() == before);
     assert_eq!(run(&format!("log ARCHIVE {ACROSS_THE_CUT}")).json()[0], before[0]);

@@ -2,6 +2,7 @@
 
 mod audit;
 mod backlogs;
+mod backup;
 mod dialects;
 mod lifecycle;
 mod moves;

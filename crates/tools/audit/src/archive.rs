@@ -1,7 +1,8 @@
 //! Copies sealed segments to an archive, checks the copies, and only then lets local ones go.
 //!
 //! A node never changes a sealed segment's records, so this is safe beside a running one. All nodes
-//! cut a chain alike, so they can share one archive, which then holds each record once.
+//! cut a chain alike, so they can share one archive, which then holds each record once. A segment that
+//! is slow to fill is also copied in parts as it grows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -11,7 +12,10 @@ use std::time::Duration;
 use jiff::Timestamp;
 use qgate_chain::{Hash, WallTime};
 use qgate_config::{Plant, PublicKeys};
-use qgate_history::{FileName, Flaw, Folder, SEGMENT_RECORDS, Snapshot, Storage, segment_of};
+use qgate_history::{
+    Block, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, Snapshot, Storage,
+    block_of, segment_of,
+};
 
 use crate::chain::Chain;
 use crate::error::{Error, at};
@@ -22,6 +26,8 @@ use crate::source::{self, Source};
 
 /// A younger draft in the archive may be one that another node is writing.
 const DRAFT_AGE_MAX: Duration = Duration::from_hours(12);
+/// A cell that fills a segment sooner needs no parts, which would double the room that it takes.
+const PARTS_AFTER: Duration = Duration::from_hours(12);
 
 /// Archives the cells of one node's folder.
 pub struct Archiver<'a> {
@@ -37,7 +43,9 @@ pub struct Archiver<'a> {
 pub struct Archived {
     /// How many segments were copied.
     pub copied: u64,
-    /// How many were deleted from the node's folder.
+    /// How many records of the growing segment were copied.
+    pub recent: u64,
+    /// How many segments were deleted from the node's folder.
     pub released: u64,
     /// Why the oldest records that the folder still holds weren't released.
     pub kept: Kept,
@@ -47,7 +55,7 @@ pub struct Archived {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say what each variant is")]
 pub enum Kept {
-    #[error("only full segments are archived, and the newest has {0} of {SEGMENT_RECORDS} records")]
+    #[error("only full segments are released, and the newest has {0} of {SEGMENT_RECORDS} records")]
     Unsealed(u64),
     #[error("this copy lacks two nodes' signatures near record {0}, where a segment ends")]
     Unsigned(u64),
@@ -81,8 +89,8 @@ impl<'a> Archiver<'a> {
         self.source.cells()
     }
 
-    /// Copies the cell's sealed segments that two nodes have signed. With `release_before`, it then
-    /// deletes the oldest, as long as all their records are older than that.
+    /// Copies the cell's sealed segments that two nodes have signed, and a slow segment's new
+    /// records. With `release_before`, it deletes the oldest whose records are all older than that.
     pub fn archive(
         &self,
         cell: &str,
@@ -128,11 +136,12 @@ impl<'a> Archiver<'a> {
                 (released, archived_len) = (released + 1, end);
             }
         }
+        let recent = copy_part(&chain, &signers, &storage)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
             end if end <= chain.snapshot().blocks_end() => Kept::Unsigned(end),
             _ => Kept::Unsealed(chain.range().end - archived_len),
         });
-        Ok(Archived { copied, released, kept })
+        Ok(Archived { copied, recent, released, kept })
     }
 }
 
@@ -167,6 +176,48 @@ fn copy_segment(
     let name = FileName::Segment(first);
     let file = folder.read(name)?.ok_or_else(|| chain.damaged(Flaw::Missing.at(first)))?;
     Ok(storage.put(name, &file)?)
+}
+
+/// Copies the signed records of the growing segment that the archive lacks, and counts them.
+fn copy_part(chain: &Chain, signers: &Signers, storage: &Arc<dyn Storage>) -> Result<u64, Error> {
+    let (first, names) = (segment_of(chain.snapshot().blocks_end()), storage.list()?);
+    if let Some(previous) = first.checked_sub(SEGMENT_RECORDS) {
+        let began = chain.scopes(first)?.first().map(|(_, scope)| scope.earliest.0);
+        let is_slow =
+            began.is_some_and(|us| us < (Timestamp::now() - PARTS_AFTER).as_microsecond());
+        if !is_slow || !names.contains(&FileName::Segment(previous)) {
+            return Ok(0);
+        }
+    }
+    let from = Parts::among(&names, Arc::clone(storage), first).end();
+    let [shorter, longer] = &signers.prove(chain, chain.range().end)?[..] else { return Ok(0) };
+    let (start, end) = (block_of(from), longer.len);
+    if end <= from || segment_of(end) != first || !are_recent(chain, shorter.len..end)? {
+        return Ok(0);
+    }
+    let mut blocks = Vec::new();
+    for run in chain.walk(start..end) {
+        let run = run?;
+        let mut records = Records::new(run.range().start, run.prev());
+        for linked in run.iter().take_while(|linked| linked.index < end) {
+            records.push(linked.body).map_err(|damage| chain.damaged(damage))?;
+        }
+        blocks.push(Block::encode(&records));
+    }
+    let mut heads = chain.heads(first)?;
+    heads.retain(|head| (start + 1..=end).contains(&head.len));
+    Part { start: chain.snapshot().summary_at(first)?, blocks, heads }.put(&**storage)?;
+
+    let snapshot = Snapshot::of_archive(Arc::clone(storage))?;
+    let copy = Chain::new(chain.cell(), storage.to_string(), snapshot);
+    if let Some(damage) = copy.damage() {
+        return Err(copy.damaged(damage.clone()));
+    }
+    copy.walk(start.saturating_sub(1).max(first)..end).try_for_each(|run| run.map(drop))?;
+    if copy.hash_at(end)? != Some(longer.hash) {
+        return Err(copy.damaged(Flaw::Changed.within(start..end)));
+    }
+    Ok(end - from)
 }
 
 /// Deletes the segments that lie before the start of the history, and counts them. A crash leaves

@@ -296,7 +296,7 @@ impl Chain {
 
     /// The index of the first write without an outcome, or else the chain's length.
     pub(crate) fn settled_len(&self) -> Result<u64, Error> {
-        if self.snapshot.recent().is_none() {
+        if !self.snapshot.has_tail() {
             return Ok(self.range().end);
         }
         let mut summary = self.snapshot.summary_at(self.snapshot.blocks_end())?;

@@ -220,7 +220,12 @@ fn cells_in(node_folder: &Path) -> Result<Vec<String>, Error> {
 fn archived_cells(archive: &Location) -> Result<Vec<String>, Error> {
     let mut cells = Vec::new();
     for cell in archive.folders()? {
-        if archive.storage(&cell).list()?.iter().any(|name| matches!(name, FileName::Segment(_))) {
+        if archive
+            .storage(&cell)
+            .list()?
+            .iter()
+            .any(|name| matches!(name, FileName::Segment(_) | FileName::Part(..)))
+        {
             cells.push(cell);
         }
     }
