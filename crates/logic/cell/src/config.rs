@@ -7,12 +7,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::timing::Timing;
 
-/// Names a cell in the engine, on the wire and on disk. It derives from the cell's name, so it
+/// Names a cell to callers, to peers and on disk. It derives from the cell's name, so it
 /// doesn't change when other cells come and go.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct CellId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A cell's place in one engine, and its short name in that engine's packets. None is reused.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) struct CellNumber(pub(crate) u32);
+
+/// Both names of a cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct CellKey {
+    pub(crate) id: CellId,
+    pub(crate) number: CellNumber,
+}
 
 /// Another node, as numbered by [`Engine::add_peer`](crate::Engine::add_peer).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,8 +41,7 @@ pub(crate) const PEERS: [PeerIndex; 2] = [0, 1];
 /// stays the same for as long as its cell is in the engine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ControllerId {
-    /// The cell that it belongs to.
-    pub cell: CellId,
+    pub(crate) cell: CellKey,
     pub(crate) slot: usize,
 }
 
@@ -68,6 +80,18 @@ impl CellId {
     /// The id of the cell with this name.
     pub fn of(name: &str) -> Self {
         Self(Hash::ZERO.link(name.as_bytes()).tag())
+    }
+}
+
+impl ControllerId {
+    /// The cell that it belongs to.
+    pub fn cell(self) -> CellId {
+        self.cell.id
+    }
+
+    /// Its cell's place in the engine, and its own in the cell. Both count up from 0.
+    pub fn position(self) -> (usize, usize) {
+        (self.cell.number.0 as usize, self.slot)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::config::CellId;
+use crate::config::CellNumber;
 use crate::host::Priority;
 use crate::time::Instant;
 use crate::timing::{PATIENCE, RETRY_GAP, Timing};
@@ -17,19 +17,28 @@ pub(crate) struct Disk {
     /// When it must be flushed, if it holds anything.
     due_at: Option<Instant>,
     flushing: Option<Batch>,
+    /// How many flushes have been started.
+    started: u64,
+    /// An empty list, kept to save an allocation.
+    spare: Vec<CellNumber>,
     started_at: Instant,
     slow_until: Instant,
 }
 
 #[derive(Default)]
 struct Batch {
-    cells: Vec<CellId>,
+    cells: Vec<CellNumber>,
     bytes: usize,
 }
 
 impl Disk {
-    /// Adds a cell to the batch being filled. Each is added once.
-    pub(crate) fn add_cell(&mut self, cell: CellId) {
+    /// The number of the flush that will take the batch being filled.
+    pub(crate) fn next_flush(&self) -> u64 {
+        self.started + 1
+    }
+
+    /// Adds a cell that must hear when the batch being filled is flushed. Each is added once.
+    pub(crate) fn add_cell(&mut self, cell: CellNumber) {
         self.next.cells.push(cell);
     }
 
@@ -42,7 +51,7 @@ impl Disk {
     ) {
         self.next.bytes += bytes;
         let due_at = match priority {
-            Priority::Lazy => now + PATIENCE / 5,
+            Priority::Lazy => now + PATIENCE / 10,
             Priority::Urgent => self.started_at + timing.flush_gap,
         };
         self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
@@ -53,15 +62,22 @@ impl Disk {
     }
 
     /// Closes the batch, and returns the cells in it.
-    pub(crate) fn start(&mut self, now: Instant) -> &[CellId] {
-        self.due_at = None;
-        self.started_at = now;
-        &self.flushing.insert(std::mem::take(&mut self.next)).cells
+    pub(crate) fn start(&mut self, now: Instant) -> &[CellNumber] {
+        (self.due_at, self.started_at) = (None, now);
+        self.started += 1;
+        let next = Batch { cells: std::mem::take(&mut self.spare), bytes: 0 };
+        &self.flushing.insert(std::mem::replace(&mut self.next, next)).cells
     }
 
-    /// Returns the cells whose writes are now durable.
-    pub(crate) fn finish(&mut self) -> Vec<CellId> {
-        self.flushing.take().expect("a flush was started").cells
+    /// Returns the number of the flush that has finished, and its cells.
+    pub(crate) fn finish(&mut self) -> (u64, Vec<CellNumber>) {
+        (self.started, self.flushing.take().expect("a flush was started").cells)
+    }
+
+    /// Takes back the list that [`Self::finish`] gave out.
+    pub(crate) fn recycle(&mut self, mut cells: Vec<CellNumber>) {
+        cells.clear();
+        self.spare = cells;
     }
 
     /// Looks for a stall, leaving out a `pause` of the whole process.

@@ -1,12 +1,12 @@
 //! What all the cells of one engine share.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use qgate_chain::{Hash, Origin};
 
-use crate::config::{CellId, PeerId};
+use crate::config::{CellNumber, PeerId};
 use crate::disk::Disk;
+use crate::fifo::Fifo;
 use crate::journal::Journal;
 use crate::link::Link;
 use crate::request::Event;
@@ -41,11 +41,11 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) timing: Timing,
     pub(crate) links: Vec<Link>,
     pub(crate) disk: Disk,
-    pub(crate) events: VecDeque<Event>,
+    pub(crate) events: Fifo<Event>,
     /// The cells that have replied to a write since the node last said that replies were sent.
-    pub(crate) replied: Vec<CellId>,
+    pub(crate) replied: Vec<CellNumber>,
     pub(crate) is_leaving: bool,
-    /// When some cell next needs a sweep on time, rather than at the next regular one.
+    /// When the cell that is being visited wants to be advanced again.
     pub(crate) alarm: Instant,
     draws: u64,
     turns: u64,
@@ -60,7 +60,7 @@ impl<J> Host<J> {
             timing,
             links: Vec::new(),
             disk: Disk::default(),
-            events: VecDeque::new(),
+            events: Fifo::default(),
             replied: Vec::new(),
             is_leaving: false,
             alarm: Instant::NEVER,
@@ -99,7 +99,7 @@ impl Host {
         Origin { incarnation: self.identity.incarnation, sequence }
     }
 
-    /// Says whether `at` has come. If not, every cell is advanced again when it does.
+    /// Says whether `at` has come. If not, the cell is advanced again when it does.
     pub(crate) fn has_come(&mut self, at: Instant) -> bool {
         let pending = at > self.instant();
         if pending {
@@ -108,7 +108,7 @@ impl Host {
         !pending
     }
 
-    /// Has every cell advanced again at `at`, or in the next turn if that is past.
+    /// Has the cell advanced again at `at`, or in the next turn if that is past.
     pub(crate) fn advance_at(&mut self, at: Instant) {
         self.alarm = self.alarm.min(at);
     }

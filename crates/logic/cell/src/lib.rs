@@ -25,7 +25,7 @@
 //! | `consensus` | The replicated log: elections, replication and recovery |
 //! | `gate` | Stations' requests, from their arrival to the controller and back |
 //! | `placement` | Which node should lead |
-//! | `link`, `disk` | The sessions with peers and the flush schedule, which all cells share |
+//! | `link`, `disk` | The sessions and streams with peers, and the flush schedule, which all cells share |
 //! | `wire`, `status` | What peers say to each other |
 //! | `timing` | Every span of time |
 
@@ -37,6 +37,7 @@ mod consensus;
 mod disk;
 mod dispatch;
 mod engine;
+mod fifo;
 mod gate;
 mod host;
 mod journal;
@@ -53,11 +54,11 @@ mod wire;
 pub use address::{AddressConfig, AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
 pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
-pub use engine::{Engine, ReplyMark};
+pub use engine::Engine;
 pub use host::Identity;
 pub use journal::{Ballot, Journal, Progress, Restored};
 pub use report::{CellStatus, Counters, DeclareError, MoveError, Phase, drop_counts};
-pub use request::{Event, LoggedResend, Reply, Request, Ticket};
+pub use request::{Event, LoggedResend, Pdu, Reply, Request, Ticket};
 pub use time::{Instant, Now};
 pub use timing::{RESEND_WINDOW, Timing};
 pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PacketError};

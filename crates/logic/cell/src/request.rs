@@ -6,11 +6,11 @@ use qgate_chain::DropReason;
 use smallvec::SmallVec;
 
 use crate::address::Claim;
-use crate::config::{CellId, ControllerConfig, ControllerId, PeerId};
+use crate::config::{CellId, CellKey, ControllerConfig, ControllerId, PeerId};
 use crate::time::{Instant, Now};
 
 /// A PDU, which needs no allocation unless it has more than about twenty registers.
-pub(crate) type Pdu = SmallVec<[u8; 48]>;
+pub type Pdu = SmallVec<[u8; 48]>;
 
 /// A station's well-formed request.
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +66,7 @@ pub struct Ticket {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Reply {
     /// The controller's own answer.
-    Answer(Box<[u8]>),
+    Answer(Pdu),
     /// A write that certainly never reached the controller, and never will.
     Dropped(DropReason),
     /// No answer came in time. A write may or may not have been carried out.
@@ -78,7 +78,7 @@ pub enum Reply {
 pub struct LoggedResend {
     /// The connection that its answer is for.
     pub connection: u64,
-    pub(crate) cell: CellId,
+    pub(crate) cell: CellKey,
     /// Where its record is.
     pub(crate) index: u64,
     /// The index of the write that it repeats.

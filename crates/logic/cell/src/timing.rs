@@ -58,7 +58,7 @@ impl Timing {
 
     /// How long after its arrival a write waits for its connection's earlier polls.
     pub(crate) fn wait_for_polls(&self) -> Duration {
-        self.cutoff() * 2 / 5
+        self.cutoff() * 3 / 5
     }
 
     /// The longest that a link stays silent. Outcomes wait for a packet too, hence the cap.
@@ -89,13 +89,18 @@ impl Timing {
         self.deadline * 8
     }
 
-    /// How often overdue requests are looked for. Nothing that must be on time waits for this.
+    /// How often a steady cell's outcomes are chained. Peers hear of each at once.
+    pub(crate) fn outcome_gap(&self) -> Duration {
+        (self.beat() * 4).min(PATIENCE / 5)
+    }
+
+    /// How often a cell that isn't steady looks for what is overdue.
     pub(crate) fn sweep_gap(&self) -> Duration {
         self.beat() * 2
     }
 
     /// How often a steady cell weighs its health and the placement of its lead again.
     pub(crate) fn review_gap(&self) -> Duration {
-        self.beat() * 10
+        (self.beat() * 10).max(PATIENCE)
     }
 }

@@ -1,4 +1,4 @@
-//! The packets between peers: a [`Header`], then any number of `(CellId, Message)` pairs, all in
+//! The packets between peers: a [`Header`], then any number of [`Item`]s, all in
 //! postcard's encoding.
 
 use std::net::{IpAddr, SocketAddr};
@@ -8,7 +8,7 @@ use qgate_modbus::{Access, Dialect};
 use serde::{Deserialize, Serialize};
 
 use crate::address::Readiness;
-use crate::config::CellId;
+use crate::config::{CellId, CellKey, CellNumber};
 use crate::status::Status;
 use crate::time::Instant;
 
@@ -16,6 +16,8 @@ use crate::time::Instant;
 pub const PROTOCOL_VERSION: u16 = 3;
 /// No packet is longer.
 pub const PACKET_BYTES_MAX: usize = 128 << 10;
+/// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
+pub(crate) const SHARE_BYTES: usize = 16 << 10;
 
 /// A peer sent something that no correct node sends. Close its connection.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +55,18 @@ pub(crate) struct Nonce {
     pub(crate) session: u64,
 }
 
+/// `M` is a [`Message`], or a reference to one.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Item<M> {
+    /// A message about the cell that has this number at the sender.
+    About(CellNumber, M),
+    /// Says which cell that is. It comes before the session's first message about it.
+    Name(CellNumber, CellId),
+    /// The sender has taken and flushed these records of the receiver's stream. It will say nothing
+    /// more of earlier ones.
+    Flushed { from: u64, until: u64 },
+}
+
 /// The order of the variants is part of the protocol.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
@@ -64,6 +78,8 @@ pub(crate) enum Message<'a> {
     Fetch { term: u64, from: u64 },
     /// The answer to `Fetch`, and all that is appended later.
     Append(#[serde(borrow)] Append<'a>),
+    /// The next record of a cell that is attached to the sender's stream.
+    Streamed(#[serde(borrow)] StreamedRecord<'a>),
     /// The first `len` records are committed.
     Commit { term: u64, len: u64 },
     /// The records asked for have left memory, and must be fetched as history.
@@ -92,7 +108,7 @@ pub(crate) enum Message<'a> {
         #[serde(borrow, with = "serde_bytes")]
         answer: Option<&'a [u8]>,
     },
-    /// Tells the leader an outcome that its log may lack.
+    /// An outcome that the receiver's log may lack.
     Outcome {
         write: WriteRef,
         #[serde(borrow)]
@@ -147,6 +163,21 @@ pub(crate) struct AppendedRecord<'a> {
     pub(crate) remaining_us: u32,
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StreamedRecord<'a> {
+    /// Its place in the stream.
+    pub(crate) number: u64,
+    pub(crate) term: u64,
+    pub(crate) index: u64,
+    /// How many of the records before it aren't committed.
+    pub(crate) uncommitted: u64,
+    /// The tag of its hash.
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) tag: u64,
+    #[serde(borrow)]
+    pub(crate) record: AppendedRecord<'a>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -241,8 +272,8 @@ pub(crate) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, out).expect("writing to a vector can't fail");
 }
 
-pub(crate) fn put_message(out: &mut Vec<u8>, cell: CellId, message: &Message<'_>) {
-    put(out, &(cell, message));
+pub(crate) fn put_message(out: &mut Vec<u8>, cell: CellKey, message: &Message<'_>) {
+    put(out, &Item::About(cell.number, message));
 }
 
 /// Splits a packet into its header and its messages.
@@ -250,10 +281,12 @@ pub(crate) fn take_header(packet: &[u8]) -> Result<(Header, &[u8]), PacketError>
     Ok(postcard::take_from_bytes(packet)?)
 }
 
-/// Takes the next message off the front of `bytes`.
-pub(crate) fn take_message<'a>(bytes: &mut &'a [u8]) -> Result<(CellId, Message<'a>), PacketError> {
-    let (cell, message): (CellId, Message<'_>);
-    ((cell, message), *bytes) = postcard::take_from_bytes(bytes)?;
-    message.check()?;
-    Ok((cell, message))
+/// Takes the next item off the front of `bytes`.
+pub(crate) fn take_item<'a>(bytes: &mut &'a [u8]) -> Result<Item<Message<'a>>, PacketError> {
+    let item: Item<Message<'_>>;
+    (item, *bytes) = postcard::take_from_bytes(bytes)?;
+    if let Item::About(_, message) = &item {
+        message.check()?;
+    }
+    Ok(item)
 }

@@ -54,7 +54,9 @@ fn rules_drafted_from_the_log_allow_what_it_has_seen() {
         receive(&mut station).unwrap();
     }
     let draft = eventually("the draft covers the last write", || {
-        Some(rig.succeed(&["draft-rules", PLANT_FILE])).filter(|draft| draft.contains("holding 50"))
+        // It fails until the first outcome is in the log.
+        let draft = String::from_utf8(rig.qgate(&["draft-rules", PLANT_FILE]).stdout).unwrap();
+        Some(draft).filter(|draft| draft.contains("holding 50"))
     });
 
     let path = rig.folder().join(PLANT_FILE);

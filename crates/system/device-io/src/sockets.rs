@@ -1,6 +1,6 @@
 //! Non-blocking TCP sockets to one controller.
 
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -12,7 +12,6 @@ use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
-use qgate_senders::{Destination, Senders, Stream};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
@@ -33,7 +32,6 @@ pub struct TcpSockets {
     registry: Arc<Registry>,
     token_of: Box<dyn Fn(SocketId) -> Token + Send>,
     resolver: Resolver,
-    senders: Arc<Senders>,
     timeout: Duration,
     /// By their ids.
     open: Vec<Option<Open>>,
@@ -44,7 +42,9 @@ pub struct TcpSockets {
 }
 
 struct Open {
-    stream: Stream,
+    stream: TcpStream,
+    /// When its latest send returned.
+    sent_at: Option<Instant>,
     route: Route,
     is_shared: bool,
     is_established: bool,
@@ -58,23 +58,16 @@ impl TcpSockets {
         token_of: impl Fn(SocketId) -> Token + Send + 'static,
     ) -> Self {
         let (token_of, resolver) = (Box::new(token_of), Resolver::new(fence));
-        let (senders, timeout, open) = Default::default();
+        let (timeout, open) = Default::default();
         Self {
             registry,
             token_of,
             resolver,
-            senders,
             timeout,
             open,
             interface: None,
             is_shared_unanswered: false,
         }
-    }
-
-    /// Lets `senders` make the sends that the fence guards. The others must follow their look at
-    /// the clock at once.
-    pub fn with_senders(self, senders: Arc<Senders>) -> Self {
-        Self { senders, ..self }
     }
 
     /// Has sockets that no fence guards leave by `interface`, if one is given.
@@ -136,10 +129,13 @@ impl TcpSockets {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut stream, (self.token_of)(id), interest)?;
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
-        let senders = if guard == Guard::Fence { self.senders.clone() } else { Arc::default() };
-        let stream = Stream::new(stream, Destination::Controller, senders);
-        self.open[id.0] =
-            Some(Open { stream, route, is_shared: dial.is_shared, is_established: false });
+        self.open[id.0] = Some(Open {
+            stream,
+            sent_at: None,
+            route,
+            is_shared: dial.is_shared,
+            is_established: false,
+        });
         Ok(Path { source, guard, retransmit_after })
     }
 
@@ -180,8 +176,8 @@ impl Sockets for TcpSockets {
 
     fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
         let open = self.get_mut(id);
-        open.is_established = open.stream.socket().peer_addr().is_ok();
-        let (is_established, error) = (open.is_established, open.stream.socket().take_error()?);
+        open.is_established = open.stream.peer_addr().is_ok();
+        let (is_established, error) = (open.is_established, open.stream.take_error()?);
         if open.is_shared && (is_established || error.is_some()) {
             self.is_shared_unanswered = false;
         }
@@ -193,12 +189,11 @@ impl Sockets for TcpSockets {
     }
 
     fn least_round_trip(&self, id: SocketId) -> Duration {
-        sys::least_round_trip(&*self.get(id).stream.socket())
+        sys::least_round_trip(&self.get(id).stream)
     }
 
     fn fence(&mut self, id: SocketId, limit: Instant) -> io::Result<Instant> {
-        let socket = self.get(id).stream.socket();
-        let socket = SockRef::from(&*socket);
+        let socket = SockRef::from(&self.get(id).stream);
         if limit == Instant::NEVER {
             return socket.set_mark(Mark::NONE.bits()).map(|()| limit);
         }
@@ -207,36 +202,36 @@ impl Sockets for TcpSockets {
     }
 
     fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
-        self.get(id).stream.send(bytes)
+        let len = self.get_mut(id).stream.write(bytes)?;
+        self.get_mut(id).sent_at = Some(self.now());
+        Ok(len)
     }
 
     fn sent_at(&self, id: SocketId, offered_at: Instant) -> Option<Instant> {
-        let stream = &self.get(id).stream;
-        let returned_at = Instant(stream.sent_at_ns()?);
+        let returned_at = self.get(id).sent_at?;
         if returned_at.since(offered_at) < TICK {
             return Some(returned_at);
         }
         // A pause came before the bytes left or after, and the kernel knows which to within a tick.
-        let ago = sys::tcp_info(&*stream.socket()).tcpi_last_data_sent;
+        let ago = sys::tcp_info(&self.get(id).stream).tcpi_last_data_sent;
         Some((self.now() - Duration::from_millis(ago.into())).clamp(offered_at, returned_at))
     }
 
     fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
         let (room, flags) = (spare_capacity(input), RecvFlags::empty());
-        self.get(id).stream.receive(|socket| Ok(rustix::net::recv(socket, room, flags)?.0))
+        Ok(rustix::net::recv(&self.get(id).stream, room, flags)?.0)
     }
 
     fn acknowledge(&mut self, id: SocketId) -> io::Result<()> {
-        SockRef::from(&*self.get(id).stream.socket()).set_tcp_quickack(true)
+        SockRef::from(&self.get(id).stream).set_tcp_quickack(true)
     }
 
     fn unacknowledged_bytes(&self, id: SocketId) -> u64 {
-        let stream = &self.get(id).stream;
-        stream.count_with_unsent(|socket| sys::unacknowledged_bytes(socket))
+        sys::unacknowledged_bytes(&self.get(id).stream)
     }
 
     fn unsent_bytes(&self, id: SocketId) -> u64 {
-        self.get(id).stream.count_with_unsent(|socket| sys::unsent_bytes(socket))
+        sys::unsent_bytes(&self.get(id).stream)
     }
 
     fn close(&mut self, id: SocketId) {

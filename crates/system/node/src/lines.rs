@@ -17,7 +17,6 @@ use qgate_config::Controller;
 use qgate_device::{Line, Report, SocketId};
 use qgate_device_io::TcpSockets;
 use qgate_fence::Fence;
-use qgate_senders::Senders;
 use slab::Slab;
 
 use crate::source::Source;
@@ -30,9 +29,11 @@ const BUSY_BACKLOG: usize = 2;
 pub(crate) struct Lines {
     registry: Arc<Registry>,
     fence: Fence,
-    senders: Arc<Senders>,
     lines: Slab<Entry>,
-    slots: HashMap<ControllerId, usize>,
+    /// The slot of each controller's line, by its [position](ControllerId::position).
+    slots: Vec<Vec<Option<usize>>>,
+    /// When each line is next due, by slot. Kept apart, so that looking through them is quick.
+    timers: Vec<Instant>,
     /// The lines that have had news since the last turn.
     ready: Vec<usize>,
     /// The lines that are waiting to be driven, most urgent first.
@@ -51,19 +52,10 @@ struct Entry {
 }
 
 impl Lines {
-    pub(crate) fn new(registry: Registry, fence: Fence, senders: Arc<Senders>) -> Self {
-        let (lines, slots, ready, to_drive) = Default::default();
+    pub(crate) fn new(registry: Registry, fence: Fence) -> Self {
+        let (lines, slots, timers, ready, to_drive) = Default::default();
         let registry = Arc::new(registry);
-        Self {
-            registry,
-            fence,
-            senders,
-            lines,
-            slots,
-            ready,
-            to_drive,
-            timers_from: Instant::NEVER,
-        }
+        Self { registry, fence, lines, slots, timers, ready, to_drive, timers_from: Instant::NEVER }
     }
 
     /// Keeps lines for exactly these controllers from now on.
@@ -72,25 +64,29 @@ impl Lines {
         engine: &mut Engine,
         controllers: &HashMap<ControllerId, &Controller>,
     ) {
-        for (_, slot) in self.slots.extract_if(|id, _| !controllers.contains_key(id)) {
-            let Entry { mut line, mut sockets, .. } = self.lines.remove(slot);
+        let removed = self.lines.iter().filter(|(_, it)| !controllers.contains_key(&it.controller));
+        for slot in Vec::from_iter(removed.map(|(slot, _)| slot)) {
+            let Entry { controller, mut line, mut sockets, .. } = self.lines.remove(slot);
+            self.set_slot(controller, None);
+            self.timers[slot] = Instant::NEVER;
             line.close(clock::now(), &mut sockets, engine);
             self.ready.retain(|&queued| queued != slot);
             self.to_drive.retain(|&Reverse((_, queued))| queued != slot);
         }
         for (&id, &settings) in controllers {
-            if let Some(&slot) = self.slots.get(&id) {
+            if let Some(slot) = self.slot_of(id) {
                 self.lines[slot].line.reconfigure(settings.clone());
             } else {
                 let first = self.lines.vacant_key() * SocketId::COUNT_MAX;
                 let token_of = move |SocketId(socket)| Source::Line(first + socket).into();
                 let mut sockets =
-                    TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of)
-                        .with_senders(self.senders.clone());
+                    TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of);
                 let line = Line::new(id, settings.clone(), &mut sockets);
                 let entry =
                     Entry { controller: id, line, sockets, queued: false, has_input: false };
-                self.slots.insert(id, self.lines.insert(entry));
+                let slot = self.lines.insert(entry);
+                self.set_slot(id, Some(slot));
+                self.timers.resize(self.timers.len().max(slot + 1), Instant::NEVER);
             }
             self.attend(id);
         }
@@ -107,7 +103,7 @@ impl Lines {
 
     /// Notes that the engine has something new for a controller.
     pub(crate) fn attend(&mut self, controller: ControllerId) {
-        if let Some(&slot) = self.slots.get(&controller) {
+        if let Some(slot) = self.slot_of(controller) {
             self.lines[slot].queue(slot, &mut self.ready);
         }
     }
@@ -118,9 +114,9 @@ impl Lines {
             return;
         }
         self.timers_from = Instant::NEVER;
-        for (slot, entry) in &mut self.lines {
-            match entry.line.wake_at() {
-                due if due <= now => entry.queue(slot, &mut self.ready),
+        for (slot, &timer) in self.timers.iter().enumerate() {
+            match timer {
+                due if due <= now => self.lines[slot].queue(slot, &mut self.ready),
                 later => self.timers_from = self.timers_from.min(later),
             }
         }
@@ -143,7 +139,8 @@ impl Lines {
             entry.queued = false;
             entry.line.set_write_source(engine.write_source(entry.controller));
             entry.line.drive(now, &mut entry.sockets, engine);
-            self.timers_from = self.timers_from.min(entry.line.wake_at());
+            self.timers[slot] = entry.line.wake_at();
+            self.timers_from = self.timers_from.min(self.timers[slot]);
             let backlog = engine.backlog(entry.controller);
             let is_busy = backlog.writes + backlog.polls >= BUSY_BACKLOG;
             any_is_busy |= std::mem::take(&mut entry.has_input) && is_busy;
@@ -162,7 +159,21 @@ impl Lines {
     }
 
     pub(crate) fn report(&self, controller: ControllerId) -> Report {
-        self.lines[self.slots[&controller]].line.report(clock::instant())
+        let slot = self.slot_of(controller).expect("each controller has a line");
+        self.lines[slot].line.report(clock::instant())
+    }
+
+    fn slot_of(&self, controller: ControllerId) -> Option<usize> {
+        let (cell, place) = controller.position();
+        *self.slots.get(cell)?.get(place)?
+    }
+
+    fn set_slot(&mut self, controller: ControllerId, slot: Option<usize>) {
+        let (cell, place) = controller.position();
+        self.slots.resize(self.slots.len().max(cell + 1), Vec::new());
+        let slots = &mut self.slots[cell];
+        slots.resize(slots.len().max(place + 1), None);
+        slots[place] = slot;
     }
 }
 

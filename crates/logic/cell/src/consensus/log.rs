@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use qgate_chain::{Hash, Outcome, Record, Summary, Write, WriteRef};
 
 use super::entries::{CHUNK_LEN, Entries, Entry};
+use crate::host::Priority;
 use crate::status::LogEnd;
 use crate::time::Instant;
 
@@ -20,6 +21,8 @@ pub(crate) struct Log {
     terms: Vec<(u64, u64)>,
     /// The end of the last record that something waits for. Nothing waits for outcomes.
     urgent_len: u64,
+    /// The end of the last record that is neither a write nor outcomes. Followers act on its commit.
+    event_len: u64,
     sealed_len: u64,
     /// Lengths that have been sealed, each with the time from which it may be freed.
     sealed: VecDeque<(Instant, u64)>,
@@ -36,6 +39,7 @@ impl Log {
             terms: vec![(base.len(), base.term())],
             sealed_len: base.len(),
             urgent_len: base.len(),
+            event_len: base.len(),
             committed: base,
             sealed: VecDeque::new(),
         }
@@ -56,6 +60,15 @@ impl Log {
 
     pub(crate) fn urgent_len(&self) -> u64 {
         self.urgent_len
+    }
+
+    pub(crate) fn event_len(&self) -> u64 {
+        self.event_len
+    }
+
+    /// How soon the last record must be flushed and copied.
+    pub(crate) fn last_priority(&self) -> Priority {
+        if self.urgent_len == self.len() { Priority::Urgent } else { Priority::Lazy }
     }
 
     pub(crate) fn end(&self) -> LogEnd {
@@ -134,8 +147,10 @@ impl Log {
             self.terms.push((self.len(), term));
         }
         self.entries.push(entry);
-        if !matches!(record, Record::Outcomes(_)) {
-            self.urgent_len = self.len();
+        match record {
+            Record::Outcomes(_) => {}
+            Record::Write(_) => self.urgent_len = self.len(),
+            _ => (self.urgent_len, self.event_len) = (self.len(), self.len()),
         }
     }
 
@@ -143,6 +158,7 @@ impl Log {
         assert!(len >= self.committed.len(), "a committed record is never truncated");
         self.entries.truncate((len - self.base) as usize);
         self.urgent_len = self.urgent_len.min(len);
+        self.event_len = self.event_len.min(len);
         // The first is the term of a committed record.
         self.terms.truncate(self.terms.partition_point(|&(from, _)| from < len).max(1));
     }

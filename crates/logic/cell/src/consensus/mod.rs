@@ -12,6 +12,7 @@ mod membership;
 mod recovery;
 mod replication;
 mod storage;
+mod streaming;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,7 +23,7 @@ pub(crate) use self::log::Log;
 use self::recovery::Recovery;
 use self::replication::{Downstream, Upstream};
 use self::storage::Storage;
-use crate::config::{CellId, PEERS, PeerId, PeerIndex, third};
+use crate::config::{CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::host::Host;
 use crate::journal::{PeerEpoch, Restored, Vote};
 use crate::report::Phase;
@@ -33,7 +34,7 @@ use crate::time::Instant;
 const LEADERS_MAX: usize = 8;
 
 pub(crate) struct Consensus {
-    cell: CellId,
+    cell: CellKey,
     name: String,
     /// This node's place in the order of succession.
     rank: u8,
@@ -103,12 +104,12 @@ impl Consensus {
     /// No write in `restored` can be sent for longer than `deadline_max` from now.
     pub(crate) fn new(
         host: &mut Host,
+        cell: CellKey,
         name: String,
         succession: [String; 3],
         restored: &Restored,
         deadline_max: Duration,
     ) -> Self {
-        let cell = CellId::of(&name);
         let (storage, is_intact) = Storage::restore(cell, restored, host.instant() + deadline_max);
         let rank = succession.iter().position(|member| *member == host.identity.name);
         let rank = rank.expect("a node guards only its own cells") as u8;

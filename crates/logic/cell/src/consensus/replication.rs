@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use qgate_chain::{Record, Summary, WriteRef};
+use qgate_chain::{Hash, Record, Summary, WriteRef};
 
 use super::entries::Entry;
 use super::{Change, Consensus, State};
@@ -24,21 +24,26 @@ pub(super) struct Upstream {
     peer: PeerIndex,
     term: u64,
     /// When to send `Fetch`; never, once it has been sent.
-    fetch_at: Instant,
+    pub(super) fetch_at: Instant,
     /// How much of this log is known to equal the upstream's.
-    matched: Option<u64>,
+    pub(super) matched: Option<u64>,
     /// It has said that the next records are only in its history.
     was_sealed: bool,
-    acked: u64,
+    pub(super) acked: u64,
 }
 
 /// A peer that copies from this node.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Downstream {
-    next: u64,
+    pub(super) next: u64,
     /// Whether it has had the hash that its copy must continue from.
     has_started: bool,
     /// The commit that it has been told.
-    committed: u64,
+    pub(super) committed: u64,
+    /// Whether it has acknowledged a part of this copy, which lets the cell be streamed to it.
+    pub(super) is_confirmed: bool,
+    /// Whether it should hear of the commit without waiting for the next record.
+    pub(super) is_commit_due: bool,
 }
 
 impl Consensus {
@@ -55,7 +60,9 @@ impl Consensus {
         let State::Leader(lead) = &mut self.state else { panic!("only a leader appends") };
         assert!(lead.successor.is_none(), "a handover has fixed the end of the log");
         lead.tip.apply(record, hash);
-        self.storage.append(host, record, Entry { hash, expires, body });
+        let entry = Entry { hash, expires, body };
+        self.storage.append(host, record, entry);
+        PEERS.into_iter().for_each(|peer| self.stream(host, peer, index, entry));
         WriteRef { index, tag: hash.tag() }
     }
 
@@ -74,8 +81,8 @@ impl Consensus {
         self.log().len() - self.peers[peer].acked
     }
 
-    pub(crate) fn flush_started(&mut self, host: &mut Host) {
-        self.storage.flush_started(host);
+    pub(crate) fn flush_started(&mut self) {
+        self.storage.flush_started();
     }
 
     pub(crate) fn flush_finished(&mut self, host: &mut Host) {
@@ -121,8 +128,7 @@ impl Consensus {
     pub(crate) fn handle_fetch(&mut self, peer: PeerIndex, term: u64, from: u64) {
         if term == self.term() {
             let next = from.min(self.log().len());
-            self.peers[peer].downstream =
-                Some(Downstream { next, has_started: false, committed: 0 });
+            self.peers[peer].downstream = Some(Downstream { next, ..Downstream::default() });
         }
     }
 
@@ -178,11 +184,20 @@ impl Consensus {
             upstream.fetch_at = host.instant() + RETRY_GAP;
             upstream.was_sealed = true;
             let from = self.peer_id(peer);
-            host.events.push_back(Event::FetchHistory { cell: self.cell, from });
+            host.events.push_back(Event::FetchHistory { cell: self.cell.id, from });
         }
     }
 
     pub(crate) fn handle_ack(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
+        let is_current = term == self.term() && self.is_leader() && self.member(peer).is_some();
+        if let Some(downstream) = &mut self.peers[peer].downstream {
+            downstream.is_confirmed |= is_current && downstream.has_started;
+        }
+        self.count_ack(host, peer, term, len);
+    }
+
+    /// Counts a peer's word that it has flushed the first `len` records of `term`'s leader.
+    pub(crate) fn count_ack(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
         if term == self.term() && self.member(peer).is_some() {
             self.peers[peer].acked = self.peers[peer].acked.max(len.min(self.log().len()));
             self.count_copies(host);
@@ -220,10 +235,8 @@ impl Consensus {
         out: &mut Vec<u8>,
         mut room: usize,
     ) {
-        let Some(&Downstream { next: from, has_started, committed: told }) = self.served(peer)
-        else {
-            return;
-        };
+        let Some(&downstream) = self.served(peer) else { return };
+        let Downstream { next: from, has_started, committed: told, .. } = downstream;
         let Some(prev) = self.log().hash_at(from) else {
             self.peers[peer].downstream = None;
             return wire::put_message(out, self.cell, &Message::Sealed);
@@ -231,8 +244,7 @@ impl Consensus {
         let term = self.term();
         let mut append = Append { term, from, prev, records: Vec::new(), last: prev.tag() };
         for entry in self.log().since(from) {
-            let remaining_us = micros(entry.expires.since(now));
-            append.records.push(AppendedRecord { remaining_us, body: entry.body });
+            append.records.push(AppendedRecord::of(now, entry));
             append.last = entry.hash.tag();
             let Some(left) = room.checked_sub(entry.body.len() + 8) else { break };
             room = left;
@@ -245,10 +257,16 @@ impl Consensus {
         if committed > told {
             wire::put_message(out, self.cell, &Message::Commit { term, len: committed });
         }
-        self.peers[peer].downstream = Some(Downstream { next, has_started: true, committed });
+        self.peers[peer].downstream = Some(Downstream {
+            next,
+            has_started: true,
+            committed,
+            is_commit_due: false,
+            ..downstream
+        });
     }
 
-    pub(super) fn choose_upstream(&mut self, host: &Host) {
+    pub(super) fn choose_upstream(&mut self, host: &mut Host) {
         let choice = match &self.state {
             // The records would only pile up in memory.
             _ if host.disk.is_full() => None,
@@ -267,6 +285,7 @@ impl Consensus {
             _ => None,
         };
         if self.upstream.as_ref().map(|upstream| (upstream.peer, upstream.term)) != choice {
+            self.storage.detach(host);
             self.upstream = choice.map(|(peer, term)| Upstream {
                 peer,
                 term,
@@ -311,14 +330,22 @@ impl Consensus {
     }
 
     fn downstream_priority(&self, peer: PeerIndex) -> Option<Priority> {
-        let (downstream, log) = (self.served(peer)?, self.log());
+        let (downstream, log) = (self.peers[peer].downstream.as_ref()?, self.log());
         let untold = downstream.committed..log.committed().len();
+        // The commit of a streamed write goes along with the cell's next record.
+        let may_wait =
+            downstream.is_confirmed && !downstream.is_commit_due && untold.start >= log.event_len();
+        let has_news = downstream.next < log.len() || !(may_wait || untold.is_empty());
+        if downstream.has_started && !has_news {
+            return None;
+        }
+        self.served(peer)?;
         // The previous leader waits for the first commit of a term to send its last writes.
         let opens_term = self.term_start().is_some_and(|first| untold.contains(&first));
         if !downstream.has_started || downstream.next < log.urgent_len() || opens_term {
             Some(Priority::Urgent)
         } else {
-            (downstream.next < log.len() || !untold.is_empty()).then_some(Priority::Lazy)
+            Some(Priority::Lazy)
         }
     }
 
@@ -333,17 +360,42 @@ impl Consensus {
 
     fn new_ack(&self, upstream: &Upstream) -> Option<u64> {
         let len = upstream.matched?.min(self.storage.flushed_len());
-        let may_promise =
-            self.state.follows() && self.storage.flushed_ballot().term == upstream.term;
-        (may_promise && len > upstream.acked).then_some(len)
+        let is_new = len > upstream.acked.max(self.storage.streamed_len());
+        (is_new && self.may_promise(upstream.term)).then_some(len)
+    }
+
+    /// Whether this node may acknowledge records to the leader of `term`.
+    pub(super) fn may_promise(&self, term: u64) -> bool {
+        self.state.follows() && self.storage.flushed_ballot().term == term
     }
 
     /// Stops for good rather than give up a committed record.
     fn halt(&mut self, host: &mut Host, peer: PeerIndex, index: u64) {
         self.state = State::Halted;
         self.upstream = None;
-        host.events.push_back(Event::Halted { cell: self.cell, peer: self.peer_id(peer), index });
+        host.events.push_back(Event::Halted {
+            cell: self.cell.id,
+            peer: self.peer_id(peer),
+            index,
+        });
         host.advance_at(host.instant());
+    }
+}
+
+impl<'a> AppendedRecord<'a> {
+    pub(super) fn of(now: Instant, entry: Entry<'a>) -> Self {
+        Self { remaining_us: micros(entry.expires.since(now)), body: entry.body }
+    }
+
+    /// Its entry in a log whose last hash is `head`.
+    pub(super) fn entry_after(&self, now: Instant, head: Hash) -> Entry<'a> {
+        // Time spent on the way only makes this later than the truth, which is the safe side.
+        let remaining = Duration::from_micros(self.remaining_us.into()).min(MEMORY);
+        Entry {
+            hash: head.link(self.body),
+            expires: now + remaining + drift(remaining),
+            body: self.body,
+        }
     }
 }
 
@@ -354,12 +406,10 @@ fn check_records<'a>(
 ) -> Result<Vec<(Record<'a>, Entry<'a>)>, PacketError> {
     let mut hash = append.prev;
     let mut records = Vec::with_capacity(append.records.len());
-    for &AppendedRecord { remaining_us, body } in &append.records {
-        hash = hash.link(body);
-        // Time spent on the way only makes this later than the truth, which is the safe side.
-        let remaining = Duration::from_micros(remaining_us.into()).min(MEMORY);
-        let expires = now + remaining + drift(remaining);
-        records.push((Record::decode(body)?, Entry { hash, expires, body }));
+    for record in &append.records {
+        let entry = record.entry_after(now, hash);
+        hash = entry.hash;
+        records.push((Record::decode(entry.body)?, entry));
     }
     if hash.tag() != append.last {
         return Err(PacketError::Misbehaved("the records don't hash to what the peer has"));
@@ -367,7 +417,7 @@ fn check_records<'a>(
     Ok(records)
 }
 
-fn upstream_for(
+pub(super) fn upstream_for(
     upstream: &mut Option<Upstream>,
     peer: PeerIndex,
     term: u64,

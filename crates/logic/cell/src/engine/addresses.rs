@@ -29,7 +29,7 @@ impl<J: Journal> Engine<J> {
         station: SocketAddr,
         is_open: bool,
     ) {
-        self.traffic(now, cell, |Replica { consensus, gate, .. }, host| {
+        self.traffic(now, cell.number, |Replica { consensus, gate, .. }, host| {
             gate.handle_station(host, consensus, slot, station, is_open);
         });
     }
@@ -37,7 +37,7 @@ impl<J: Journal> Engine<J> {
     /// How a cell's source address and floating addresses stand on this node.
     pub fn addresses(&self, cell: CellId) -> Vec<AddressStatus> {
         self.cells
-            .get(cell)
+            .find(cell)
             .map(|it| it.gate.address_statuses(&self.host, &it.consensus))
             .unwrap_or_default()
     }
@@ -46,6 +46,6 @@ impl<J: Journal> Engine<J> {
     /// commit can change it.
     pub fn write_source(&self, ControllerId { cell, slot }: ControllerId) -> WriteSource {
         let source = |it: &Replica| it.gate.write_source(&it.consensus, slot);
-        self.cells.get(cell).map(source).unwrap_or_default()
+        self.cells.get(cell.number).map(source).unwrap_or_default()
     }
 }

@@ -1,122 +1,185 @@
-//! An engine's cells, and which of them have work to do.
+//! An engine's cells, and when each needs attention.
 
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
-use crate::config::CellId;
+use crate::config::{CellId, CellKey, CellNumber};
 use crate::host::Host;
-use crate::link::Link;
 use crate::replica::Replica;
+use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Cells {
-    cells: IndexMap<CellId, Box<Slot>, FixedState>,
-    /// The cells whose state has changed since they were last advanced.
-    changed: Vec<CellId>,
-    /// The cells that have outcomes to log.
-    with_outcomes: Vec<CellId>,
-    /// The cells that had something under way at the last sweep, or have had input since.
-    active: Vec<CellId>,
+    /// By number. A removed cell leaves a gap.
+    slots: Vec<Option<Box<Slot>>>,
+    numbers: BTreeMap<CellId, CellNumber>,
+    /// The cells that aren't steady, and have had an input since they were last advanced.
+    to_advance: Vec<CellNumber>,
+    /// An entry counts only if it's still its cell's `timer`.
+    timers: BinaryHeap<Reverse<(Instant, CellNumber)>>,
+    /// Kept to save an allocation.
+    due: Vec<(Instant, CellNumber)>,
 }
 
 struct Slot {
+    is_listed: bool,
+    sweep_at: Instant,
+    /// When to look at everything, though nothing may have happened.
+    review_at: Instant,
+    /// The earlier of those two, as it stands in the heap.
+    timer: Instant,
     replica: Replica,
-    is_changed: bool,
-    has_outcomes: bool,
-    is_active: bool,
 }
 
 impl Cells {
-    pub(super) fn insert(&mut self, id: CellId, replica: Replica) {
-        let slot =
-            Box::new(Slot { replica, is_changed: false, has_outcomes: false, is_active: false });
-        assert!(self.cells.insert(id, slot).is_none(), "a cell is added once");
-        self.change(id);
+    /// The key that the cell gets if it's inserted next.
+    pub(super) fn key_for(&self, id: CellId) -> CellKey {
+        CellKey { id, number: CellNumber(self.slots.len() as u32) }
+    }
+
+    pub(super) fn insert(&mut self, host: &mut Host, key: CellKey, replica: Replica) {
+        assert!(self.numbers.insert(key.id, key.number).is_none(), "a cell is added once");
+        // Reviews are spread over their gap, so that they never come in a burst.
+        let review_at = host.instant() + host.timing.review_gap() / 16 * (key.number.0 % 16);
+        let (sweep_at, timer) = (Instant::NEVER, Instant::NEVER);
+        self.slots.push(Some(Box::new(Slot {
+            is_listed: false,
+            sweep_at,
+            review_at,
+            timer,
+            replica,
+        })));
+        self.visit(host, key.number, |_, _| {});
     }
 
     pub(super) fn remove(&mut self, id: CellId) -> Option<Replica> {
-        self.active.retain(|&active| active != id);
-        self.cells.shift_remove(&id).map(|slot| slot.replica)
+        let number = self.numbers.remove(&id)?;
+        self.slots[number.0 as usize].take().map(|slot| slot.replica)
     }
 
-    pub(super) fn get(&self, id: CellId) -> Option<&Replica> {
-        self.cells.get(&id).map(|slot| &slot.replica)
+    pub(super) fn number_of(&self, id: CellId) -> Option<CellNumber> {
+        self.numbers.get(&id).copied()
+    }
+
+    pub(super) fn find(&self, id: CellId) -> Option<&Replica> {
+        self.get(self.number_of(id)?)
+    }
+
+    pub(super) fn get(&self, cell: CellNumber) -> Option<&Replica> {
+        self.slots.get(cell.0 as usize)?.as_ref().map(|slot| &slot.replica)
     }
 
     /// Gives out a cell for a change from which nothing follows.
-    pub(super) fn get_mut(&mut self, id: CellId) -> Option<&mut Replica> {
-        self.cells.get_mut(&id).map(|slot| &mut slot.replica)
+    pub(super) fn get_mut(&mut self, cell: CellNumber) -> Option<&mut Replica> {
+        self.slot_mut(cell).map(|slot| &mut slot.replica)
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Replica> {
-        self.cells.values().map(|slot| &slot.replica)
+        self.slots.iter().flatten().map(|slot| &slot.replica)
     }
 
-    pub(super) fn have_changed(&self) -> bool {
-        !self.changed.is_empty()
+    /// When [`Self::advance`] or [`Self::handle_time`] next has work.
+    pub(super) fn wake_at(&self) -> Instant {
+        match self.timers.peek() {
+            _ if !self.to_advance.is_empty() => Instant::default(),
+            Some(&Reverse((at, _))) => at,
+            None => Instant::NEVER,
+        }
     }
 
-    /// Gives out a cell to be changed, and lists it to be advanced.
-    pub(super) fn change(&mut self, id: CellId) -> Option<&mut Replica> {
-        let slot = self.cells.get_mut(&id)?;
-        if !std::mem::replace(&mut slot.is_changed, true) {
-            self.changed.push(id);
-        }
-        if !std::mem::replace(&mut slot.is_active, true) {
-            self.active.push(id);
-        }
-        Some(&mut slot.replica)
+    /// Gives a cell an input, and sees to what follows from it.
+    pub(super) fn visit<T>(
+        &mut self,
+        host: &mut Host,
+        cell: CellNumber,
+        act: impl FnOnce(&mut Replica, &mut Host) -> T,
+    ) -> Option<T> {
+        let result = act(&mut self.slot_mut(cell)?.replica, host);
+        self.follow_input(host, cell, Replica::sweep_soon_at);
+        Some(result)
     }
 
     /// Gives every cell an input that isn't traffic.
-    pub(super) fn change_all(&mut self, mut act: impl FnMut(&mut Replica)) {
-        for place in 0..self.cells.len() {
-            let replica = self.change(self.cells.keys()[place]).expect("it's listed");
-            replica.disturb();
-            act(replica);
+    pub(super) fn disturb_all(
+        &mut self,
+        host: &mut Host,
+        mut act: impl FnMut(&mut Replica, &mut Host),
+    ) {
+        for cell in (0..self.slots.len() as u32).map(CellNumber) {
+            self.visit(host, cell, |replica, host| {
+                replica.disturb();
+                act(replica, host);
+            });
         }
     }
 
-    /// Works out what follows from all changes so far.
+    /// Works out what follows from all inputs so far.
     pub(super) fn advance(&mut self, host: &mut Host) {
-        for id in self.changed.drain(..) {
-            let Some(slot) = self.cells.get_mut(&id) else { continue };
-            slot.is_changed = false;
+        for place in 0..self.to_advance.len() {
+            let cell = self.to_advance[place];
+            let Some(slot) = self.slot_mut(cell) else { continue };
+            slot.is_listed = false;
             slot.replica.advance(host);
-            if slot.replica.has_outcomes_to_log()
-                && !std::mem::replace(&mut slot.has_outcomes, true)
-            {
-                self.with_outcomes.push(id);
+            let sweep_at = slot.replica.sweep_again_at(host);
+            self.set_timer(host, cell, sweep_at);
+        }
+        self.to_advance.clear();
+    }
+
+    /// Sweeps and reviews the cells whose time has come.
+    pub(super) fn handle_time(&mut self, host: &mut Host) {
+        let now = host.instant();
+        // A timer that is set meanwhile waits for the next call, even if its time has come.
+        let mut due = std::mem::take(&mut self.due);
+        while let Some(Reverse(timer)) = self.timers.peek().copied().filter(|it| it.0.0 <= now) {
+            self.timers.pop();
+            due.push(timer);
+        }
+        for (at, cell) in due.drain(..) {
+            let Some(slot) = self.slot_mut(cell).filter(|slot| slot.timer == at) else { continue };
+            (slot.timer, slot.sweep_at) = (Instant::NEVER, Instant::NEVER);
+            if slot.review_at <= now {
+                slot.review_at = now + host.timing.review_gap();
+                slot.replica.disturb();
             }
+            slot.replica.sweep(host);
+            self.follow_input(host, cell, |replica, host| match replica.is_steady() {
+                true => replica.sweep_again_at(host),
+                false => Instant::NEVER,
+            });
         }
-        // Outcomes wait for a packet that is going anyway, so they share a record and cost no packet.
-        let is_due =
-            |link: &Link| link.liveness.is_alive() && link.due_at(&host.timing) <= host.instant();
-        if !self.with_outcomes.is_empty() && host.links.iter().any(is_due) {
-            self.log_outcomes(host);
+        self.due = due;
+    }
+
+    fn follow_input(
+        &mut self,
+        host: &mut Host,
+        cell: CellNumber,
+        sweep_at: impl FnOnce(&Replica, &Host) -> Instant,
+    ) {
+        let slot = self.slots[cell.0 as usize].as_mut().expect("it has just had an input");
+        if slot.replica.is_steady() {
+            slot.replica.follow_traffic(host);
+        } else if !std::mem::replace(&mut slot.is_listed, true) {
+            self.to_advance.push(cell);
+        }
+        let sweep_at = sweep_at(&slot.replica, host);
+        self.set_timer(host, cell, sweep_at);
+    }
+
+    /// Has the cell swept by `sweep_at`, and reviewed by the alarm that it has just set.
+    fn set_timer(&mut self, host: &mut Host, cell: CellNumber, sweep_at: Instant) {
+        let slot = self.slots[cell.0 as usize].as_mut().expect("it has just been visited");
+        slot.sweep_at = slot.sweep_at.min(sweep_at);
+        slot.review_at = slot.review_at.min(std::mem::replace(&mut host.alarm, Instant::NEVER));
+        let timer = slot.sweep_at.min(slot.review_at);
+        if timer < slot.timer {
+            slot.timer = timer;
+            self.timers.push(Reverse((timer, cell)));
         }
     }
 
-    /// Deals with all that has run out of time.
-    pub(super) fn sweep(&mut self, host: &mut Host) {
-        for place in 0..self.active.len() {
-            self.change(self.active[place]).expect("it's listed").sweep(host);
-        }
-        self.advance(host);
-        self.log_outcomes(host);
-        self.active.retain(|id| {
-            let slot = &mut self.cells[id];
-            slot.is_active = !slot.replica.is_idle();
-            slot.is_active
-        });
-    }
-
-    fn log_outcomes(&mut self, host: &mut Host) {
-        for id in self.with_outcomes.drain(..) {
-            let Some(slot) = self.cells.get_mut(&id) else { continue };
-            slot.has_outcomes = false;
-            slot.replica.gate.log_outcomes(host, &mut slot.replica.consensus);
-            slot.replica.schedule_output(host);
-        }
+    fn slot_mut(&mut self, cell: CellNumber) -> Option<&mut Slot> {
+        self.slots.get_mut(cell.0 as usize)?.as_deref_mut()
     }
 }

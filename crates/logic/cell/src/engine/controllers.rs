@@ -5,7 +5,7 @@ use std::time::Duration;
 use qgate_chain::WriteRef;
 
 use super::Engine;
-use crate::config::{CellId, ControllerId};
+use crate::config::{CellId, CellKey, ControllerId};
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 use crate::journal::Journal;
 use crate::replica::Replica;
@@ -15,18 +15,21 @@ use crate::timing::Timing;
 impl<J: Journal> Engine<J> {
     /// Looks up a controller.
     pub fn controller(&self, cell: CellId, name: &str) -> Option<ControllerId> {
-        Some(ControllerId { cell, slot: self.cells.get(cell)?.gate.controllers().slot_of(name)? })
+        let slot = self.cells.find(cell)?.gate.controllers().slot_of(name)?;
+        Some(ControllerId { cell: CellKey { id: cell, number: self.cells.number_of(cell)? }, slot })
     }
 
     /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what
     /// is in flight and close: the device may take only one.
     pub fn wants_line(&self, ControllerId { cell, slot }: ControllerId) -> bool {
-        self.cells.get(cell).is_some_and(|replica| replica.gate.wants_line(slot))
+        self.cells.get(cell.number).is_some_and(|replica| replica.gate.wants_line(slot))
     }
 
     /// The times that follow from a controller's own deadline.
     pub fn timing_of(&self, ControllerId { cell, slot }: ControllerId) -> Timing {
-        self.cells.get(cell).map_or(self.host.timing, |it| it.gate.controllers().timing(slot))
+        self.cells
+            .get(cell.number)
+            .map_or(self.host.timing, |it| it.gate.controllers().timing(slot))
     }
 
     /// What waits for a controller.
@@ -35,12 +38,13 @@ impl<J: Journal> Engine<J> {
             leads: it.consensus.is_leader(),
             ..it.gate.controllers().backlog(slot)
         };
-        self.cells.get(cell).map(backlog).unwrap_or_default()
+        self.cells.get(cell.number).map(backlog).unwrap_or_default()
     }
 
     /// How urgent a controller is: the deadline of its next write, or else of one that came now.
     pub fn serve_by(&self, now: Now, ControllerId { cell, slot }: ControllerId) -> Instant {
-        let next = self.cells.get(cell).and_then(|it| it.gate.controllers().next_deadline(slot));
+        let next =
+            self.cells.get(cell.number).and_then(|it| it.gate.controllers().next_deadline(slot));
         next.unwrap_or(now.instant + self.host.timing.cutoff())
     }
 
@@ -51,29 +55,37 @@ impl<J: Journal> Engine<J> {
         ControllerId { cell, slot }: ControllerId,
         accepts: Accepts,
     ) -> Option<Dispatch> {
-        self.traffic(now, cell, |Replica { consensus, gate, .. }, host| {
+        self.traffic(now, cell.number, |Replica { consensus, gate, .. }, host| {
             gate.next_request(host, consensus, slot, accepts)
         })?
     }
 
     /// Takes back a permit, with what became of its write.
     pub fn handle_write_result(&mut self, now: Now, permit: Permit, result: WriteResult<'_>) {
-        self.traffic(now, permit.controller.cell, |Replica { consensus, gate, .. }, host| {
-            gate.handle_write_result(host, consensus, permit, result);
-        });
+        self.traffic(
+            now,
+            permit.controller.cell.number,
+            |Replica { consensus, gate, .. }, host| {
+                gate.handle_write_result(host, consensus, permit, result);
+            },
+        );
     }
 
     /// Reports that a write which was sent is still unacknowledged at its deadline. The peers are
     /// told at once, so that they keep its controller held even if this process stops.
     pub fn handle_unacknowledged(&mut self, now: Now, permit: &Permit) {
-        self.traffic(now, permit.controller.cell, |Replica { consensus, gate, .. }, host| {
-            gate.handle_unacknowledged(host, consensus, permit);
-        });
+        self.traffic(
+            now,
+            permit.controller.cell.number,
+            |Replica { consensus, gate, .. }, host| {
+                gate.handle_unacknowledged(host, consensus, permit);
+            },
+        );
     }
 
     /// Takes back a poll, with the answer's PDU if one came.
     pub fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
-        self.traffic(now, poll.controller.cell, |replica, host| {
+        self.traffic(now, poll.controller.cell.number, |replica, host| {
             replica.gate.handle_poll_result(host, poll, answer);
         });
     }
@@ -87,7 +99,7 @@ impl<J: Journal> Engine<J> {
         began_at: Instant,
         proof: Supersedes,
     ) {
-        self.control(now, cell, |Replica { consensus, gate, .. }, host| {
+        self.control(now, cell.id, |Replica { consensus, gate, .. }, host| {
             gate.handle_handshake(host, consensus, slot, began_at, proof);
         });
     }
@@ -101,7 +113,9 @@ impl<J: Journal> Engine<J> {
         write: WriteRef,
         late_by: Duration,
     ) {
-        self.traffic(now, controller.cell, |it, host| it.gate.handle_late(host, write, late_by));
+        self.traffic(now, controller.cell.number, |it, host| {
+            it.gate.handle_late(host, write, late_by)
+        });
     }
 
     /// Reports a change in whether this node's network path to a controller is cut, as found
@@ -112,7 +126,7 @@ impl<J: Journal> Engine<J> {
         ControllerId { cell, slot }: ControllerId,
         is_cut: bool,
     ) {
-        self.control(now, cell, |it, _| it.gate.controllers_mut().handle_path(slot, is_cut));
+        self.control(now, cell.id, |it, _| it.gate.controllers_mut().handle_path(slot, is_cut));
     }
 
     /// Reports each new connection to a controller, and each time that it stays unreachable for
@@ -123,7 +137,7 @@ impl<J: Journal> Engine<J> {
         ControllerId { cell, slot }: ControllerId,
         reached: bool,
     ) {
-        self.control(now, cell, |it, host| {
+        self.control(now, cell.id, |it, host| {
             it.gate.handle_reach(host, &it.consensus, slot, reached)
         });
     }

@@ -13,7 +13,7 @@ impl<J: Journal> Engine<J> {
     /// [`Event::Changed`](crate::Event::Changed). Connect to a new member then, or remove the cell
     /// if this node is no longer one.
     pub fn members(&self, cell: CellId) -> Option<&Members> {
-        Some(self.cells.get(cell)?.consensus.members())
+        Some(self.cells.find(cell)?.consensus.members())
     }
 
     /// Reports a committed move, unless the cell knows a later one, and this node's place in the

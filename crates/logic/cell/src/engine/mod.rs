@@ -13,12 +13,12 @@ use std::time::Duration;
 use qgate_chain::{Summary, Topic};
 
 use self::cells::Cells;
-pub use self::stations::ReplyMark;
-use crate::config::{CellConfig, CellId, ControllerConfig, PeerId};
+use crate::config::{CellConfig, CellId, CellNumber, ControllerConfig, PeerId};
 use crate::host::{Host, Identity};
 use crate::journal::{Journal, Restored};
 use crate::replica::Replica;
 use crate::request::Event;
+use crate::status::Fitness;
 use crate::time::{Instant, Now};
 use crate::timing::Timing;
 
@@ -26,8 +26,8 @@ use crate::timing::Timing;
 pub struct Engine<J> {
     cells: Cells,
     ticked_at: Instant,
-    swept_at: Instant,
-    reviewed_at: Instant,
+    /// What the cells were last told of this node.
+    fitness: Fitness,
     /// Above every sequence that a removed cell used, in case it's added again.
     first_sequence: u64,
     host: Host<J>,
@@ -39,8 +39,7 @@ impl<J: Journal> Engine<J> {
         Self {
             cells: Cells::default(),
             ticked_at: now.instant,
-            swept_at: now.instant,
-            reviewed_at: now.instant,
+            fitness: Fitness::Fit,
             first_sequence: 1,
             host: Host::new(now, identity, timing, journal),
         }
@@ -70,10 +69,11 @@ impl<J: Journal> Engine<J> {
     /// this with [`Self::set_members`].
     pub fn add_cell(&mut self, now: Now, config: CellConfig, restored: Restored) -> CellId {
         self.set_time(now);
-        let id = CellId::of(&config.name);
-        let replica = Replica::new(&mut self.host, config, &restored, self.first_sequence);
-        self.cells.insert(id, replica);
-        id
+        let key = self.cells.key_for(CellId::of(&config.name));
+        let replica = Replica::new(&mut self.host, key, config, &restored, self.first_sequence);
+        self.host.links.iter_mut().for_each(|link| link.names.handle_added(key.id, key.number));
+        self.cells.insert(&mut self.host, key, replica);
+        key.id
     }
 
     /// Replaces a cell's list of controllers. A renamed one keeps its number and its state. What
@@ -95,7 +95,7 @@ impl<J: Journal> Engine<J> {
     /// Has a note put in a cell's chain, once, as soon as there is a quorum. The engine itself
     /// notes recoveries and declarations of loss.
     pub fn handle_note(&mut self, now: Now, cell: CellId, topic: Topic, text: &str) {
-        self.traffic(now, cell, |replica, host| replica.gate.note(host, topic, text));
+        self.traffic_by_id(now, cell, |replica, host| replica.gate.note(host, topic, text));
     }
 
     /// Says whether to start flushing all that the journal has been given so far. If so, it says
@@ -106,28 +106,29 @@ impl<J: Journal> Engine<J> {
         if self.host.disk.due_at() > now.instant {
             return false;
         }
-        for cell in self.host.disk.start(now.instant).to_vec() {
-            if let Some(replica) = self.cells.get_mut(cell) {
-                replica.consensus.flush_started(&mut self.host);
-            }
+        for &cell in self.host.disk.start(now.instant) {
+            self.cells.get_mut(cell).into_iter().for_each(|it| it.consensus.flush_started());
         }
         true
     }
 
     /// Reports that the flush is on disk, and in the boot memo.
     pub fn handle_flushed(&mut self, now: Now) {
-        for cell in self.host.disk.finish() {
+        let (flushed, cells) = self.host.disk.finish();
+        self.host.links.iter_mut().for_each(|link| link.handle_flushed(flushed));
+        for &cell in &cells {
             self.traffic(now, cell, |replica, host| {
                 replica.consensus.flush_finished(host);
                 replica.follow_consensus(host);
             });
         }
+        self.host.disk.recycle(cells);
     }
 
     /// Reports that a cell's first `len` records are durable in its history, where peers can
     /// fetch them. The engine frees them from memory soon after.
     pub fn handle_sealed(&mut self, now: Now, cell: CellId, len: u64) {
-        self.traffic(now, cell, |Replica { consensus, gate, .. }, host| {
+        self.traffic_by_id(now, cell, |Replica { consensus, gate, .. }, host| {
             consensus.handle_sealed(host, len, gate.controllers().deadline_max(host));
         });
     }
@@ -149,15 +150,11 @@ impl<J: Journal> Engine<J> {
         self.ticked_at = now;
         self.host.disk.watch(now, &timing, pause);
         self.judge_peers(now, pause);
-        let is_review = self.host.alarm.min(self.reviewed_at + timing.review_gap()) <= now;
-        if is_review {
-            (self.reviewed_at, self.host.alarm) = (now, Instant::NEVER);
-            self.cells.change_all(|_| {});
+        let fitness = Host::fitness(&self.host);
+        if std::mem::replace(&mut self.fitness, fitness) != fitness {
+            self.review_all();
         }
-        if is_review || self.swept_at + timing.sweep_gap() <= now {
-            self.swept_at = now;
-            self.cells.sweep(&mut self.host);
-        }
+        self.cells.handle_time(&mut self.host);
         self.cells.advance(&mut self.host);
     }
 
@@ -173,27 +170,42 @@ impl<J: Journal> Engine<J> {
     /// Wake earlier for [`Self::packet_due_at`] of each peer that can be sent to.
     pub fn wake_at(&self) -> Instant {
         let host = &self.host;
-        if self.cells.have_changed() || !host.events.is_empty() {
+        if !host.events.is_empty() {
             return host.now.instant;
         }
         let suspicions = host.links.iter().map(|link| link.liveness.suspect_at(&host.timing));
-        let own = host.alarm.min(host.disk.due_at()).min(self.ticked_at + host.timing.beat());
-        suspicions.fold(own, Instant::min)
+        let own =
+            self.cells.wake_at().min(host.disk.due_at()).min(self.ticked_at + host.timing.beat());
+        suspicions.fold(own, Instant::min).max(host.now.instant)
     }
 
     fn set_time(&mut self, now: Now) {
         self.host.now = Now { instant: now.instant.max(self.host.now.instant), ..now };
     }
 
+    /// Has every cell look at everything, because something that they share has changed.
+    fn review_all(&mut self) {
+        self.cells.disturb_all(&mut self.host, |_, host| host.advance_at(host.instant()));
+    }
+
     /// Gives a cell an input that can change neither a role nor a status.
     fn traffic<T>(
+        &mut self,
+        now: Now,
+        cell: CellNumber,
+        act: impl FnOnce(&mut Replica, &mut Host) -> T,
+    ) -> Option<T> {
+        self.set_time(now);
+        self.cells.visit(&mut self.host, cell, act)
+    }
+
+    fn traffic_by_id<T>(
         &mut self,
         now: Now,
         cell: CellId,
         act: impl FnOnce(&mut Replica, &mut Host) -> T,
     ) -> Option<T> {
-        self.set_time(now);
-        self.cells.change(cell).map(|replica| act(replica, &mut self.host))
+        self.traffic(now, self.cells.number_of(cell)?, act)
     }
 
     /// Gives a cell any other input.
@@ -203,7 +215,7 @@ impl<J: Journal> Engine<J> {
         cell: CellId,
         act: impl FnOnce(&mut Replica, &mut Host) -> T,
     ) -> Option<T> {
-        self.traffic(now, cell, |replica, host| {
+        self.traffic_by_id(now, cell, |replica, host| {
             replica.disturb();
             let result = act(replica, host);
             replica.follow_consensus(host);

@@ -12,19 +12,19 @@ use crate::time::Now;
 impl<J: Journal> Engine<J> {
     /// This node's view of a cell.
     pub fn cell_status(&self, cell: CellId) -> Option<CellStatus> {
-        Some(self.cells.get(cell)?.status(&self.host))
+        Some(self.cells.find(cell)?.status(&self.host))
     }
 
     /// The fold of the records of a cell that this node knows to be committed.
     pub fn committed(&self, cell: CellId) -> Option<&Summary> {
-        Some(self.cells.get(cell)?.consensus.log().committed())
+        Some(self.cells.find(cell)?.consensus.log().committed())
     }
 
     /// Starts handing over every cell that this node leads, in order to shut down.
     pub fn begin_leaving(&mut self, now: Now) {
         self.set_time(now);
         self.host.is_leaving = true;
-        self.cells.change_all(|_| {});
+        self.review_all();
     }
 
     /// Whether stopping now would cost no write, outcome or answer.
@@ -43,7 +43,7 @@ impl<J: Journal> Engine<J> {
         accept_loss: bool,
     ) -> Result<(), DeclareError> {
         let replica =
-            self.cells.get(cell).ok_or_else(|| DeclareError::NotAPeer(node.to_owned()))?;
+            self.cells.find(cell).ok_or_else(|| DeclareError::NotAPeer(node.to_owned()))?;
         replica.consensus.check_lost(&self.host, node, accept_loss).map(drop)
     }
 

@@ -1,13 +1,16 @@
 //! Packets to and from the other nodes.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Engine;
-use crate::config::{CellId, PeerId};
+use crate::config::{CellId, CellNumber, PeerId};
 use crate::host::Host;
 use crate::journal::Journal;
+use crate::link::Awaited;
+use crate::replica::Replica;
 use crate::time::{Instant, Now};
-use crate::wire::{self, PACKET_BYTES_MAX, PacketError};
+use crate::wire::{self, Item, Message, PACKET_BYTES_MAX, PacketError};
 
 impl<J: Journal> Engine<J> {
     /// Takes one whole packet from an authenticated peer. Packets may be lost, repeated or
@@ -58,7 +61,7 @@ impl<J: Journal> Engine<J> {
     pub fn handle_link_down(&mut self, now: Now, peer: PeerId) {
         self.set_time(now);
         self.host.links[peer.0].liveness.lose();
-        self.host.alarm = now.instant;
+        self.review_all();
     }
 
     /// Reports that a peer's machine answered the [probe](crate::Event::ProbePeer) that left at
@@ -67,7 +70,7 @@ impl<J: Journal> Engine<J> {
         self.set_time(now);
         let probes = &mut self.host.links[peer.0].probes;
         probes.answered_at = probes.answered_at.max(sent_at);
-        self.host.alarm = now.instant;
+        self.review_all();
     }
 
     /// Appends a packet for `peer` to `out` if one is due, and says whether it did. Call it
@@ -110,9 +113,9 @@ impl<J: Journal> Engine<J> {
             let link = &mut self.host.links[peer];
             link.liveness.excuse(now, pause);
             if link.liveness.judge(now, &self.host.timing) {
-                self.host.alarm = now;
-                if let Some(incarnation) = link.incarnation().filter(|_| !link.liveness.is_alive())
-                {
+                let lost = link.incarnation().filter(|_| !link.liveness.is_alive());
+                self.review_all();
+                if let Some(incarnation) = lost {
                     self.lose(PeerId(peer), incarnation);
                 }
             }
@@ -121,30 +124,66 @@ impl<J: Journal> Engine<J> {
 
     fn handle_messages(&mut self, peer: PeerId, mut bytes: &[u8]) -> Result<(), PacketError> {
         while !bytes.is_empty() {
-            let (cell, message) = wire::take_message(&mut bytes)?;
-            // While a plant file is being changed, a peer may speak of a cell that isn't here.
-            if let Some(replica) = self.cells.change(cell)
-                && let Some(index) = replica.index_of(peer)
-            {
-                replica.handle_message(&mut self.host, index, message)?;
+            match wire::take_item(&mut bytes)? {
+                Item::About(theirs, message) => self.handle_message(peer, theirs, message)?,
+                Item::Name(theirs, id) => {
+                    self.host.links[peer.0].names.define(theirs, id, self.cells.number_of(id))?;
+                }
+                Item::Flushed { from, until } => self.handle_stream_flushed(peer, from..until),
             }
         }
         Ok(())
     }
 
+    fn handle_message(
+        &mut self,
+        peer: PeerId,
+        theirs: CellNumber,
+        message: Message<'_>,
+    ) -> Result<(), PacketError> {
+        // While a plant file is being changed, a peer may speak of a cell that isn't here.
+        let cell = self.host.links[peer.0].names.ours(theirs);
+        match cell.and_then(|cell| Some((cell, self.cells.get(cell)?.index_of(peer)?))) {
+            Some((cell, index)) => {
+                let handle =
+                    |it: &mut Replica, host: &mut Host| it.handle_message(host, index, message);
+                self.cells.visit(&mut self.host, cell, handle).expect("the cell is here")
+            }
+            None => {
+                if let Message::Streamed(streamed) = message {
+                    self.host.links[peer.0].refuse(streamed.number);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn handle_stream_flushed(&mut self, peer: PeerId, flushed: Range<u64>) {
+        while let Some(Awaited { cell, term, len }) = self.host.links[peer.0].outgoing.pop(&flushed)
+        {
+            self.cells.visit(&mut self.host, cell, |replica, host| {
+                if let Some(index) = replica.index_of(peer) {
+                    replica.consensus.count_ack(host, index, term, len);
+                    replica.follow_consensus(host);
+                }
+            });
+        }
+    }
+
     fn resynchronise(&mut self, peer: PeerId) {
-        self.cells.change_all(|replica| {
+        self.host.links[peer.0].restart_streams();
+        self.cells.disturb_all(&mut self.host, |replica, host| {
             if let Some(index) = replica.index_of(peer) {
-                replica.resynchronise(&mut self.host, index);
+                replica.resynchronise(host, index);
             }
         });
     }
 
     /// Notes that a peer's process has fallen silent or been replaced.
     fn lose(&mut self, peer: PeerId, incarnation: u64) {
-        self.cells.change_all(|it| {
+        self.cells.disturb_all(&mut self.host, |it, host| {
             if let Some(index) = it.index_of(peer) {
-                it.gate.handle_peer_lost(&mut self.host, &it.consensus, index, incarnation);
+                it.gate.handle_peer_lost(host, &it.consensus, index, incarnation);
             }
         });
     }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use super::Gate;
-use crate::config::{CellId, PEERS, PeerIndex};
+use crate::config::{CellKey, PEERS, PeerIndex};
 use crate::consensus::Consensus;
 use crate::host::Host;
 use crate::wire::{self, Message};
@@ -55,7 +55,10 @@ impl Gate {
     }
 }
 
-fn into_pieces<'a>(cell: CellId, messages: impl Iterator<Item = Message<'a>>) -> VecDeque<Vec<u8>> {
+fn into_pieces<'a>(
+    cell: CellKey,
+    messages: impl Iterator<Item = Message<'a>>,
+) -> VecDeque<Vec<u8>> {
     let (mut pieces, mut piece) = (VecDeque::new(), Vec::new());
     for message in messages {
         wire::put_message(&mut piece, cell, &message);

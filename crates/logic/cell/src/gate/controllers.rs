@@ -3,15 +3,16 @@
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
-use qgate_chain::{Outcome, WriteRef};
+use qgate_chain::{DropReason, Outcome, WriteRef};
 
 use super::holds::{Cause, Hold, Holds, is_unanswered};
-use super::queue::Queue;
+use super::queue::{Queue, QueuedWrite};
 use super::reach::Reach;
 use super::relay::Route;
-use crate::config::{CellId, ControllerConfig, ControllerId, PEERS};
+use crate::config::{CellKey, ControllerConfig, ControllerId, PEERS};
 use crate::consensus::{Consensus, Log};
 use crate::dispatch::Backlog;
+use crate::fifo::Fifo;
 use crate::host::Host;
 use crate::report::Phase;
 use crate::request::Event;
@@ -22,9 +23,16 @@ use crate::wire::UnansweredWrite;
 
 /// Indexed by *slot*. Slots are never reused, so that a number given out stays good.
 pub(crate) struct Controllers {
-    cell: CellId,
+    cell: CellKey,
     slots: Vec<Controller>,
     former_names: Vec<FormerName>,
+    /// The index and slot of each queued write whose record isn't committed.
+    uncommitted: Fifo<(u64, usize)>,
+    /// The slots that have been given out for a change, by bit, since their work was announced.
+    /// All from 63 on share the last bit.
+    touched: u64,
+    /// The same, of those that had holds or an unanswered write at that time.
+    troubled: u64,
 }
 
 pub(crate) struct Controller {
@@ -68,8 +76,15 @@ impl Controller {
 }
 
 impl Controllers {
-    pub(super) fn new(cell: CellId, configs: Vec<ControllerConfig>) -> Self {
-        let mut controllers = Self { cell, slots: Vec::new(), former_names: Vec::new() };
+    pub(super) fn new(cell: CellKey, configs: Vec<ControllerConfig>) -> Self {
+        let mut controllers = Self {
+            cell,
+            slots: Vec::new(),
+            former_names: Vec::new(),
+            uncommitted: Fifo::default(),
+            touched: 0,
+            troubled: 0,
+        };
         controllers.configure(configs, 0);
         controllers
     }
@@ -158,11 +173,39 @@ impl Controllers {
 
     /// Tells the node which queues may have something new.
     pub(crate) fn announce_work(&mut self, host: &mut Host) {
-        for (slot, controller) in self.slots.iter_mut().enumerate() {
+        self.troubled &= !self.touched;
+        for slot in slots_in(std::mem::take(&mut self.touched), self.slots.len()) {
+            let controller = &mut self.slots[slot];
+            self.troubled |= if controller.holds.has_trouble() { bit(slot) } else { 0 };
             if controller.queue.take_wakeup() {
                 host.events.push_back(Event::Attend(ControllerId { cell: self.cell, slot }));
             }
         }
+    }
+
+    /// Queues a write that has just been appended, if there is room.
+    pub(super) fn push_write(&mut self, slot: usize, write: QueuedWrite) -> Result<(), DropReason> {
+        let index = write.write.index;
+        self.slots[slot].queue.push_write(write)?;
+        self.uncommitted.push_back((index, slot));
+        Ok(())
+    }
+
+    /// Wakes the queues that have a write among the first `len` records.
+    pub(super) fn handle_committed(&mut self, len: u64) {
+        while let Some((_, slot)) = self.uncommitted.pop_front_if(|(index, _)| *index < len) {
+            self[slot].queue.wake();
+        }
+    }
+
+    pub(super) fn handle_truncated(&mut self, len: u64) {
+        self.uncommitted.retain(|&(index, _)| index < len);
+    }
+
+    /// Whether such an outcome could change any controller's holds.
+    pub(super) fn may_resolve(&self, outcome: &Outcome<&[u8]>) -> bool {
+        let mut suspects = slots_in(self.touched | self.troubled, self.slots.len());
+        is_unanswered(outcome) || suspects.any(|slot| self.slots[slot].holds.has_trouble())
     }
 
     /// Decides which controllers this node should be connected to.
@@ -235,6 +278,7 @@ impl Controllers {
     }
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Controller> {
+        self.touched = u64::MAX;
         self.slots.iter_mut()
     }
 
@@ -266,15 +310,12 @@ impl Controllers {
         host.events.extend(ids.map(Event::Attend));
     }
 
-    pub(super) fn wake_all(&mut self) {
-        self.slots.iter_mut().for_each(|controller| controller.queue.wake());
-    }
-
     pub(super) fn clear_polls(&mut self) {
-        self.slots.iter_mut().for_each(|controller| controller.queue.clear_polls());
+        self.iter_mut().for_each(|controller| controller.queue.clear_polls());
     }
 
     pub(super) fn shrink(&mut self) {
+        self.uncommitted.shrink();
         for controller in &mut self.slots {
             controller.queue.shrink();
             controller.holds.shrink();
@@ -283,12 +324,12 @@ impl Controllers {
 
     /// Takes the outcome of the log's write at `index`.
     pub(super) fn resolve(&mut self, log: &Log, index: u64, outcome: &Outcome<&[u8]>) {
-        if !is_unanswered(outcome) && !self.slots.iter().any(|it| it.holds.has_trouble()) {
+        if !self.may_resolve(outcome) {
             return;
         }
         let logged = log.write_at(index);
         let target = logged.and_then(|(_, write)| self.slot_of_logged(index, write.controller));
-        for (slot, Controller { queue, holds, .. }) in self.slots.iter_mut().enumerate() {
+        for (slot, Controller { queue, holds, .. }) in self.iter_mut().enumerate() {
             holds.resolve(index, outcome);
             match (logged.filter(|_| target == Some(slot)), outcome) {
                 (None, _) | (_, Outcome::Dropped(_)) => {}
@@ -303,7 +344,7 @@ impl Controllers {
 
     pub(super) fn handle_unanswered(&mut self, host: &mut Host, told: UnansweredWrite<'_>) {
         let Some(slot) = self.slot_of_device(told.device) else { return };
-        let Controller { config, holds, .. } = &mut self.slots[slot];
+        let Controller { config, holds, .. } = &mut self[slot];
         if told.in_transit_us == 0 {
             return holds.mark_unanswered(told.write, told.unit);
         }
@@ -350,8 +391,19 @@ impl Index<usize> for Controllers {
 
 impl IndexMut<usize> for Controllers {
     fn index_mut(&mut self, slot: usize) -> &mut Controller {
+        self.touched |= bit(slot);
         &mut self.slots[slot]
     }
+}
+
+fn bit(slot: usize) -> u64 {
+    1 << slot.min(63)
+}
+
+/// The slots below `count` whose [`bit`] is in `bits`.
+fn slots_in(bits: u64, count: usize) -> impl Iterator<Item = usize> {
+    let end = if bits >> 63 == 1 { count } else { count.min(64 - bits.leading_zeros() as usize) };
+    (bits.trailing_zeros() as usize..end).filter(move |&slot| bits & bit(slot) != 0)
 }
 
 /// The controllers that this follower's leader can't reach.

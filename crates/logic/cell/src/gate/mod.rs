@@ -22,8 +22,6 @@ mod stations;
 mod unresolved;
 mod writes;
 
-use std::collections::VecDeque;
-
 use qgate_chain::{Origin, Outcome, Record};
 
 use self::addresses::{Floating, Source};
@@ -36,15 +34,17 @@ pub(crate) use self::relay::Route;
 use self::resends::Resends;
 pub(crate) use self::stations::Access;
 use self::writes::DeferredReply;
-use crate::config::{CellId, ControllerConfig, PEERS, PeerIndex, third};
+use crate::config::{CellKey, ControllerConfig, PEERS, PeerId, PeerIndex, third};
 use crate::consensus::{Consensus, Log};
+use crate::fifo::Fifo;
 use crate::host::{Host, Priority};
+use crate::link::ClockBound;
 use crate::report::Counters;
 use crate::time::Instant;
-use crate::wire::{self, Message, PacketError, UnansweredWrite};
+use crate::wire::{self, Message, PacketError, SHARE_BYTES, UnansweredWrite};
 
 pub(crate) struct Gate {
-    cell: CellId,
+    cell: CellKey,
     order: ConnectionOrder,
     relay: Relay,
     resends: Resends,
@@ -54,7 +54,7 @@ pub(crate) struct Gate {
     floating: Vec<Floating>,
     outcomes: KnownOutcomes,
     /// Ends of writes that their stations may hear only once the records have committed.
-    deferred: VecDeque<DeferredReply>,
+    deferred: Fifo<DeferredReply>,
     /// How many committed records have been acted on.
     applied: u64,
     /// The terms that this process led, while more of them may commit. It counts what does.
@@ -65,7 +65,7 @@ pub(crate) struct Gate {
 
 impl Gate {
     pub(crate) fn new(
-        cell: CellId,
+        cell: CellKey,
         now: Instant,
         controllers: Vec<ControllerConfig>,
         first_sequence: u64,
@@ -80,7 +80,7 @@ impl Gate {
             source: Source::default(),
             floating: Vec::new(),
             outcomes: KnownOutcomes::default(),
-            deferred: VecDeque::new(),
+            deferred: Fifo::default(),
             applied: 0,
             terms_led: Vec::new(),
             counters: Counters::default(),
@@ -152,7 +152,8 @@ impl Gate {
                 self.end_poll(host, term, connection, turn, answer);
             }
             Message::Outcome { write, outcome } => {
-                self.learn(consensus.log(), write, outcome, true)
+                let is_from_leader = self.route().term_at(peer).is_some();
+                self.learn(consensus.log(), write, outcome, !is_from_leader)
             }
             Message::Reported { sequence } => {
                 let incarnation = host.link(from).incarnation().expect("it has been heard");
@@ -185,7 +186,7 @@ impl Gate {
                 record => self.relay.handle_committed(host, index, &record),
             }
         }
-        self.controllers.wake_all();
+        self.controllers.handle_committed(committed);
         self.send_deferred(host, committed);
     }
 
@@ -247,8 +248,8 @@ impl Gate {
         let (now, log) = (host.instant(), consensus.log());
         for slot in self.controllers.slots() {
             self.expire(host, consensus, slot);
+            self.controllers[slot].queue.wake();
         }
-        self.controllers.wake_all();
         self.order.sweep(now);
         let is_leaving = host.is_leaving || consensus.is_leaving();
         self.relay.sweep(host, log.committed(), is_leaving);
@@ -270,8 +271,9 @@ impl Gate {
         self.controllers.shrink();
         self.resends.shrink();
         self.relay.reported.invalidate(host);
-        queue::shrink(&mut self.deferred);
-        queue::shrink(&mut host.events);
+        self.relay.shrink();
+        self.deferred.shrink();
+        host.events.shrink();
     }
 
     /// How soon this node has something of the gate's to tell `peer`.
@@ -286,20 +288,45 @@ impl Gate {
     /// Writes the next of what `peer` hasn't been told, until `out` has grown to about `limit`.
     pub(crate) fn write_to(
         &mut self,
-        host: &Host,
-        consensus: &Consensus,
+        now: Instant,
+        clock: ClockBound,
         peer: PeerIndex,
         out: &mut Vec<u8>,
         limit: usize,
     ) {
-        let link = host.link(consensus.peer_id(peer));
         if let Some(sequence) = self.relay.reported.take_news_for(peer) {
             wire::put_message(out, self.cell, &Message::Reported { sequence });
         }
         if let Some(term) = self.route().term_at(peer) {
             self.outcomes.write_untold(self.cell, out);
-            self.write_requests(host, link, term, out, limit);
+            self.write_requests(now, clock, term, out, limit);
         }
+    }
+
+    /// Posts the same on `link`, if that keeps up.
+    pub(crate) fn post_news(&mut self, host: &mut Host, link: PeerId, peer: PeerIndex) {
+        let Some(priority) = self.priority(peer) else { return };
+        let (now, link) = (host.instant(), host.link_mut(link));
+        if link.is_flowing() && !self.is_briefing(peer) {
+            let (clock, out) = (link.clock(), link.outbox(priority));
+            self.write_to(now, clock, peer, out, out.len() + SHARE_BYTES);
+        }
+    }
+
+    /// When time alone may release a request.
+    pub(crate) fn release_due_at(&self) -> Instant {
+        self.order.due_at()
+    }
+
+    /// When, after `now`, the next write runs out of time.
+    pub(crate) fn next_expiry(&self, now: Instant) -> Instant {
+        let deadlines =
+            self.controllers.slots().filter_map(|it| self.controllers.next_deadline(it));
+        deadlines
+            .chain(self.relay.next_cutoff(now))
+            .filter(|&at| at > now)
+            .min()
+            .unwrap_or(Instant::NEVER)
     }
 
     /// Whether it holds no request that could run out of time.

@@ -11,7 +11,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::net::IpAddr;
 
 use foldhash::fast::FixedState;
@@ -19,6 +19,7 @@ use qgate_modbus::Span;
 
 use super::stations::Access;
 use crate::config::ControllerConfig;
+use crate::fifo::Fifo;
 use crate::request::{OwnedRequest, Pdu, Request, Ticket};
 use crate::time::Instant;
 
@@ -28,7 +29,7 @@ const REQUESTS_MAX: usize = 1 << 13;
 pub(super) struct ConnectionOrder {
     connections: HashMap<u64, Connection, FixedState>,
     /// The connections that may have a request to release, each at most once.
-    ready: VecDeque<u64>,
+    ready: Fifo<u64>,
     /// How many polls and waiting writes there are.
     len: usize,
     /// Time alone releases or ends nothing before this.
@@ -49,11 +50,11 @@ pub(super) type Turn = u64;
 
 #[derive(Default)]
 struct Connection {
-    polls: VecDeque<OpenPoll>,
+    polls: Fifo<OpenPoll>,
     /// How many of `polls` have gone down the current route.
     polls_released: usize,
-    waiting: VecDeque<WaitingWrite>,
-    released: VecDeque<ReleasedWrite>,
+    waiting: Fifo<WaitingWrite>,
+    released: Fifo<ReleasedWrite>,
     is_ready: bool,
 }
 
@@ -103,6 +104,11 @@ impl ConnectionOrder {
 
     pub(super) fn is_idle(&self) -> bool {
         self.len == 0
+    }
+
+    /// When [`Self::sweep`] next has work.
+    pub(super) fn due_at(&self) -> Instant {
+        self.due_at
     }
 
     /// Takes a poll, and says whether there was room.
@@ -226,13 +232,13 @@ impl ConnectionOrder {
 
 impl Connection {
     /// Lists it as ready if anything waits.
-    fn list(&mut self, id: u64, ready: &mut VecDeque<u64>) {
+    fn list(&mut self, id: u64, ready: &mut Fifo<u64>) {
         if self.polls_released < self.polls.len() || !self.waiting.is_empty() {
             self.force_list(id, ready);
         }
     }
 
-    fn force_list(&mut self, id: u64, ready: &mut VecDeque<u64>) {
+    fn force_list(&mut self, id: u64, ready: &mut Fifo<u64>) {
         if !std::mem::replace(&mut self.is_ready, true) {
             ready.push_back(id);
         }

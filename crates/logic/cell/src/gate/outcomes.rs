@@ -1,14 +1,13 @@
 //! The outcomes that this node knows, and that the committed chain doesn't hold yet.
 //!
-//! A node keeps each until it sees it committed, and tells it to every new leader. That is how a
+//! A leader tells its peers each at once, and chains them in batches. A node keeps each until it sees it committed, and tells it to every new leader. That is how a
 //! write in doubt is amended when the old leader wakes, or by the node that relayed its answer.
-
-use std::collections::BTreeMap;
 
 use qgate_chain::{BODY_BYTES_MAX, Outcome, Summary, WriteRef};
 
-use crate::config::CellId;
+use crate::config::CellKey;
 use crate::consensus::Log;
+use crate::fifo::Fifo;
 use crate::time::Instant;
 use crate::wire::{self, Message};
 
@@ -20,7 +19,8 @@ const TOLD_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct KnownOutcomes {
-    known: BTreeMap<WriteRef, Outcome>,
+    /// In the order of the writes.
+    known: Fifo<(WriteRef, Outcome)>,
     /// Those that the current leader hasn't been told, or, on the leader, hasn't logged.
     untold: Vec<WriteRef>,
     /// Writes that are in doubt from the given time on, unless their outcome turns up first.
@@ -37,13 +37,14 @@ impl KnownOutcomes {
         outcome: Outcome<&[u8]>,
         tell: bool,
     ) {
-        let is_known = |known: &Outcome| known.is_final() || !outcome.is_final();
-        if !log.lacks(write, &outcome) || self.known.get(&write).is_some_and(is_known) {
-            return;
+        match self.place_of(write) {
+            _ if !log.lacks(write, &outcome) => return,
+            Ok(place) if self.known[place].1.is_final() || !outcome.is_final() => return,
+            Ok(place) => self.known[place].1 = outcome.owned(),
+            Err(place) => self.known.insert(place, (write, outcome.owned())),
         }
-        self.known.insert(write, outcome.owned());
         if self.known.len() > KNOWN_MAX {
-            self.known.pop_first();
+            self.known.pop_front();
         }
         if tell {
             self.untold.push(write);
@@ -51,11 +52,11 @@ impl KnownOutcomes {
     }
 
     pub(super) fn get(&self, write: WriteRef) -> Option<Outcome<&[u8]>> {
-        self.known.get(&write).map(Outcome::borrowed)
+        Some(self.known[self.place_of(write).ok()?].1.borrowed())
     }
 
     pub(super) fn tell_all(&mut self) {
-        self.untold = self.known.keys().copied().collect();
+        self.untold = self.known.iter().map(|&(write, _)| write).collect();
     }
 
     pub(super) fn has_untold(&self) -> bool {
@@ -63,14 +64,15 @@ impl KnownOutcomes {
     }
 
     /// Tells the leader some of the outcomes that it may lack.
-    pub(super) fn write_untold(&mut self, cell: CellId, out: &mut Vec<u8>) {
+    pub(super) fn write_untold(&mut self, cell: CellKey, out: &mut Vec<u8>) {
         self.untold.sort_unstable();
-        for write in self.untold.drain(..TOLD_AT_ONCE.min(self.untold.len())) {
-            if let Some(outcome) = self.known.get(&write) {
-                let outcome = outcome.borrowed();
+        let count = TOLD_AT_ONCE.min(self.untold.len());
+        for &write in &self.untold[..count] {
+            if let Some(outcome) = self.get(write) {
                 wire::put_message(out, cell, &Message::Outcome { write, outcome });
             }
         }
+        self.untold.drain(..count);
     }
 
     /// Fills `list` with one record's worth of the outcomes that a leader's log lacks.
@@ -79,11 +81,12 @@ impl KnownOutcomes {
         self.untold.dedup();
         let mut listed = 0;
         for write in &self.untold {
-            let is_lacking =
-                |it: &&Outcome| tip.is_open(*write) || it.is_final() && tip.is_in_doubt(*write);
-            if let Some(outcome) = self.known.get(write).filter(is_lacking) {
+            let is_lacking = |it: &Outcome<&[u8]>| {
+                tip.is_open(*write) || it.is_final() && tip.is_in_doubt(*write)
+            };
+            if let Some(outcome) = self.get(*write).filter(is_lacking) {
                 let len = list.len();
-                outcome.borrowed().encode(write.index, list);
+                outcome.encode(write.index, list);
                 if list.len() >= BODY_BYTES_MAX {
                     list.truncate(len);
                     break;
@@ -100,7 +103,8 @@ impl KnownOutcomes {
 
     /// Takes back what was known of the writes from `index` on having been dropped.
     pub(super) fn doubt_drops_from(&mut self, index: u64) {
-        let known = self.known.range_mut(WriteRef { index, tag: 0 }..).map(|(_, outcome)| outcome);
+        let known =
+            self.known.iter_mut().filter(|it| it.0.index >= index).map(|(_, outcome)| outcome);
         known.filter(|it| matches!(it, Outcome::Dropped(_))).for_each(|it| *it = Outcome::InDoubt);
     }
 
@@ -110,18 +114,27 @@ impl KnownOutcomes {
 
     /// Forgets the outcome of the write at `index`, now that a final one is committed.
     pub(super) fn handle_committed(&mut self, index: u64) {
-        let first = self.known.range(WriteRef { index, tag: 0 }..).next();
-        if let Some((&write, _)) = first.filter(|(write, _)| write.index == index) {
-            self.known.remove(&write);
+        if self.known.pop_front_if(|(write, _)| write.index == index).is_none()
+            && let Ok(place) = self.known.binary_search_by_key(&index, |(write, _)| write.index)
+        {
+            self.known.remove(place);
         }
     }
 
     /// Forgets what the chain has no use for, and gives back the room that a flood took.
     pub(super) fn tidy(&mut self, log: &Log) {
-        self.known.retain(|&write, outcome| log.lacks(write, outcome));
+        self.known.retain(|(write, outcome)| log.lacks(*write, outcome));
+        self.known.shrink();
         self.doubts.retain(|&(_, write)| log.lacks(write, &Outcome::<&[u8]>::InDoubt));
-        self.untold.retain(|write| self.known.contains_key(write));
-        self.untold.shrink_to_fit();
+        self.untold.retain(|write| self.known.binary_search_by_key(write, |it| it.0).is_ok());
+        self.untold.shrink_to(64);
         self.doubts.shrink_to_fit();
+    }
+
+    fn place_of(&self, write: WriteRef) -> Result<usize, usize> {
+        match self.known.back() {
+            Some(&(last, _)) if last >= write => self.known.binary_search_by_key(&write, |it| it.0),
+            _ => Err(self.known.len()),
+        }
     }
 }

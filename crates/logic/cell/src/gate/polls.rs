@@ -21,10 +21,6 @@ impl Gate {
         answer: Option<&[u8]>,
     ) {
         let slot = poll.controller.slot;
-        // A cell that was removed and added again can get back a poll of its earlier self.
-        if !self.controllers.slots().contains(&slot) {
-            return;
-        }
         self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll, answer.is_some());
         while let Some(asker) = self.controllers[slot].queue.pop_served(&poll) {
             self.reply_to_poll(host, asker, answer);

@@ -11,7 +11,7 @@ use super::resends::Screening;
 use crate::config::PEERS;
 use crate::consensus::Consensus;
 use crate::host::Host;
-use crate::link::Link;
+use crate::link::ClockBound;
 use crate::request::{LoggedResend, Request};
 use crate::time::Instant;
 use crate::wire::{self, Message, Proposal};
@@ -71,12 +71,9 @@ impl Gate {
         PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
     }
 
-    pub(crate) fn mark_replies(&mut self) -> u64 {
-        self.relay.mark_replies()
-    }
-
-    /// Notes that the stations have been handed the replies up to `mark`.
-    pub(crate) fn handle_replies_sent(&mut self, mark: u64) {
+    /// Notes that the stations have been handed all replies so far.
+    pub(crate) fn handle_replies_sent(&mut self) {
+        let mark = self.relay.mark_replies();
         self.relay.reported.advance(mark);
     }
 
@@ -118,8 +115,8 @@ impl Gate {
     /// Sends the leader new requests, until `out` has grown to `limit`.
     pub(super) fn write_requests(
         &mut self,
-        host: &Host,
-        leader: &Link,
+        now: Instant,
+        leader: ClockBound,
         term: u64,
         out: &mut Vec<u8>,
         limit: usize,
@@ -127,8 +124,8 @@ impl Gate {
         while out.len() < limit
             && let Some(Outgoing { deadline, body, condition }) = self.relay.next_outgoing()
         {
-            let arrival = leader.on_their_clock(deadline.arrival);
-            let deadline = deadline.at(host.instant()).map(|at| leader.on_their_clock(at));
+            let arrival = leader.convert(deadline.arrival);
+            let deadline = deadline.at(now).map(|at| leader.convert(at));
             let proposal = Proposal { term, condition, deadline, arrival, body: &body };
             wire::put_message(out, self.cell, &Message::Propose(proposal));
         }

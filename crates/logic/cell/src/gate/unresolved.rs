@@ -26,13 +26,11 @@ impl Gate {
         permit: &Permit,
     ) {
         let Permit { controller, write, deadline, unit, .. } = *permit;
-        if self.controllers.slots().contains(&controller.slot) {
-            let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
-            holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
-            host.journal.note(self.cell, write, Progress::Settled(Outcome::InDoubt));
-            host.advance_at(host.instant());
-            self.announce_unanswered(host, consensus);
-        }
+        let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
+        holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
+        host.journal.note(self.cell.id, write, Progress::Settled(Outcome::InDoubt));
+        host.advance_at(host.instant());
+        self.announce_unanswered(host, consensus);
     }
 
     pub(crate) fn handle_handshake(

@@ -9,14 +9,14 @@ use qgate_chain::{Answer, DropReason, Origin, Outcome, Outcomes, Record, Write, 
 use super::Gate;
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
-use crate::config::{ControllerId, PeerId};
+use crate::config::{ControllerId, PEERS, PeerId};
 use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
-use crate::host::Host;
+use crate::host::{Host, Priority};
 use crate::journal::Progress;
 use crate::request::Pdu;
 use crate::time::{Instant, micros};
-use crate::wire::{Condition, Message, PacketError, Proposal};
+use crate::wire::{self, Condition, Message, PacketError, Proposal};
 
 /// The end of a write whose record isn't committed yet. If the record is replaced, another leader
 /// may yet forward the write.
@@ -51,7 +51,7 @@ impl Gate {
         if let Dispatch::Write(Permit { write, .. }) = dispatch {
             assert!(write.index < log.committed().len(), "only a committed write is sent");
             assert!(write.index < log.base() || log.contains(write), "it's the committed record");
-            host.journal.note(self.cell, write, Progress::Sending);
+            host.journal.note(self.cell.id, write, Progress::Sending);
             *permits_out += 1;
         }
         Some(dispatch)
@@ -65,12 +65,8 @@ impl Gate {
         result: WriteResult<'_>,
     ) {
         let Permit { controller, write, arrival, unit, requester, .. } = permit;
-        // A cell that was removed and added again can get back a permit of its earlier self.
-        if !self.controllers.slots().contains(&controller.slot) {
-            return;
-        }
         let Controller { queue, holds, permits_out, .. } = &mut self.controllers[controller.slot];
-        *permits_out = permits_out.saturating_sub(1);
+        *permits_out -= 1;
         queue.handle_write_ended(
             host.instant(),
             write,
@@ -96,7 +92,7 @@ impl Gate {
                 return self.reply_to_write(host, requester, None, Outcome::InDoubt);
             }
         };
-        self.settle(host, consensus.log(), write, requester, outcome);
+        self.settle(host, consensus, write, requester, outcome);
     }
 
     /// Drops the queued writes whose records were truncated. Their stations hear nothing, since
@@ -107,10 +103,11 @@ impl Gate {
         for Controller { queue, holds, .. } in self.controllers.iter_mut() {
             holds.handle_truncated(len);
             while let Some(QueuedWrite { write, .. }) = queue.pop_truncated(len) {
-                host.journal.note(self.cell, write, Progress::Settled(outcome));
+                host.journal.note(self.cell.id, write, Progress::Settled(outcome));
                 self.outcomes.learn(log, write, outcome, true);
             }
         }
+        self.controllers.handle_truncated(len);
         self.deferred.retain(|deferred| deferred.write.index < len);
         self.resends.handle_truncated(len);
     }
@@ -186,7 +183,9 @@ impl Gate {
         outcome: Outcome<&[u8]>,
         tell: bool,
     ) {
-        if log.contains(write) || log.committed().is_open(write) {
+        if self.controllers.may_resolve(&outcome)
+            && (log.contains(write) || log.committed().is_open(write))
+        {
             self.controllers.resolve(log, write.index, &outcome);
         }
         self.outcomes.learn(log, write, outcome, tell);
@@ -238,7 +237,7 @@ impl Gate {
                 self.controllers[slot].queue.count_expired_write();
                 DropReason::ControllerBusy
             };
-            self.settle(host, log, queued.write, queued.requester, Outcome::Dropped(reason));
+            self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
         }
         while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now) {
             self.reply_to_poll(host, asker, None);
@@ -273,24 +272,27 @@ impl Gate {
         });
         let expires = admitted.map_or(Instant::default(), |(_, deadline)| deadline);
         let write = consensus.propose(host, &Record::Write(record), body, expires);
-        host.journal.note(self.cell, write, Progress::Queued);
+        host.journal.note(self.cell.id, write, Progress::Queued);
 
         let queued = admitted.and_then(|(slot, deadline)| {
             let (unit, pdu) = (record.unit, Pdu::from_slice(record.pdu));
             let came_late =
                 deadline.since(now) < self.controllers[slot].config.timing().cutoff() / 2;
-            self.controllers[slot].queue.push_write(QueuedWrite {
-                write,
-                deadline,
-                arrival: arrival.min(now),
-                came_late,
-                unit,
-                pdu,
-                requester,
-            })
+            self.controllers.push_write(
+                slot,
+                QueuedWrite {
+                    write,
+                    deadline,
+                    arrival: arrival.min(now),
+                    came_late,
+                    unit,
+                    pdu,
+                    requester,
+                },
+            )
         });
         if let Err(reason) = queued {
-            self.settle(host, consensus.log(), write, requester, Outcome::Dropped(reason));
+            self.settle(host, consensus, write, requester, Outcome::Dropped(reason));
         }
     }
 
@@ -298,16 +300,27 @@ impl Gate {
     fn settle(
         &mut self,
         host: &mut Host,
-        log: &Log,
+        consensus: &Consensus,
         write: WriteRef,
         requester: Requester,
         outcome: Outcome<&[u8]>,
     ) {
         assert!(outcome.is_final(), "the appender knows what became of its write");
-        host.journal.note(self.cell, write, Progress::Settled(outcome));
+        host.journal.note(self.cell.id, write, Progress::Settled(outcome));
         self.counters.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
+        let log = consensus.log();
         self.learn(log, write, outcome, true);
-        if write.index < log.committed().len() {
+        let is_committed = write.index < log.committed().len();
+        // A successor would otherwise hold the controller for a write that is over.
+        for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
+            let (link, gets_reply) =
+                (host.link_mut(peer), is_committed && requester.peer == Some(peer));
+            if consensus.is_leader() && !gets_reply && link.is_flowing() {
+                let message = Message::Outcome { write, outcome };
+                wire::put_message(link.outbox(Priority::Lazy), self.cell, &message);
+            }
+        }
+        if is_committed {
             return self.reply_to_write(host, requester, Some(write), outcome);
         }
         let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);

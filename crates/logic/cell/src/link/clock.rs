@@ -6,14 +6,17 @@ use crate::time::{Instant, drift};
 
 /// The peer's clock read `theirs` no later than ours read `ours`.
 #[derive(Clone, Copy)]
-pub(super) struct ClockBound {
+pub(crate) struct ClockBound {
     pub(super) theirs: Instant,
     pub(super) ours: Instant,
 }
 
 impl ClockBound {
+    /// By this, every moment has long passed.
+    pub(super) const UNKNOWN: Self = Self { theirs: Instant(0), ours: Instant(u64::MAX / 2) };
+
     /// The earliest that the peer's clock can read when ours reads `ours`.
-    pub(super) fn convert(self, ours: Instant) -> Instant {
+    pub(crate) fn convert(self, ours: Instant) -> Instant {
         let (ahead, behind) = (ours.since(self.ours), self.ours.since(ours));
         self.theirs + ahead - behind - drift(ahead + behind)
     }

@@ -10,30 +10,36 @@
 
 mod clock;
 mod liveness;
+mod names;
+mod outbox;
+mod stream;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::clock::ClockBound;
+pub(crate) use self::clock::ClockBound;
 use self::liveness::Liveness;
-use crate::config::CellId;
+use self::names::Names;
+use self::outbox::Outbox;
+pub(crate) use self::stream::Awaited;
+use self::stream::{Incoming, Outgoing};
+use crate::config::{CellKey, CellNumber};
+use crate::host::Priority;
 use crate::time::Instant;
 use crate::timing::Timing;
-use crate::wire::{self, Header, Message, Nonce};
-
-/// The outbox is kept in pieces of about this size, one to a packet.
-const PIECE_BYTES: usize = 32 << 10;
-/// A peer that leaves this many pieces unread loses them, and the session.
-const PIECES_MAX: usize = 64;
+use crate::wire::{self, Header, Item, Message, Nonce};
 
 pub(crate) struct Link {
     pub(crate) name: String,
     pub(crate) liveness: Liveness,
     pub(crate) probes: Probes,
     /// Cells that have something to say, each at most once.
-    pub(crate) listed: VecDeque<CellId>,
-    /// Messages that can't be derived from a cell's state.
-    outbox: VecDeque<Vec<u8>>,
+    pub(crate) listed: VecDeque<CellNumber>,
+    pub(crate) names: Names,
+    pub(crate) outgoing: Outgoing,
+    pub(crate) incoming: Incoming,
+    /// It goes before whatever the listed cells have to say.
+    outbox: Outbox,
     /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
     urgent: bool,
     sent_at: Instant,
@@ -74,7 +80,10 @@ impl Link {
             liveness: Liveness::default(),
             probes: Probes::default(),
             listed: VecDeque::new(),
-            outbox: VecDeque::new(),
+            names: Names::default(),
+            outgoing: Outgoing::default(),
+            incoming: Incoming::default(),
+            outbox: Outbox::default(),
             urgent: true,
             sent_at: Instant::default(),
             serial: 0,
@@ -89,9 +98,9 @@ impl Link {
         self.remote.as_ref().map(|remote| remote.nonce.incarnation)
     }
 
-    /// The earliest that the peer's clock can read when ours reads `ours`.
-    pub(crate) fn on_their_clock(&self, ours: Instant) -> Instant {
-        self.remote.as_ref().map_or(Instant::default(), |remote| remote.clock.convert(ours))
+    /// What is known of the peer's clock.
+    pub(crate) fn clock(&self) -> ClockBound {
+        self.remote.as_ref().map_or(ClockBound::UNKNOWN, |remote| remote.clock)
     }
 
     pub(crate) fn receive(&mut self, now: Instant, timing: &Timing, header: &Header) -> Reception {
@@ -106,6 +115,7 @@ impl Link {
             }
             _ => {
                 reception.ended = self.incarnation();
+                self.names = Names::default();
                 reception.starts_session = true;
                 self.end_session();
             }
@@ -148,26 +158,63 @@ impl Link {
         self.urgent = true;
     }
 
+    /// Forgets the records that were under way when a session ended.
+    pub(crate) fn restart_streams(&mut self) {
+        self.outgoing.clear();
+        self.incoming.clear();
+    }
+
+    /// Whether the peer is keeping up, so that news may be posted as it happens.
+    pub(crate) fn is_flowing(&self) -> bool {
+        self.liveness.is_alive() && self.outbox.has_room() && self.outgoing.has_room()
+    }
+
+    /// Acknowledges the streamed records that the flushes up to `flushed` have made durable.
+    pub(crate) fn handle_flushed(&mut self, flushed: u64) {
+        while let Some((range, priority)) = self.incoming.pop_flushed(flushed) {
+            self.post_item(priority, &Item::Flushed { from: range.start, until: range.end });
+        }
+    }
+
+    /// Lets the peer forget a streamed record that no cell has taken. A later range does that too.
+    pub(crate) fn refuse(&mut self, number: u64) {
+        if self.incoming.is_empty() {
+            let until = number.saturating_add(1);
+            self.post_item(Priority::Lazy, &Item::Flushed { from: until, until });
+        }
+    }
+
+    /// Tells the peer what this node's number for a cell means.
+    pub(crate) fn introduce(&mut self, cell: CellKey) {
+        self.post_item(Priority::Lazy, &Item::Name(cell.number, cell.id));
+    }
+
     /// Posts the end of a request that the peer relayed in this `incarnation`. In a later one, the
     /// same sequence is another station's request.
-    pub(crate) fn reply(&mut self, incarnation: u64, cell: CellId, message: &Message<'_>) {
+    pub(crate) fn reply(&mut self, incarnation: u64, cell: CellKey, message: &Message<'_>) {
         if self.incarnation() == Some(incarnation) {
             self.post(cell, message);
         }
     }
 
     /// Has a message sent at once.
-    pub(crate) fn post(&mut self, cell: CellId, message: &Message<'_>) {
-        if self.outbox.back().is_none_or(|piece| piece.len() >= PIECE_BYTES) {
-            if self.outbox.len() == PIECES_MAX {
-                // The peer sees the gap, and ends the session.
-                self.outbox.clear();
-                self.position += 1;
-            }
-            self.outbox.push_back(Vec::with_capacity(512));
+    pub(crate) fn post(&mut self, cell: CellKey, message: &Message<'_>) {
+        wire::put_message(self.outbox(Priority::Urgent), cell, message);
+    }
+
+    /// Where to add whole items that are to be sent with this priority.
+    pub(crate) fn outbox(&mut self, priority: Priority) -> &mut Vec<u8> {
+        if self.outbox.is_overflowing() {
+            // The peer sees the gap, and ends the session.
+            self.outbox.clear();
+            self.position += 1;
         }
-        wire::put_message(self.outbox.back_mut().expect("just made"), cell, message);
-        self.urgent = true;
+        self.urgent |= priority == Priority::Urgent;
+        self.outbox.end()
+    }
+
+    fn post_item(&mut self, priority: Priority, item: &Item<()>) {
+        wire::put(self.outbox(priority), item);
     }
 
     pub(crate) fn hurry(&mut self) {
@@ -186,7 +233,11 @@ impl Link {
     }
 
     pub(crate) fn due_at(&self, timing: &Timing) -> Instant {
-        let wait = if self.urgent { timing.packet_gap } else { Duration::MAX };
+        let wait = match self.urgent {
+            _ if self.outbox.has_full_piece() => Duration::ZERO,
+            true => timing.packet_gap,
+            false => Duration::MAX,
+        };
         self.sent_at + wait.min(timing.beat())
     }
 
@@ -202,11 +253,11 @@ impl Link {
             hears_you: self.liveness.hears(),
         };
         wire::put(out, &header);
-        out.extend(self.outbox.pop_front().unwrap_or_default());
+        let is_empty = self.outbox.take_piece(out);
         self.position += 1;
         self.sent_at = now;
-        self.urgent = !self.outbox.is_empty();
-        self.remote.is_some()
+        self.urgent = !is_empty;
+        is_empty && self.remote.is_some()
     }
 }
 

@@ -1,13 +1,14 @@
 //! One cell on this node: its consensus, its gate, and the placement of its lead.
 //!
-//! Inputs only change state. [`Replica::advance`] then works out all that follows from the new
-//! state, and [`Replica::write_to`] tells a peer whatever it hasn't been told.
+//! A cell is *steady* while nothing is under way but traffic, and [`Replica::follow_traffic`] then
+//! follows each input at once. Any other input only changes state. [`Replica::advance`] later works
+//! out all that follows from it, and [`Replica::write_to`] tells a peer what it hasn't been told.
 
 mod report;
 
 use qgate_chain::Members;
 
-use crate::config::{CellConfig, CellId, PEERS, PeerId, PeerIndex, third};
+use crate::config::{CellConfig, CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::consensus::{Change, Consensus};
 use crate::gate::{Gate, Route};
 use crate::host::{Host, Priority};
@@ -18,17 +19,16 @@ use crate::request::Event;
 use crate::status::{Connectivity, Fitness, Health, Status};
 use crate::time::Instant;
 use crate::timing::{PATIENCE, RETRY_GAP};
-use crate::wire::{self, Message, PacketError};
-
-/// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
-const SHARE_BYTES: usize = 16 << 10;
+use crate::wire::{self, Message, PacketError, SHARE_BYTES};
 
 pub(crate) struct Replica {
-    id: CellId,
+    key: CellKey,
     pub(crate) consensus: Consensus,
     pub(crate) gate: Gate,
     /// The newest status sent to each peer in this session.
     told: [Option<Status>; 2],
+    /// Whether the status may have changed since.
+    owes_status: [bool; 2],
     /// Whether each peer may have spoken of the cell before this node listened, and must start again.
     has_missed: [bool; 2],
     /// Whether the cell is on each link's list of those with something to say.
@@ -43,6 +43,7 @@ pub(crate) struct Replica {
     announced: (Phase, Option<Option<PeerIndex>>),
     /// Nothing is under way but traffic, which can change neither a role nor a status.
     is_steady: bool,
+    outcomes_logged_at: Instant,
     terms_led: u64,
     handovers: u64,
 }
@@ -50,21 +51,23 @@ pub(crate) struct Replica {
 impl Replica {
     pub(crate) fn new(
         host: &mut Host,
+        key: CellKey,
         CellConfig { name, members, controllers }: CellConfig,
         restored: &Restored,
         first_sequence: u64,
     ) -> Self {
-        let id = CellId::of(&name);
-        let mut gate = Gate::new(id, host.instant(), controllers, first_sequence);
+        let mut gate = Gate::new(key, host.instant(), controllers, first_sequence);
         let deadline_max = gate.controllers().deadline_max(host);
-        let consensus = Consensus::new(host, name, members, restored, deadline_max);
+        let consensus = Consensus::new(host, key, name, members, restored, deadline_max);
         gate.follow_log(host, consensus.log());
         gate.recall(host, consensus.log(), &restored.notes);
+        PEERS.into_iter().for_each(|peer| host.link_mut(consensus.peer_id(peer)).introduce(key));
         Self {
-            id,
+            key,
             consensus,
             gate,
             told: [None; 2],
+            owes_status: [true; 2],
             has_missed: [true; 2],
             is_listed: [false; 2],
             load: Load::default(),
@@ -72,6 +75,7 @@ impl Replica {
             measured: (host.instant(), 0),
             announced: (Phase::Recovering, None),
             is_steady: false,
+            outcomes_logged_at: Instant::default(),
             terms_led: 0,
             handovers: 0,
         }
@@ -82,27 +86,49 @@ impl Replica {
         self.is_steady = false;
     }
 
+    pub(crate) fn is_steady(&self) -> bool {
+        self.is_steady
+    }
+
+    /// Does what follows from an input to a steady cell.
+    pub(crate) fn follow_traffic(&mut self, host: &mut Host) {
+        self.gate.serve_stations(host, &mut self.consensus);
+        self.gate.controllers_mut().announce_work(host);
+        self.tell_news(host);
+    }
+
+    /// Has the peers told what they lack: at once if that is only traffic, and else in their turn.
+    pub(crate) fn tell_news(&mut self, host: &mut Host) {
+        for peer in PEERS {
+            // Whatever a listed cell has to say must go first.
+            if self.is_steady && !self.is_listed[peer] {
+                self.gate.post_news(host, self.consensus.peer_id(peer), peer);
+            }
+        }
+        self.schedule_output(host);
+    }
+
     /// Works out all that follows from the current state.
     pub(crate) fn advance(&mut self, host: &mut Host) {
-        if !self.is_steady {
-            if self.consensus.may_have_lost_records(host) {
-                self.gate.handle_possible_loss(self.consensus.log());
-            }
-            self.consensus.advance(host);
-            self.follow_consensus(host);
-            self.place_lead(host);
-            self.gate.choose_route(host, &self.consensus);
-            self.announce(host);
+        if self.consensus.may_have_lost_records(host) {
+            self.gate.handle_possible_loss(self.consensus.log());
         }
+        self.consensus.advance(host);
+        self.follow_consensus(host);
+        self.place_lead(host);
+        self.gate.choose_route(host, &self.consensus);
+        self.announce(host);
+        self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
+        self.gate.advance_addresses(host, &mut self.consensus);
+        let route = self.gate.route();
+        self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
+        self.is_steady = self.consensus.is_steady(host)
+            && self.gate.controllers().are_steady(self.consensus.is_leader());
         if !self.is_steady {
-            self.gate.advance_addresses(host, &mut self.consensus);
-            let route = self.gate.route();
-            self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
-            self.is_steady = self.consensus.is_steady(host)
-                && self.gate.controllers().are_steady(self.consensus.is_leader())
-                && PEERS.into_iter().all(|peer| self.untold_status(host, peer).is_none());
+            self.consensus.announce_commit();
         }
+        self.owes_status = PEERS.map(|peer| self.untold_status(host, peer).is_some());
         self.gate.controllers_mut().announce_work(host);
         self.schedule_output(host);
     }
@@ -116,10 +142,10 @@ impl Replica {
                 Change::Moved => {
                     self.disturb();
                     self.told = [None; 2];
-                    host.events.push_back(Event::Changed(self.id));
+                    host.events.push_back(Event::Changed(self.key.id));
                 }
                 Change::Relinked { peer, old } => {
-                    host.link_mut(old).post(self.id, &members_message(self.consensus.members()));
+                    host.link_mut(old).post(self.key, &members_message(self.consensus.members()));
                     self.follow_link(host, peer, old);
                 }
                 Change::Truncated(len) => {
@@ -138,6 +164,8 @@ impl Replica {
     /// Deals with all that has run out of time.
     pub(crate) fn sweep(&mut self, host: &mut Host) {
         self.gate.sweep(host, &self.consensus);
+        self.log_due_outcomes(host);
+        self.consensus.announce_commit();
         self.consensus.free_sealed(host.instant());
         if host.instant().since(self.measured.0) >= RETRY_GAP {
             self.gate.tidy(host, self.consensus.log());
@@ -145,14 +173,40 @@ impl Replica {
         }
     }
 
-    /// Whether this node leads, and knows outcomes that its log lacks.
-    pub(crate) fn has_outcomes_to_log(&self) -> bool {
-        self.gate.has_untold_outcomes() && self.consensus.is_open_in(self.consensus.term())
+    /// When to sweep, after an input.
+    pub(crate) fn sweep_soon_at(&self, host: &Host) -> Instant {
+        match self.is_steady {
+            true => host.instant() + host.timing.outcome_gap(),
+            false => self.outcomes_due_at(host).min(host.instant() + host.timing.sweep_gap()),
+        }
+        .min(self.gate.release_due_at())
     }
 
-    /// Whether it holds no request that could run out of time.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.is_steady && self.gate.is_idle()
+    /// When to sweep again, after a sweep.
+    pub(crate) fn sweep_again_at(&self, host: &Host) -> Instant {
+        match self.is_steady && self.gate.is_idle() {
+            true => Instant::NEVER,
+            false => self.sweep_soon_at(host).min(self.gate.next_expiry(host.instant())),
+        }
+        .min(self.outcomes_due_at(host))
+    }
+
+    fn log_due_outcomes(&mut self, host: &mut Host) {
+        if host.instant() >= self.outcomes_due_at(host) {
+            self.outcomes_logged_at = host.instant();
+            self.gate.log_outcomes(host, &mut self.consensus);
+        }
+    }
+
+    /// When this node must log the outcomes that its log lacks. Another node's holds may wait for
+    /// those of a cell that isn't steady.
+    fn outcomes_due_at(&self, host: &Host) -> Instant {
+        if !self.gate.has_untold_outcomes() || !self.consensus.is_open_in(self.consensus.term()) {
+            return Instant::NEVER;
+        }
+        let is_calm = self.gate.controllers().are_steady(true);
+        self.outcomes_logged_at
+            + if is_calm { host.timing.outcome_gap() } else { host.timing.beat() / 5 }
     }
 
     pub(crate) fn index_of(&self, peer: PeerId) -> Option<PeerIndex> {
@@ -179,6 +233,11 @@ impl Replica {
             }
             Message::Fetch { term, from } => self.consensus.handle_fetch(peer, term, from),
             Message::Append(append) => self.consensus.handle_append(host, peer, &append)?,
+            Message::Streamed(streamed) => {
+                if !self.consensus.handle_streamed(host, peer, &streamed)? {
+                    host.link_mut(self.consensus.peer_id(peer)).refuse(streamed.number);
+                }
+            }
             Message::Commit { term, len } => self.consensus.handle_commit(host, peer, term, len),
             Message::Sealed => self.consensus.handle_fetched_is_sealed(host, peer),
             Message::Ack { term, len } => self.consensus.handle_ack(host, peer, term, len),
@@ -193,11 +252,12 @@ impl Replica {
         self.disturb();
         (self.told[peer], self.has_missed[peer]) = (None, false);
         (self.load.peers[peer], self.reported_loads[peer]) = (0, 0);
+        host.link_mut(self.consensus.peer_id(peer)).introduce(self.key);
         self.consensus.resynchronise(peer);
         self.gate.resynchronise(host, &self.consensus, peer);
         if self.load.own > 0 {
             host.link_mut(self.consensus.peer_id(peer))
-                .post(self.id, &Message::Load(self.load.own));
+                .post(self.key, &Message::Load(self.load.own));
         }
     }
 
@@ -216,8 +276,9 @@ impl Replica {
     pub(crate) fn depart(&self, host: &mut Host) {
         for peer in PEERS {
             let link = host.link_mut(self.consensus.peer_id(peer));
-            link.listed.retain(|&cell| cell != self.id);
-            link.post(self.id, &Message::Gone);
+            link.listed.retain(|&cell| cell != self.key.number);
+            link.incoming.detach(self.key.number);
+            link.post(self.key, &Message::Gone);
         }
     }
 
@@ -227,33 +288,34 @@ impl Replica {
         let (now, limit) = (host.instant(), out.len() + SHARE_BYTES);
         self.is_listed[peer] = false;
         if std::mem::take(&mut self.has_missed[peer]) {
-            wire::put_message(out, self.id, &Message::Gone);
+            wire::put_message(out, self.key, &Message::Gone);
         }
         self.gate.write_briefing(peer, out);
         // A peer takes writes once it knows who leads, so its first status ends the briefing.
         if self.told[peer].is_none() && self.gate.is_briefing(peer) {
             return;
         }
-        if !self.is_steady
+        if std::mem::take(&mut self.owes_status[peer])
             && let Some(status) = self.untold_status(host, peer)
         {
             self.told[peer] = Some(status);
             let members = self.consensus.members();
             // A peer whose disk is old must not recover from a node that has been replaced.
             if members.since > 0 {
-                wire::put_message(out, self.id, &members_message(members));
+                wire::put_message(out, self.key, &members_message(members));
             }
-            wire::put_message(out, self.id, &Message::Status(status));
+            wire::put_message(out, self.key, &Message::Status(status));
         }
         self.consensus.write_upstream(now, peer, out);
-        self.gate.write_to(host, &self.consensus, peer, out, limit);
+        let clock = host.link(self.consensus.peer_id(peer)).clock();
+        self.gate.write_to(now, clock, peer, out, limit);
         self.consensus.write_downstream(now, peer, out, limit.saturating_sub(out.len()));
     }
 
     /// Puts the cell on the list of each link that it has something to say on.
     pub(crate) fn schedule_output(&mut self, host: &mut Host) {
         for peer in PEERS {
-            let priority = if !self.is_steady && self.untold_status(host, peer).is_some() {
+            let priority = if self.owes_status[peer] {
                 Some(Priority::Urgent)
             } else {
                 self.gate.priority(peer).max(self.consensus.priority(host.instant(), peer))
@@ -261,7 +323,7 @@ impl Replica {
             let Some(priority) = priority else { continue };
             let link = host.link_mut(self.consensus.peer_id(peer));
             if !std::mem::replace(&mut self.is_listed[peer], true) {
-                link.listed.push_back(self.id);
+                link.listed.push_back(self.key.number);
             }
             if priority == Priority::Urgent {
                 link.hurry();
@@ -274,7 +336,7 @@ impl Replica {
         if let Some(incarnation) = host.link(old).incarnation() {
             self.gate.handle_peer_lost(host, &self.consensus, peer, incarnation);
         }
-        host.link_mut(old).listed.retain(|&cell| cell != self.id);
+        host.link_mut(old).listed.retain(|&cell| cell != self.key.number);
         self.is_listed[peer] = false;
         self.resynchronise(host, peer);
         self.has_missed[peer] = true;
@@ -316,7 +378,7 @@ impl Replica {
         let load = rate.midpoint(self.load.own);
         if std::mem::replace(&mut self.load.own, load) != load {
             for peer in PEERS {
-                host.link_mut(self.consensus.peer_id(peer)).post(self.id, &Message::Load(load));
+                host.link_mut(self.consensus.peer_id(peer)).post(self.key, &Message::Load(load));
             }
         }
     }
@@ -328,7 +390,7 @@ impl Replica {
         };
         let state = (self.consensus.phase(), leader);
         if std::mem::replace(&mut self.announced, state) != state {
-            host.events.push_back(Event::Changed(self.id));
+            host.events.push_back(Event::Changed(self.key.id));
         }
     }
 

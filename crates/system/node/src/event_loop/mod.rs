@@ -12,11 +12,10 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Waker};
 use qgate_address::Addresses;
-use qgate_cell::{CellId, Event, Identity, Instant, Now, ReplyMark};
+use qgate_cell::{CellId, Event, Identity, Instant, Now};
 use qgate_config::Cell;
 use qgate_fence::Fence;
 use qgate_paths::Paths;
-use qgate_senders::{Checkpoint, Headcount, Senders};
 use qgate_store::{Notice, Store};
 
 use crate::addresses::CellAddresses;
@@ -55,11 +54,6 @@ pub(crate) struct Surroundings {
 pub(crate) struct EventLoop {
     poll: Poll,
     events: Events,
-    senders: Arc<Senders>,
-    headcount: Headcount,
-    counted_at: Instant,
-    /// Replies that the engine has marked, until the sends that hold them have been made.
-    replies: Option<(ReplyMark, Checkpoint)>,
     pace: Pace,
     /// `epoll` has reported everything that happened before this.
     quiet_at: Now,
@@ -110,12 +104,8 @@ impl EventLoop {
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };
-        let senders = Arc::new(Senders::start(std::thread::available_parallelism()?.get())?);
         let event_loop = Self {
             events: Events::with_capacity(EVENTS_MAX),
-            headcount: Headcount::default(),
-            counted_at: now.instant,
-            replies: None,
             pace: Pace::new(timing.deadline),
             quiet_at: now,
             rests_until: now.instant,
@@ -123,16 +113,10 @@ impl EventLoop {
             has_events: false,
             sweep_at: now.instant,
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
-            stations: Stations::new(
-                registry.try_clone()?,
-                senders.clone(),
-                timing.deadline,
-                connections_max,
-            ),
+            stations: Stations::new(registry.try_clone()?, timing.deadline, connections_max),
             peers: Peers::new(registry.try_clone()?, handle.clone(), setup),
             probes: Probes::new(registry.try_clone()?),
-            lines: Lines::new(registry.try_clone()?, fence.clone(), senders.clone()),
-            senders,
+            lines: Lines::new(registry.try_clone()?, fence.clone()),
             fence,
             addresses,
             history,
@@ -190,7 +174,8 @@ impl EventLoop {
         self.serve_controllers();
         self.peers.write(&mut self.engine, clock::now(), &mut self.pace);
         self.handle_events();
-        self.send_replies();
+        self.stations.write();
+        self.engine.handle_replies_sent();
 
         self.rests_until = began + self.pace.gap(now.instant, Overhead::WakeUp);
         self.keep_house(now.instant);
@@ -199,9 +184,6 @@ impl EventLoop {
 
     fn serve_controllers(&mut self) {
         self.has_busy_controller |= self.lines.drive(&mut self.engine, TIME_BUDGET);
-        if self.has_busy_controller {
-            self.senders.hand_over();
-        }
     }
 
     /// Commits come first, and new requests last.
@@ -231,32 +213,9 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Sends the stations their replies, and tells the engine which have reached the kernel.
-    fn send_replies(&mut self) {
-        self.stations.write();
-        self.senders.hand_over();
-        self.confirm_replies();
-        if self.replies.is_none() {
-            self.replies = Some((self.engine.mark_replies(), self.senders.checkpoint()));
-            self.confirm_replies();
-        }
-    }
-
-    fn confirm_replies(&mut self) {
-        if let Some((mark, _)) = self.replies.take_if(|(_, sends)| self.senders.has_passed(*sends))
-        {
-            self.engine.handle_marked_replies_sent(mark);
-        }
-    }
-
     fn keep_house(&mut self, now: Instant) {
         if let Some(stations) = self.stations.poll_probes(now) {
             self.peers.probe_all(&mut self.probes, now, &stations);
-        }
-        if now >= self.counted_at + Headcount::INTERVAL {
-            let now = clock::instant();
-            let elapsed = now.since(std::mem::replace(&mut self.counted_at, now));
-            self.senders.use_threads(self.headcount.update(elapsed, self.senders.cpu_time()));
         }
         if now >= self.sweep_at {
             self.sweep(now);

@@ -116,8 +116,7 @@ impl Stations {
         self.registry.register(&mut socket, Source::Station(slot).into(), interest)?;
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
-        let mut connection =
-            Connection::new(id, port, (socket, station), self.senders.clone(), empty_at)?;
+        let mut connection = Connection::new(id, port, (socket, station), empty_at)?;
         connection.identity = Some(self.ports[port].identify(station));
         if !connection.is_local {
             self.reach.handle_heard(clock::instant());
@@ -203,7 +202,7 @@ mod tests {
         let socket = listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
         let address = socket.local_addr().unwrap();
         let registry = poll.registry().try_clone().unwrap();
-        let mut node = Stations::new(registry, Arc::default(), DEADLINE, 100);
+        let mut node = Stations::new(registry, DEADLINE, 100);
         let plan = PortPlan {
             listener: Arc::new(Listener { socket, is_floating: false, opened_at }),
             cell: "cell".to_owned(),

@@ -1,8 +1,7 @@
 //! One station's connection: requests in, replies out.
 
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -10,7 +9,6 @@ use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
 use qgate_device_io::tcp_info;
 use qgate_modbus::{FRAME_LEN_MAX, Frame};
-use qgate_senders::{Destination, Senders, Stream};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, count_rtu_frames};
@@ -54,7 +52,7 @@ pub(super) struct Connection {
     /// It has a place in the queue of sockets to write.
     pub(super) queued_to_write: bool,
     pub(super) shedding: Shedding,
-    stream: Stream,
+    stream: TcpStream,
     input: Input,
     /// The station has sent a FIN or a reset, perhaps behind bytes that are still to be read.
     hung_up: bool,
@@ -127,7 +125,6 @@ impl Connection {
         id: u64,
         port: usize,
         (socket, station): (TcpStream, SocketAddr),
-        senders: Arc<Senders>,
         empty_at: Now,
     ) -> io::Result<Self> {
         let (info, now) = (tcp_info(&socket), clock::instant());
@@ -149,7 +146,7 @@ impl Connection {
             queued_to_read: false,
             queued_to_write: false,
             shedding: Shedding::default(),
-            stream: Stream::new(socket, Destination::Station, senders),
+            stream: socket,
             input: Input::Readable,
             hung_up: false,
             empty_at,
@@ -180,12 +177,7 @@ impl Connection {
     /// Has the kernel send the acknowledgement that it's delaying.
     pub(super) fn acknowledge(&self) {
         // If the connection has broken, the next read says so.
-        _ = socket2::SockRef::from(&*self.stream.socket()).set_tcp_quickack(true);
-    }
-
-    /// Offers the socket what it had no room for.
-    pub(super) fn handle_writable(&self) {
-        self.stream.flush();
+        _ = socket2::SockRef::from(&self.stream).set_tcp_quickack(true);
     }
 
     /// Whether it has input, and has kept up with its replies well enough to be given more.
@@ -227,7 +219,7 @@ impl Connection {
     /// Whether the station's machine has missed its keepalive probes.
     pub(super) fn is_out_of_reach(&mut self, now: Instant) -> bool {
         if now.since(self.heard_at) >= STATION_SILENCE_MAX {
-            let info = tcp_info(&*self.stream.socket());
+            let info = tcp_info(&self.stream);
             let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
             self.heard_at = now - Duration::from_millis(silence_ms.into());
         }
@@ -236,7 +228,7 @@ impl Connection {
 
     /// Has the connection end with a reset, which empties the station's side too.
     pub(super) fn reset_on_close(&self) {
-        reset_on_close(&self.stream.socket());
+        reset_on_close(&self.stream);
     }
 
     /// Adds a reply to what the next [`Self::write`] sends.
@@ -252,7 +244,7 @@ impl Connection {
         if self.unsent.is_empty() {
             return Ok(());
         }
-        let sent = match self.stream.send(&self.unsent) {
+        let sent = match self.stream.write(&self.unsent) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
             result => result?,
         };
@@ -268,15 +260,12 @@ impl Connection {
     /// Whether neither end has begun to close it. The kernel may know more than `epoll` has said.
     pub(super) fn is_open(&self) -> bool {
         const TCP_ESTABLISHED: u8 = 1;
-        self.input != Input::Ended && tcp_info(&*self.stream.socket()).tcpi_state == TCP_ESTABLISHED
+        self.input != Input::Ended && tcp_info(&self.stream).tcpi_state == TCP_ESTABLISHED
     }
 
     /// Whether nothing is left to read, to wait for or to send.
     pub(super) fn is_finished(&self) -> bool {
-        self.input == Input::Ended
-            && self.outstanding == 0
-            && self.unsent.is_empty()
-            && self.stream.flush() == 0
+        self.input == Input::Ended && self.outstanding == 0 && self.unsent.is_empty()
     }
 
     fn read_frames(
@@ -289,8 +278,7 @@ impl Connection {
         let (kept, room) = scratch.split_at_mut(self.partial.len());
         kept.copy_from_slice(&self.partial);
         let empty_at = self.empty_at;
-        let receive = |socket: &_| arrival::receive(stamps, socket, room, empty_at, now);
-        let receipt = match self.stream.receive(receive) {
+        let receipt = match arrival::receive(stamps, &self.stream, room, empty_at, now) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 (self.input, self.empty_at) = (Input::Empty, now);
                 return Ok(());
@@ -375,13 +363,6 @@ impl Connection {
     }
 }
 
-impl Drop for Connection {
-    /// Makes the send that was left to another thread, which would find the socket closed.
-    fn drop(&mut self) {
-        self.stream.flush();
-    }
-}
-
 fn reset_on_close(socket: &TcpStream) {
     let linger = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
     linger.expect("every TCP socket has this option");
@@ -389,25 +370,24 @@ fn reset_on_close(socket: &TcpStream) {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
     use std::thread::sleep;
 
     use super::*;
 
     const REQUEST: [u8; 12] = [0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1];
 
-    fn pair(senders: Arc<Senders>) -> (std::net::TcpStream, Connection) {
+    fn pair() -> (std::net::TcpStream, Connection) {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (socket, address) = listener.accept().unwrap();
         socket.set_nonblocking(true).unwrap();
         let accepted = (TcpStream::from_std(socket), address);
-        (station, Connection::new(0, 0, accepted, senders, clock::now()).unwrap())
+        (station, Connection::new(0, 0, accepted, clock::now()).unwrap())
     }
 
     #[test]
     fn a_flood_is_read_in_small_turns_and_not_while_its_replies_are_owed_or_untaken() {
-        let ((mut station, mut node), mut reader) = (pair(Arc::default()), Reader::default());
+        let ((mut station, mut node), mut reader) = (pair(), Reader::default());
         let turn_max = (FRAME_LEN_MAX + READ_BYTES_MAX).div_ceil(REQUEST.len());
         station.write_all(&REQUEST.repeat(2 * OUTSTANDING_MAX)).unwrap();
         while node.outstanding < OUTSTANDING_MAX {
@@ -444,7 +424,7 @@ mod tests {
         let (socket, address) = listener.accept().unwrap();
         socket.set_nonblocking(true).unwrap();
         let accepted = (TcpStream::from_std(socket), address);
-        let mut node = Connection::new(0, 0, accepted, Arc::default(), empty_at).unwrap();
+        let mut node = Connection::new(0, 0, accepted, empty_at).unwrap();
 
         let mut sent = sent.into_iter();
         let check = |Arrived { at, early_ms, .. }: Arrived<'_>| {
@@ -454,17 +434,5 @@ mod tests {
         };
         node.read(clock::now(), &mut reader, check).unwrap();
         assert_eq!(node.outstanding, 3);
-    }
-
-    #[test]
-    fn a_reply_that_waits_for_a_sending_thread_leaves_before_the_connection_closes() {
-        let senders = Arc::new(Senders::start(2).unwrap());
-        senders.use_threads(1);
-        let (mut station, mut node) = pair(senders);
-        node.framing = Some(Framing::Mbap);
-        let len = node.push_reply(Frame { transaction: 1, unit: 1, pdu: &[6, 0, 0, 0, 1] });
-        node.write().unwrap();
-        drop(node);
-        assert_eq!(station.read_to_end(&mut Vec::new()).unwrap(), len);
     }
 }

@@ -14,7 +14,6 @@ mod requests;
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -25,7 +24,6 @@ use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket};
 use qgate_chain::DropReason;
 use qgate_config::OnDrop;
 use qgate_modbus::{Exception, Frame};
-use qgate_senders::Senders;
 use slab::Slab;
 
 use self::connection::{Connection, Reader};
@@ -49,7 +47,6 @@ pub(crate) struct Stations {
     connections: Slab<Connection>,
     connections_max: usize,
     accepted: u64,
-    senders: Arc<Senders>,
     /// The slots of the ports where stations wait to be accepted.
     to_accept: VecDeque<usize>,
     /// The ids of the connections with input, by host and then by port.
@@ -84,12 +81,7 @@ pub(crate) struct StationCounts {
 }
 
 impl Stations {
-    pub(crate) fn new(
-        registry: Registry,
-        senders: Arc<Senders>,
-        deadline: Duration,
-        connections_max: usize,
-    ) -> Self {
+    pub(crate) fn new(registry: Registry, deadline: Duration, connections_max: usize) -> Self {
         assert!(connections_max < 1 << SLOT_BITS);
         Self {
             registry,
@@ -97,7 +89,6 @@ impl Stations {
             connections: Slab::new(),
             connections_max,
             accepted: 0,
-            senders,
             to_accept: VecDeque::new(),
             to_read: RoundRobin::default(),
             outstanding: 0,
@@ -122,9 +113,6 @@ impl Stations {
         // A read would be no evidence: a node that is behind reads what came long ago.
         if event.is_readable() && !event.is_error() && !connection.is_local {
             self.reach.handle_heard(quiet_at.instant);
-        }
-        if event.is_writable() {
-            connection.handle_writable();
         }
         if event.is_readable() || hung_up {
             connection.handle_readable(quiet_at, hung_up);

@@ -175,7 +175,7 @@ impl Stations {
                     if kind == RequestKind::Poll
                         && let Some(text) = port.reader_note(now.instant, station.ip(), &identity)
                     {
-                        engine.handle_note(now, controller.cell, Topic::Reader, &text);
+                        engine.handle_note(now, controller.cell(), Topic::Reader, &text);
                     }
                     submit(engine, now, kind, request);
                     (admitted, port.outstanding) = (admitted + 1, port.outstanding + 1);

@@ -35,17 +35,23 @@ fn losses(history: &History, node: usize) -> Vec<usize> {
         .collect()
 }
 
-/// The controllers with a write that had no outcome in the chain when a new term began.
+/// The controllers with a write whose outcome a new leader didn't know. It logs those that it knows
+/// straight after its term's first record.
 fn held_controllers(history: &History, since: Time) -> HashSet<usize> {
     let requests: HashMap<_, _> = history.requests.iter().map(|it| (it.source, it)).collect();
     let mut held = HashSet::new();
     for cell in &history.cells {
         let mut open = HashMap::new();
-        for (index, entry) in (0..).zip(cell.chain()) {
-            match Record::decode(&entry.body).unwrap() {
+        let records = cell.chain().iter().map(|entry| Record::decode(&entry.body).unwrap());
+        let mut records = (0..).zip(records).peekable();
+        while let Some((index, record)) = records.next() {
+            match record {
                 Record::Write(write) => _ = open.insert(index, requests[&write.station]),
                 Record::Outcomes(list) => list.for_each(|(of, _)| _ = open.remove(&of)),
                 Record::Term { .. } => {
+                    if let Some(&(_, Record::Outcomes(list))) = records.peek() {
+                        list.for_each(|(of, _)| _ = open.remove(&of));
+                    }
                     held.extend(open.values().filter(|it| it.sent < since).map(|it| it.controller));
                 }
                 _ => {}

@@ -15,7 +15,7 @@ use qgate_chain::Summary;
 
 use super::{Assignment, Peers, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure};
-use crate::config::{CellId, ControllerId, PEERS, PeerIndex};
+use crate::config::{CellKey, ControllerId, PEERS, PeerIndex};
 use crate::consensus::Consensus;
 use crate::gate::controllers::Controller;
 use crate::gate::{Controllers, Route};
@@ -88,7 +88,7 @@ impl Floating {
 
     pub(in crate::gate) fn handle_candidacy(
         &mut self,
-        (link, cell): (&mut Link, CellId),
+        (link, cell): (&mut Link, CellKey),
         peer: PeerIndex,
         candidacy: Candidacy,
     ) {
@@ -131,7 +131,7 @@ impl Floating {
     pub(in crate::gate) fn resynchronise(
         &mut self,
         link: &mut Link,
-        cell: CellId,
+        cell: CellKey,
         peer: PeerIndex,
     ) {
         self.peers[peer].candidacy = None;
@@ -230,7 +230,7 @@ impl Floating {
         }
     }
 
-    fn post_candidacy(&self, link: &mut Link, cell: CellId) {
+    fn post_candidacy(&self, link: &mut Link, cell: CellKey) {
         if let Some(candidacy) = self.own.candidacy {
             link.post(cell, &Message::Candidacy { address: self.address, candidacy });
         }

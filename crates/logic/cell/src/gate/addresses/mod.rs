@@ -16,7 +16,7 @@ pub(super) use self::floating::Floating;
 pub(super) use self::source::Source;
 use super::Gate;
 use crate::address::{AddressConfig, AddressStatus, Claim, Standing, WriteSource};
-use crate::config::{CellId, PEERS};
+use crate::config::{CellKey, PEERS};
 use crate::consensus::Consensus;
 use crate::host::Host;
 use crate::request::Event;
@@ -169,7 +169,7 @@ impl Gate {
 struct Peers<'a> {
     host: &'a mut Host,
     consensus: &'a Consensus,
-    cell: CellId,
+    cell: CellKey,
 }
 
 impl Peers<'_> {

@@ -115,7 +115,7 @@ fn a_write_waits_only_for_polls_of_its_registers_and_no_write_passes_it() {
 fn a_write_short_of_time_gives_up_the_polls_of_its_registers_and_their_answers() {
     let mut rig = Rig::with(&[BLOCK, OTHER_BLOCK, WRITE]);
     assert_eq!(rig.released(), [1, 2]);
-    assert_eq!((rig.wait(), rig.released()), (18 * MS, vec![-1, 3]));
+    assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![-1, 3]));
     assert!(rig.order.end_poll(7, 1).is_none() && rig.order.end_poll(7, 2).is_some());
     assert!(rig.order.is_idle());
 }

@@ -1,17 +1,16 @@
 //! The requests that a controller has been given and has yet to end.
 
-use std::collections::VecDeque;
-
 use qgate_chain::WriteRef;
 
 use crate::dispatch::{Asker, Poll};
+use crate::fifo::Fifo;
 use crate::request::Pdu;
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct InFlight {
-    writes: VecDeque<(WriteRef, Instant)>,
-    polls: VecDeque<SentPoll>,
+    writes: Fifo<(WriteRef, Instant)>,
+    polls: Fifo<SentPoll>,
 }
 
 /// One station's part in a poll. A shared poll has several.
@@ -71,6 +70,6 @@ impl InFlight {
     }
 
     pub(super) fn shrink(&mut self) {
-        super::shrink(&mut self.polls);
+        self.polls.shrink();
     }
 }

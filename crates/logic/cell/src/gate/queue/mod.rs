@@ -9,8 +9,6 @@ mod polls;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
-
 use qgate_chain::{DropReason, WriteRef};
 
 use self::answer_time::AnswerTime;
@@ -18,6 +16,7 @@ use self::in_flight::InFlight;
 use self::polls::{Returning, WaitingPoll};
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
+use crate::fifo::Fifo;
 use crate::request::Pdu;
 use crate::time::Instant;
 use crate::timing::Timing;
@@ -31,8 +30,8 @@ const LOOKAHEAD: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Queue {
-    writes: VecDeque<QueuedWrite>,
-    polls: VecDeque<WaitingPoll>,
+    writes: Fifo<QueuedWrite>,
+    polls: Fifo<WaitingPoll>,
     in_flight: InFlight,
     returning: Returning,
     /// When something that waits for no event will be ready, if that is still to come.
@@ -123,8 +122,8 @@ impl Queue {
 
     /// Gives back the room that a flood took.
     pub(super) fn shrink(&mut self) {
-        shrink(&mut self.writes);
-        shrink(&mut self.polls);
+        self.writes.shrink();
+        self.polls.shrink();
         self.in_flight.shrink();
     }
 
@@ -214,9 +213,4 @@ impl Queue {
         }
         now >= time
     }
-}
-
-/// Frees most of a queue's spare room, but leaves enough that ordinary traffic allocates nothing.
-pub(super) fn shrink<T>(queue: &mut VecDeque<T>) {
-    queue.shrink_to(256.max(2 * queue.len()));
 }

@@ -2,7 +2,6 @@
 //!
 //! Each ends exactly once, so this is also where its end is counted.
 
-use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, Outcome, Record, Summary};
@@ -26,18 +25,19 @@ impl Relay {
     ) {
         let own = record.origin().filter(|it| it.incarnation == host.identity.incarnation);
         let Some(Origin { sequence, .. }) = own else { return };
-        match self.pending.get(&sequence).map(|pending| &pending.awaits) {
-            Some(Awaits::Outcome { .. }) => self.committed.push_back((index, sequence)),
-            Some(Awaits::Resend { .. } | Awaits::Commit) => {
+        let Some(place) = self.place_of(sequence) else { return };
+        match self.pending[place].awaits {
+            Awaits::Outcome { .. } => self.committed.push_back((index, sequence)),
+            Awaits::Resend { .. } | Awaits::Commit => {
                 if let Some(Pending {
                     ticket, awaits: Awaits::Resend { connection, answer }, ..
-                }) = self.pending.remove(&sequence)
+                }) = self.pending.remove(place)
                 {
                     let reply = if let Record::Resend { of, .. } = *record {
                         let resend = LoggedResend { connection, cell: self.cell, index, of };
                         host.events.push_back(Event::Resent(resend));
                         self.counters.resends += 1;
-                        Reply::Answer(answer)
+                        Reply::Answer(answer[..].into())
                     } else {
                         self.counters.dropped[DropReason::Duplicate as usize] += 1;
                         Reply::Dropped(DropReason::Duplicate)
@@ -47,7 +47,6 @@ impl Relay {
                     }
                 }
             }
-            None => {}
         }
     }
 
@@ -96,7 +95,8 @@ impl Relay {
     /// Notes that a leader has dropped a write whose record isn't committed. If no other leader has
     /// it by its deadline, its station and the polls behind it needn't wait for a quorum.
     pub(in crate::gate) fn withdraw(&mut self, sequence: u64) {
-        if let Some(pending) = self.pending.get_mut(&sequence) {
+        if let Some(place) = self.place_of(sequence) {
+            let pending = &mut self.pending[place];
             pending.proposals = pending.proposals.saturating_sub(1);
         }
     }
@@ -110,7 +110,8 @@ impl Relay {
         self.sweep_at = now + SWEEP_GAP_PER_REQUEST * self.pending.len() as u32;
         let (counters, mut replies) = (&mut self.counters, Vec::new());
         self.expired = 0;
-        self.pending.retain(|&sequence, pending| {
+        self.pending.retain_mut(|pending| {
+            let sequence = pending.sequence;
             let is_overdue = pending.reply_by <= now;
             let deadline = pending.record.deadline;
             let awaits_outcome = matches!(pending.awaits, Awaits::Outcome { .. });
@@ -131,7 +132,9 @@ impl Relay {
         for (sequence, ticket, reply) in replies {
             self.reply_to_write(host, sequence, ticket, reply);
         }
-        self.committed.retain(|(_, sequence)| self.pending.contains_key(sequence));
+        let is_pending =
+            |sequence| self.pending.binary_search_by_key(&sequence, |it| it.sequence).is_ok();
+        self.committed.retain(|&(_, sequence)| is_pending(sequence));
         if self.expired < EXPIRED_MAX {
             let counts = [self.refusals.take(), self.forbidden.take_count(now, is_leaving)];
             for refusals in counts.into_iter().flatten() {
@@ -143,8 +146,8 @@ impl Relay {
     /// The sequence below which every write has had its reply.
     pub(in crate::gate) fn mark_replies(&mut self) -> u64 {
         let from = self.reported.begin_update();
-        let first = self.pending.range(from..).find(|(_, pending)| pending.ticket.is_some());
-        first.map_or(self.next_sequence, |(&sequence, _)| sequence)
+        let first = self.pending.range(self.place_from(from)..).find(|it| it.ticket.is_some());
+        first.map_or(self.next_sequence, |it| it.sequence)
     }
 
     fn reply_to_write(&mut self, host: &mut Host, sequence: u64, ticket: Ticket, reply: Reply) {
@@ -156,9 +159,7 @@ impl Relay {
     }
 
     fn take_if(&mut self, sequence: u64, is_it: impl FnOnce(&Pending) -> bool) -> Option<Pending> {
-        match self.pending.entry(sequence) {
-            Entry::Occupied(it) if is_it(it.get()) => Some(it.remove()),
-            _ => None,
-        }
+        let place = self.place_of(sequence).filter(|&place| is_it(&self.pending[place]))?;
+        self.pending.remove(place)
     }
 }

@@ -10,17 +10,15 @@ mod forbidden;
 mod pending;
 mod reported;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 
 use self::admission::{LoadShedder, Refusals};
 use self::forbidden::ForbiddenBudget;
 pub(super) use self::pending::Outgoing;
-use self::pending::{Awaits, Deadline, Pending};
+use self::pending::{Awaits, Body, Deadline, Pending};
 use self::reported::Reported;
-use crate::config::{CellId, ControllerConfig, PeerIndex};
+use crate::config::{CellKey, ControllerConfig, PeerIndex};
+use crate::fifo::Fifo;
 use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, Reply, Request, Ticket};
@@ -44,16 +42,17 @@ pub(crate) enum Route {
 }
 
 pub(super) struct Relay {
-    cell: CellId,
+    cell: CellKey,
     route: Route,
-    pending: BTreeMap<u64, Pending>,
+    /// In the order of their sequences.
+    pending: Fifo<Pending>,
     next_sequence: u64,
     /// Everything below this sequence has gone down the current route.
     cursor: u64,
     /// The connection and sequence of each write that has been answered or dropped.
     ended: Vec<(u64, u64)>,
     /// The index and sequence of each committed write that is still pending.
-    committed: VecDeque<(u64, u64)>,
+    committed: Fifo<(u64, u64)>,
     /// How many pending writes were past their deadline and uncommitted at the last sweep.
     expired: usize,
     sweep_at: Instant,
@@ -91,15 +90,15 @@ impl Route {
 }
 
 impl Relay {
-    pub(super) fn new(cell: CellId, now: Instant, first_sequence: u64) -> Self {
+    pub(super) fn new(cell: CellKey, now: Instant, first_sequence: u64) -> Self {
         Self {
             cell,
             route: Route::Waiting { since: now },
-            pending: BTreeMap::new(),
+            pending: Fifo::default(),
             next_sequence: first_sequence,
             cursor: 0,
             ended: Vec::new(),
-            committed: VecDeque::new(),
+            committed: Fifo::default(),
             expired: 0,
             sweep_at: now,
             shedders: Vec::new(),
@@ -142,7 +141,7 @@ impl Relay {
         self.refusals.is_none()
             && !self.forbidden.has_count()
             && self.expired == 0
-            && self.pending.values().all(is_over)
+            && self.pending.iter().all(is_over)
     }
 
     /// Keeps a station's write, or only counts it if there is no room.
@@ -245,7 +244,7 @@ impl Relay {
 
     /// Has the writes that went to some leader logged as in doubt, if they are logged again.
     pub(super) fn doubt_proposed(&mut self) {
-        for pending in self.pending.values_mut() {
+        for pending in self.pending.iter_mut() {
             if pending.proposals > 0 && matches!(pending.awaits, Awaits::Outcome { .. }) {
                 pending.record.condition = Condition::InDoubt;
             }
@@ -253,13 +252,18 @@ impl Relay {
     }
 
     pub(super) fn has_outgoing(&self) -> bool {
-        self.pending.last_key_value().is_some_and(|(&last, _)| last >= self.cursor)
+        self.cursor < self.next_sequence
+            && self.pending.back().is_some_and(|last| last.sequence >= self.cursor)
     }
 
     /// The next record that hasn't gone down the current route, which leads to a leader.
     pub(super) fn next_outgoing(&mut self) -> Option<Outgoing> {
-        let (&sequence, pending) = self.pending.range_mut(self.cursor..).next()?;
-        self.cursor = sequence + 1;
+        if self.cursor == self.next_sequence {
+            return None;
+        }
+        let place = self.place_from(self.cursor);
+        let pending = self.pending.get_mut(place)?;
+        self.cursor = pending.sequence + 1;
         pending.proposals += 1;
         Some(pending.record.clone())
     }
@@ -267,6 +271,26 @@ impl Relay {
     /// The connection and sequence of a write that can have no further effect.
     pub(super) fn poll_ended(&mut self) -> Option<(u64, u64)> {
         self.ended.pop()
+    }
+
+    /// The first cutoff after `now` among the oldest writes.
+    pub(super) fn next_cutoff(&self, now: Instant) -> Option<Instant> {
+        self.pending.iter().take(16).map(|it| it.record.deadline.cutoff).find(|&at| at > now)
+    }
+
+    /// Gives back the room that a flood took.
+    pub(super) fn shrink(&mut self) {
+        self.pending.shrink();
+        self.committed.shrink();
+    }
+
+    /// The place of the first pending record that has this sequence or a later one.
+    fn place_from(&self, sequence: u64) -> usize {
+        self.pending.partition_point(|it| it.sequence < sequence)
+    }
+
+    fn place_of(&self, sequence: u64) -> Option<usize> {
+        self.pending.binary_search_by_key(&sequence, |it| it.sequence).ok()
     }
 
     fn has_room_for_write(&self) -> bool {
@@ -290,17 +314,18 @@ impl Relay {
     ) {
         let ticket = station.map(|(request, _)| request.ticket);
         let pending = Pending {
+            sequence: self.next_sequence,
             ticket,
             reply_by: station.map_or(Instant(0), |(request, config)| request.reply_by(config)),
             proposals: 0,
             awaits,
             record,
         };
-        self.pending.insert(self.next_sequence, pending);
+        self.pending.push_back(pending);
         self.next_sequence += 1;
     }
 
-    fn encode(&mut self, record: &Record<'_>) -> Arc<[u8]> {
+    fn encode(&mut self, record: &Record<'_>) -> Body {
         self.buffer.clear();
         record.encode(&mut self.buffer);
         self.buffer.as_slice().into()

@@ -1,14 +1,17 @@
 //! What a node keeps of one record until it ends.
 
-use std::sync::Arc;
-
 use qgate_chain::DropReason;
+use smallvec::SmallVec;
 
 use crate::request::Ticket;
 use crate::time::Instant;
 use crate::wire::Condition;
 
+/// An encoded record, which needs no allocation unless it has more than about twenty registers.
+pub(super) type Body = SmallVec<[u8; 112]>;
+
 pub(super) struct Pending {
+    pub(super) sequence: u64,
     /// Taken when the station gets its reply. The node's own records have none.
     pub(super) ticket: Option<Ticket>,
     pub(super) reply_by: Instant,
@@ -32,7 +35,7 @@ pub(super) enum Awaits {
 #[derive(Clone)]
 pub(in crate::gate) struct Outgoing {
     pub(in crate::gate) deadline: Deadline,
-    pub(in crate::gate) body: Arc<[u8]>,
+    pub(in crate::gate) body: Body,
     pub(in crate::gate) condition: Condition,
 }
 
@@ -57,7 +60,7 @@ impl Deadline {
 
 impl Outgoing {
     /// A record that is only to be logged.
-    pub(super) fn note(body: Arc<[u8]>) -> Self {
+    pub(super) fn note(body: Body) -> Self {
         Self { deadline: Deadline::NONE, body, condition: Condition::None }
     }
 }

@@ -1,11 +1,11 @@
 //! How far this node's stations have been handed their replies, and what its peers know of that.
 //! They need it to recognise resends if this node is lost.
 
-use crate::config::{CellId, PeerIndex};
+use crate::config::{CellKey, PeerIndex};
 use crate::host::Host;
 
 pub(in crate::gate) struct Reported {
-    cell: CellId,
+    cell: CellKey,
     /// The stations have been handed the replies to all writes below this sequence.
     below: u64,
     /// How much of that each peer has been told.
@@ -15,14 +15,14 @@ pub(in crate::gate) struct Reported {
 }
 
 impl Reported {
-    pub(super) fn new(cell: CellId, first_sequence: u64) -> Self {
+    pub(super) fn new(cell: CellKey, first_sequence: u64) -> Self {
         Self { cell, below: first_sequence, told: [0; 2], is_listed: false }
     }
 
     /// Has the mark worked out again when the node next sends its replies.
     pub(in crate::gate) fn invalidate(&mut self, host: &mut Host) {
         if !std::mem::replace(&mut self.is_listed, true) {
-            host.replied.push(self.cell);
+            host.replied.push(self.cell.number);
         }
     }
 

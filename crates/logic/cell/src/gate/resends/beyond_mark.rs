@@ -3,20 +3,18 @@
 //! The first write of every new connection is compared with them, and stations that reconnect in a
 //! flood bring thousands. So the list is kept between searches, and each reads only new records.
 
-use std::collections::VecDeque;
-
 use qgate_chain::{Origin, Write, WriteRef};
 
 use super::is_resendable;
 use crate::consensus::Log;
-use crate::gate::queue::shrink;
+use crate::fifo::Fifo;
 
 /// One peer's resendable writes in the log, from its mark on, as of the last search.
 #[derive(Default)]
 pub(super) struct BeyondMark {
     mark: Option<Origin>,
     /// In the log's order, which is also that of their sequences.
-    writes: VecDeque<Listed>,
+    writes: Fifo<Listed>,
     /// How much of the log has been searched.
     searched: u64,
 }
@@ -46,7 +44,7 @@ impl BeyondMark {
     }
 
     pub(super) fn shrink(&mut self) {
-        shrink(&mut self.writes);
+        self.writes.shrink();
     }
 
     /// Those that have this transaction id, oldest first.

@@ -3,7 +3,6 @@
 mod deadlines;
 mod device;
 mod failover;
-mod senders;
 mod sockets;
 mod stalls;
 
@@ -17,7 +16,6 @@ use qgate_config::Controller;
 use qgate_device::SocketId;
 use qgate_device_io::TcpSockets;
 use qgate_fence::{Fence, Policy, now_ns};
-use qgate_senders::Senders;
 
 use crate::rig::{AMPLE, Network};
 
@@ -28,8 +26,6 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Kernel {
     sockets: TcpSockets,
-    /// None of its threads is in use until a test says so.
-    senders: Arc<Senders>,
     poll: Poll,
 }
 
@@ -45,10 +41,8 @@ impl Rig {
         let fence = Fence::raise(policy, [address.ip()]).unwrap();
         let poll = Poll::new().unwrap();
         let registry = Arc::new(poll.registry().try_clone().unwrap());
-        let senders = Arc::new(Senders::start(2).unwrap());
-        let sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket))
-            .with_senders(senders.clone());
-        Self::on(Kernel { sockets, senders, poll }, settings)
+        let sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket));
+        Self::on(Kernel { sockets, poll }, settings)
     }
 }
 
@@ -64,7 +58,6 @@ impl Network for Kernel {
     }
 
     fn wait(&mut self, until: Instant) -> Vec<(SocketId, bool)> {
-        self.senders.hand_over();
         let mut events = Events::with_capacity(4);
         self.poll.poll(&mut events, Some(until.since(now()))).unwrap();
         let news =
