@@ -26,7 +26,7 @@ pub use grant::{Grant, Scope};
 pub use keys::{AccessKeys, KeyError, NodeSecret, PlantId, PublicKey, PublicKeys, Role};
 pub use plant::{
     Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX, Node, OnDrop, Plant,
-    Protocol, RuleMode, UnknownNode,
+    Protocol, RuleMode, UnknownNode, default_loops,
 };
 pub use stations::{Station, Subnet, WILDCARD, WriteRule};
 pub use text::read_limited;

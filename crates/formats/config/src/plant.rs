@@ -52,6 +52,12 @@ pub struct Plant {
     pub stations: Vec<Station>,
 }
 
+/// How many event loops a node with this many cells and cores runs, unless it's told. Each loop has
+/// links of its own, and is worth their packets only with some twenty cells.
+pub fn default_loops(cells: usize, cores: usize) -> u8 {
+    (cells / 20).min(cores / 2).clamp(1, 4) as u8
+}
+
 impl Plant {
     /// Whether some cell's leader talks to its controllers from `address`.
     pub fn is_source_address(&self, address: IpAddr) -> bool {

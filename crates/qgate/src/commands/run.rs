@@ -17,9 +17,12 @@ pub(crate) struct Args {
     /// This node's data folder, which is made if it's missing
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// How many event loops share the node's cells [default: by its cores and cells]
+    #[arg(long, value_name = "N", env = "QGATE_LOOPS", value_parser = clap::value_parser!(u8).range(1..=16))]
+    loops: Option<u8>,
 }
 
-pub(crate) fn run(Args { plant, node, data }: Args) -> anyhow::Result<ExitCode> {
-    qgate_node::run(qgate_node::Options { plant, node, data })?;
+pub(crate) fn run(Args { plant, node, data, loops }: Args) -> anyhow::Result<ExitCode> {
+    qgate_node::run(qgate_node::Options { plant, node, data, loops })?;
     Ok(ExitCode::SUCCESS)
 }

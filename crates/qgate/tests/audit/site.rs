@@ -116,7 +116,7 @@ impl Site {
     pub(crate) fn open(&self, node: &str) -> Store {
         let (dir, memo_dir) = (self.path(node), Some(self.path("memos")));
         let plant = PlantId::load(&self.plant).unwrap().to_string();
-        Store::open(Options { dir, plant, node: node.into(), memo_dir }).unwrap()
+        Store::open(Options { dir, plant, node: node.into(), memo_dir, writers: 1 }).unwrap()
     }
 
     /// Runs `qgate` with these words as its arguments.

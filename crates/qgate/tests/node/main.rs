@@ -5,6 +5,7 @@ mod backlogs;
 mod backup;
 mod dialects;
 mod lifecycle;
+mod loops;
 mod moves;
 mod one_chain;
 mod peers;

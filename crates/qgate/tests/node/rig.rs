@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) struct Rig {
     pub(crate) cluster: Cluster,
     pub(crate) plant: Plant,
-    /// The first cell's controllers.
+    /// The controllers of one cell after another.
     pub(crate) devices: Vec<Device>,
 }
 
@@ -42,10 +42,16 @@ impl Rig {
 
     /// Starts the devices, but no node.
     pub(crate) fn prepare() -> Self {
-        let options = format!("--cells 1 --controllers 2 --deadline-ms {}", DEADLINE.as_millis());
+        Self::prepare_for("--cells 1 --controllers 2")
+    }
+
+    /// The same for a plant of this `size`.
+    pub(crate) fn prepare_for(size: &str) -> Self {
+        let options = format!("{size} --deadline-ms {}", DEADLINE.as_millis());
         let cluster = Cluster::temporary(QGATE, Spec::from_options(&options).unwrap()).unwrap();
         let plant = Plant::load(cluster.scenario.plant_file()).unwrap();
-        let devices = plant.cells[0].controllers.iter().map(Device::start).collect();
+        let devices =
+            plant.cells.iter().flat_map(|it| &it.controllers).map(Device::start).collect();
         Self { cluster, plant, devices }
     }
 
@@ -88,7 +94,8 @@ impl Rig {
 
     /// Connects through `node` to one of the first cell's controllers.
     pub(crate) fn station(&self, node: usize, controller: usize) -> Station {
-        Station::connect(self.address(node, self.plant.cells[0].controllers[controller].port))
+        let mut controllers = self.plant.cells.iter().flat_map(|cell| &cell.controllers);
+        Station::connect(self.address(node, controllers.nth(controller).unwrap().port))
     }
 
     /// Like [`Self::station`], from the loopback address `host`.

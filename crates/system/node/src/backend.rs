@@ -12,8 +12,9 @@ use qgate_config::keys::{MoveOrder, Placement};
 use qgate_fence::Mode;
 
 use crate::clock;
-use crate::command::{Command, LoopHandle, LoopSnapshot};
+use crate::command::{Command, LoopSnapshot};
 use crate::event_loop::Surroundings;
+use crate::loops::Loops;
 use crate::supervisor::Order;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -22,7 +23,7 @@ const MOVE_TIME_MAX: Duration = Duration::from_secs(4);
 
 pub(crate) struct AdminBackend {
     surroundings: Surroundings,
-    event_loop: LoopHandle,
+    loops: Loops,
     supervisor: Sender<Order>,
     started_ms: u64,
     /// Until the loop has its cells, the node would look as if none of them were recovering.
@@ -32,14 +33,10 @@ pub(crate) struct AdminBackend {
 }
 
 impl AdminBackend {
-    pub(crate) fn new(
-        surroundings: Surroundings,
-        event_loop: LoopHandle,
-        supervisor: Sender<Order>,
-    ) -> Self {
+    pub(crate) fn new(surroundings: Surroundings, loops: Loops, supervisor: Sender<Order>) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
         let (is_open, reload_error, move_error) = Default::default();
-        Self { surroundings, event_loop, supervisor, started_ms, is_open, reload_error, move_error }
+        Self { surroundings, loops, supervisor, started_ms, is_open, reload_error, move_error }
     }
 
     pub(crate) fn open(&self) {
@@ -53,6 +50,22 @@ impl AdminBackend {
     pub(crate) fn set_move_error(&self, error: Option<String>) {
         *self.move_error.lock() = error;
     }
+
+    fn snapshot_loops(&self) -> Result<LoopSnapshot, BackendError> {
+        let mut all = LoopSnapshot::default();
+        for asked in self.loops.ask_all(Command::Snapshot) {
+            let LoopSnapshot { leaving, flushes, peers, cells } = answer(&asked)?;
+            all.leaving |= leaving;
+            all.flushes += &flushes;
+            all.peers.extend(peers);
+            all.cells.extend(cells);
+        }
+        // Of the links to one peer, the worst is shown.
+        all.peers
+            .sort_by(|one, other| (&one.name, one.connected).cmp(&(&other.name, other.connected)));
+        all.peers.dedup_by(|one, other| one.name == other.name);
+        Ok(all)
+    }
 }
 
 impl Backend for AdminBackend {
@@ -61,8 +74,7 @@ impl Backend for AdminBackend {
             return Err(BackendError::Unavailable);
         }
         let Surroundings { setup, store, fence, .. } = &self.surroundings;
-        let LoopSnapshot { leaving, flushes, peers, cells } =
-            answer(&self.event_loop.ask(Command::Snapshot))?;
+        let LoopSnapshot { leaving, flushes, peers, cells } = self.snapshot_loops()?;
         let (setup, stats) = (setup.current(), store.stats());
         let mut snapshot = Snapshot {
             name: setup.name.clone(),
@@ -95,11 +107,16 @@ impl Backend for AdminBackend {
     }
 
     fn declare_lost(&self, declaration: &Declaration) -> Result<(), BackendError> {
-        answer(&self.event_loop.ask(|answer| Command::DeclareLost(declaration.clone(), answer)))?
+        answer(
+            &self
+                .loops
+                .of(&declaration.cell)
+                .ask(|answer| Command::DeclareLost(declaration.clone(), answer)),
+        )?
     }
 
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
-        answer(&self.event_loop.ask(|answer| Command::AcceptLoss(cell.to_owned(), answer)))?
+        answer(&self.loops.of(cell).ask(|answer| Command::AcceptLoss(cell.to_owned(), answer)))?
     }
 
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {

@@ -11,17 +11,22 @@ use qgate_config::Cell;
 use qgate_paths::Paths;
 
 use crate::Engine;
+use crate::placement::Lane;
 use crate::setup::Setup;
 use crate::stations::Listener;
 use crate::transport::Channel;
-use crate::transport::handshake::Lane;
 
 pub(crate) enum Command {
-    /// A connection to a peer is ready.
+    /// A connection to the peer's loop for `lane` is ready.
     Connected {
         peer: String,
         lane: Lane,
         channel: Box<Channel>,
+    },
+    /// A peer runs another number of loops than was thought.
+    PeerLoops {
+        peer: String,
+        count: u8,
     },
     /// An attempt to connect failed, and differently from the one before.
     Unreachable {
@@ -62,6 +67,7 @@ pub(crate) struct CellPlan {
 }
 
 /// The loop's part of the node's state.
+#[derive(Default)]
 pub(crate) struct LoopSnapshot {
     pub(crate) leaving: bool,
     pub(crate) flushes: Histogram,

@@ -1,15 +1,15 @@
 //! A qgate node: the process that joins stations, peers, the log and controllers to the engine.
 //!
 //! ```text
-//!  stations ──►┌────────────────────┐──► lines ──► controllers
-//!              │ event loop: Engine │
-//!     peers ◄─►└────────────────────┘◄─► flush thread · sending threads
+//!  stations ──►┌─────────────────────┐──► lines ──► controllers
+//!              │ event loops: Engine │
+//!     peers ◄─►└─────────────────────┘◄─► flush thread
 //!                        ▲ commands
 //!       supervisor · admin port · peer port · dialers
 //! ```
 //!
-//! The one event loop owns the engine and its sockets, and never waits for a disk, a name server or a
-//! handshake. Other threads do the waiting, and reach the loop only through its handle.
+//! Each event loop owns some of the cells, with an engine and all their sockets. It never waits for a
+//! disk, a name server or a handshake. Other threads do that, and reach it only through its handle.
 //!
 //! To follow one write, start at `EventLoop::turn`.
 
@@ -24,6 +24,7 @@ mod event_loop;
 mod history;
 mod journal;
 mod lines;
+mod loops;
 mod moves;
 mod open_files;
 mod pace;
@@ -57,6 +58,8 @@ pub struct Options {
     pub node: String,
     /// The node's data folder.
     pub data: PathBuf,
+    /// How many event loops to run, unless that is to follow from the cores and the cells.
+    pub loops: Option<u8>,
 }
 
 type Engine = qgate_cell::Engine<journal::MeteredLog>;

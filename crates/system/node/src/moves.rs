@@ -12,6 +12,7 @@ use qgate_chain::Members;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement};
 
 use crate::Error;
+use crate::command::LoopHandle;
 use crate::supervisor::Supervisor;
 
 /// How long a node that leaves a cell waits for the handover and its last answers.
@@ -39,7 +40,8 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
         MoveStep::Replace { old, new } => {
             setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
             let asked = node
-                .event_loop()
+                .loops()
+                .of(&cell)
                 .with_engine(move |engine, now| engine.replace_member(now, id, &old, &new));
             let answer = asked.recv().or(Err(BackendError::Unavailable))?;
             answer.map_err(|error| BackendError::Refused(error.to_string()))?;
@@ -66,16 +68,19 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
 /// and tries again what has failed.
 pub(crate) fn follow_engine(node: &mut Supervisor) {
     let current = node.setup();
-    let setup = current.clone();
-    let asked = node.event_loop().with_engine(move |engine, _| {
-        let news = setup.plant.cells_of(&setup.name).filter_map(|cell| {
-            let members = engine.members(CellId::of(&cell.name)).filter(|it| it.since > 0)?;
-            let is_new = members.since > setup.roster.placement(&cell.name)?.since;
-            is_new.then(|| (cell.name.clone(), members.clone()))
-        });
-        news.collect::<Vec<_>>()
-    });
-    let news = asked.recv().unwrap_or_default();
+    let ask = |event_loop: &LoopHandle| {
+        let setup = current.clone();
+        event_loop.with_engine(move |engine, _| {
+            let news = setup.plant.cells_of(&setup.name).filter_map(|cell| {
+                let members = engine.members(CellId::of(&cell.name)).filter(|it| it.since > 0)?;
+                let is_new = members.since > setup.roster.placement(&cell.name)?.since;
+                is_new.then(|| (cell.name.clone(), members.clone()))
+            });
+            news.collect::<Vec<_>>()
+        })
+    };
+    let news =
+        Vec::from_iter(node.loops().iter().flat_map(|it| ask(it).recv().unwrap_or_default()));
     let is_brief = |left_at: &Instant| left_at.elapsed() < ABSENCE_MAX;
     if news.is_empty() && current.left.values().all(is_brief) && node.move_error().is_none() {
         return;
@@ -94,7 +99,7 @@ pub(crate) fn follow_engine(node: &mut Supervisor) {
 
 fn drain(node: &Supervisor, cell: &str) {
     let (id, started) = (CellId::of(cell), Instant::now());
-    let leave = || node.event_loop().with_engine(move |engine, now| engine.leave_cell(now, id));
+    let leave = || node.loops().of(cell).with_engine(move |engine, now| engine.leave_cell(now, id));
     while leave().recv() == Ok(false) {
         if started.elapsed() > DRAIN_TIME_MAX {
             return tracing::warn!(%cell, "leaving the cell without a full handover");

@@ -4,14 +4,15 @@ use std::io;
 
 use qgate_paths::Watch;
 
-use crate::command::{Command, LoopHandle};
+use crate::command::Command;
+use crate::loops::Loops;
 use crate::setup::SharedSetup;
 
-/// Tells the event loop what the checks find, for as long as the result is kept.
-pub(crate) fn start(setup: SharedSetup, event_loop: LoopHandle) -> io::Result<Watch> {
+/// Tells the event loops what the checks find, for as long as the result is kept.
+pub(crate) fn start(setup: SharedSetup, loops: Loops) -> io::Result<Watch> {
     Watch::start(
         setup.current().name.clone(),
         move || setup.current().plant.clone(),
-        move |paths| event_loop.send(Command::Paths(paths.clone())),
+        move |paths| loops.send_all(|| Command::Paths(paths.clone())),
     )
 }

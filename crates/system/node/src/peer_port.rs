@@ -11,8 +11,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qgate_cell::Instant;
 
-use crate::command::{Command, LoopHandle};
+use crate::command::Command;
 use crate::history::History;
+use crate::loops::Loops;
 use crate::setup::SharedSetup;
 use crate::throttle::Throttle;
 use crate::transport::Channel;
@@ -28,7 +29,7 @@ const CROWDED_PAUSE: Duration = Duration::from_millis(1);
 
 struct PeerPort {
     setup: SharedSetup,
-    event_loop: LoopHandle,
+    loops: Loops,
     history: History,
     histories: AtomicUsize,
     unauthenticated: Mutex<Vec<Unauthenticated>>,
@@ -46,12 +47,12 @@ struct Unauthenticated {
 pub(crate) fn open(
     listener: TcpListener,
     setup: SharedSetup,
-    event_loop: LoopHandle,
+    loops: Loops,
     history: History,
 ) -> io::Result<()> {
     let (histories, unauthenticated, refusal_log) = Default::default();
     let port =
-        Arc::new(PeerPort { setup, event_loop, history, histories, unauthenticated, refusal_log });
+        Arc::new(PeerPort { setup, loops, history, histories, unauthenticated, refusal_log });
     let receive_all = move || {
         loop {
             if let Err(error) = listener.accept().and_then(|accepted| port.receive(accepted)) {
@@ -74,7 +75,7 @@ impl PeerPort {
         });
         let port = self.clone();
         let greet = move || {
-            let result = handshake::accept(&port.setup.current(), socket);
+            let result = handshake::accept(&port.setup.current(), port.loops.count(), socket);
             port.unauthenticated
                 .lock()
                 .retain(|other| (other.from, other.arrived) != (from, arrived));
@@ -101,9 +102,9 @@ impl PeerPort {
     fn admit(&self, accepted: (String, Purpose, Inbound)) -> Result<(), HandshakeError> {
         let (peer, purpose, stream) = accepted;
         match purpose {
-            Purpose::Link(lane) => {
+            Purpose::Link { from: lane, to } => {
                 let channel = Box::new(Channel::new(stream.conn.into(), stream.sock)?);
-                self.event_loop.send(Command::Connected { peer, lane, channel });
+                self.loops.get(to.index).send(Command::Connected { peer, lane, channel });
             }
             Purpose::History => {
                 if self.histories.fetch_add(1, Ordering::Relaxed) < HISTORIES_MAX {
@@ -116,10 +117,12 @@ impl PeerPort {
     }
 
     fn log_refusal(&self, from: Option<IpAddr>, error: &HandshakeError) {
-        // Health checks connect and hang up.
-        if matches!(error, HandshakeError::Io(cause) if cause.kind() == io::ErrorKind::UnexpectedEof)
-        {
-            return;
+        match error {
+            // Health checks connect and hang up.
+            HandshakeError::Io(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => return,
+            // The peer has now learnt this node's number of loops, and dials again.
+            HandshakeError::Loops(_) => return,
+            _ => {}
         }
         let admitted = self.refusal_log.lock().admit(clock::instant());
         if let Some(count) = admitted {

@@ -1,4 +1,4 @@
-//! Which of its nodes leads a cell when all is well, and which link to a peer carries it.
+//! Which of its nodes leads a cell when all is well, and which of a node's loops runs it.
 //!
 //! Both follow from the cell's name alone, so all nodes agree on them even while they disagree
 //! about the rest of the plant file, and no cell moves when another is added. A hash would do that
@@ -6,10 +6,20 @@
 
 use qgate_cell::CellId;
 
-/// The link that carries `cell`, to a peer that has this many `lanes`.
-pub(crate) fn lane_of(cell: &str, lanes: usize) -> usize {
-    let (stem, number) = split(cell);
-    spread(stem, number, lanes)
+/// The cells that one of a node's `count` event loops runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Lane {
+    pub(crate) index: u8,
+    pub(crate) count: u8,
+}
+
+impl Lane {
+    /// The lane of `cell`, on a node that has `count` loops.
+    pub(crate) fn of(cell: &str, count: u8) -> Self {
+        let (stem, number) = split(cell);
+        // Each three cells in a row have three different leaders, and share a loop.
+        Self { index: spread(stem, number / 3, count.into()) as u8, count }
+    }
 }
 
 /// The cell's nodes in order of succession.
@@ -71,6 +81,15 @@ mod tests {
     #[test]
     fn numbered_cells_spread_evenly_over_the_leaders() {
         assert!(unevenness(hall(1).map(|cell| order(&cell)[0].clone()), 3) <= 2);
+    }
+
+    #[test]
+    fn each_loop_of_each_node_leads_its_share() {
+        for loops in 2..=4 {
+            let leaders =
+                hall(1).map(|cell| (Lane::of(&cell, loops).index, order(&cell)[0].clone()));
+            assert!(unevenness(leaders, 3 * usize::from(loops)) <= 2);
+        }
     }
 
     #[test]

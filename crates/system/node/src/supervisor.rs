@@ -20,9 +20,10 @@ use qgate_store::Store;
 
 use crate::backend::AdminBackend;
 use crate::clock::{self, StepWatch};
-use crate::command::{CellPlan, Command, LoopHandle, Plan};
-use crate::event_loop::{EventLoop, Surroundings};
+use crate::command::{CellPlan, Command, Plan};
+use crate::event_loop::Surroundings;
 use crate::history::History;
+use crate::loops::Loops;
 use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
@@ -42,8 +43,8 @@ pub(crate) enum Order {
 pub(crate) struct Supervisor {
     options: Options,
     surroundings: Surroundings,
-    event_loop: LoopHandle,
-    thread: JoinHandle<()>,
+    loops: Loops,
+    threads: Vec<JoinHandle<()>>,
     listeners: Listeners,
     /// The cells that the loop runs.
     cells: HashSet<CellId>,
@@ -61,16 +62,20 @@ impl Supervisor {
     pub(crate) fn start(
         options: Options,
         orders: Sender<Order>,
-        fail: impl FnOnce(Error) + Send + 'static,
+        fail: impl FnOnce(Error) + Clone + Send + 'static,
     ) -> Result<Self, Error> {
         let setup = Arc::new(Setup::load(&options)?);
         let connections_max = room_for_stations(&setup, crate::make_room_for_files()?)?;
         roster::check_former_addresses(&setup, &options.data)?;
+        let cores = thread::available_parallelism()?.get();
+        let cells = setup.plant.cells_of(&setup.name).count();
+        let count = options.loops.unwrap_or(qgate_config::default_loops(cells, cores));
         let store = Store::open(qgate_store::Options {
             dir: options.data.clone(),
             plant: setup.keys.plant_id().to_string(),
             node: setup.name.clone(),
             memo_dir: None,
+            writers: count.into(),
         })?;
         // This comes first, since it adds the routes to controllers that share a floating address.
         let addresses = Addresses::start()?;
@@ -86,19 +91,17 @@ impl Supervisor {
         let history = History::start(&store, shared.clone());
         let surroundings = Surroundings { setup: shared, store, addresses, fence, history };
 
-        let (runner, event_loop) = EventLoop::new(surroundings.clone(), connections_max)?;
-        let thread = thread::Builder::new().name("qgate-loop".into());
-        let thread = thread.spawn(move || runner.run().unwrap_or_else(fail))?;
-        let backend = Arc::new(AdminBackend::new(surroundings.clone(), event_loop.clone(), orders));
+        let (loops, threads) = Loops::start(count, &surroundings, connections_max, fail)?;
+        let backend = Arc::new(AdminBackend::new(surroundings.clone(), loops.clone(), orders));
         let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
 
-        let _path_checks = path_checks::start(surroundings.setup.clone(), event_loop.clone())?;
+        let _path_checks = path_checks::start(surroundings.setup.clone(), loops.clone())?;
         let (listeners, cells) = Default::default();
         let mut supervisor = Self {
             options,
             surroundings,
-            event_loop,
-            thread,
+            loops,
+            threads,
             listeners,
             cells,
             move_error: None,
@@ -109,12 +112,12 @@ impl Supervisor {
         supervisor.apply(&setup)?;
         supervisor.backend.open();
         let Surroundings { setup: shared, history, fence, .. } = supervisor.surroundings.clone();
-        peer_port::open(peer_port, shared, supervisor.event_loop.clone(), history)?;
+        peer_port::open(peer_port, shared, supervisor.loops.clone(), history)?;
 
         let (version, plant) = (env!("CARGO_PKG_VERSION"), setup.fingerprint);
         supervisor.note(Topic::Started, &format!("qgate {version}, plant file {plant}"));
         let (node, cells, fence) = (&setup.name, supervisor.cells.len(), fence.mode());
-        tracing::info!(%node, version, cells, %plant, ?fence, "started");
+        tracing::info!(%node, version, cells, loops = count, %plant, ?fence, "started");
         Ok(supervisor)
     }
 
@@ -148,8 +151,8 @@ impl Supervisor {
         self.surroundings.setup.current()
     }
 
-    pub(crate) fn event_loop(&self) -> &LoopHandle {
-        &self.event_loop
+    pub(crate) fn loops(&self) -> &Loops {
+        &self.loops
     }
 
     /// Checks that the node could open the ports of a cell that it doesn't guard yet.
@@ -248,8 +251,7 @@ impl Supervisor {
         let wanted = plan.setup.cell_ids();
         setup.replace(plan.setup.clone());
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
-        // A loop that hangs up instead has failed, and says so itself.
-        self.event_loop.ask(|done| Command::Apply(plan, done)).recv().unwrap_or_default();
+        self.loops.apply(plan);
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
         (self.cells, self.listeners) = (wanted, listeners);
     }
@@ -308,14 +310,14 @@ impl Supervisor {
     }
 
     fn note(&self, topic: Topic, text: &str) {
-        self.event_loop.send(Command::Note(topic, text.into()));
+        self.loops.send_all(|| Command::Note(topic, text.into()));
     }
 
     fn stop(self) -> Result<(), Error> {
         tracing::info!("handing over");
         drop(self.listeners);
-        self.event_loop.send(Command::Leave);
-        self.thread.join().expect("a panic stops the process");
+        self.loops.send_all(|| Command::Leave);
+        self.threads.into_iter().for_each(|it| it.join().expect("a panic stops the process"));
         self.surroundings.addresses.clear();
         self.surroundings.store.close().map_err(Error::DiskFailed)?;
         tracing::info!("stopped");

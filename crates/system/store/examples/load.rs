@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (count, gap): (usize, _) = (count.parse()?, Duration::from_micros(gap.parse()?));
     let (dir, memo) = (tempfile::tempdir_in(dir)?, tempfile::tempdir_in("/dev/shm")?);
     let (plant, node, memo_dir) = ("load".into(), "a".into(), Some(memo.path().into()));
-    let options = Options { dir: dir.path().into(), plant, node, memo_dir };
+    let options = Options { dir: dir.path().into(), plant, node, memo_dir, writers: 1 };
     let (store, mut log) = open(&options, count)?;
     let mut cells: Vec<_> = (0..count).map(Cell::new).collect();
 

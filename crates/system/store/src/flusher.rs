@@ -13,7 +13,7 @@ use crate::format::{Alignment, LogPosition};
 use crate::log_file::LogFile;
 use crate::memo::Memo;
 use crate::shared::Shared;
-use crate::writer::Notice;
+use crate::writer::{Inbox, Notice};
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;
@@ -23,7 +23,7 @@ const PADDED_PER_BACKLOG_BYTE: usize = 4;
 const MEMO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum FlushRequest {
-    Flush(Vec<u8>),
+    Flush(Vec<u8>, Arc<Inbox>),
     Stop,
 }
 
@@ -42,7 +42,18 @@ pub(crate) struct Flusher {
 
 impl Flusher {
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        while let FlushRequest::Flush(payload) = self.next_request() {
+        let (mut waiting, mut is_stopping) = (Vec::new(), false);
+        while !is_stopping && let FlushRequest::Flush(mut payload, inbox) = self.next_request() {
+            waiting.push(inbox);
+            // Whatever other loops have asked for meanwhile shares the flush.
+            for request in self.orders.try_iter() {
+                let FlushRequest::Flush(more, inbox) = request else {
+                    is_stopping = true;
+                    break;
+                };
+                payload.extend(more);
+                waiting.push(inbox);
+            }
             if !payload.is_empty() {
                 self.wait_for_sealer();
                 self.write(payload)?;
@@ -50,7 +61,7 @@ impl Flusher {
             if self.shared.failure().is_some() {
                 break;
             }
-            self.shared.notifier.post(Notice::Flushed);
+            waiting.drain(..).for_each(|inbox| inbox.post(Notice::Flushed));
         }
         Ok(())
     }

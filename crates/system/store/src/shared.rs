@@ -44,7 +44,6 @@ impl Shared {
         memo: MemoPlace,
         log: FlushedLog,
         orders: Sender<FlushRequest>,
-        notifier: Notifier,
     ) -> Self {
         Self {
             folder,
@@ -56,7 +55,7 @@ impl Shared {
             cells: Mutex::default(),
             flushed: Mutex::new(log),
             orders,
-            notifier: Arc::new(notifier),
+            notifier: Arc::default(),
             failure: OnceLock::new(),
             _lock: lock,
         }

@@ -16,7 +16,12 @@ pub(crate) struct Start {
     pub(crate) report: Option<String>,
 }
 
-pub(crate) fn start(folder: &DataFolder, owner: Owner, memo_dir: PathBuf) -> Result<Start, Error> {
+pub(crate) fn start(
+    folder: &DataFolder,
+    owner: Owner,
+    memo_dir: PathBuf,
+    writers: usize,
+) -> Result<Start, Error> {
     // After a crash of the process, what can be read may not be durable yet.
     for name in folder::names_in(&folder.log())? {
         folder::sync(&folder.log().join(name))?;
@@ -25,7 +30,7 @@ pub(crate) fn start(folder: &DataFolder, owner: Owner, memo_dir: PathBuf) -> Res
     if let Some(found) = found.filter(|found| *found != owner) {
         return Err(Error::Foreign { dir: folder.0.clone(), found, wanted: owner });
     }
-    let place = MemoPlace::open(memo_dir, owner.clone())?;
+    let place = MemoPlace::open(memo_dir, owner.clone(), writers)?;
     let memo = place.current();
     let (vouched, damage) = match (damage, memo.check(state.position)) {
         (None, MemoCheck::Vouched(boot)) => (Some(boot), None),

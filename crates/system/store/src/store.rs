@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::channel;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -25,7 +25,7 @@ use crate::shared::Shared;
 use crate::startup::{self, Start};
 use crate::stats::{DiskUsage, Stats};
 use crate::stored_cell::StoredCell;
-use crate::writer::{LogWriter, Notice, Notifier};
+use crate::writer::LogWriter;
 
 /// The environment variable that names the boot memo's folder.
 pub const MEMO_DIR_VARIABLE: &str = "QGATE_MEMO_DIR";
@@ -43,6 +43,8 @@ pub struct Options {
     pub node: String,
     /// Where the boot memo is kept. The default is [`MEMO_DIR_VARIABLE`], or else `/dev/shm`.
     pub memo_dir: Option<PathBuf>,
+    /// How many [`LogWriter`]s it will have at most.
+    pub writers: usize,
 }
 
 /// An open data folder. Dropping the last clone without [`close`](Self::close) is as safe as a
@@ -56,8 +58,6 @@ struct Inner {
     /// What start-up found wrong with the log.
     report: Option<String>,
     notes: Mutex<MemoNotes>,
-    /// Waits here for the one [`LogWriter`].
-    notices: Mutex<Option<Receiver<Notice>>>,
     /// Histories that are open but not restored yet, each with what was wrong with it.
     prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
     tails: TailCopier,
@@ -69,7 +69,7 @@ impl Store {
     /// Takes the folder, recovers its log, and starts the flush thread and the sealer.
     ///
     /// A damaged log is no error: it's kept as evidence, and [`Self::restore`] reports it.
-    pub fn open(Options { dir, plant, node, memo_dir }: Options) -> Result<Self, Error> {
+    pub fn open(Options { dir, plant, node, memo_dir, writers }: Options) -> Result<Self, Error> {
         let folder = DataFolder(std::path::absolute(&dir).context("find", &dir)?);
         let lock = folder.lock()?;
         let memo_dir = memo_dir
@@ -78,7 +78,7 @@ impl Store {
             })
             .unwrap_or_else(|| MEMO_DIR_DEFAULT.into());
         let Start { state, memo, boot, report } =
-            startup::start(&folder, Owner { plant, node }, memo_dir)?;
+            startup::start(&folder, Owner { plant, node }, memo_dir, writers)?;
 
         let position = state.position;
         let (mut spares, files) = FilePool::new(folder.clone(), position.file);
@@ -88,8 +88,6 @@ impl Store {
         let file = files.recv().expect("the first file is ready");
 
         let notes = Mutex::new(memo.current().notes());
-        let (notifier, notices) = Notifier::new();
-        let notices = Mutex::new(Some(notices));
         let (order, orders) = channel();
         let (flushed, flushes) = channel();
         let shared = Arc::new(Shared::new(
@@ -98,7 +96,6 @@ impl Store {
             memo,
             FlushedLog { state, batches: flushes },
             order,
-            notifier,
         ));
         DiskUsage::sample(&shared)?;
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
@@ -122,7 +119,6 @@ impl Store {
             boot,
             report,
             notes,
-            notices,
             prepared: Mutex::default(),
             tails: TailCopier::start(),
             threads,
@@ -136,14 +132,13 @@ impl Store {
         self.0.boot
     }
 
-    /// The engine's journal. Other threads call `wake` when it has a notice.
+    /// An engine's journal. Other threads call `wake` when it has a notice.
     ///
     /// # Panics
     ///
-    /// If it's called twice: a store has one writer.
+    /// If it's called more often than [`Options::writers`] allows.
     pub fn log(&self, wake: impl Fn() + Send + Sync + 'static) -> LogWriter {
-        let notices = self.0.notices.lock().take().expect("a store has one writer");
-        LogWriter::new(Arc::clone(&self.0.shared), notices, wake)
+        LogWriter::new(Arc::clone(&self.0.shared), wake)
     }
 
     /// Opens the histories of many cells at once, so that [`Self::restore`] finds them ready.

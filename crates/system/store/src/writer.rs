@@ -1,10 +1,11 @@
-//! The event loop's end of the log.
+//! An event loop's end of the log. All loops share its flushes.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::{Hash, Summary, Topic, WriteRef};
 
@@ -19,19 +20,32 @@ pub struct LogWriter {
     shared: Arc<Shared>,
     /// The entries that the next flush will take.
     payload: Vec<u8>,
-    /// Only this writer adds notes, so they need no lock.
     memo: Arc<Memo>,
+    /// Only this writer adds notes to this ring of the memo, so they need no lock.
+    ring: usize,
+    inbox: Arc<Inbox>,
     notices: Receiver<Notice>,
 }
 
-/// Where the store's threads leave [`Notice`]s for the [`LogWriter`].
-pub(crate) struct Notifier {
+/// Where the store's threads leave [`Notice`]s for one [`LogWriter`].
+pub(crate) struct Inbox {
     notices: Sender<Notice>,
-    wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    wake: Box<dyn Fn() + Send + Sync>,
+}
+
+/// Gives a notice to every writer. An engine ignores those about cells that it lacks.
+#[derive(Default)]
+pub(crate) struct Notifier(Mutex<Writers>);
+
+#[derive(Default)]
+struct Writers {
+    inboxes: Vec<Arc<Inbox>>,
+    /// What happened before there was a writer.
+    early: Vec<Notice>,
 }
 
 /// Something that the event loop must pass on to its engine.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Notice {
     /// What [`LogWriter::flush`] was given is on disk, and the boot memo says so.
     Flushed,
@@ -63,21 +77,19 @@ pub enum Notice {
 }
 
 impl LogWriter {
-    pub(crate) fn new(
-        shared: Arc<Shared>,
-        notices: Receiver<Notice>,
-        wake: impl Fn() + Send + Sync + 'static,
-    ) -> Self {
-        // Some notices may be waiting already.
-        shared.notifier.wake.get_or_init(|| Box::new(wake))();
-        Self { memo: shared.memo.current(), shared, payload: Vec::new(), notices }
+    pub(crate) fn new(shared: Arc<Shared>, wake: impl Fn() + Send + Sync + 'static) -> Self {
+        let (sender, notices) = channel();
+        let inbox = Arc::new(Inbox { notices: sender, wake: Box::new(wake) });
+        let (ring, memo) = (shared.notifier.add(inbox.clone()), shared.memo.current());
+        assert!(ring < memo.rings(), "a store has no more writers than it was opened for");
+        Self { shared, payload: Vec::new(), memo, ring, inbox, notices }
     }
 
     /// Starts flushing all the entries so far. One [`Notice::Flushed`] follows each call.
     pub fn flush(&mut self) {
         let next = Vec::with_capacity(self.payload.len());
         let payload = std::mem::replace(&mut self.payload, next);
-        self.shared.order(FlushRequest::Flush(payload));
+        self.shared.order(FlushRequest::Flush(payload, self.inbox.clone()));
     }
 
     /// The next notice, if there is one.
@@ -116,19 +128,32 @@ impl Journal for LogWriter {
         if self.memo.is_replaced() {
             self.memo = self.shared.memo.current();
         }
-        self.memo.note(cell, write, progress);
+        self.memo.note(self.ring, cell, write, progress);
+    }
+}
+
+impl Inbox {
+    pub(crate) fn post(&self, notice: Notice) {
+        if self.notices.send(notice).is_ok() {
+            (self.wake)();
+        }
     }
 }
 
 impl Notifier {
-    pub(crate) fn new() -> (Self, Receiver<Notice>) {
-        let (sender, notices) = channel();
-        (Self { notices: sender, wake: OnceLock::new() }, notices)
+    pub(crate) fn post(&self, notice: Notice) {
+        let mut writers = self.0.lock();
+        writers.inboxes.iter().for_each(|inbox| inbox.post(notice.clone()));
+        if writers.inboxes.is_empty() {
+            writers.early.push(notice);
+        }
     }
 
-    pub(crate) fn post(&self, notice: Notice) {
-        if self.notices.send(notice).is_ok() {
-            self.wake.get().inspect(|wake| wake());
-        }
+    /// Adds a writer, and returns how many came before it.
+    fn add(&self, inbox: Arc<Inbox>) -> usize {
+        let mut writers = self.0.lock();
+        writers.early.drain(..).for_each(|notice| inbox.post(notice));
+        writers.inboxes.push(inbox);
+        writers.inboxes.len() - 1
     }
 }

@@ -40,7 +40,7 @@ fn main() -> Result<()> {
     let (id, memo) = (PlantId::load(&plant)?, tempfile::tempdir()?);
     for node in plant.nodes.iter().map(|node| node.name.clone()) {
         let (dir, memo_dir) = (args.dir.join(&node), Some(memo.path().to_owned()));
-        Store::open(Options { dir, plant: id.to_string(), node, memo_dir })?.close()?;
+        Store::open(Options { dir, plant: id.to_string(), node, memo_dir, writers: 1 })?.close()?;
     }
     let copies =
         plant.cells.iter().flat_map(|cell| cell.nodes.iter().map(move |node| (cell, node)));

@@ -261,10 +261,10 @@ impl Replica {
         }
     }
 
-    /// Moves the cell to another link to the same node.
+    /// Moves the cell to another link to the same node, unless that is no longer a member.
     pub(crate) fn set_link(&mut self, host: &mut Host, link: PeerId) {
         let is_that_node = |&peer: &_| self.consensus.peer_name(host, peer) == host.link(link).name;
-        let peer = PEERS.into_iter().find(is_that_node).expect("the link leads to a member");
+        let Some(peer) = PEERS.into_iter().find(is_that_node) else { return };
         let old = self.consensus.peer_id(peer);
         if old != link {
             self.consensus.set_link(peer, link);

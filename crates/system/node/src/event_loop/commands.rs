@@ -1,6 +1,5 @@
 //! What the event loop does for other threads.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -32,6 +31,9 @@ impl EventLoop {
         match command {
             Command::Connected { peer, lane, channel } => {
                 self.peers.handle_connected(&mut self.engine, &peer, lane, channel)?;
+            }
+            Command::PeerLoops { peer, count } => {
+                self.peers.handle_loops(&mut self.engine, &peer, count)?
             }
             Command::Unreachable { peer, error } => self.peers.handle_unreachable(&peer, error),
             Command::Apply(plan, done) => {
@@ -114,9 +116,7 @@ impl EventLoop {
         self.lines.set_controllers(&mut self.engine, &controllers);
         removed.into_keys().for_each(|id| self.engine.remove_cell(id));
 
-        let members = cells.iter().flat_map(|plan| &plan.cell.nodes).map(String::as_str);
-        let peers: BTreeSet<_> = members.filter(|name| *name != setup.name).collect();
-        self.peers.apply(&mut self.engine, setup, &peers)
+        self.peers.apply(&mut self.engine, setup)
     }
 
     fn report_paths(&mut self, now: Now) {

@@ -1,4 +1,4 @@
-//! The thread that owns the engine and all its sockets.
+//! A thread that owns an engine, and all the sockets of its cells.
 
 mod commands;
 mod waiting;
@@ -26,6 +26,7 @@ use crate::journal::MeteredLog;
 use crate::lines::Lines;
 use crate::pace::{Overhead, Pace};
 use crate::peers::Peers;
+use crate::placement::Lane;
 use crate::probes::Probes;
 use crate::setup::SharedSetup;
 use crate::source::Source;
@@ -91,6 +92,7 @@ struct Guarded {
 impl EventLoop {
     /// A loop without cells, and the way to reach it.
     pub(crate) fn new(
+        lane: Lane,
         Surroundings { setup, store, addresses, fence, history }: Surroundings,
         connections_max: usize,
     ) -> io::Result<(Self, LoopHandle)> {
@@ -114,7 +116,7 @@ impl EventLoop {
             sweep_at: now.instant,
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
             stations: Stations::new(registry.try_clone()?, timing.deadline, connections_max),
-            peers: Peers::new(registry.try_clone()?, handle.clone(), setup),
+            peers: Peers::new(lane, registry.try_clone()?, handle.clone(), setup),
             probes: Probes::new(registry.try_clone()?),
             lines: Lines::new(registry.try_clone()?, fence.clone()),
             fence,

@@ -5,9 +5,10 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use crate::command::{Command, LoopHandle};
+use crate::placement::Lane;
 use crate::setup::SharedSetup;
 use crate::transport::Channel;
-use crate::transport::handshake::{self, HandshakeError, Lane, Purpose};
+use crate::transport::handshake::{self, HandshakeError, Purpose};
 
 /// The pause between attempts is a twentieth of the outage so far, within these bounds.
 const RETRY_GAP_MIN: Duration = Duration::from_millis(5);
@@ -22,16 +23,17 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
+    /// `lanes` are this loop's, and that of the peer's loop.
     pub(super) fn spawn(
         setup: SharedSetup,
         peer: String,
-        mut lane: Lane,
+        lanes: (Lane, Lane),
         handle: LoopHandle,
     ) -> io::Result<Self> {
         let (requests, inbox) = mpsc::channel();
         std::thread::Builder::new().name("qgate-dial".into()).spawn(move || {
             while inbox.recv().is_ok() {
-                dial_until_connected(&setup, &peer, &mut lane, &handle, &inbox);
+                dial_until_connected(&setup, &peer, lanes, &handle, &inbox);
                 std::thread::sleep(CONNECTION_GAP_MIN);
             }
         })?;
@@ -53,20 +55,19 @@ impl Dialer {
 fn dial_until_connected(
     setup: &SharedSetup,
     peer: &str,
-    lane: &mut Lane,
+    (from, lane): (Lane, Lane),
     handle: &LoopHandle,
     inbox: &Receiver<()>,
 ) {
     let started = Instant::now();
     let mut reported = String::new();
     loop {
-        let error = match dial(setup, peer, *lane) {
+        let error = match dial(setup, peer, Purpose::Link { from, to: lane }) {
             Ok(channel) => {
-                return handle.send(Command::Connected { peer: peer.into(), lane: *lane, channel });
+                return handle.send(Command::Connected { peer: peer.into(), lane, channel });
             }
-            Err(HandshakeError::Lanes(count)) if lane.index < count => {
-                lane.count = count;
-                continue;
+            Err(HandshakeError::Loops(count)) => {
+                return handle.send(Command::PeerLoops { peer: peer.into(), count });
             }
             Err(error) => error.to_string(),
         };
@@ -81,7 +82,7 @@ fn dial_until_connected(
     }
 }
 
-fn dial(setup: &SharedSetup, peer: &str, lane: Lane) -> Result<Box<Channel>, HandshakeError> {
-    let stream = handshake::connect(&setup.current(), peer, Purpose::Link(lane))?;
+fn dial(setup: &SharedSetup, peer: &str, purpose: Purpose) -> Result<Box<Channel>, HandshakeError> {
+    let stream = handshake::connect(&setup.current(), peer, purpose)?;
     Ok(Box::new(Channel::new(stream.conn.into(), stream.sock)?))
 }

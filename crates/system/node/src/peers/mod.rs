@@ -3,7 +3,6 @@
 mod dialer;
 mod peer;
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
@@ -19,17 +18,18 @@ use self::dialer::Dialer;
 use self::peer::Peer;
 use crate::command::LoopHandle;
 use crate::pace::Pace;
+use crate::placement::Lane;
 use crate::probes::{Probe, Probes};
 use crate::setup::{Setup, SharedSetup};
 use crate::source::Source;
 use crate::transport::Channel;
-use crate::transport::handshake::Lane;
-use crate::{Engine, clock, placement};
+use crate::{Engine, clock};
 
 const READ_BYTES_MAX: usize = 64 << 10;
 
-/// The links to the nodes that share a cell with this one.
+/// One loop's links: one to each loop of another node that runs any of the same cells.
 pub(crate) struct Peers {
+    lane: Lane,
     registry: Registry,
     handle: LoopHandle,
     /// For the dialers. The loop itself takes no lock, and uses `setup`.
@@ -37,14 +37,23 @@ pub(crate) struct Peers {
     setup: Arc<Setup>,
     links: BTreeMap<PeerId, Peer>,
     /// The engine's numbers for the lanes after a peer's first, whether or not they are in use.
-    further_lanes: BTreeMap<(String, u16), PeerId>,
+    further_lanes: BTreeMap<(String, u8), PeerId>,
+    /// How many loops each peer runs, once it has said. Until then it's taken to have as many as this node.
+    loops: BTreeMap<String, u8>,
     scratch: Vec<u8>,
     outgoing: Vec<u8>,
 }
 
 impl Peers {
-    pub(crate) fn new(registry: Registry, handle: LoopHandle, shared_setup: SharedSetup) -> Self {
+    pub(crate) fn new(
+        lane: Lane,
+        registry: Registry,
+        handle: LoopHandle,
+        shared_setup: SharedSetup,
+    ) -> Self {
         Self {
+            lane,
+            loops: BTreeMap::new(),
             registry,
             handle,
             setup: shared_setup.current(),
@@ -56,30 +65,36 @@ impl Peers {
         }
     }
 
-    /// Keeps links to exactly the nodes in `names` from now on, under the keys of `setup`.
-    pub(crate) fn apply(
-        &mut self,
-        engine: &mut Engine,
-        setup: Arc<Setup>,
-        names: &BTreeSet<&str>,
-    ) -> io::Result<()> {
-        self.links.retain(|_, link| names.contains(link.name.as_str()));
-        self.links.values_mut().for_each(|link| link.apply(engine, &setup));
-        if setup.secret.signing_key() != self.setup.secret.signing_key() {
-            self.links.values_mut().for_each(|link| link.renew(engine));
-        }
+    /// Keeps the links that this loop's cells in `setup` need from now on, under its keys.
+    pub(crate) fn apply(&mut self, engine: &mut Engine, setup: Arc<Setup>) -> io::Result<()> {
+        let is_new_key = setup.secret.signing_key() != self.setup.secret.signing_key();
         self.setup = setup;
-        for &name in names {
-            self.open_lanes(engine, name, self.lane_count(name).max(1))?;
+        self.open_links(engine)?;
+        for link in self.links.values_mut() {
+            link.apply(engine, &self.setup);
+            if is_new_key {
+                link.renew(engine);
+            }
         }
         Ok(())
+    }
+
+    /// Notes how many loops a peer runs.
+    pub(crate) fn handle_loops(
+        &mut self,
+        engine: &mut Engine,
+        peer: &str,
+        count: u8,
+    ) -> io::Result<()> {
+        let known = self.loops.insert(peer.into(), count).unwrap_or(self.lane.count);
+        if known == count { Ok(()) } else { self.open_links(engine) }
     }
 
     pub(crate) fn name_of(&self, peer: PeerId) -> &str {
         self.links.get(&peer).map_or("a former peer", |link| &link.name)
     }
 
-    /// Takes a connection from a dialer or the peer port. It's closed if there is no such peer.
+    /// Takes a connection from a dialer or the peer port. It's closed if no cell needs it.
     pub(crate) fn handle_connected(
         &mut self,
         engine: &mut Engine,
@@ -87,13 +102,9 @@ impl Peers {
         lane: Lane,
         mut channel: Box<Channel>,
     ) -> io::Result<()> {
-        match self.lane_count(peer) {
-            0 => return Ok(()),
-            count if count == lane.count => {}
-            _ => self.open_lanes(engine, peer, lane.count)?,
-        }
-        let id = self.id_of(engine, peer, lane.index);
-        let link = self.links.get_mut(&id).expect("each lane is open");
+        self.handle_loops(engine, peer, lane.count)?;
+        let found = self.links.iter_mut().find(|(_, link)| link.name == peer && link.lane == lane);
+        let Some((id, link)) = found else { return Ok(()) };
         let registered = channel.register(&self.registry, Source::Peer(id.0).into());
         link.handle_connected(clock::instant(), registered.map(|()| channel));
         link.apply(engine, &self.setup);
@@ -101,8 +112,8 @@ impl Peers {
     }
 
     pub(crate) fn handle_unreachable(&mut self, peer: &str, error: String) {
-        if let Some(link) = self.links.values_mut().find(|link| link.name == peer) {
-            link.handle_unreachable(clock::instant(), error);
+        for link in self.links.values_mut().filter(|link| link.name == peer) {
+            link.handle_unreachable(clock::instant(), error.clone());
         }
     }
 
@@ -151,42 +162,32 @@ impl Peers {
     }
 
     pub(crate) fn snapshot(&self, now: Instant) -> Vec<PeerSnapshot> {
-        let mut all =
-            Vec::from_iter(self.links.values().map(|link| link.snapshot(now, &self.setup)));
-        // Of a peer's lanes, the worst is shown.
-        all.sort_by(|one, other| (&one.name, one.connected).cmp(&(&other.name, other.connected)));
-        all.dedup_by(|one, other| one.name == other.name);
-        all
+        self.links.values().map(|link| link.snapshot(now, &self.setup)).collect()
     }
 
-    fn lane_count(&self, peer: &str) -> u16 {
-        self.links.values().filter(|link| link.name == peer).count() as u16
-    }
-
-    /// Keeps `count` links to a peer, and has each cell use the one on which the peer expects it.
-    fn open_lanes(&mut self, engine: &mut Engine, peer: &str, count: u16) -> io::Result<()> {
-        let had_several = self.lane_count(peer) > 1;
-        self.links.retain(|_, link| link.name != peer || link.lane < count);
-        let ids = Vec::from_iter((0..count).map(|index| self.id_of(engine, peer, index)));
-        for (index, &id) in (0..).zip(&ids) {
-            if let Entry::Vacant(entry) = self.links.entry(id) {
-                let (setup, lane) = (self.shared_setup.clone(), Lane { index, count });
-                let spawn = || Dialer::spawn(setup, peer.into(), lane, self.handle.clone());
-                let dialer = (self.setup.name.as_str() < peer).then(spawn).transpose()?;
-                entry.insert(Peer::new(peer.into(), index, id, dialer));
+    /// Has each cell use the links on which its peers expect it, and closes the others.
+    fn open_links(&mut self, engine: &mut Engine) -> io::Result<()> {
+        let (setup, own, mut wanted) = (self.setup.clone(), self.lane, BTreeSet::new());
+        let cells = setup.plant.cells_of(&setup.name);
+        for cell in cells.filter(|cell| Lane::of(&cell.name, own.count) == own) {
+            for peer in cell.nodes.iter().filter(|node| **node != setup.name) {
+                let lane = Lane::of(&cell.name, self.loops.get(peer).copied().unwrap_or(own.count));
+                let id = self.id_of(engine, peer, lane.index);
+                if self.links.get(&id).is_none_or(|link| link.lane != lane) {
+                    let (shared, handle) = (self.shared_setup.clone(), self.handle.clone());
+                    let spawn = || Dialer::spawn(shared, peer.clone(), (own, lane), handle);
+                    let dialer = (setup.name < *peer).then(spawn).transpose()?;
+                    self.links.insert(id, Peer::new(peer.clone(), lane, id, dialer));
+                }
+                engine.set_link(clock::now(), CellId::of(&cell.name), id);
+                wanted.insert(id);
             }
         }
-        if had_several || count > 1 {
-            let cells = self.setup.plant.cells_of(&self.setup.name);
-            for cell in cells.filter(|cell| cell.nodes.iter().any(|node| node == peer)) {
-                let lane = placement::lane_of(&cell.name, ids.len());
-                engine.set_link(clock::now(), CellId::of(&cell.name), ids[lane]);
-            }
-        }
+        self.links.retain(|id, _| wanted.contains(id));
         Ok(())
     }
 
-    fn id_of(&mut self, engine: &mut Engine, peer: &str, lane: u16) -> PeerId {
+    fn id_of(&mut self, engine: &mut Engine, peer: &str, lane: u8) -> PeerId {
         if lane == 0 {
             return engine.add_peer(peer);
         }

@@ -16,6 +16,7 @@ use qgate_config::Fingerprint;
 
 use super::dialer::Dialer;
 use crate::pace::{Overhead, Pace};
+use crate::placement::Lane;
 use crate::setup::Setup;
 use crate::throttle::Throttle;
 use crate::transport::Channel;
@@ -29,7 +30,8 @@ const SEND_BYTES_MAX: usize = 256 << 10;
 
 pub(super) struct Peer {
     pub(super) name: String,
-    pub(super) lane: u16,
+    /// That of the peer's loop at the far end.
+    pub(super) lane: Lane,
     id: PeerId,
     dialer: Option<Dialer>,
     current: Option<Box<Channel>>,
@@ -47,7 +49,7 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(name: String, lane: u16, id: PeerId, dialer: Option<Dialer>) -> Self {
+    pub(super) fn new(name: String, lane: Lane, id: PeerId, dialer: Option<Dialer>) -> Self {
         Self {
             name,
             lane,

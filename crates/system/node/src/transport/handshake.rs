@@ -11,6 +11,7 @@ use qgate_cell::PROTOCOL_VERSION;
 use rustls::{CertificateError, ClientConnection, ServerConnection, StreamOwned};
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::placement::Lane;
 use crate::setup::Setup;
 
 /// How long each step of a handshake may take.
@@ -18,7 +19,7 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(1);
 /// A connection that has made no progress for this long is closed.
 const STALL_TIME_MAX: Duration = Duration::from_secs(30);
 /// Marks a greeting for history, in the place of a lane's index.
-const HISTORY: u16 = u16::MAX;
+const HISTORY: u8 = u8::MAX;
 
 /// A blocking, authenticated connection that this node opened.
 pub(crate) type Outbound = StreamOwned<ClientConnection, TcpStream>;
@@ -28,17 +29,10 @@ pub(crate) type Inbound = StreamOwned<ServerConnection, TcpStream>;
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
-    /// The engines' packets.
-    Link(Lane),
+    /// The packets between one of the dialer's loops and one of the listener's.
+    Link { from: Lane, to: Lane },
     /// Sealed history and signed heads.
     History,
-}
-
-/// One of the links to a peer, which carries some of the cells.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Lane {
-    pub(crate) index: u16,
-    pub(crate) count: u16,
 }
 
 /// Why two nodes could not connect.
@@ -58,8 +52,10 @@ pub(crate) enum HandshakeError {
     OlderRelease,
     #[error("the peer runs a newer release of qgate, which can't work with this one; upgrade this")]
     NewerRelease,
-    #[error("the peer now has {0} links")]
-    Lanes(u16),
+    #[error("the peer runs {0} event loops")]
+    Loops(u8),
+    #[error("the peer's greeting makes no sense")]
+    BadGreeting,
 }
 
 /// Connects to `peer`.
@@ -81,14 +77,22 @@ pub(crate) fn connect(
     stream.conn.complete_io(&mut stream.sock)?;
     let ours = Greeting::new(purpose);
     ours.write(&mut stream)?;
-    ours.agree(Greeting::read(&mut stream)?)?;
+    let theirs = Greeting::read(&mut stream)?;
+    theirs.check_version()?;
+    if let Purpose::Link { to, .. } = purpose
+        && theirs.to.count != to.count
+    {
+        let count = Some(theirs.to.count).filter(|&count| count > 0);
+        return Err(count.map_or(HandshakeError::BadGreeting, HandshakeError::Loops));
+    }
     set_options(&stream.sock, STALL_TIME_MAX)?;
     Ok(stream)
 }
 
-/// Finds out who has connected, and what for.
+/// Finds out who has connected, and what for. This node has that many `loops`.
 pub(crate) fn accept(
     setup: &Setup,
+    loops: u8,
     socket: TcpStream,
 ) -> Result<(String, Purpose, Inbound), HandshakeError> {
     set_options(&socket, STEP_TIME_MAX)?;
@@ -96,15 +100,17 @@ pub(crate) fn accept(
     let mut stream = StreamOwned::new(tls, socket);
     let theirs = Greeting::read(&mut stream)?;
     let peer = setup.tls.peer_name(&stream.conn).ok_or(HandshakeError::UnknownKey)?.to_owned();
-    let purpose = match theirs.purpose {
+    // The peer gets a greeting even if the two disagree, so that it can say why, or try again.
+    let Greeting { from, to, .. } = theirs;
+    Greeting { version: PROTOCOL_VERSION, from, to: Lane { count: loops, ..to } }
+        .write(&mut stream)?;
+    theirs.check_version()?;
+    let purpose = match from.index {
         HISTORY => Purpose::History,
-        index if index < theirs.lanes => Purpose::Link(Lane { index, count: theirs.lanes }),
-        _ => return Err(HandshakeError::Lanes(theirs.lanes)),
+        _ if to.count != loops => return Err(HandshakeError::Loops(from.count)),
+        _ if from.index < from.count && to.index < to.count => Purpose::Link { from, to },
+        _ => return Err(HandshakeError::BadGreeting),
     };
-    // The peer gets a greeting even if the two disagree, so that it can say why.
-    let ours = Greeting::new(purpose);
-    ours.write(&mut stream)?;
-    ours.agree(theirs)?;
     set_options(&stream.sock, STALL_TIME_MAX)?;
     Ok((peer, purpose, stream))
 }
@@ -129,21 +135,23 @@ fn set_options(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
 #[derive(Clone, Copy)]
 struct Greeting {
     version: u16,
-    lanes: u16,
-    purpose: u16,
+    from: Lane,
+    to: Lane,
 }
 
 impl Greeting {
     fn new(purpose: Purpose) -> Self {
-        let (lanes, purpose) = match purpose {
-            Purpose::Link(Lane { index, count }) => (count, index),
-            Purpose::History => (1, HISTORY),
+        let history = Lane { index: HISTORY, count: 0 };
+        let (from, to) = match purpose {
+            Purpose::Link { from, to } => (from, to),
+            Purpose::History => (history, history),
         };
-        Self { version: PROTOCOL_VERSION, lanes, purpose }
+        Self { version: PROTOCOL_VERSION, from, to }
     }
 
     fn write(self, stream: &mut impl Write) -> io::Result<()> {
-        let words = [self.version, self.lanes, self.purpose].map(u16::to_be_bytes);
+        let Self { version, from, to } = self;
+        let words = [version.to_be_bytes(), [from.index, from.count], [to.index, to.count]];
         stream.write_all(words.as_flattened())?;
         stream.flush()
     }
@@ -151,21 +159,16 @@ impl Greeting {
     fn read(stream: &mut impl Read) -> io::Result<Self> {
         let mut words = [[0; 2]; 3];
         stream.read_exact(words.as_flattened_mut())?;
-        let [version, lanes, purpose] = words.map(u16::from_be_bytes);
-        Ok(Self { version, lanes, purpose })
+        let [from, to] = [words[1], words[2]].map(|[index, count]| Lane { index, count });
+        Ok(Self { version: u16::from_be_bytes(words[0]), from, to })
     }
 
-    fn agree(self, theirs: Self) -> Result<(), HandshakeError> {
-        match theirs.version.cmp(&self.version) {
-            Ordering::Less => return Err(HandshakeError::OlderRelease),
-            Ordering::Greater => return Err(HandshakeError::NewerRelease),
-            Ordering::Equal => {}
+    fn check_version(self) -> Result<(), HandshakeError> {
+        match self.version.cmp(&PROTOCOL_VERSION) {
+            Ordering::Less => Err(HandshakeError::OlderRelease),
+            Ordering::Greater => Err(HandshakeError::NewerRelease),
+            Ordering::Equal => Ok(()),
         }
-        // With different numbers of lanes, the two would look for a cell on different links.
-        if theirs.lanes != self.lanes && self.purpose != HISTORY {
-            return Err(HandshakeError::Lanes(theirs.lanes));
-        }
-        Ok(())
     }
 }
 

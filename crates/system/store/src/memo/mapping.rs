@@ -23,7 +23,7 @@ impl Mapping {
     /// Opens the one file of `owner` in `dir`. It's named for the node and not for the data
     /// folder, so that running on another folder ends its word for this one.
     ///
-    /// A file of another size than `words` starts afresh, as zeros.
+    /// A file of fewer than `words` words grows by zeros.
     pub(super) fn open(dir: &Path, owner: &Owner, words: usize) -> Result<Self, Error> {
         let user = rustix::process::geteuid().as_raw();
         let name = Hash::ZERO.link(format!("{owner} {user}").as_bytes()).tag();
@@ -55,9 +55,6 @@ impl Mapping {
         }
         // Claims the pages now: a store to a page that the system can't provide is a SIGBUS.
         let bytes = (words * size_of::<u64>()) as u64;
-        if file.metadata().context("read", &path)?.len() != bytes {
-            file.set_len(0).context("size", &path)?;
-        }
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes).context("size", &path)?;
         // Otherwise a flood's first notes would each wait for a page fault.
         let map = MmapOptions::new().populate().map_raw(&file).context("map", &path)?;

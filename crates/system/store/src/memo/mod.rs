@@ -1,6 +1,7 @@
 //! The boot memo: a mapped file that outlives the process but not the machine.
 //!
-//! It's an array of 64-bit words in the machine's own byte order: a header, then a ring of notes.
+//! It's an array of 64-bit words in the machine's own byte order: a header, then a ring of notes
+//! for each writer.
 
 mod mapping;
 mod notes;
@@ -56,13 +57,14 @@ const RUN: usize = 2;
 /// How many batches of that run were reported as flushed.
 const BATCHES: usize = 3;
 const NEXT_RUN: usize = 4;
-/// How many notes were ever finished. It has a cache line away from the flush thread's words.
-const NOTES: usize = 8;
-const HEADER_WORDS: usize = 16;
+const HEADER_WORDS: usize = 8;
+/// A ring follows the count of its notes, which has a cache line of its own.
+const COUNT_WORDS: usize = 8;
+const WRITER_WORDS: usize = COUNT_WORDS + RING_WORDS;
 
 impl MemoPlace {
-    pub(crate) fn open(dir: PathBuf, owner: Owner) -> Result<Self, Error> {
-        let current = Mutex::new(Arc::new(Memo::open(&dir, &owner)?));
+    pub(crate) fn open(dir: PathBuf, owner: Owner, writers: usize) -> Result<Self, Error> {
+        let current = Mutex::new(Arc::new(Memo::open(&dir, &owner, writers)?));
         Ok(Self { dir, owner, current })
     }
 
@@ -74,9 +76,9 @@ impl MemoPlace {
     /// flush thread may call this, since the log must end at `end` throughout.
     pub(crate) fn renew(&self, end: LogPosition) -> Result<Arc<Memo>, Error> {
         if self.current().mapping.is_deleted() {
-            let new = Arc::new(Memo::open(&self.dir, &self.owner)?);
+            let new = Arc::new(Memo::open(&self.dir, &self.owner, self.current().rings())?);
             // Another process may have left this file, and its notes would pass for the newest.
-            new.store(NOTES, 0);
+            new.forget_notes();
             let mut current = self.current.lock();
             new.vouch(current.load(BOOT), end);
             std::mem::replace(&mut *current, new).is_replaced.store(true, Release);
@@ -91,14 +93,14 @@ impl MemoPlace {
 }
 
 impl Memo {
-    fn open(dir: &Path, owner: &Owner) -> Result<Self, Error> {
-        let mapping = Mapping::open(dir, owner, HEADER_WORDS + RING_WORDS)?;
+    fn open(dir: &Path, owner: &Owner, writers: usize) -> Result<Self, Error> {
+        let mapping = Mapping::open(dir, owner, HEADER_WORDS + writers * WRITER_WORDS)?;
         let memo = Self { mapping, is_replaced: AtomicBool::new(false) };
         let kernel = fs::read(KERNEL_BOOT_ID).context("read", Path::new(KERNEL_BOOT_ID))?;
         let stamp = Hash::ZERO.link(LAYOUT.as_bytes()).link(&kernel).tag();
         if memo.load(STAMP) != stamp {
             memo.store(BOOT, 0);
-            memo.store(NOTES, 0);
+            memo.forget_notes();
             memo.store(STAMP, stamp);
         }
         Ok(memo)
@@ -142,17 +144,36 @@ impl Memo {
         self.is_replaced.load(Acquire)
     }
 
-    pub(crate) fn note(&self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
-        self.ring().push(cell, write, progress);
+    /// An earlier process may have had more writers than this one.
+    pub(crate) fn rings(&self) -> usize {
+        (self.mapping.words().len() - HEADER_WORDS) / WRITER_WORDS
     }
 
+    pub(crate) fn note(
+        &self,
+        ring: usize,
+        cell: CellId,
+        write: WriteRef,
+        progress: Progress<&[u8]>,
+    ) {
+        self.ring(ring).push(cell, write, progress);
+    }
+
+    /// Only the writer that appended a write makes notes on it, so no two rings disagree.
     pub(crate) fn notes(&self) -> MemoNotes {
-        self.ring().newest()
+        let mut notes = MemoNotes::new();
+        (0..self.rings()).for_each(|ring| self.ring(ring).add_newest(&mut notes));
+        notes.values_mut().for_each(|notes| notes.sort_unstable_by_key(|note| note.0));
+        notes
     }
 
-    fn ring(&self) -> Ring<'_> {
-        let words = self.mapping.words();
-        Ring { count: &words[NOTES], words: &words[HEADER_WORDS..] }
+    fn forget_notes(&self) {
+        (0..self.rings()).for_each(|ring| self.ring(ring).count.store(0, Release));
+    }
+
+    fn ring(&self, ring: usize) -> Ring<'_> {
+        let words = &self.mapping.words()[HEADER_WORDS + ring * WRITER_WORDS..][..WRITER_WORDS];
+        Ring { count: &words[0], words: &words[COUNT_WORDS..] }
     }
 
     fn load(&self, word: usize) -> u64 {

@@ -36,8 +36,8 @@ impl Ring<'_> {
         self.count.store(count + 1, Release);
     }
 
-    /// The writer may go on meanwhile.
-    pub(super) fn newest(&self) -> MemoNotes {
+    /// Adds the newest note on each write to `notes`. The writer may go on meanwhile.
+    pub(super) fn add_newest(&self, notes: &mut MemoNotes) {
         // The very oldest slot is the one being overwritten, perhaps by a process that has died.
         let oldest = || self.count.load(Acquire).saturating_sub(RING_NOTES - 1);
         let numbers = oldest()..self.count.load(Acquire);
@@ -49,13 +49,10 @@ impl Ring<'_> {
         for [cell, index, tag, code, answer @ ..] in copies.into_iter().skip(overwritten) {
             newest.insert((CellId(cell), WriteRef { index, tag }), (code, answer));
         }
-        let mut notes = MemoNotes::new();
         for ((cell, write), (code, answer)) in newest {
             let progress = unpack(code, answer.map(u64::to_le_bytes).as_flattened());
             notes.entry(cell).or_default().extend(progress.map(|progress| (write, progress)));
         }
-        notes.values_mut().for_each(|notes| notes.sort_unstable_by_key(|note| note.0));
-        notes
     }
 
     fn slot(&self, number: u64) -> &[AtomicU64] {

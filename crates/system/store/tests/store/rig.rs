@@ -47,7 +47,7 @@ impl Machine {
 
     pub(crate) fn options(&self) -> Options {
         let (plant, node) = (PLANT.into(), self.name.clone());
-        Options { dir: self.data(), plant, node, memo_dir: Some(self.memo_dir()) }
+        Options { dir: self.data(), plant, node, memo_dir: Some(self.memo_dir()), writers: 1 }
     }
 
     pub(crate) fn start(&self) -> Node {

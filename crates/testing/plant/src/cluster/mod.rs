@@ -20,12 +20,14 @@ pub use self::status::{CellStatus, NodeStatus, Status};
 use crate::clock;
 use crate::error::{Context, Error, Result};
 use crate::layout::Hosts;
+use crate::layout::Layout;
 use crate::process::{self, Process};
 use crate::report::Distribution;
 use crate::scenario::Scenario;
 use crate::spec::Spec;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const LOOPS_VARIABLE: &str = "QGATE_LOOPS";
 
 /// A plant's processes on this machine. Dropping it kills them, as does the end of the thread that
 /// started them.
@@ -236,6 +238,18 @@ impl Cluster {
         Ok(None)
     }
 
+    /// A node would take all of this machine's cores for its own.
+    fn share_of_loops(&self, node: usize) -> u8 {
+        let Layout { nodes, cells, .. } = &self.scenario.layout;
+        let is_here = |host: &String| self.setup.host.as_ref().is_none_or(|own| own == host);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let share = cores / nodes.iter().filter(|it| is_here(&it.host)).count();
+        qgate_config::default_loops(
+            cells.iter().filter(|it| it.nodes.contains(&node)).count(),
+            share,
+        )
+    }
+
     fn prepare_node(&self, index: usize) -> Option<NodeProcess> {
         let (place, plant_file) = (&self.scenario.layout.nodes[index], self.scenario.plant_file());
         if self.setup.host.as_ref().is_some_and(|host| *host != place.host) {
@@ -249,6 +263,9 @@ impl Cluster {
                 node.command =
                     vec![self.setup.qgate.clone().into(), "run".into(), plant_file.into()];
                 node.command.extend(["--node".into(), name.into(), "--data".into(), data.into()]);
+                let loops = std::env::var_os(LOOPS_VARIABLE);
+                let loops = loops.unwrap_or_else(|| self.share_of_loops(index).to_string().into());
+                node.environment.push((LOOPS_VARIABLE, loops));
             }
             Gate::Command(line) => {
                 node.command = vec!["sh".into(), "-c".into(), line.into()];

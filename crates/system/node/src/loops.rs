@@ -1,0 +1,71 @@
+//! The node's event loops, as its other threads see them.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+use std::thread::{self, JoinHandle};
+
+use crate::Error;
+use crate::command::{Command, LoopHandle, Plan};
+use crate::event_loop::{EventLoop, Surroundings};
+use crate::placement::Lane;
+
+/// Their number is fixed at the start.
+#[derive(Clone)]
+pub(crate) struct Loops(Arc<[LoopHandle]>);
+
+impl Loops {
+    /// Starts `count` loops without cells. One that can't go on calls `fail`.
+    pub(crate) fn start(
+        count: u8,
+        surroundings: &Surroundings,
+        connections_max: usize,
+        fail: impl FnOnce(Error) + Clone + Send + 'static,
+    ) -> Result<(Self, Vec<JoinHandle<()>>), Error> {
+        let (mut handles, mut threads) = (Vec::new(), Vec::new());
+        for index in 0..count {
+            let (lane, share) = (Lane { index, count }, connections_max / usize::from(count));
+            let (runner, handle) = EventLoop::new(lane, surroundings.clone(), share)?;
+            let (thread, fail) = (thread::Builder::new().name("qgate-loop".into()), fail.clone());
+            threads.push(thread.spawn(move || runner.run().unwrap_or_else(fail))?);
+            handles.push(handle);
+        }
+        Ok((Self(handles.into()), threads))
+    }
+
+    pub(crate) fn count(&self) -> u8 {
+        self.0.len() as u8
+    }
+
+    pub(crate) fn get(&self, index: u8) -> &LoopHandle {
+        &self.0[usize::from(index)]
+    }
+
+    /// The loop that runs `cell`, if the node guards it.
+    pub(crate) fn of(&self, cell: &str) -> &LoopHandle {
+        self.get(Lane::of(cell, self.count()).index)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &LoopHandle> {
+        self.0.iter()
+    }
+
+    pub(crate) fn send_all(&self, command: impl Fn() -> Command) {
+        self.iter().for_each(|handle| handle.send(command()));
+    }
+
+    pub(crate) fn ask_all<T>(&self, command: impl Fn(Sender<T>) -> Command) -> Vec<Receiver<T>> {
+        self.iter().map(|handle| handle.ask(&command)).collect()
+    }
+
+    /// Gives each loop its part of `plan`, and waits until all run it.
+    pub(crate) fn apply(&self, Plan { setup, mut cells }: Plan) {
+        let ask = |index| {
+            let own =
+                cells.extract_if(.., |it| Lane::of(&it.cell.name, self.count()).index == index);
+            let plan = Plan { setup: setup.clone(), cells: own.collect() };
+            self.get(index).ask(|done| Command::Apply(plan, done))
+        };
+        // A loop that hangs up instead has failed, and says so itself.
+        Vec::from_iter((0..self.count()).map(ask)).iter().for_each(|done| _ = done.recv());
+    }
+}
