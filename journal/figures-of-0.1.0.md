@@ -157,7 +157,7 @@ A leader cut from its controllers alone cost a median of 249, and 1% packet loss
 ## The audit trail
 
 The chains are synthetic, with random register values, and read from the page cache. The first five rows
-are from commit d13e8dd. [storage.md](../docs/storage.md#measuring) has the commands for the last two.
+are from commit d13e8dd. The examples `load` and `long_history` measured the last two.
 
 | | 10 million writes | 100 million | target | result |
 | --- | --- | --- | --- | --- |

@@ -59,12 +59,79 @@ groups:
           summary: "{{ $labels.node }} has no path to {{ $value }} controllers that its peers reach"
           action: Check its cable and routes to the controllers' network.
 
+      # A retrofit has no use for an address until a cable is moved.
+      - record: qgate:address_awaited
+        expr: >
+          group by (cell, address) (
+            qgate_address_awaits_cable == 1
+            or (qgate_address_held{kind="source"} and on (cell) qgate_address_awaits_cable == 1)
+          )
+
+      - alert: QgateAddressUnheld
+        expr: max by (cell, address) (qgate_address_held) == 0 unless qgate:address_awaited
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node of {{ $labels.cell }} holds {{ $labels.address }}"
+          action: Run qgate status, which says why no node takes it.
+
+      - alert: QgateAddressHeldTwice
+        expr: sum by (cell, address) (qgate_address_held) > 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Several nodes of {{ $labels.cell }} hold {{ $labels.address }}"
+          action: They can't hear each other. Check the switches between them.
+
+      - alert: QgateAddressUnusable
+        expr: qgate_address_unusable == 1 unless on (cell, address) qgate:address_awaited
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} can't use {{ $labels.address }} of {{ $labels.cell }}"
+          action: Run qgate status. A cable may be out, or another host may have the address.
+
+      - record: qgate:cell_requests:rate5m
+        expr: sum by (cell) (rate(qgate_polls_total[5m]) + rate(qgate_writes_total[5m]))
+
+      # A cell that never had a request in ten seconds may just be resting.
+      - alert: QgateTrafficStopped
+        expr: qgate:cell_requests:rate5m == 0 and max_over_time(qgate:cell_requests:rate5m[1d]) >= 0.1
+        labels: { severity: warning }
+        annotations:
+          summary: "No station has sent {{ $labels.cell }} a request for five minutes"
+          action: Check that its stations run, and that they don't reach the controllers past the gate.
+
+      # The time is remembered for a day, in case the whole machine is gone.
+      - alert: QgateFeedStopped
+        expr: time() - last_over_time(qgate_task_last_success_timestamp_seconds{task="feed"}[1d]) > 300
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The feed on {{ $labels.instance }} is dead or held up"
+          action: Read its log with journalctl -u qgate-feed. It catches up by itself.
+
+      - alert: QgateWitnessStopped
+        expr: time() - last_over_time(qgate_task_last_success_timestamp_seconds{task="witness"}[1d]) > 300
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The witness on {{ $labels.instance }} is dead, misses a cell or has raised an alarm"
+          action: Read its log with journalctl -u qgate-witness.
+
+      - alert: QgatePollsDenied
+        expr: sum by (cell) (increase(qgate_polls_denied_total[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A host that belongs to no station tried to read in {{ $labels.cell }}"
+          action: The nodes' logs name it. Add it to a station if it should read.
+
       - alert: QgateWritesDenied
         expr: sum by (cell) (increase(qgate_writes_dropped_total{reason="denied"}[10m])) > 0
         labels: { severity: warning }
         annotations:
           summary: "A host tried to write in {{ $labels.cell }} against the station rules"
-          action: Find it with qgate log --outcome dropped.
+          action: Find it with qgate log --reason denied.
 
       - alert: QgateDiskAlmostFull
         expr: >

@@ -2,6 +2,7 @@
 
 mod commands;
 mod logging;
+mod metrics_file;
 
 use std::io;
 use std::process::ExitCode;

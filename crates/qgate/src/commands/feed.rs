@@ -12,7 +12,9 @@ use qgate_audit::log::Labels;
 use qgate_config::Plant;
 
 use super::log::remote;
+use crate::metrics_file::MetricsFile;
 
+const TASK: &str = "feed";
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
 /// Pass every write and event of the plant on to a SIEM, with no gap and with repeats marked
@@ -40,6 +42,8 @@ pub(crate) struct Args {
     /// Deliver what has been logged so far, and stop. Exits with 2 if that failed for some cell
     #[arg(long)]
     once: bool,
+    #[command(flatten)]
+    metrics: MetricsFile,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -54,6 +58,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.octet_counting {
         feed.count_octets();
     }
+    args.metrics.create(TASK)?;
     let mut plant = Plant::load(&args.plant)?;
     if args.skip_history {
         feed.skip_history(&mut remote(&plant, None)?)?;
@@ -67,6 +72,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 Err(error) if can_retry => vec![error],
                 Err(error) => return Err(error.into()),
             };
+            if failures.is_empty() {
+                args.metrics.note_success(TASK);
+            }
             if args.once {
                 return failures
                     .into_iter()

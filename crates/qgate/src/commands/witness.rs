@@ -10,6 +10,10 @@ use qgate_admin::Client;
 use qgate_audit::witness::{Round, Witness};
 use qgate_config::Plant;
 
+use crate::metrics_file::MetricsFile;
+
+const TASK: &str = "witness";
+
 /// Keep the cells' signed heads on another machine, and raise an alarm if a chain shrinks or forks
 ///
 /// With --once it exits with 0 if all is well, 1 on an alarm, and 2 if it could not see some cell.
@@ -25,15 +29,21 @@ pub(crate) struct Args {
     /// Make one round and stop
     #[arg(long, conflicts_with = "every")]
     once: bool,
+    #[command(flatten)]
+    metrics: MetricsFile,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut plant = Plant::load(&args.plant)?;
     let mut witness = Witness::open(&args.file)?;
+    args.metrics.create(TASK)?;
     loop {
         let client = Client::new(&plant)?;
         let round = witness.round(&plant, |node, query| client.audit(node, "heads", query))?;
         report(&round);
+        if round.alarms.is_empty() && round.unseen.is_empty() {
+            args.metrics.note_success(TASK);
+        }
         if args.once {
             return match (&round.alarms[..], &round.unseen[..]) {
                 ([], []) => Ok(ExitCode::SUCCESS),

@@ -20,13 +20,17 @@ fn the_package_gates_writes_on_port_502_behind_the_fence_without_root() {
     rig.plant.cells[0].controllers[0].port = 502;
     chown(rig.folder(), Some(NOBODY), Some(NOBODY)).unwrap();
 
+    let folder = rig.folder().to_owned();
     let run = |program: &str, args: &[&str]| {
-        succeeded(Command::new(program).args(args).current_dir(rig.folder()).output().unwrap())
+        succeeded(Command::new(program).args(args).current_dir(&folder).output().unwrap())
     };
     let build = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/build-deb");
     run("dpkg-deb", &["--extract", run(build, &[".", &rig.program[0]]).trim(), "root"]);
     let unit = "root/lib/systemd/system/qgate@.service";
-    run("systemd-analyze", &["security", "--offline=yes", "--threshold=25", unit]);
+    for name in ["@", "-feed", "-witness", "-archive@"] {
+        let unit = format!("root/lib/systemd/system/qgate{name}.service");
+        run("systemd-analyze", &["security", "--offline=yes", "--threshold=25", &unit]);
+    }
 
     let unit = fs::read_to_string(rig.folder().join(unit)).unwrap();
     let granted = unit.lines().find_map(|line| line.strip_prefix("AmbientCapabilities=")).unwrap();
@@ -44,4 +48,27 @@ fn the_package_gates_writes_on_port_502_behind_the_fence_without_root() {
     assert_logged(&rig, 0, &station.finish());
     rig.verify();
     assert!(rig.succeed(&["fence", "status"]).contains(Lan::INTERFACE));
+
+    fs::create_dir(rig.folder().join("shelf")).unwrap();
+    let places = [
+        ("/usr/bin/", "root/usr/bin/"),
+        ("/etc/qgate/", ""),
+        ("/var/lib/qgate/%i", &rig.plant.nodes[0].name),
+        ("/var/lib/qgate-feed/", ""),
+        ("/var/lib/qgate-witness/", ""),
+        ("/var/lib/qgate-metrics/", ""),
+    ];
+    for (name, to, options, made) in [
+        ("feed", "feed.jsonl", " --once", "feed.prom"),
+        ("witness", "", " --once", "witness.prom"),
+        ("archive@", "shelf", "", &format!("shelf/{}", rig.plant.cells[0].name)),
+    ] {
+        let unit = rig.folder().join(format!("root/lib/systemd/system/qgate-{name}.service"));
+        let unit = fs::read_to_string(unit).unwrap().replace("\\\n", "");
+        let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+        let line = places.iter().fold(line.to_owned(), |line, (from, to)| line.replace(from, to));
+        let line = format!("TO={to}; {line}{options}");
+        rig.lan().floor.run(|| run("sh", &["-c", &line]));
+        assert!(rig.folder().join(made).exists(), "{line}");
+    }
 }

@@ -165,6 +165,30 @@ fn a_witness_forgives_one_lost_disk_but_not_three() {
     alarm(&rig, &format!("{verify} --witness FILE"), "the chain was rewritten");
 }
 
+#[test]
+fn a_feed_and_a_witness_report_only_the_rounds_that_went_well() {
+    let mut rig = Rig::start();
+    rig.station(0, 0).set(1);
+    let metrics = rig.plant_file().with_file_name("task.prom");
+    let last_success = |rig: &Rig, words: &str| {
+        run(rig, &format!("{words} --once --metrics-file {}", metrics.display()));
+        let text = std::fs::read_to_string(&metrics).unwrap();
+        std::fs::remove_file(&metrics).unwrap();
+        let task = words.split(' ').next().unwrap();
+        let series = format!("qgate_task_last_success_timestamp_seconds{{task=\"{task}\"}} ");
+        text.lines().find_map(|line| line.strip_prefix(&series)).unwrap().parse::<u64>().unwrap()
+    };
+    let feed = format!("feed PLANT --state {}", metrics.with_extension("state").display());
+    let tasks = ["witness PLANT FILE", &feed];
+    until(&rig, "verify PLANT DIR0", |text| text.contains("all signed by two nodes"));
+    assert!(tasks.iter().all(|task| last_success(&rig, task) > 0));
+    let witnessed = rig.plant_file().with_file_name("witnessed").metadata().unwrap().len();
+    assert!(witnessed > 0 && witnessed.is_multiple_of(4096), "the next round would share a sector");
+
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    assert_eq!(tasks.map(|task| last_success(&rig, task)), [0, 0]);
+}
+
 /// A command that is killed when this is dropped.
 struct Running(Child);
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
-use qgate_cell::Phase;
+use qgate_cell::{AddressStatus, Phase};
 use qgate_chain::DropReason;
 
 use crate::{CellSnapshot, ControllerSnapshot, Histogram, LineState, Path, Snapshot};
@@ -17,6 +17,7 @@ pub(crate) fn render(snapshot: &Snapshot) -> String {
         let mut scope = node.with("cell", &cell.name);
         of_replica(&mut scope, &snapshot.name, cell);
         of_traffic(&mut scope, cell);
+        cell.addresses.iter().for_each(|address| of_address(&mut scope, address));
         for controller in &cell.controllers {
             of_controller(&mut scope.with("controller", &controller.name), controller);
         }
@@ -85,6 +86,17 @@ fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
     m.histogram("write_wait_seconds", "From a write's arrival until it was sent.", &cell.waits);
     m.counter("polls_total", "Polls from this node's stations.", counts.polls);
     m.counter("polls_unanswered_total", "Those that got no answer.", counts.polls_unanswered);
+}
+
+fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus) {
+    let address = status.address.to_string();
+    let kind = status.controller.as_ref().map_or("source", |_| "floating");
+    let labels = [&m.labels[..], &[("address", &address), ("kind", kind)]].concat();
+    let mut m = Scope { families: m.families, labels };
+    m.flag("address_held", "Whether this node holds it.", status.is_held);
+    m.flag("address_unusable", "Whether this node can't use it.", status.trouble.is_some());
+    let help = "Whether its controller still has it, in a retrofit.";
+    m.flag("address_awaits_cable", help, status.awaits_cable);
 }
 
 fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {

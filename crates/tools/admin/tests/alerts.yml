@@ -49,6 +49,28 @@ tests:
         eval_time: 70m
         exp_samples: [{ labels: "{}", value: 22 }]
 
+  - name: a retrofit, a resting cell and a live feed are no faults
+    interval: 1m
+    input_series:
+      - { series: 'qgate_address_held{node="a",cell="c",address="f",kind="floating"}', values: 0x30 }
+      - { series: 'qgate_address_unusable{node="a",cell="c",address="f",kind="floating"}', values: 1x30 }
+      - { series: 'qgate_address_awaits_cable{node="a",cell="c",address="f",kind="floating"}', values: 1x30 }
+      - { series: 'qgate_address_held{node="a",cell="c",address="s",kind="source"}', values: 0x30 }
+      - { series: 'qgate_polls_total{node="a",cell="c"}', values: 0x30 }
+      - { series: 'qgate_writes_total{node="a",cell="c"}', values: 0x5 3x24 }
+      - { series: 'qgate_task_last_success_timestamp_seconds{task="feed"}', values: 0+60x30 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
+
+  - name: a witness whose machine is gone stays reported
+    interval: 1m
+    input_series:
+      - { series: 'qgate_task_last_success_timestamp_seconds{task="witness"}', values: 0+60x10 stale }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QgateWitnessStopped",alertstate="firing"})
+        eval_time: 200m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: a dead cell stays silent for hours, and a removed one does not
     interval: 1m
     input_series:

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
-use std::io::{self, BufWriter, Read, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -119,6 +119,7 @@ impl Witness {
                 round.kept += 1;
             }
         }
+        end_on_a_sector(&mut lines);
         let appended = self.file.write_all(&lines).and_then(|()| self.file.sync_data());
         let len =
             appended.and_then(|()| self.file.metadata()).map_err(at(self.path.display()))?.len();
@@ -212,14 +213,24 @@ impl Witness {
             let file = durable::replace(&path, durable::PRIVATE, |draft| {
                 draft.set_permissions(self.file.metadata()?.permissions())?;
                 draft.lock()?;
-                let mut out = BufWriter::new(draft);
-                entries.iter().try_for_each(|entry| jsonl::write(&mut out, entry))?;
-                out.flush()
+                let mut lines = Vec::new();
+                entries.iter().try_for_each(|entry| jsonl::write(&mut lines, entry))?;
+                end_on_a_sector(&mut lines);
+                draft.write_all(&lines)
             })?;
             io::Result::Ok((file.metadata()?.len(), file))
         };
         (self.thinned_bytes, self.file) = replace().map_err(&failed)?;
         Ok(entries)
+    }
+}
+
+/// Pads the last line with spaces, so that a power cut in the next round can't tear these heads.
+fn end_on_a_sector(lines: &mut Vec<u8>) {
+    let len = lines.len().next_multiple_of(durable::SECTOR_BYTES);
+    if let Some(newline) = lines.pop() {
+        lines.resize(len - 1, b' ');
+        lines.push(newline);
     }
 }
 

@@ -3,5 +3,6 @@
 mod access;
 mod commands;
 mod metrics;
+mod prometheus;
 mod rig;
 mod status;

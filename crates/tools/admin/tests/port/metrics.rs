@@ -5,6 +5,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use crate::prometheus::{TASK_METRIC, address};
 use crate::rig::Rig;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
@@ -41,7 +42,8 @@ fn metrics_carry_the_nodes_counts() {
 fn the_docs_and_the_alerts_name_the_real_metrics() {
     let rig = Rig::start();
     rig.edit(0, |node| node.cells[0].controllers[0].path = qgate_admin::Path::Open);
-    let (_, served) = rig.page("/metrics");
+    rig.edit(0, |node| node.cells[0].addresses.push(address(1, true)));
+    let served = rig.page("/metrics").1 + TASK_METRIC;
     let read = |path| fs::read_to_string(format!("{ROOT}/{path}")).unwrap();
     assert_eq!(metric_names(&read("docs/monitoring.md")), metric_names(&served));
     assert!(metric_names(&read("packaging/alerts.yml")).is_subset(&metric_names(&served)));
