@@ -25,6 +25,13 @@ groups:
           summary: "No node reports on cell {{ $labels.cell }}"
           action: Start its nodes on their own data folders.
 
+      - alert: QgateCellReleased
+        expr: max by (cell) (qgate_cell_released) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Cell {{ $labels.cell }} is released, so its writes may go unlogged"
+          action: Move its cables back, and run qgate release with --undo.
+
       - alert: QgateChainsContradict
         expr: qgate_cell_halted == 1
         labels: { severity: critical }
@@ -59,12 +66,13 @@ groups:
           summary: "{{ $labels.node }} has no path to {{ $value }} controllers that its peers reach"
           action: Check its cable and routes to the controllers' network.
 
-      # A retrofit has no use for an address until a cable is moved.
+      # A retrofit has no use for an address until a cable is moved, nor has a released cell.
       - record: qgate:address_awaited
         expr: >
           group by (cell, address) (
             qgate_address_awaits_cable == 1
             or (qgate_address_held{kind="source"} and on (cell) qgate_address_awaits_cable == 1)
+            or (qgate_address_held and on (cell) qgate_cell_released == 1)
           )
 
       - alert: QgateAddressUnheld

@@ -23,11 +23,15 @@ pub enum Topic {
     LossAccepted = 8,
     /// A host of no station read, in a cell that only reports. The text begins with its address.
     Reader = 9,
+    /// A node is out of the stations' way on an operator's order, so writes may bypass the gate.
+    Released = 10,
+    /// An operator ended that.
+    Resumed = 11,
 }
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -38,6 +42,8 @@ impl Topic {
         Self::RulesChanged,
         Self::LossAccepted,
         Self::Reader,
+        Self::Released,
+        Self::Resumed,
     ];
 
     /// The word in logs.
@@ -53,13 +59,15 @@ impl Topic {
             Self::RulesChanged => "rules_changed",
             Self::LossAccepted => "loss_accepted",
             Self::Reader => "reader",
+            Self::Released => "released",
+            Self::Resumed => "resumed",
         }
     }
 
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
-            Self::Reader => 3,
+            Self::Reader | Self::Released | Self::Resumed => 3,
             Self::RulesChanged | Self::LossAccepted => 2,
             _ => 1,
         }

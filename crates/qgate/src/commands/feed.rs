@@ -36,6 +36,9 @@ pub(crate) struct Args {
     /// Put each line's length before it, for a receiver that needs octet counting (RFC 6587)
     #[arg(long)]
     octet_counting: bool,
+    /// Leave out the writes that were confirmed and changed no value
+    #[arg(long)]
+    changes: bool,
     /// If the state file is new, start with what is logged from now on
     #[arg(long)]
     skip_history: bool,
@@ -57,6 +60,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut feed = Feed::open(&args.state, destination, args.format)?;
     if args.octet_counting {
         feed.count_octets();
+    }
+    if args.changes {
+        feed.keep_to_changes();
     }
     args.metrics.create(TASK)?;
     let mut plant = Plant::load(&args.plant)?;

@@ -17,6 +17,7 @@ mod key;
 mod log;
 mod move_cell;
 mod plant;
+mod release;
 mod run;
 mod status;
 mod tags;
@@ -41,6 +42,7 @@ pub(crate) enum Command {
     Witness(witness::Args),
     Archive(archive::Args),
     Move(move_cell::Args),
+    Release(release::Args),
     DeclareLost(declare_lost::Args),
     AcceptLoss(accept_loss::Args),
     Trust(trust::Args),
@@ -69,6 +71,7 @@ impl Command {
             Self::Witness(args) => witness::run(args),
             Self::Archive(args) => archive::run(args),
             Self::Move(args) => move_cell::run(args),
+            Self::Release(args) => release::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),
             Self::AcceptLoss(args) => accept_loss::run(args),
             Self::Trust(args) => trust::run(args),

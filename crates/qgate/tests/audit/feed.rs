@@ -10,10 +10,11 @@ use qgate_audit::feed::{Destination, Feed, Format, Round};
 use qgate_audit::log::Labels;
 use qgate_audit::search::{Nodes, Remote, Replica};
 use qgate_audit::{Error, serve};
+use qgate_chain::Outcome;
 use qgate_config::Plant;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::records::{CONFIRMED, command, settle, write};
+use crate::records::{CONFIRMED, DROPPED, command, release_note, settle, write};
 use crate::site::{NODES, Site, traffic};
 
 /// The site's folders as nodes, each of which fails for good after some bytes of an answer.
@@ -165,4 +166,41 @@ fn only_a_new_feed_skips_history() {
         settle(&mut bodies, command("oven", 0, &[6, 0, 1, 0, 1]), CONFIRMED);
         NODES.iter().for_each(|node| folders.site.fill(node, &bodies, &[]));
     }
+}
+
+#[test]
+fn a_feed_of_changes_leaves_out_only_confirmed_repeats_even_after_a_failure() {
+    let (mut bodies, mut expected) = (traffic(0), Vec::new());
+    let steps = [
+        ("oven", 1, CONFIRMED, Some(None)),
+        ("oven", 1, CONFIRMED, None),
+        ("kiln", 1, CONFIRMED, Some(None)),
+        ("oven", 1, DROPPED, Some(Some(1))),
+        ("oven", 2, DROPPED, Some(Some(1))),
+        ("oven", 2, CONFIRMED, Some(Some(1))),
+        ("oven", 3, Outcome::InDoubt, Some(Some(2))),
+        ("oven", 2, CONFIRMED, Some(None)),
+        ("oven", 2, CONFIRMED, None),
+    ];
+    // The second pass follows a release, in which anything may have been written.
+    for _ in 0..2 {
+        for (controller, value, end, old) in steps {
+            let index = settle(&mut bodies, command(controller, 0, &[6, 0, 1, 0, value]), end);
+            expected.extend(old.map(|old: Option<u8>| json!([index, [old]])));
+        }
+        expected.push(json!([bodies.len(), null]));
+        bodies.push(release_note());
+    }
+    bodies.pop().and(expected.pop());
+    let folders = folders(&bodies);
+    let out = folders.site.path("missing/out");
+    let mut feed = open(&folders, Destination::File(out.clone()), Format::Jsonl);
+    feed.keep_to_changes();
+    round(&mut feed, &folders).unwrap_err();
+    fs::create_dir(out.parent().unwrap()).unwrap();
+    round(&mut feed, &folders).unwrap();
+    let text = fs::read_to_string(out).unwrap();
+    let lines = text.lines().skip(2).map(|line| line.parse::<Value>().unwrap());
+    assert_eq!(Vec::from_iter(lines.map(|it| json!([it["index"], it["old_values"]]))), expected);
+    assert_eq!(round(&mut feed, &folders).unwrap().lines, 0);
 }

@@ -6,7 +6,9 @@ use std::fs;
 use qgate_chain::{Answer, DropReason, Outcome, Record, Write, WriteVersion};
 use serde_json::{Value, json};
 
-use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, settle};
+use crate::records::{
+    CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, release_note, settle,
+};
 use crate::site::{Site, traffic};
 
 const SET_40: &[u8] = &[6, 0, 40, 0, 3];
@@ -187,4 +189,20 @@ fn an_amended_outcome_is_an_event() {
         Value::from_iter(amended.map(|event| event["writes"].clone())),
         json!([[soon], [late]])
     );
+}
+
+#[test]
+fn a_release_is_noted_and_leaves_the_old_values_unknown() {
+    let mut bodies = traffic(0);
+    settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
+    bodies.push(release_note());
+    pad(&mut bodies, 2 * 4096);
+    let index = settle(&mut bodies, command("oven", SECOND, SET_40), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    site.qgate("log a").expect(0, "note: paint: the cell was released for some of this time");
+    for start in [0, index] {
+        let words = format!("log a --cell paint --changes --format jsonl --start {start}");
+        let last = site.qgate(&words).json().pop().unwrap();
+        assert_eq!(json!([last["index"], last["old_values"]]), json!([index, [null]]));
+    }
 }

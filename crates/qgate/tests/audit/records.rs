@@ -54,6 +54,11 @@ pub(crate) fn note(text: &str) -> Vec<u8> {
     Record::Note { origin: ORIGIN, time: START, topic: Topic::Operator, node: "a", text }.to_body()
 }
 
+pub(crate) fn release_note() -> Vec<u8> {
+    Record::Note { origin: ORIGIN, time: START, topic: Topic::Released, node: "a", text: "" }
+        .to_body()
+}
+
 /// Appends notes until the next record has the index `len`.
 pub(crate) fn pad(bodies: &mut Bodies, len: usize) {
     bodies.resize(len, note("filler"));

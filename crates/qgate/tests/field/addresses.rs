@@ -19,7 +19,7 @@ use crate::clients::{
     assert_logged, compile, libmodbus_station, node_station, pymodbus_server, python,
 };
 use crate::recorder::{Recorder, receive, send};
-use crate::rig::{Lan, NODES, PLANT_FILE, Process, Rig, eventually};
+use crate::rig::{CELL, Lan, NODES, PLANT_FILE, Process, Rig, eventually};
 use crate::station::{Station, connect};
 
 const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
@@ -188,6 +188,73 @@ fn a_retrofit_needs_no_new_address_and_can_be_undone() {
     attach(&plc, &rig.lan().floor);
     rig.lan().floor.sh("ip neigh flush all");
     station.wait_until_working();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_release_and_one_cable_give_a_station_its_controller_back() {
+    let (mut rig, device, plc, isolated) = retrofit();
+    // Like most controllers it announces nothing, and the station never doubts its ARP entry.
+    let move_cable = |switch: &Host| {
+        plc.sh("ip link del wire");
+        plc.plug("wire", switch, "plc");
+        switch.sh("ip link set plc master switch");
+        plc.sh(&format!(
+            "ip link set wire address 02:00:00:00:00:50; ip addr add {FLOATING}/24 dev wire"
+        ));
+    };
+    rig.lan().floor.sh("ip ntable change name arp_cache dev switch base_reachable 3600000");
+    move_cable(&isolated);
+    rig.start_all();
+    let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
+    station.wait_until_working();
+
+    rig.succeed(&["release", PLANT_FILE, "--cell", CELL]);
+    let mark = station.steps().len() - 1;
+    move_cable(&rig.lan().floor);
+    station.wait_until_working();
+    println!("out for {:?} around the release", station.longest_outage(mark.saturating_sub(50)));
+    let logged = rig.writes(0).len();
+    let undo = ["release", PLANT_FILE, "--cell", CELL, "--undo"];
+    let refusal = String::from_utf8(rig.qgate(&undo).stderr).unwrap();
+    assert!(refusal.contains("oven still answers on the stations' network"), "{refusal}");
+    station.wait_until_working();
+    assert_eq!(rig.writes(0).len(), logged);
+
+    let mark = station.steps().len() - 1;
+    move_cable(&isolated);
+    rig.succeed(&undo);
+    rig.wait_until_healthy();
+    device.take_writer();
+    station.wait_until_working();
+    println!("out for {:?} around its end", station.longest_outage(mark));
+    assert_eq!(device.take_writer().unwrap().ip(), SOURCE);
+    eventually("writes are logged again", || (rig.writes(0).len() > logged).then_some(()));
+    rig.verify();
+}
+
+/// The layout in `docs/addresses.md`.
+#[test]
+#[ignore = "needs root"]
+fn controllers_on_isolated_ports_are_guarded_and_cannot_reach_each_other() {
+    let (mut rig, _device, plc, isolated) = retrofit();
+    plc.sh("ip link del wire");
+    attach(&plc, &isolated);
+    let neighbour = Host::new();
+    neighbour.plug("wire", &isolated, "neighbour");
+    neighbour.sh("ip addr add 10.0.0.51/24 dev wire");
+    isolated.sh("ip link set neighbour master switch");
+    let reaches = || {
+        neighbour
+            .run(|| std::net::TcpStream::connect_timeout(&GATE, Duration::from_secs(2)).is_ok())
+    };
+    assert!(reaches());
+
+    isolated.sh("for port in plc neighbour; do bridge link set dev $port isolated on; done");
+    rig.lan().nodes.iter().for_each(|node| _ = node.sh("sysctl -qw net.ipv4.ip_forward=1"));
+    rig.start_all();
+    rig.lan().floor.run(|| Station::reconnecting(GATE, 0)).wait_until_working();
+    assert!(!reaches());
 }
 
 #[test]

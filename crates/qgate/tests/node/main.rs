@@ -9,6 +9,7 @@ mod loops;
 mod moves;
 mod one_chain;
 mod peers;
+mod release_order;
 mod released;
 mod renames;
 mod rig;

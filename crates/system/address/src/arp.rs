@@ -167,6 +167,13 @@ impl Outbox<'_> {
         self.push(to, Operation::Request { epoch: Some(epoch) }, self.address);
     }
 
+    /// Announces that another host has the address.
+    pub(crate) fn announce_for(&mut self, sender_mac: Mac) {
+        let (address, operation) = (self.address, Operation::Request { epoch: None });
+        let arp = Arp { sender_mac, sender: address, target: address, operation };
+        self.send(Mac::BROADCAST, Packet::Arp(arp));
+    }
+
     fn push(&mut self, to: Mac, operation: Operation, target: Ipv4Addr) {
         let (sender_mac, sender) = (self.link.mac, self.address);
         self.send(to, Packet::Arp(Arp { sender_mac, sender, target, operation }));

@@ -1,6 +1,6 @@
 //! The thread that speaks for a node's addresses. It never waits for a lock of the kernel's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsRawFd;
@@ -29,6 +29,7 @@ const PACKETS_MAX: usize = 8192;
 pub(crate) enum Order {
     Sites(Sites),
     Claim { address: IpAddr, claim: Claim, stations: Vec<SocketAddr> },
+    Release(BTreeSet<IpAddr>),
     Stop,
 }
 
@@ -69,6 +70,7 @@ impl Responder {
                         let stations = self.with_next_hops(&stations);
                         self.speakers.set_claim(address, claim, stations);
                     }
+                    Order::Release(addresses) => self.speakers.set_released(now, addresses),
                     Order::Stop => return,
                 }
             }

@@ -11,7 +11,7 @@ use std::{io, thread};
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use qgate_cell::{Claim, Readiness};
-use qgate_config::Plant;
+use qgate_config::{Cell, Plant};
 
 use crate::plan::Plan;
 use crate::responder::{Order, Responder};
@@ -86,6 +86,15 @@ impl Addresses {
     /// connections of these `stations` to the former holder are reset.
     pub fn claim(&self, address: IpAddr, claim: Claim, stations: Vec<SocketAddr>) {
         self.0.order(Order::Claim { address, claim, stations });
+    }
+
+    /// Holds no address of these cells, whatever is claimed, and takes up those of all others again.
+    /// The kernel's settings stay, so a station that still comes here is refused at once.
+    pub fn release<'a>(&self, cells: impl Iterator<Item = &'a Cell>) {
+        let addresses = cells.flat_map(|cell| {
+            cell.controllers.iter().filter_map(|it| it.floating_address).chain(cell.source_address)
+        });
+        self.0.order(Order::Release(addresses.map(|address| address.to_canonical()).collect()));
     }
 
     /// Has `wake` called, on another thread, whenever a state changes.

@@ -11,6 +11,7 @@ use qgate_cell::{Claim, Readiness, Standing, Tenure};
 
 use crate::Trouble;
 use crate::arp::{Arp, Frame, Mac, Outbox};
+use crate::hand_back::HandBack;
 use crate::holding::{Holding, NODE_ANSWER_TIME};
 use crate::isolation::Isolation;
 use crate::survey::{Port, Site};
@@ -53,6 +54,9 @@ pub(crate) struct Speaker {
     nodes: [Option<Mac>; 2],
     /// Some node has held it. A stranger that comes later doesn't get to keep it from the cell.
     is_the_cells: bool,
+    /// An operator has released its cell, so it isn't held whatever is claimed.
+    is_released: bool,
+    hand_back: Option<HandBack>,
     first_probes_left: u32,
     is_probed: bool,
     /// When the next of the first probes is due.
@@ -84,6 +88,8 @@ impl Speaker {
             stranger: None,
             nodes: [None; 2],
             is_the_cells: false,
+            is_released: false,
+            hand_back: None,
             first_probes_left: FIRST_PROBES,
             is_probed: false,
             probe_at: now,
@@ -122,6 +128,17 @@ impl Speaker {
             self.rival.take_if(|rival| rival.id == UNHEARD_HOLDER);
         }
         (self.claim, self.stations) = (claim, stations);
+    }
+
+    pub(crate) fn set_released(&mut self, now: Instant, is_released: bool) {
+        if std::mem::replace(&mut self.is_released, is_released) == is_released {
+            return;
+        }
+        // Cables are moved around a release, so the address is taken again only on new evidence.
+        (self.is_the_cells, self.rival) = (false, None);
+        self.isolation.iter_mut().for_each(|isolation| isolation.controller = None);
+        self.hand_back = self.stranger.filter(|_| is_released).map(|it| HandBack::new(now, it.id));
+        self.probe_afresh(now);
     }
 
     /// Notes that this process has not run for a while, and so may have missed packets.
@@ -182,7 +199,10 @@ impl Speaker {
                 self.holding.iter_mut().for_each(|holding| holding.repeat(now));
             }
             _ => {
-                self.stranger = Some(User::new(mac));
+                let is_new = self.stranger.replace(User::new(mac)).is_none_or(|it| it.id != mac);
+                if is_new && self.is_released {
+                    self.hand_back = Some(HandBack::new(now, mac));
+                }
                 self.holding.iter_mut().for_each(|holding| holding.defend(now));
                 // A controller that has been moved back gets its address again.
                 if let Some(isolation) = &mut self.isolation {
@@ -221,6 +241,11 @@ impl Speaker {
             let (address, frames) = (self.address, &mut self.frames);
             holding.speak(now, &mut Outbox { address, link: port.link, frames });
         }
+        self.hand_back.take_if(|_| self.stranger.is_none() || self.site.port.is_err());
+        if let (Some(hand_back), Ok(port)) = (&mut self.hand_back, &self.site.port) {
+            let (address, frames) = (self.address, &mut self.frames);
+            hand_back.speak(now, &mut Outbox { address, link: port.link, frames });
+        }
         std::mem::take(&mut self.frames)
     }
 
@@ -252,6 +277,11 @@ impl Speaker {
         self.rival.is_some_and(|rival| rival.id == UNHEARD_HOLDER || rival.missed > 0)
     }
 
+    /// Whether it is a released controller's own address, whose cable may be moved at any moment.
+    pub(crate) fn follows_cable(&self) -> bool {
+        self.is_released && self.isolation.is_some()
+    }
+
     /// While it waits for another user to go, the hosts whose answers would show that it can hear.
     pub(crate) fn witnesses(&self) -> impl Iterator<Item = Ipv4Addr> {
         let port = self.port().filter(|_| self.is_waiting());
@@ -264,6 +294,7 @@ impl Speaker {
     /// When [`Self::advance`] is next due.
     pub(crate) fn wake_at(&self) -> Option<Instant> {
         let speech = self.holding.iter().filter_map(Holding::wake_at);
+        let speech = speech.chain(self.hand_back.iter().filter_map(HandBack::wake_at));
         speech.chain(self.is_probing().then_some(self.probe_at)).min()
     }
 
@@ -288,6 +319,7 @@ impl Speaker {
     fn readiness(&self) -> Readiness {
         let isolation = self.isolation.as_ref();
         match &self.site.port {
+            _ if self.is_released => Readiness::Waiting,
             _ if self.site.is_assigned => Readiness::Assigned,
             Err(Trouble::NoCarrier(_) | Trouble::NoRoute) => Readiness::Waiting,
             Err(_) => Readiness::Unable,
@@ -303,9 +335,9 @@ impl Speaker {
         self.port().is_some() && !self.is_probed
     }
 
-    /// Whether it wants to know when another user of the address has gone.
+    /// Whether it wants to know when another user of the address has come or gone.
     fn is_waiting(&self) -> bool {
-        self.stranger.is_some() || self.is_outranked()
+        self.stranger.is_some() || self.is_outranked() || self.follows_cable()
     }
 
     fn claimed_epoch(&self) -> Option<u64> {

@@ -3,7 +3,7 @@
 //! A move is announced at once. Routine checks take turns, because a switch with dynamic ARP
 //! inspection shuts a port that sends more than 15 ARP packets a second.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
@@ -23,11 +23,15 @@ pub(crate) struct Speakers {
     /// By interface.
     hearing: BTreeMap<u32, Hearing>,
     check_from: Instant,
+    released: BTreeSet<IpAddr>,
+    /// Every other check goes to a released controller first, since its stations may be waiting.
+    favours_released: bool,
 }
 
 impl Speakers {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { speakers: BTreeMap::new(), hearing: BTreeMap::new(), check_from: now }
+        let (speakers, hearing, released) = Default::default();
+        Self { speakers, hearing, check_from: now, released, favours_released: false }
     }
 
     pub(crate) fn set_sites(&mut self, now: Instant, sites: Sites) {
@@ -39,7 +43,15 @@ impl Speakers {
                 IpAddr::V6(_) => Speaker::new(now, Ipv4Addr::UNSPECIFIED, site.clone()),
             });
             speaker.set_site(now, site);
+            speaker.set_released(now, self.released.contains(&address));
         }
+    }
+
+    pub(crate) fn set_released(&mut self, now: Instant, released: BTreeSet<IpAddr>) {
+        for (address, speaker) in &mut self.speakers {
+            speaker.set_released(now, released.contains(address));
+        }
+        self.released = released;
     }
 
     /// Each of the former holder's `stations` comes with its next hop.
@@ -70,7 +82,9 @@ impl Speakers {
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
         let due = self.speakers.iter().filter_map(|(&address, it)| Some((it.check_at()?, address)));
         let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
-        due.sort_unstable();
+        let is_favoured =
+            |address| self.favours_released && self.speakers[&address].follows_cable();
+        due.sort_unstable_by_key(|&(at, address)| (!is_favoured(address), at, address));
         let mut frames = Vec::new();
         for speaker in due.iter().map(|(_, address)| address) {
             let speaker = self.speakers.get_mut(speaker).expect("it was just listed");
@@ -82,6 +96,7 @@ impl Speakers {
                     continue;
                 }
                 self.check_from = now + CHECK_GAP;
+                self.favours_released ^= true;
             }
             speaker.check(now, hearing.heard_at);
             frames.extend(hearing.ask(now, link, speaker.witnesses()));

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qgate_admin::{Backend, BackendError, Declaration, Disk, FenceMode, Snapshot};
+use qgate_admin::{Backend, BackendError, Declaration, Disk, FenceMode, ReleaseOrder, Snapshot};
 use qgate_audit::Source;
 use qgate_config::keys::{MoveOrder, Placement};
 use qgate_fence::Mode;
@@ -18,8 +18,8 @@ use crate::loops::Loops;
 use crate::supervisor::Order;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
-/// An order to leave a cell waits for its handover.
-const MOVE_TIME_MAX: Duration = Duration::from_secs(4);
+/// An order to leave a cell waits for its handover, and the end of a release for a commit.
+const ORDER_TIME_MAX: Duration = Duration::from_secs(4);
 
 pub(crate) struct AdminBackend {
     surroundings: Surroundings,
@@ -65,6 +65,15 @@ impl AdminBackend {
             .sort_by(|one, other| (&one.name, one.connected).cmp(&(&other.name, other.connected)));
         all.peers.dedup_by(|one, other| one.name == other.name);
         Ok(all)
+    }
+
+    fn order<T>(
+        &self,
+        order: impl FnOnce(Sender<Result<T, BackendError>>) -> Order,
+    ) -> Result<T, BackendError> {
+        let (answer, answered) = mpsc::channel();
+        self.supervisor.send(order(answer)).or(Err(BackendError::Unavailable))?;
+        answered.recv_timeout(ORDER_TIME_MAX).or(Err(BackendError::Unavailable))?
     }
 }
 
@@ -120,11 +129,11 @@ impl Backend for AdminBackend {
     }
 
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
-        let (answer, answered) = mpsc::channel();
-        self.supervisor
-            .send(Order::Move(order.clone(), answer))
-            .or(Err(BackendError::Unavailable))?;
-        answered.recv_timeout(MOVE_TIME_MAX).or(Err(BackendError::Unavailable))?
+        self.order(|answer| Order::Move(order.clone(), answer))
+    }
+
+    fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError> {
+        self.order(|answer| Order::Release(order.clone(), answer))
     }
 
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError> {

@@ -64,6 +64,8 @@ pub(crate) struct CellPlan {
     pub(crate) rule_notes: Vec<String>,
     /// The sockets for each of the cell's controllers.
     pub(crate) listeners: Vec<Vec<Arc<Listener>>>,
+    /// It only replicates, with no station's connection and no line.
+    pub(crate) is_released: bool,
 }
 
 /// The loop's part of the node's state.

@@ -33,6 +33,7 @@ mod peer_port;
 mod peers;
 mod placement;
 mod probes;
+mod releases;
 mod roster;
 mod rule_notes;
 mod setup;

@@ -159,8 +159,8 @@ impl Lines {
     }
 
     pub(crate) fn report(&self, controller: ControllerId) -> Report {
-        let slot = self.slot_of(controller).expect("each controller has a line");
-        self.lines[slot].line.report(clock::instant())
+        let report = |slot: usize| self.lines[slot].line.report(clock::instant());
+        self.slot_of(controller).map(report).unwrap_or_default()
     }
 
     fn slot_of(&self, controller: ControllerId) -> Option<usize> {

@@ -30,6 +30,10 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
     if setup.file.cell(&cell).is_none() {
         return Err(BackendError::Refused(format!("its plant file has no cell {cell}")));
     }
+    // A new node would know nothing of the release, and serve the cell.
+    if node.releases.contains(&cell) && !matches!(step, MoveStep::Stay) {
+        return Err(BackendError::Refused(format!("{cell} is released; undo that first")));
+    }
     setup.roster.note_placement(&cell, placement);
     let is_leaving = matches!(step, MoveStep::Leave);
     let must_finish = matches!(step, MoveStep::Stay | MoveStep::Prepare);

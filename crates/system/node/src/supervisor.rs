@@ -11,7 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use qgate_address::Addresses;
-use qgate_admin::BackendError;
+use qgate_admin::{BackendError, ReleaseOrder};
 use qgate_cell::CellId;
 use qgate_chain::Topic;
 use qgate_config::keys::{MoveOrder, Placement};
@@ -24,6 +24,7 @@ use crate::command::{CellPlan, Command, Plan};
 use crate::event_loop::Surroundings;
 use crate::history::History;
 use crate::loops::Loops;
+use crate::releases::{self, Releases};
 use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
@@ -37,6 +38,7 @@ const STEP_CHECK_GAP: Duration = Duration::from_secs(1);
 pub(crate) enum Order {
     Reload,
     Move(MoveOrder, Sender<Result<Placement, BackendError>>),
+    Release(ReleaseOrder, Sender<Result<(), BackendError>>),
     Stop,
 }
 
@@ -50,6 +52,7 @@ pub(crate) struct Supervisor {
     cells: HashSet<CellId>,
     /// Why the node can't yet run all of its present setup, which a move has given it.
     move_error: Option<String>,
+    pub(crate) releases: Releases,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
     _path_checks: qgate_paths::Watch,
@@ -77,6 +80,7 @@ impl Supervisor {
             memo_dir: None,
             writers: count.into(),
         })?;
+        let releases = Releases::load(&options.data)?;
         // This comes first, since it adds the routes to controllers that share a floating address.
         let addresses = Addresses::start()?;
         addresses.set_plant(&setup.plant, &setup.name);
@@ -105,6 +109,7 @@ impl Supervisor {
             listeners,
             cells,
             move_error: None,
+            releases,
             backend,
             admin,
             _path_checks,
@@ -125,6 +130,7 @@ impl Supervisor {
     pub(crate) fn obey(mut self, orders: &Receiver<Order>) -> Result<(), Error> {
         let mut wall_clock = StepWatch::new(clock::slewed_now());
         loop {
+            releases::remind(&mut self);
             match orders.recv_timeout(STEP_CHECK_GAP) {
                 Ok(Order::Reload) => {
                     let error = self.reload().err().map(|error| error.to_string());
@@ -136,6 +142,9 @@ impl Supervisor {
                     self.backend.set_reload_error(error);
                 }
                 Ok(Order::Move(order, answer)) => drop(answer.send(moves::obey(&mut self, order))),
+                Ok(Order::Release(order, answer)) => {
+                    drop(answer.send(releases::obey(&mut self, &order)))
+                }
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),
                 Err(RecvTimeoutError::Timeout) => moves::follow_engine(&mut self),
             }
@@ -153,6 +162,17 @@ impl Supervisor {
 
     pub(crate) fn loops(&self) -> &Loops {
         &self.loops
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.surroundings.store
+    }
+
+    /// Has the loop serve exactly the cells that aren't released.
+    pub(crate) fn follow_releases(&mut self) -> Result<(), Error> {
+        let (plan, listeners) = self.plan(&self.setup(), &NotedRules::load(&self.options.data))?;
+        self.run_plan(plan, listeners);
+        Ok(())
     }
 
     /// Checks that the node could open the ports of a cell that it doesn't guard yet.
@@ -250,6 +270,7 @@ impl Supervisor {
         let Surroundings { setup, addresses, store, .. } = &self.surroundings;
         let wanted = plan.setup.cell_ids();
         setup.replace(plan.setup.clone());
+        addresses.release(plan.cells.iter().filter(|it| it.is_released).map(|it| &it.cell));
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
         self.loops.apply(plan);
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
@@ -275,7 +296,8 @@ impl Supervisor {
             let is_new = !self.cells.contains(&CellId::of(&cell.name));
             let restored = is_new.then(restore).transpose()?;
             let rule_notes = noted.notes(&setup.plant, &cell.name);
-            plan.cells.push(CellPlan { cell: cell.clone(), restored, rule_notes, listeners });
+            let (cell, is_released) = (cell.clone(), self.releases.contains(&cell.name));
+            plan.cells.push(CellPlan { cell, restored, rule_notes, listeners, is_released });
         }
         Ok((plan, open))
     }

@@ -25,6 +25,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError>;
 
+    /// Takes a cell out of its stations' way until further notice, or ends that.
+    fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError>;
+
     /// Answers `GET /audit/ROUTE?QUERY` from the node's data folder. `out` blocks while the client
     /// is slow, and fails once it has gone.
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError>;
@@ -41,6 +44,15 @@ pub struct Declaration {
     pub accept_loss: bool,
     /// Only say whether the declaration would be accepted.
     pub rehearsal: bool,
+}
+
+/// An order of `qgate release`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseOrder {
+    /// The cell.
+    pub cell: String,
+    /// Serve it again.
+    pub undo: bool,
 }
 
 /// Why a node didn't do as it was asked.

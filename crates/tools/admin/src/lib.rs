@@ -25,7 +25,7 @@ mod server;
 mod snapshot;
 mod tls;
 
-pub use backend::{Backend, BackendError, Declaration};
+pub use backend::{Backend, BackendError, Declaration, ReleaseOrder};
 pub use client::{Client, ClientError, Objection};
 pub use histogram::Histogram;
 pub use overview::{

@@ -103,6 +103,9 @@ pub struct CellSnapshot {
     pub name: String,
     /// Its replication and counts.
     pub status: CellStatus,
+    /// Whether an operator has released it on this node, which then only replicates it.
+    #[serde(default)]
+    pub released: bool,
     /// From arrival to sending, for each write that this node forwarded.
     #[serde(default)]
     pub waits: Histogram,

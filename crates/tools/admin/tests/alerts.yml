@@ -27,6 +27,7 @@ tests:
       - { series: 'qgate_writes_dropped_total{node="a",cell="c",reason="denied"}', values: 0x66 1x3 }
       - { series: 'qgate_writes_late_total{node="a",cell="c"}', values: 0x66 1x3 }
       - { series: 'qgate_writes_overtaken_total{node="a",cell="c"}', values: 0x66 1x3 }
+      - { series: 'qgate_cell_released{node="a",cell="out"}', values: 1x70 }
       - { series: 'qgate_cell_halted{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_damaged{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_recovering{node="a",cell="c"}', values: 1x70 }
@@ -47,7 +48,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{ labels: "{}", value: 22 }]
+        exp_samples: [{ labels: "{}", value: 23 }]
 
   - name: a retrofit, a resting cell and a live feed are no faults
     interval: 1m

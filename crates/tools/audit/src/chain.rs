@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use qgate_chain::{Hash, Record, WallTime, Write};
+use qgate_chain::{Hash, Record, WallTime};
 use qgate_history::{
     BLOCK_RECORDS, Block, Damage, Flaw, Records, SEGMENT_RECORDS, Scope, Segment, SignedHead,
     Snapshot, block_of, segment_of,
@@ -190,21 +190,19 @@ impl Chain {
         run.cloned().ok_or_else(|| self.damaged(Flaw::Missing.at(index)))
     }
 
-    /// Whether the run of record `index` is worth reading for a write that `is_wanted`. Finding that
+    /// Whether the run of record `index` is worth reading for a record that `is_wanted`. Finding that
     /// out costs less than reading it, since no link is checked.
-    pub(crate) fn may_have_write(
+    pub(crate) fn may_have(
         &self,
         index: u64,
-        is_wanted: impl Fn(&Write<'_>) -> bool,
+        is_wanted: impl Fn(&Record<'_>) -> bool,
     ) -> Result<bool, Error> {
         if index >= self.snapshot.blocks_end() {
             return Ok(true);
         }
         let block = self.segment(segment_of(index))?.block(index).map_err(|it| self.locate(it))?;
         let mut has_one = false;
-        let is_sound = block.skim(|record| {
-            has_one = has_one || matches!(record, Record::Write(write) if is_wanted(write));
-        });
+        let is_sound = block.skim(|record| has_one = has_one || is_wanted(record));
         Ok(has_one || !is_sound)
     }
 
@@ -229,10 +227,7 @@ impl Chain {
     }
 
     /// The runs that have records in `range`, each checked to follow from the one before.
-    pub(crate) fn walk(
-        &self,
-        range: Range<u64>,
-    ) -> impl Iterator<Item = Result<Arc<Records>, Error>> {
+    pub fn walk(&self, range: Range<u64>) -> impl Iterator<Item = Result<Arc<Records>, Error>> {
         let mut head = None;
         self.runs(range).map(move |index| {
             let run = self.run(index)?;

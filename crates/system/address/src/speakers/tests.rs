@@ -336,3 +336,36 @@ fn a_node_with_a_halls_addresses_sends_under_15_packets_a_second_between_moves()
         assert!((0..3).all(|node| count(node) < 15), "{:?}", [0, 1, 2].map(count));
     }
 }
+
+#[test]
+fn a_released_address_goes_back_to_its_controller_even_on_a_node_with_many() {
+    let mut network = Network::with(|node| {
+        let (link, name) = (link(node, ISOLATED), "eth1".to_owned());
+        let isolated = Some(IsolatedPort { link, name, has_carrier: true });
+        let site = Site { isolated, ..site(node) };
+        let others = (0..100).map(|host| Ipv4Addr::new(10, 0, 1, host));
+        others.chain([ADDRESS]).map(|address| (address.into(), site.clone())).collect()
+    });
+    let release = |network: &mut Network, addresses: &[IpAddr]| {
+        let (now, addresses) = (network.now, BTreeSet::from_iter(addresses.iter().copied()));
+        network.nodes.iter_mut().for_each(|node| node.set_released(now, addresses.clone()));
+    };
+    network.other_host = Some(ISOLATED);
+    network.claim(0, Claim::Holder { epoch: 1 });
+    network.run(500);
+    assert_eq!(network.station_cache.take(), Some(link(0, FRONT).mac));
+
+    release(&mut network, &[ADDRESS.into()]);
+    network.run(3_000);
+    assert_eq!(network.station_cache, None);
+    network.other_host = Some(FRONT);
+    network.run(1_500);
+    assert_eq!(network.station_cache, Some(OTHER_MAC));
+
+    release(&mut network, &[]);
+    network.run(3_000);
+    assert_eq!(network.station_cache, Some(OTHER_MAC), "its cable hasn't been moved back");
+    network.other_host = Some(ISOLATED);
+    network.run(30_000);
+    assert_eq!(network.station_cache, Some(link(0, FRONT).mac));
+}

@@ -68,7 +68,7 @@ impl EventLoop {
         // A node on another machine would reach even a loopback controller over a wire.
         let mut hosts = setup.plant.nodes.iter().filter_map(|node| node.host.parse().ok());
         let local_fence = hosts.all(qgate_netlink::is_own).then(|| self.fence.clone());
-        for CellPlan { cell, restored, rule_notes, .. } in &mut cells {
+        for CellPlan { cell, restored, rule_notes, is_released, .. } in &mut cells {
             let id = CellId::of(&cell.name);
             let configure = |it| engine_controller(&setup.plant, local_fence.as_ref(), cell, it);
             let controllers = cell.controllers.iter().map(configure).collect();
@@ -93,20 +93,22 @@ impl EventLoop {
             }
             let changed = removed.remove(&id).is_some_and(|before| before.changed);
             let change_log = Throttle::default();
-            self.cells.insert(id, Guarded { cell: cell.clone(), change_log, changed });
+            let (cell, is_released) = (cell.clone(), *is_released);
+            self.cells.insert(id, Guarded { cell, is_released, change_log, changed });
         }
 
         let (mut controllers, mut ports) = (HashMap::default(), Vec::new());
-        for CellPlan { cell, listeners, .. } in &cells {
+        for &CellPlan { ref cell, ref listeners, is_released, .. } in &cells {
             for (settings, listeners) in cell.controllers.iter().zip(listeners) {
                 let controller = self.controller_id(cell, settings);
-                controllers.insert(controller, settings);
+                controllers.extend((!is_released).then_some((controller, settings)));
                 ports.extend(listeners.iter().map(|listener| PortPlan {
                     listener: listener.clone(),
                     cell: cell.name.clone(),
                     controller,
                     settings: settings.clone(),
                     plant: setup.plant.clone(),
+                    is_released,
                 }));
             }
         }
@@ -114,27 +116,34 @@ impl EventLoop {
         self.addresses.set_cells(&mut self.engine, now, cells.iter().map(|plan| &plan.cell));
         // Lines go before their cells, so that they can hand back what they have in flight.
         self.lines.set_controllers(&mut self.engine, &controllers);
+        self.report_paths(now);
         removed.into_keys().for_each(|id| self.engine.remove_cell(id));
 
         self.peers.apply(&mut self.engine, setup)
     }
 
     fn report_paths(&mut self, now: Now) {
-        for Guarded { cell, .. } in self.cells.values() {
+        for &Guarded { ref cell, is_released, .. } in self.cells.values() {
             for settings in &cell.controllers {
                 let id = self.controller_id(cell, settings);
-                self.engine.handle_path(now, id, self.paths.to(settings) == Path::Cut);
+                let is_cut = is_released || self.paths.to(settings) == Path::Cut;
+                self.engine.handle_path(now, id, is_cut);
+                // It must leave the lead to a node that still serves the cell.
+                if is_released {
+                    self.engine.handle_reach(now, id, false);
+                }
             }
         }
     }
 
     fn snapshot(&mut self, now: Now) -> LoopSnapshot {
         let (mut cells, stations) = (Vec::new(), self.stations.counts());
-        for (&id, Guarded { cell, .. }) in &self.cells {
+        for (&id, &Guarded { ref cell, is_released, .. }) in &self.cells {
             cells.push(CellSnapshot {
                 name: cell.name.clone(),
                 status: self.engine.cell_status(id).expect("the engine has the cell"),
                 waits: self.engine.journal().waits(id),
+                released: is_released,
                 signed: 0,
                 damage: Vec::new(),
                 addresses: self.addresses.statuses(&self.engine, id),

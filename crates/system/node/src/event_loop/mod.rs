@@ -84,6 +84,7 @@ pub(crate) struct EventLoop {
 /// A cell that this loop runs.
 struct Guarded {
     cell: Cell,
+    is_released: bool,
     change_log: Throttle,
     /// Its leader or phase has changed since the log last said what they are.
     changed: bool,

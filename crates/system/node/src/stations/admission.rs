@@ -31,12 +31,18 @@ impl Stations {
                     && plan.controller == port.plan.controller
             };
             match plans.iter().position(same) {
-                Some(index) => port.plan = plans.swap_remove(index),
+                Some(index) => {
+                    let former = std::mem::replace(&mut port.plan, plans.swap_remove(index));
+                    if former.is_released != port.plan.is_released {
+                        port.serve(port.epoch);
+                    }
+                }
                 None => gone.push(slot),
             }
         }
         self.connections.iter_mut().for_each(|(_, connection)| connection.identity = None);
-        let stranded = self.connections.iter().filter(|(_, each)| gone.contains(&each.port));
+        let is_closed = |port| gone.contains(&port) || self.ports[port].plan.is_released;
+        let stranded = self.connections.iter().filter(|(_, each)| is_closed(each.port));
         for slot in Vec::from_iter(stranded.map(|(slot, _)| slot)) {
             self.close(slot);
         }
@@ -204,6 +210,7 @@ mod tests {
         let registry = poll.registry().try_clone().unwrap();
         let mut node = Stations::new(registry, DEADLINE, 100);
         let plan = PortPlan {
+            is_released: false,
             listener: Arc::new(Listener { socket, is_floating: false, opened_at }),
             cell: "cell".to_owned(),
             controller: some_controller(),

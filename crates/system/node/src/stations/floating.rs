@@ -54,15 +54,16 @@ impl Port {
         if socket.is_listener().unwrap_or(false) {
             _ = socket.shutdown(Shutdown::Read);
         }
-        self.epoch = epoch.filter(|_| {
-            let listening = socket.listen(BACKLOG);
-            listening
-                .inspect_err(|error| tracing::error!("can't listen on a floating address: {error}"))
-                .is_ok()
-        });
+        self.epoch = epoch;
+        if self.is_listening()
+            && let Err(error) = socket.listen(BACKLOG)
+        {
+            tracing::error!("can't listen for stations: {error}");
+            self.epoch = None;
+        }
     }
 
     pub(super) fn is_listening(&self) -> bool {
-        self.epoch.is_some() || !self.plan.listener.is_floating
+        !self.plan.is_released && (self.epoch.is_some() || !self.plan.listener.is_floating)
     }
 }

@@ -51,6 +51,8 @@ pub(crate) struct PortPlan {
     pub(crate) settings: Controller,
     /// For its station rules.
     pub(crate) plant: Arc<Plant>,
+    /// Its cell is released, so stations are refused.
+    pub(crate) is_released: bool,
 }
 
 /// A listening socket. It outlives a reload, even one that gives it to another controller.

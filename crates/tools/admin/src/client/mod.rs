@@ -12,13 +12,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
+use futures_util::future::join_all;
 use qgate_config::keys::{MoveOrder, Placement};
 use qgate_config::{Plant, PublicKeys, Role};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
 use tokio_util::io::StreamReader;
 
-use crate::{Overview, Report, Reports};
+use crate::{Overview, ReleaseOrder, Report, Reports};
 pub(crate) use connector::Credential;
 pub use declare::Objection;
 pub use error::ClientError;
@@ -62,6 +63,12 @@ impl Client {
     /// Gives one node an order of a move, and returns where that node knows the cell to be.
     pub fn move_cell(&self, node: &str, order: &MoveOrder) -> Result<Placement, ClientError> {
         self.runtime.block_on(self.dialer.post(node, "/api/move", order))
+    }
+
+    /// Gives all of `nodes` an order of `qgate release` at once, and returns their answers.
+    pub fn release(&self, nodes: &[String], order: &ReleaseOrder) -> Vec<Result<(), ClientError>> {
+        let answers = nodes.iter().map(|node| self.dialer.post(node, "/api/release", order));
+        self.runtime.block_on(join_all(answers))
     }
 
     /// The certificate that browsers and Prometheus must trust for each node, as PEM.

@@ -42,6 +42,8 @@ pub struct CellOverview {
     pub leader: Option<String>,
     /// Whether some node can commit a write, and the leader has a path to some controller.
     pub writable: bool,
+    /// The nodes on which an operator has released it.
+    pub released_on: Vec<String>,
     /// The controllers at which a committed write could not arrive.
     pub controllers_down: Vec<String>,
     /// The index of the last committed record, or 0 if no node tells of one.

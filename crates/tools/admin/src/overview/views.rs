@@ -58,6 +58,16 @@ impl<'a> Views<'a> {
         self.by_node.len() == 1 && !self.has_quorum()
     }
 
+    /// The nodes on which an operator has released the cell.
+    pub(super) fn released_on(&self) -> impl Iterator<Item = &'a str> {
+        self.by_node.iter().filter(|(_, view)| view.released).map(|&(node, _)| node)
+    }
+
+    /// Whether it is released on every node that answers.
+    pub(super) fn is_released(&self) -> bool {
+        !self.by_node.is_empty() && self.iter().all(|view| view.released)
+    }
+
     /// Each node's view of one controller.
     pub(super) fn of_controller(
         &self,
@@ -92,7 +102,7 @@ impl<'a> Views<'a> {
 
     /// Why committed writes can't arrive at a controller, with the leader's view of it.
     pub(super) fn outage(&self, name: &str) -> Option<(Outage, &'a ControllerSnapshot)> {
-        let leader = self.leader().filter(|_| !self.may_be_cut_off())?;
+        let leader = self.leader().filter(|_| !self.may_be_cut_off() && !self.is_released())?;
         let (_, view) = self.of_controller(name).find(|&(node, _)| node == leader)?;
         let has_path = match view.line {
             LineState::Down => view.path == Path::Open,
@@ -139,7 +149,8 @@ impl<'a> Views<'a> {
         CellOverview {
             name: self.cell.name.clone(),
             leader: self.leader().map(str::to_owned),
-            writable: self.has_quorum() && !is_cut_off,
+            writable: self.has_quorum() && !is_cut_off && !self.is_released(),
+            released_on: self.released_on().map(str::to_owned).collect(),
             controllers_down: outages.into_iter().map(|(name, _)| name.clone()).collect(),
             commit_index: committed.saturating_sub(1),
             addresses: self.addresses().collect(),

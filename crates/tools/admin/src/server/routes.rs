@@ -15,7 +15,7 @@ use serde::Deserialize;
 use super::refusal::Refusal;
 use super::shared::{Channel, Node, Shared};
 use super::{audit, console, monitor, search};
-use crate::{Activity, Declaration, Report, metrics};
+use crate::{Activity, Declaration, ReleaseOrder, Report, metrics};
 
 const BODY_BYTES_MAX: usize = 4 << 10;
 
@@ -43,6 +43,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/api/move", post(move_cell).layer(needs(Role::Admin)))
+        .route("/api/release", post(release).layer(needs(Role::Admin)))
         .route("/api/accept-loss", post(accept_loss).layer(needs(Role::Admin)))
         .route("/api/declare-lost", post(declare_lost).layer(needs(Role::Admin)))
         .merge(console::assets())
@@ -137,6 +138,14 @@ async fn move_cell(
     Json(order): Json<MoveOrder>,
 ) -> Result<Json<Placement>, Refusal> {
     let obey = move |backend: &dyn crate::Backend| backend.move_cell(&order);
+    Ok(Json(monitor::call(&shared.backend, obey).await?))
+}
+
+async fn release(
+    State(shared): Node,
+    Json(order): Json<ReleaseOrder>,
+) -> Result<Json<()>, Refusal> {
+    let obey = move |backend: &dyn crate::Backend| backend.release(&order);
     Ok(Json(monitor::call(&shared.backend, obey).await?))
 }
 

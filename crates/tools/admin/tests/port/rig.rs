@@ -136,6 +136,7 @@ fn plant_in(folder: &TempDir) -> Plant {
 /// A snapshot of `node` in a plant where each cell's first node leads and nothing is wrong.
 pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
     let cells = plant.cells_of(node).map(|cell| CellSnapshot {
+        released: false,
         name: cell.name.clone(),
         status: CellStatus {
             phase: Phase::Active,
@@ -201,6 +202,10 @@ impl Backend for Script {
 
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
         Ok(order.placement.clone())
+    }
+
+    fn release(&self, _: &qgate_admin::ReleaseOrder) -> Result<(), BackendError> {
+        Ok(())
     }
 
     fn audit(&self, route: &str, query: &str, out: &mut dyn Write) -> Result<(), BackendError> {

@@ -57,10 +57,9 @@ impl Layout {
         out: &mut Vec<u8>,
     ) -> io::Result<()> {
         let line = Line::new(entry, labels);
+        let is_confirmed = entry.write().is_some_and(|it| entry.resolution.is_confirmed(it.pdu));
         let (kind, id, severity) = match &line {
-            Line::Write(write) if write.is_confirmed() => {
-                ("write", "write", Severity::Informational)
-            }
+            Line::Write(_) if is_confirmed => ("write", "write", Severity::Informational),
             Line::Write(_) => ("write", "write", Severity::Warning),
             Line::Event(event) => ("event", event.event, Severity::Notice),
         };

@@ -6,6 +6,7 @@
 //! without the mark.
 
 mod destination;
+mod last_values;
 mod line;
 mod split;
 mod state;
@@ -18,6 +19,7 @@ pub use destination::Destination;
 pub use line::Format;
 use qgate_history::SEGMENT_RECORDS;
 
+use self::last_values::LastValues;
 use self::line::Layout;
 use self::state::State;
 use crate::error::{Error, at};
@@ -34,6 +36,8 @@ pub struct Feed {
     state: State,
     destination: Destination,
     layout: Layout,
+    /// Set if writes that only repeat a value are left out.
+    last_values: Option<LastValues>,
     /// For how many rounds in a row each cell's chain has ended before what was delivered.
     short_rounds: BTreeMap<Arc<str>, u32>,
 }
@@ -60,12 +64,18 @@ impl Feed {
     pub fn open(path: &Path, destination: Destination, format: Format) -> Result<Self, Error> {
         let limits_length = format == Format::Syslog || matches!(destination, Destination::Tcp(_));
         let layout = Layout { format, counts_octets: false, limits_length };
-        Ok(Self { state: State::open(path)?, destination, layout, short_rounds: BTreeMap::new() })
+        let (last_values, short_rounds) = Default::default();
+        Ok(Self { state: State::open(path)?, destination, layout, last_values, short_rounds })
     }
 
     /// Puts each line's length before it, in place of a line feed after it.
     pub fn count_octets(&mut self) {
         self.layout.counts_octets = true;
+    }
+
+    /// Leaves out the confirmed writes that change no value.
+    pub fn keep_to_changes(&mut self) {
+        self.last_values = Some(LastValues::default());
     }
 
     /// Has a new feed start at the present end of each chain. An old one stays where it is.
@@ -88,14 +98,29 @@ impl Feed {
         searcher: &mut dyn Searcher,
         labels: &Labels<'_>,
     ) -> Result<Round, Error> {
+        let round = self.try_round(searcher, labels);
+        // The next round goes back, and would take the undelivered values for old ones.
+        if let (Err(_), Some(values)) = (&round, &mut self.last_values) {
+            *values = LastValues::default();
+        }
+        round
+    }
+
+    fn try_round(
+        &mut self,
+        searcher: &mut dyn Searcher,
+        labels: &Labels<'_>,
+    ) -> Result<Round, Error> {
         let (mut round, mut batch) = (Round::default(), Batch::default());
         let mut without_quorum = BTreeSet::new();
         for item in searcher.search(&self.request(searcher))? {
             match item {
-                Ok(Item::Entry(entry)) => {
-                    let is_repeat = entry.index < self.state.cursor(&entry.cell).attempted;
-                    self.layout.entry(&entry, labels, is_repeat, &mut batch.text)?;
-                    batch.lines += 1;
+                Ok(Item::Entry(mut entry)) => {
+                    if !self.last_values.as_mut().is_some_and(|it| it.is_unchanged(&mut entry)) {
+                        let is_repeat = entry.index < self.state.cursor(&entry.cell).attempted;
+                        self.layout.entry(&entry, labels, is_repeat, &mut batch.text)?;
+                        batch.lines += 1;
+                    }
                     batch.reached.insert(entry.cell.clone(), entry.position());
                 }
                 Ok(Item::Position(position)) => {
@@ -146,6 +171,7 @@ impl Feed {
     }
 
     fn report(&mut self, cell: &Arc<str>, gap: Gap, batch: &mut Batch) -> Result<(), Error> {
+        self.last_values.iter_mut().for_each(|values| values.forget(cell));
         if gap == Gap::Diverged {
             let len = self.state.cursor(cell).delivered.saturating_sub(REWIND_RECORDS);
             let start = Position { cell: cell.clone(), len, head: None, is_last: false };

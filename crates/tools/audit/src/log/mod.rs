@@ -19,7 +19,8 @@ pub use names::Labels;
 pub use notes::Note;
 pub(crate) use printer::{Line, RawLine};
 pub use query::{Format, Query, Time, Window, Writes};
-pub(crate) use text::{Utc, printable};
+pub use text::Utc;
+pub(crate) use text::printable;
 
 use self::printer::Printer;
 use crate::error::Error;

@@ -104,6 +104,11 @@ impl fmt::Display for Note {
                 "the node that answered is not part of a quorum. Its newest records may be \
                  missing, and writes that are refused now are logged once there is a quorum"
             ),
+            Gap::Released => write!(
+                f,
+                "the cell was released for some of this time, so writes may have passed the gate \
+                 unlogged. Its events say when"
+            ),
             Gap::Unanswered => write!(f, "no node answered, so any of its records may be missing"),
             Gap::Diverged => write!(f, "the chain is no longer the one that was read before"),
         }

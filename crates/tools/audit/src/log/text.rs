@@ -9,7 +9,7 @@ use serde_with::SerializeDisplay;
 
 /// A time in RFC 3339, with microseconds.
 #[derive(Clone, Copy, SerializeDisplay)]
-pub(crate) struct Utc(pub(crate) WallTime);
+pub struct Utc(pub WallTime);
 
 impl fmt::Display for Utc {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

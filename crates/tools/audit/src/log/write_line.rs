@@ -114,11 +114,6 @@ impl<'a> WriteLine<'a> {
         }
     }
 
-    /// Whether the controller accepted it in time.
-    pub(crate) fn is_confirmed(&self) -> bool {
-        self.answer.is_some() && self.exception.is_none() && self.late.is_none()
-    }
-
     pub(super) fn heading(out: &mut dyn io::Write) -> io::Result<()> {
         row(
             out,

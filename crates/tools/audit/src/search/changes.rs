@@ -1,19 +1,14 @@
 //! Gives writes their old values, and so tells those that change something.
 
 use qgate_chain::Record;
-use qgate_history::SEGMENT_RECORDS;
 
 use super::earlier::Earlier;
-use super::item::{Entry, Gap};
+use super::item::{Entry, Gap, is_about_release};
 use super::outcomes::Resolved;
 use super::pages::{Page, Pages};
-use super::request::{Filter, Kinds, Request};
+use super::request::{Filter, Request};
 use super::values::{Values, span_of};
 use crate::chain::Chain;
-
-/// A feed sends a write whose old value is further back than this, and doesn't hold up the plant's
-/// other lines to look for it.
-const FEED_LOOKBACK_RECORDS: u64 = SEGMENT_RECORDS;
 
 /// Follows a cell's values through consecutive pages.
 #[derive(Default)]
@@ -22,6 +17,8 @@ pub(super) struct Changes {
     earlier: Earlier,
     /// and the values that they have set.
     since: Values,
+    /// Those pages hold a release, so only the values after it count.
+    has_met_release: bool,
     /// The index of the record after them.
     len: Option<u64>,
     /// The old values that the last page still lacks, by the entry's place and the address.
@@ -46,7 +43,7 @@ impl Changes {
                 self.earlier.step(resolver, &request.filter, *batch_len);
                 return false;
             }
-            let stopped_at = self.earlier.stopped_at().filter(|_| !is_for_feed(request));
+            let stopped_at = self.earlier.stopped_at();
             page.gaps.extend(stopped_at.map(|unread_before| Gap::OldValues { unread_before }));
             self.lacking.clear();
         }
@@ -63,20 +60,24 @@ impl Changes {
     ) {
         let records = resolved.run.range();
         if self.len.replace(records.end) != Some(records.start) {
-            let reach = if is_for_feed(request) { FEED_LOOKBACK_RECORDS } else { u64::MAX };
-            self.earlier =
-                Earlier::after(records.start.saturating_sub(reach)..records.start, chain);
+            self.earlier = Earlier::after(0..records.start, chain);
+            self.has_met_release = false;
             self.since = Values::default();
         }
         let mut entries = entries.iter_mut().enumerate().peekable();
         for linked in resolved.run.iter() {
             let entry = entries.next_if(|(_, entry)| entry.index == linked.index);
-            let Record::Write(write) = linked.record() else { continue };
+            let record = linked.record();
+            if is_about_release(&record) {
+                (self.since, self.has_met_release) = (Values::default(), true);
+            }
+            let Record::Write(write) = record else { continue };
             if let Some(((place, entry), span)) = entry.and_then(|it| Some((it, span_of(&write)?)))
             {
                 let old_value = |address| {
                     let found = self.since.get(&write, span.table, address);
-                    self.lacking.extend(found.is_none().then_some((place, address)));
+                    let is_earlier = found.is_none() && !self.has_met_release;
+                    self.lacking.extend(is_earlier.then_some((place, address)));
                     found.flatten()
                 };
                 entry.old_values = Some((span.start..=span.last).map(old_value).collect());
@@ -86,10 +87,6 @@ impl Changes {
             }
         }
     }
-}
-
-fn is_for_feed(request: &Request) -> bool {
-    request.kinds == Kinds::WritesAndEvents
 }
 
 /// Gives an entry the old value of `address`, and says whether `earlier` had found it.
@@ -103,7 +100,7 @@ fn fill(earlier: &Earlier, entry: &mut Entry, address: u16) -> bool {
 }
 
 /// Whether the addresses that were asked about are known to stay as they were.
-fn is_repeat(filter: &Filter, entry: &Entry) -> bool {
+pub(crate) fn is_repeat(filter: &Filter, entry: &Entry) -> bool {
     let effect = entry.write().and_then(|write| qgate_modbus::Write::decode(write.pdu));
     let Some((effect, old_values)) = effect.zip(entry.old_values.as_ref()) else { return false };
     let is_asked = |address| filter.span().is_none_or(|span| span.contains(address));

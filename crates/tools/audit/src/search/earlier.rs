@@ -10,6 +10,7 @@ use qgate_chain::{Record, Write};
 use qgate_history::{BLOCK_RECORDS, block_of, segment_of};
 use qgate_modbus::{Span, Table};
 
+use super::item::is_about_release;
 use super::outcomes::{Resolved, Resolver};
 use super::pages::map;
 use super::request::Filter;
@@ -28,6 +29,8 @@ pub(super) struct Earlier {
     step_runs: u64,
     /// Where reading had to stop, at damage or at the start of a partial copy.
     stopped_at: Option<u64>,
+    /// It has come to a release, so nothing earlier says what an address held.
+    has_met_release: bool,
     /// What an export says about the time before it, once all of its records have been read.
     stated: Option<Arc<Values>>,
 }
@@ -67,7 +70,7 @@ impl Earlier {
 
     fn notice_start_of(&mut self, chain: &Chain) {
         let start = chain.range().start;
-        if start > 0 && self.unread.end <= start {
+        if start > 0 && self.unread.end <= start && !self.has_met_release {
             self.stated = chain.stated_values();
             self.stopped_at = self.stated.is_none().then_some(start);
         }
@@ -89,6 +92,10 @@ impl Earlier {
             let read = map(batch, |run| self.read_if_needed(resolver, filter, run));
             for (&run, resolved) in batch.iter().zip(read).rev() {
                 resolved?.into_iter().for_each(|resolved| self.take_in(filter, &resolved));
+                if self.has_met_release {
+                    self.unread = 0..0;
+                    return Ok(());
+                }
                 self.unread.end = run;
             }
         }
@@ -102,11 +109,14 @@ impl Earlier {
         filter: &Filter,
         run: u64,
     ) -> Result<Option<Resolved>, Error> {
-        let is_needed = |write: &Write<'_>| {
-            filter.admits_device(write)
-                && span_of(write).is_some_and(|span| !self.values.covers(write, span))
+        let is_needed = |record: &Record<'_>| match record {
+            Record::Write(write) => {
+                filter.admits_device(write)
+                    && span_of(write).is_some_and(|span| !self.values.covers(write, span))
+            }
+            _ => is_about_release(record),
         };
-        if !resolver.chain.may_have_write(run, is_needed)? {
+        if !resolver.chain.may_have(run, is_needed)? {
             return Ok(None);
         }
         resolver.resolve(resolver.chain.run(run)?).map(Some)
@@ -115,7 +125,11 @@ impl Earlier {
     fn take_in(&mut self, filter: &Filter, resolved: &Resolved) {
         let indexes = resolved.run.range().rev().filter(|index| self.unread.contains(index));
         for linked in indexes.filter_map(|index| resolved.run.get(index)) {
-            if let Record::Write(write) = linked.record()
+            let record = linked.record();
+            if is_about_release(&record) {
+                return self.has_met_release = true;
+            }
+            if let Record::Write(write) = record
                 && filter.admits_device(&write)
             {
                 self.values.add_earlier(&write, resolved.of(linked.index));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qgate_chain::{Outcome, Record, WallTime, Write};
+use qgate_chain::{Outcome, Record, Topic, WallTime, Write};
 use qgate_history::Linked;
 use qgate_modbus::Exception;
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -89,6 +89,8 @@ pub enum Gap {
     Numbering { register: u16, on_wire: u16 },
     /// Old values are missing that may lie before this index, which the copy lacks or can't read.
     OldValues { unread_before: u64 },
+    /// An operator had released the cell, so stations may have written past the gate.
+    Released,
     /// The node that answered isn't part of a quorum, so it may lack the newest records.
     NoQuorum,
     /// None of the cell's nodes could search it to the end.
@@ -157,6 +159,11 @@ impl Resolution {
         }
     }
 
+    /// Whether the controller accepted `request` in time.
+    pub fn is_confirmed(&self, request: &[u8]) -> bool {
+        self.answer(request).is_some() && self.exception(request).is_none() && self.late.is_none()
+    }
+
     /// The exception with which the controller rejected `request`.
     pub fn exception(&self, request: &[u8]) -> Option<Exception> {
         self.answer(request).and_then(Exception::of_reply)
@@ -170,6 +177,11 @@ pub(super) fn period(record: &Record<'_>) -> Option<(WallTime, WallTime)> {
         Record::Write(write) => Some((write.earliest(), write.time)),
         _ => record.time().map(|time| (time, time)),
     }
+}
+
+/// Whether a record says that the controllers may have had writes which the chain lacks.
+pub(crate) fn is_about_release(record: &Record<'_>) -> bool {
+    matches!(record, Record::Note { topic: Topic::Released | Topic::Resumed, .. })
 }
 
 fn valid_body<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {

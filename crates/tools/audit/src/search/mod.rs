@@ -21,7 +21,9 @@ mod slices;
 mod tally;
 mod values;
 
+pub(crate) use changes::is_repeat;
 pub(crate) use earlier::ValuesBefore;
+pub(crate) use item::is_about_release;
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::reaches_archive;

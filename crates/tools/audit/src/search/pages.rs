@@ -8,7 +8,7 @@ use qgate_chain::{Category, Record, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
-use super::item::{Entry, Gap};
+use super::item::{Entry, Gap, is_about_release};
 use super::outcomes::{Resolved, Resolver};
 use super::request::{Fate, Kinds, Request};
 use super::retries;
@@ -143,6 +143,10 @@ impl Pages {
                 Record::Write(write) => self.admits(&write, &mut undecided),
                 Record::Refused { time, until, count, .. } if *kinds == Kinds::Writes => {
                     gaps.push(Gap::Counted { count, from: time, until });
+                    false
+                }
+                _ if *kinds == Kinds::Writes && is_about_release(&record) => {
+                    gaps.push(Gap::Released);
                     false
                 }
                 _ => kinds.has_events(),

@@ -47,7 +47,7 @@ impl Values {
     }
 
     /// Takes in a write that came after all so far.
-    pub(super) fn add_later(&mut self, write: &Write<'_>, resolution: &Resolution) {
+    pub(crate) fn add_later(&mut self, write: &Write<'_>, resolution: &Resolution) {
         if let Some((span, value_at)) = effect(write, resolution) {
             self.update(write, span, true, value_at);
         }

@@ -62,6 +62,19 @@ impl Found {
         problem.nodes.extend(views.cell.nodes.iter().filter(|node| !answering(node)).cloned());
     }
 
+    pub(super) fn release(&mut self, views: &Views<'_>) {
+        const UNDO: &str = "`qgate release PLANT --cell NAME --undo`";
+        if views.is_released() {
+            let advice = format!("To guard it again, move its cables back and run {UNDO}.");
+            let title = "Released: the gate serves no station, and direct writes aren't logged";
+            self.add(Critical, title, &advice).cell(&views.cell.name);
+        } else {
+            let advice = format!("Run `qgate release PLANT --cell NAME` again, or {UNDO}.");
+            let problem = self.add(Critical, "Released on only some of its nodes", &advice);
+            problem.cell(&views.cell.name).nodes.extend(views.released_on().map(str::to_owned));
+        }
+    }
+
     pub(super) fn replica(&mut self, node: &str, view: &CellSnapshot) {
         let (cell, status) = (&*view.name, &view.status);
         match status.phase {

@@ -54,8 +54,13 @@ pub(super) fn find(
         }
     }
     for views in cells {
-        found.controllers(views);
-        found.addresses(views);
+        // Its controllers are out of reach, and its addresses unheld, by design.
+        if views.released_on().next().is_some() {
+            found.release(views);
+        } else {
+            found.controllers(views);
+            found.addresses(views);
+        }
         for &(node, view) in &views.by_node {
             found.replica(node, view);
             found.links(views, node, reports);

@@ -1,0 +1,98 @@
+//! `qgate release`, on nodes that are well and on nodes that aren't.
+
+use std::net::TcpStream;
+use std::process::Command;
+
+use qgate_admin::Client;
+use serde_json::Value;
+
+use crate::rig::{QGATE, Rig, eventually, write};
+
+/// The exit code, and all that was printed.
+fn release(rig: &Rig, options: &[&str]) -> (Option<i32>, String) {
+    let mut command = Command::new(QGATE);
+    command.arg("release").arg(rig.plant_file()).args(["--cell", &rig.plant.cells[0].name]);
+    let output = command.args(options).output().unwrap();
+    (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+fn is_refused(rig: &Rig, node: usize) -> bool {
+    TcpStream::connect(rig.address(node, rig.plant.cells[0].controllers[0].port)).is_err()
+}
+
+fn await_problem(rig: &Rig, title: &str) {
+    eventually(|| {
+        let problems = Client::new(&rig.plant).unwrap().overview().problems;
+        let is_there = problems.iter().any(|problem| problem.title.starts_with(title));
+        is_there.then_some(()).ok_or(format!("{problems:?}"))
+    });
+}
+
+/// What a node has told the chain about releases.
+fn notes(rig: &Rig, node: usize) -> Vec<String> {
+    let mut command = Command::new(QGATE);
+    command.args(["log", "--events", "--format", "jsonl", "--plant"]).arg(rig.plant_file());
+    let text = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    let events = text.lines().map(|line| line.parse::<Value>().unwrap());
+    let own = events.filter(|event| event["node"] == *rig.plant.nodes[node].name);
+    let names = own.map(|event| event["event"].as_str().unwrap().to_owned());
+    names.filter(|name| matches!(&**name, "released" | "resumed")).collect()
+}
+
+#[test]
+fn a_release_closes_the_cell_and_outlasts_reloads_and_restarts() {
+    let mut rig = Rig::start();
+    let mut station = rig.station(0, 0);
+    station.set(1);
+    assert_eq!(release(&rig, &[]).0, Some(0));
+    station.assert_closed();
+    rig.signal_reload();
+    rig.cluster.nodes[1].kill();
+    rig.cluster.nodes[1].start().unwrap();
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].status.writable));
+    assert!((0..3).all(|node| is_refused(&rig, node)));
+    await_problem(&rig, "Released: ");
+    assert!(!Client::new(&rig.plant).unwrap().overview().delivers_all());
+
+    let (code, said) = release(&rig, &["--undo"]);
+    assert_eq!(code, Some(0), "{said}");
+    (0..3).for_each(|node| rig.station(node, 0).set(2 + node as u16));
+    assert_eq!(rig.devices[0].values(), [1, 2, 3, 4]);
+    assert_eq!(notes(&rig, 0), ["released", "resumed"]);
+    rig.cluster.nodes[1].kill();
+    rig.cluster.nodes[1].start().unwrap();
+    rig.await_snapshot(1, |it| !it.cells[0].released);
+}
+
+#[test]
+fn a_release_needs_no_quorum_and_its_end_needs_one() {
+    let mut rig = Rig::start();
+    let leader = rig.leader();
+    let others = [(leader + 1) % 3, (leader + 2) % 3];
+    others.iter().for_each(|&node| rig.cluster.nodes[node].kill());
+    let (code, said) = release(&rig, &[]);
+    assert_eq!(code, Some(1));
+    for node in others {
+        assert!(said.contains(&format!("missed {}", rig.plant.nodes[node].name)), "{said}");
+    }
+    let (code, said) = release(&rig, &["--undo"]);
+    assert!(code == Some(1) && said.contains("no quorum"), "{said}");
+    assert!(is_refused(&rig, leader));
+
+    others.iter().for_each(|&node| rig.cluster.nodes[node].start().unwrap());
+    await_problem(&rig, "Released on only some");
+    eventually(|| {
+        let notes = notes(&rig, leader);
+        notes.last().is_some_and(|it| it == "released").then_some(()).ok_or(format!("{notes:?}"))
+    });
+    // The released node would lead by preference, and would forward nothing.
+    let name = rig.plant.nodes[leader].name.clone();
+    rig.await_snapshot(others[0], |it| {
+        let status = &it.cells[0].status;
+        status.writable && status.leader.as_ref() != Some(&name)
+    });
+    assert_eq!(rig.station(others[0], 0).ask(&write(7)), write(7));
+    rig.await_snapshot(leader, |it| it.cells[0].status.writable);
+    assert_eq!(release(&rig, &["--undo"]).0, Some(0));
+    rig.station(leader, 0).set(8);
+}

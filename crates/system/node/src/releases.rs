@@ -1,0 +1,153 @@
+//! A node's part in `qgate release`, which takes a cell out of its stations' way.
+//!
+//! That must work without a quorum, so the order lives in a file of each node, and not in the chain.
+//! The cell goes on replicating, and the chain is told as soon as it can commit.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use qgate_admin::{BackendError, ReleaseOrder};
+use qgate_audit::Source;
+use qgate_audit::log::Utc;
+use qgate_cell::CellId;
+use qgate_chain::{Record, Topic, WallTime};
+use qgate_durable as durable;
+
+use crate::clock;
+use crate::supervisor::Supervisor;
+
+const FILE: &str = "released";
+/// A search of any longer time then shows that the cell was released.
+const REMINDER_GAP: Duration = Duration::from_secs(3600);
+/// How long the note that ends a release may take to commit.
+const COMMIT_TIME_MAX: Duration = Duration::from_secs(3);
+const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
+
+/// The cells that an operator has released on this node.
+pub(crate) struct Releases {
+    path: PathBuf,
+    since: BTreeMap<String, WallTime>,
+    reminded_at: Option<Instant>,
+}
+
+impl Releases {
+    pub(crate) fn load(data: &Path) -> io::Result<Self> {
+        let path = data.join(FILE);
+        let text = durable::if_present(fs::read_to_string(&path))?.unwrap_or_default();
+        let entry = |line: &str| {
+            let (micros, cell) = line.split_once(' ')?;
+            Some((cell.to_owned(), WallTime(micros.parse().ok()?)))
+        };
+        let since = text.lines().map(entry).collect::<Option<_>>().ok_or_else(|| {
+            let cure = "delete it, and run `qgate release` again for each released cell";
+            io::Error::other(format!("{} is damaged; {cure}", path.display()))
+        })?;
+        Ok(Self { path, since, reminded_at: None })
+    }
+
+    pub(crate) fn contains(&self, cell: &str) -> bool {
+        self.since.contains_key(cell)
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let lines = self.since.iter().map(|(cell, since)| format!("{} {cell}\n", since.0));
+        let text = String::from_iter(lines);
+        durable::replace(&self.path, durable::ORDINARY, |file| file.write_all(text.as_bytes()))
+            .map(drop)
+    }
+}
+
+/// Carries out an order, or finishes one that failed.
+pub(crate) fn obey(node: &mut Supervisor, order: &ReleaseOrder) -> Result<(), BackendError> {
+    let cell = &order.cell;
+    if !node.setup().cell_ids().contains(&CellId::of(cell)) {
+        return Err(BackendError::Refused(format!("it doesn't guard a cell {cell}")));
+    }
+    if order.undo { undo(node, cell) } else { release(node, cell) }
+}
+
+/// Tells the chains of the releases, after a start and then now and again.
+pub(crate) fn remind(node: &mut Supervisor) {
+    if node.releases.reminded_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
+        node.releases.reminded_at = Some(Instant::now());
+        node.releases.since.iter().for_each(|(cell, &since)| note_release(node, cell, since));
+    }
+}
+
+fn release(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
+    let since = *node.releases.since.entry(cell.to_owned()).or_insert(clock::now().wall);
+    // A bad disk may be why the operator wants out, so the cell is given up all the same.
+    let saved = node.releases.save();
+    note_release(node, cell, since);
+    node.follow_releases().map_err(failed)?;
+    tracing::warn!(%cell, "an operator released the cell");
+    saved.map_err(|error| failed(format!("a restart would end its release: {error}")))
+}
+
+fn undo(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
+    let Some(since) = node.releases.since.remove(cell) else { return Ok(()) };
+    let text = format!("an operator ended the release that began at {}", Utc(since));
+    let ended = commit_resumption(node, cell, text)
+        .and_then(|()| node.releases.save().map_err(failed))
+        .and_then(|()| node.follow_releases().map_err(failed));
+    match ended {
+        Ok(()) => tracing::info!(%cell, "an operator ended the cell's release"),
+        Err(_) => {
+            // The other note may yet commit, and mustn't be the last word.
+            node.releases.since.insert(cell.to_owned(), since);
+            note_release(node, cell, since);
+            node.releases.save().map_err(failed)?;
+        }
+    }
+    ended
+}
+
+fn note_release(node: &Supervisor, cell: &str, since: WallTime) {
+    let text = format!("released since {}, so writes may pass the gate unlogged", Utc(since));
+    let id = CellId::of(cell);
+    node.loops().of(cell).with_engine(move |engine, now| {
+        engine.handle_note(now, id, Topic::Released, &text);
+    });
+}
+
+/// Returns once the chain shows the end of the release, so that no restart can lose it.
+fn commit_resumption(node: &Supervisor, cell: &str, text: String) -> Result<(), BackendError> {
+    let id = CellId::of(cell);
+    let asked = node.loops().of(cell).with_engine(move |engine, now| {
+        let status = engine.cell_status(id).filter(|status| status.writable)?;
+        engine.handle_note(now, id, Topic::Resumed, &text);
+        Some(status.committed)
+    });
+    let no_quorum =
+        || BackendError::Refused("it has no quorum to log the end of the release".into());
+    let from = asked.recv().or(Err(BackendError::Unavailable))?.ok_or_else(no_quorum)?;
+    let started = Instant::now();
+    while !has_resumption(node, cell, from).map_err(failed)? {
+        if started.elapsed() >= COMMIT_TIME_MAX {
+            return Err(no_quorum());
+        }
+        thread::sleep(COMMIT_CHECK_GAP);
+    }
+    Ok(())
+}
+
+fn has_resumption(node: &Supervisor, cell: &str, from: u64) -> Result<bool, qgate_audit::Error> {
+    let (chain, setup) = (Source::of_store(node.store())?.chain(cell)?, node.setup());
+    let is_ours = |record: Record<'_>| match record {
+        Record::Note { topic: Topic::Resumed, node, .. } => node == setup.name,
+        _ => false,
+    };
+    for run in chain.walk(from..chain.range().end) {
+        if run?.iter().any(|linked| linked.index >= from && is_ours(linked.record())) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn failed(error: impl ToString) -> BackendError {
+    BackendError::Failed(error.to_string())
+}

@@ -1,0 +1,44 @@
+//! Tells the writes that only repeat a value.
+//!
+//! A search for changes reads back through the chain for old values, and a feed would have it do so
+//! every second. This remembers what has passed instead, and passes on whatever it isn't sure of.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+
+use crate::search::{Entry, Filter, Values, is_about_release, is_repeat, span_of};
+
+/// The addresses remembered for one cell. A station that sweeps through more starts it afresh.
+const ADDRESSES_MAX: usize = 1 << 16;
+
+/// The values that each cell's writes have left, and how many addresses have one.
+#[derive(Default)]
+pub(super) struct LastValues(HashMap<Arc<str>, (Values, usize)>);
+
+impl LastValues {
+    /// Takes in a cell's next entry, and gives a write its old values. Says whether it is a mere
+    /// repeat, which the rules allow and its controller confirmed in time.
+    pub(super) fn is_unchanged(&mut self, entry: &mut Entry) -> bool {
+        let (values, addresses) = self.0.entry(entry.cell.clone()).or_default();
+        if *addresses > ADDRESSES_MAX || is_about_release(&entry.record()) {
+            (*values, *addresses) = Default::default();
+        }
+        let Some(write) = entry.write() else { return false };
+        let Some(span) = span_of(&write) else { return false };
+        let old = (span.start..=span.last).map(|address| values.get(&write, span.table, address));
+        let old = Vec::from_iter(old);
+        values.add_later(&write, &entry.resolution);
+        if values.covers(&write, span) {
+            *addresses += old.iter().filter(|value| value.is_none()).count();
+        }
+        let is_ordinary = entry.resolution.is_confirmed(write.pdu) && !write.version.is_denied();
+        entry.old_values = Some(old.into_iter().map(Option::flatten).collect());
+        is_ordinary && is_repeat(&Filter::default(), entry)
+    }
+
+    /// Forgets a cell's values, after a gap in what has been seen of it.
+    pub(super) fn forget(&mut self, cell: &str) {
+        self.0.remove(cell);
+    }
+}
