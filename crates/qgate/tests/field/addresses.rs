@@ -172,6 +172,10 @@ fn a_retrofit_needs_no_new_address_and_can_be_undone() {
     await_problem(&rig, "Retrofit in progress");
     let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
     station.wait_until_working();
+    // One node is enough for that report, and the first may still be opening its folder.
+    eventually("the first node is up", || {
+        (status(&rig)["nodes"][0]["state"] == "up").then_some(())
+    });
     assert!(rig.writes(0).is_empty());
 
     plc.sh("ip link del wire");
