@@ -24,6 +24,8 @@ pub(crate) struct Status {
     pub(crate) third_is_lost: bool,
     /// See `Ballot::is_whole`.
     pub(crate) is_whole: bool,
+    /// An operator has told the sender to go on without records that may be lost.
+    pub(crate) accepts_loss: bool,
     /// The answer to [`Role::Asking`].
     pub(crate) report: Option<RecoveryReport>,
     pub(crate) health: Health,

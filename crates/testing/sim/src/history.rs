@@ -115,6 +115,8 @@ pub struct Cell {
     pub copies: [Vec<Entry>; 3],
     /// The writes whose fate some boot memo holds at the end.
     pub remembered: Vec<WriteRef>,
+    /// Each time that a node took an operator's word that records may be lost.
+    pub losses_accepted: Vec<Time>,
 }
 
 /// A node's belief that the chain is committed up to and including a record.
@@ -212,6 +214,11 @@ impl Cell {
     pub fn flushed_copies(&self, record: WriteRef, time: Time) -> usize {
         let times = self.flushes.get(&record).into_iter().flatten().flatten();
         times.filter(|&&flushed| flushed <= time).count()
+    }
+
+    /// When a node first took the record at `index` for committed.
+    pub fn committed_at(&self, index: u64) -> Option<Time> {
+        self.commits.iter().find(|commit| commit.last.index >= index).map(|commit| commit.at)
     }
 
     /// The longest copy on any disk at the end.

@@ -186,6 +186,7 @@ impl Consensus {
             },
             third_is_lost: self.flushed_epoch(third(peer)) == PeerEpoch::Revoked,
             is_whole: ballot.is_whole,
+            accepts_loss: self.accepts_loss,
             report: self.peers[peer].report,
             health,
         }

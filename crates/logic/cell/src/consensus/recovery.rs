@@ -81,11 +81,9 @@ impl Consensus {
         names
     }
 
-    /// Whether the cell waits for an operator to accept a loss, or is going on after one.
-    pub(crate) fn may_have_lost_records(&self, host: &Host) -> bool {
-        let is_incomplete = |peer| self.known(peer).is_some_and(|status| !status.is_whole);
+    /// Whether this node is going on after a loss that an operator accepted.
+    pub(crate) fn accepts_loss(&self) -> bool {
         self.accepts_loss
-            || PEERS.into_iter().any(is_incomplete) && !self.incomplete_disks(host).is_empty()
     }
 
     /// Takes an operator's word that the cell is to go on without what two disks held.
@@ -221,6 +219,10 @@ impl Consensus {
 
     fn consent_to_loss(&mut self, text: String) {
         self.accepts_loss = true;
+        // Whoever answers the next round has heard of the loss before the cell goes on.
+        if let State::Recovering(step @ Recovery::Asking { .. }) = &mut self.state {
+            *step = Recovery::Joining;
+        }
         self.changes.push_back(Change::Note(Topic::LossAccepted, text));
     }
 

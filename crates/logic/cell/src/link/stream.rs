@@ -87,14 +87,14 @@ impl Incoming {
     /// The next run of records that the flushes up to `flushed` have made durable.
     pub(super) fn pop_flushed(&mut self, flushed: u64) -> Option<(Range<u64>, Priority)> {
         let first = self.0.pop_front_if(|it| it.flush <= flushed)?;
-        let (mut until, mut priority) = (first.number + 1, first.priority);
+        let (mut until, mut priority) = (first.number.saturating_add(1), first.priority);
         if first.cell.is_none() {
             return Some((until..until, Priority::Lazy));
         }
         while let Some(next) =
             self.0.pop_front_if(|it| it.flush <= flushed && it.number == until && it.cell.is_some())
         {
-            (until, priority) = (until + 1, priority.max(next.priority));
+            (until, priority) = (until.saturating_add(1), priority.max(next.priority));
         }
         Some((first.number..until, priority))
     }

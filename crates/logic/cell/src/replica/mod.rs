@@ -110,7 +110,7 @@ impl Replica {
 
     /// Works out all that follows from the current state.
     pub(crate) fn advance(&mut self, host: &mut Host) {
-        if self.consensus.may_have_lost_records(host) {
+        if self.consensus.accepts_loss() {
             self.gate.handle_possible_loss(self.consensus.log());
         }
         self.consensus.advance(host);
@@ -223,6 +223,9 @@ impl Replica {
             Message::Status(status) => {
                 self.disturb();
                 self.told[peer].take_if(|_| !status.has_yours);
+                if status.accepts_loss {
+                    self.gate.handle_possible_loss(self.consensus.log());
+                }
                 self.consensus.handle_status(host, peer, status);
             }
             Message::Gone => self.resynchronise(host, peer),

@@ -188,8 +188,10 @@ impl Peers {
     }
 
     fn id_of(&mut self, engine: &mut Engine, peer: &str, lane: u8) -> PeerId {
+        // The engine takes its first link to a node for that node's first lane.
+        let first = engine.add_peer(peer);
         if lane == 0 {
-            return engine.add_peer(peer);
+            return first;
         }
         *self.further_lanes.entry((peer.into(), lane)).or_insert_with(|| engine.add_link(peer))
     }

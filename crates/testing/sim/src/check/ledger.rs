@@ -117,10 +117,7 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
         if logged.outcomes.last() == Some(&Outcome::InDoubt) {
             let remembered = evidence.history.cells[cell].remembered.contains(&logged.id);
             // After a loss, that this record wasn't sent doesn't show that no lost one was.
-            let is_loss =
-                |it: &Record<'_>| matches!(it, Record::Note { topic: Topic::LossAccepted, .. });
-            let may_be_lost =
-                logged.delivery.is_none() && evidence.records[cell].iter().any(is_loss);
+            let may_be_lost = logged.delivery.is_none() && spans_a_loss(evidence, cell, logged);
             ensure!(
                 !remembered || may_be_lost,
                 "record {index} is in doubt, though a boot memo knows"
@@ -137,6 +134,17 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
         }
     }
     Ok(())
+}
+
+/// Whether a write came before the chain told of a loss, and was settled after that was accepted.
+fn spans_a_loss(evidence: &Evidence<'_>, cell: usize, logged: &Logged<'_>) -> bool {
+    let record = &evidence.history.cells[cell];
+    let is_loss = |it: &Record<'_>| matches!(it, Record::Note { topic: Topic::LossAccepted, .. });
+    let note = evidence.records[cell].iter().rposition(is_loss);
+    let told_at = note.and_then(|index| record.committed_at(index as u64));
+    let settled_at = logged.settled_at.and_then(|index| record.committed_at(index));
+    logged.request.is_some_and(|(_, request)| Some(request.arrived) <= told_at)
+        && record.losses_accepted.iter().any(|&at| Some(at) <= settled_at)
 }
 
 pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {

@@ -88,17 +88,19 @@ impl Process {
                 self.engine.handle_installed(now, cell, summary);
             }
             Input::Declare { lost } => {
-                for &cell in &env.cell_ids {
+                for (&cell, record) in env.cell_ids.iter().zip(&mut env.history.cells) {
                     // This operator knows that no disk was swapped for an older copy.
                     let check = self.engine.check_lost(cell, lost.as_str(), false);
                     let accepts = matches!(check, Err(DeclareError::Unvouched(_)));
                     let result = self.engine.declare_lost(now, cell, lost.as_str(), accepts);
+                    record.losses_accepted.extend((accepts && result.is_ok()).then_some(env.now));
                     trace!(env, "{name} is told that {lost} is lost: {result:?}");
                 }
             }
             Input::AcceptLoss => {
-                for &cell in &env.cell_ids {
+                for (&cell, record) in env.cell_ids.iter().zip(&mut env.history.cells) {
                     let result = self.engine.accept_loss(now, cell);
+                    record.losses_accepted.extend(result.is_ok().then_some(env.now));
                     trace!(env, "{name} is told to accept a loss: {result:?}");
                 }
             }

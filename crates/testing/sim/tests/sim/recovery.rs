@@ -172,6 +172,20 @@ fn write_whose_record_may_be_lost_is_in_doubt() {
 }
 
 #[test]
+fn disks_that_come_back_put_no_write_in_doubt() {
+    on_one_cell(|mut world| {
+        [B, C].into_iter().for_each(|node| world.inject(Fault::CutLink(A, node), ms(100)));
+        let request = write(&mut world, A);
+        [B, C].into_iter().for_each(|node| world.back_up(node));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::Wipe(node), ms(10)));
+        world.run_for(ms(1_000));
+        assert_eq!(world.status(A, 0).unwrap().incomplete_disks, ["b", "c"]);
+        [B, C].into_iter().for_each(|node| world.inject(Fault::RollBack(node), ms(10)));
+        assert_eq!(outcomes(&world.finish(), request), ["dropped"]);
+    });
+}
+
+#[test]
 fn two_empty_disks_wait_for_an_operator() {
     on_one_cell(|mut world| {
         assert!(forwards(&mut world, A));
