@@ -119,7 +119,13 @@ pub enum DialError {
     #[error("this node can't connect to it from {0}: {1}")]
     SourceUnavailable(SocketAddr, io::Error),
     #[error(
-        "connecting fails: {0}; check its address, its cable, and that it has a connection free"
+        "connecting fails: {}; check its address, its cable, and that it has a connection free",
+        without_number(.0)
     )]
     Failed(#[from] io::Error),
+}
+
+/// The kernel's reason, as an operator should see it.
+fn without_number(error: &io::Error) -> String {
+    error.to_string().split(" (os error").take(1).collect::<String>().to_lowercase()
 }

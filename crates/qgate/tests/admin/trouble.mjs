@@ -17,6 +17,7 @@ await browse(async (page) => {
   await signIn(page, key);
   await everyChangeShows(page);
   await spreadsheetsChangeNoValue(page);
+  await oldWritesAreFoundInSteps(page);
   await deniedWritesAreListedAndCounted(page);
   await aHungControllerIsNotGreen(page);
   await problemsComeFirst(page);
@@ -63,6 +64,20 @@ async function spreadsheetsChangeNoValue(page) {
     assert.deepEqual([name, values, old_values, tags, pdu], expected.map((text) => `"${text}"`));
     assert.match(time, /^"\d{4}-.*\.\d{6}Z"$/);
   }
+}
+
+/**
+ * The search ends so much later that the three writes lie in a different step each time.
+ * @param {Page} page
+ */
+async function oldWritesAreFoundInSteps(page) {
+  for (const hours of [0.1, 24, 100_000]) {
+    await search(page, { to: new Date(Date.now() + hours * 3_600_000).toJSON(), show: "changes" });
+    await page.getByText(/^3 found/).waitFor();
+    await page.getByText("Searching").waitFor({ state: "hidden" });
+    assert.equal(await page.locator("tbody tr").count(), 3);
+  }
+  await search(page, { cell, show: "changes" });
 }
 
 /** @param {Page} page */

@@ -3,6 +3,7 @@
 import { Explained, Unauthorised, get, reason } from "./api.js";
 import { h, panel } from "./dom.js";
 import { whole } from "./format.js";
+import { Matches } from "./matches.js";
 import { Notes } from "./notes.js";
 import { searchForm, toQuery } from "./search-form.js";
 import { eventTable, writeTable } from "./writes.js";
@@ -19,79 +20,62 @@ const DOWNLOAD_BYTES_MAX = 200e6;
  */
 export async function auditPage(main, search, names, signal) {
   document.title = "Audit · qgate";
-  const waiting = notice("Searching…");
+  const status = notice("Searching…");
   main.replaceChildren(
     panel("Who set what, when, and did it get there?", searchForm(search, names)),
-    waiting,
+    status,
   );
-  const found = await results(search, signal).catch((error) => {
+  await results(search, status, signal).catch((error) => {
     if (error instanceof Unauthorised) throw error;
-    return [panel("The search failed", failure(error))];
+    status.replaceWith(panel("The search failed", failure(error)));
   });
-  waiting.replaceWith(...found);
 }
 
 /**
- * One cell is paged through by index. The plant's list grows instead, from where each cell's ended.
+ * Puts the rows before `status` as they come. One cell has pages, and the plant's list grows.
  * @param {URLSearchParams} search
+ * @param {HTMLElement} status
  * @param {AbortSignal} signal
  */
-async function results(search, signal) {
-  const notes = new Notes(() => lines(toQuery(search), { notes_only: "true" }, signal));
-  // Each step to an older page adds a `before`, so the way back is in the address too.
-  const trail = search.getAll("before");
-  /** @param {string} cursor */
-  const load = async (cursor) => {
-    const fields = { before: trail.at(-1) ?? "", last: String(PAGE_ROWS), cursor };
-    const all = await lines(toQuery(search), fields, signal);
-    const next = all.at(-1)?.cursor;
-    notes.add(all, next !== undefined || cursor !== "newest" || trail.length > 0);
-    const found = all.filter((line) => line.hash).reverse();
-    const table = search.get("show") === "events" ? eventTable(found) : writeTable(found, search);
-    return { found, next, table };
-  };
-  let { found, next, table } = await load("newest");
-  if (!found.length && !trail.length) {
-    return [notes.element, notice(notes.isEmpty() ? "Nothing in the log matches." : "Nothing else matches.")];
-  }
+async function results(search, status, signal) {
+  const matches = new Matches(search, signal);
+  const notes = new Notes(() => matches.allNotes());
+  /** @param {any[]} found */
+  const tableOf = (found) => (search.get("show") === "events" ? eventTable(found) : writeTable(found, search));
+  const table = tableOf([]);
   table.classList.add("writes");
-  const title = () => `${whole(found.length)} found, newest first`;
-  const list = panel(title(), table);
-  const actions = h("div", { class: "actions" }, download(search, signal));
-  if (search.get("cell")) {
-    if (next) actions.prepend(pageLink("Older", search, [...trail, found[found.length - 1].index]));
+  const [list, actions] = [panel("", table), h("div", { class: "actions" }, download(search, signal))];
+  let [rows, oldest] = [0, 0];
+  const addPage = async () => {
+    for (const wanted = rows + PAGE_ROWS; rows < wanted && matches.hasMore(); ) {
+      const reached = matches.reached();
+      status.textContent = reached ? `Searching before ${reached.slice(0, 19).replace("T", " ")} UTC…` : "Searching…";
+      status.hidden = false;
+      const page = await matches.next(wanted - rows).finally(() => (status.hidden = true));
+      notes.add(page.notes, page.isPart);
+      if (!page.found.length) continue;
+      [rows, oldest] = [rows + page.found.length, page.found[page.found.length - 1].index];
+      table.querySelector("tbody")?.append(...tableOf(page.found).querySelectorAll("tbody tr"));
+      list.querySelector("h2")?.replaceChildren(`${whole(rows)} found, newest first`);
+      if (!list.parentNode) status.before(actions, list);
+    }
+  };
+  status.before(notes.element);
+  await addPage();
+
+  if (!rows) {
+    status.replaceWith(notice(notes.isEmpty() ? "Nothing in the log matches." : "Nothing else matches."));
+  } else if (search.get("cell")) {
+    const trail = search.getAll("before");
+    if (matches.hasMore()) actions.prepend(pageLink("Older", search, [...trail, oldest]));
     if (trail.length) actions.prepend(pageLink("Newer", search, trail.slice(0, -1)));
-  } else if (next) {
+  } else if (matches.hasMore()) {
     const more = action("Show more", async () => {
-      const page = await load(next);
-      [found, next] = [[...found, ...page.found], page.next];
-      table.querySelector("tbody")?.append(...page.table.querySelectorAll("tbody tr"));
-      list.querySelector("h2")?.replaceChildren(title());
-      more.hidden = !next;
+      await addPage();
+      more.hidden = !matches.hasMore();
     });
     list.append(h("div", { class: "more" }, more));
   }
-  return [notes.element, actions, list];
-}
-
-/**
- * The lines of an answer, which are matches, notes and a cursor.
- * @param {URLSearchParams} query
- * @param {Record<string, string>} fields
- * @param {AbortSignal} signal
- */
-async function lines(query, fields, signal) {
-  Object.entries({ ...fields, partial: "true" }).forEach(([name, value]) => query.set(name, value));
-  const response = await get("/api/log", signal, query);
-  const text = await response.text().catch(() => {
-    throw new Explained("The answer broke off. Search again, or use another node's console.");
-  });
-  const all = text
-    .split("\n")
-    .filter(Boolean)
-    .map((line) => JSON.parse(line));
-  const warning = response.headers.get("qgate-warning");
-  return warning ? [{ note: `The tags can't be read: ${warning}` }, ...all] : all;
 }
 
 /**

@@ -1,25 +1,36 @@
 //! Chooses, from the nodes' reports, whose copy of a chain to search.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::future::join_all;
 use qgate_audit::search::Replica;
 use qgate_cell::Phase;
 use qgate_config::{Cell, Plant};
 
+use crate::ClientError;
+use crate::client::Dialer;
 use crate::overview::Reports;
 
 /// Reports are made moments apart, in which a flooded cell commits fewer records than this.
 const LAG_RECORDS_MAX: u64 = 4096;
 
 /// The replicas of each of `cells` that the plant has, best first.
-pub(crate) fn rank(
+pub(crate) async fn rank(
     plant: &Plant,
-    cells: &[&str],
+    cells: &[impl AsRef<str>],
     reports: &Reports,
+    dialer: &Dialer,
 ) -> BTreeMap<String, Vec<Replica>> {
-    let cells = cells.iter().filter_map(|name| plant.cell(name));
-    cells.map(|cell| (cell.name.clone(), of_cell(cell, reports))).collect()
+    let cells = Vec::from_iter(cells.iter().filter_map(|name| plant.cell(name.as_ref())));
+    // A search would wait for a dead cell's nodes one after another, so they are tried at once here.
+    let is_silent = |node: &String| matches!(reports.get(node), Some(Err(ClientError::Silent)));
+    let silent = cells.iter().filter(|cell| cell.nodes.iter().all(is_silent));
+    let silent = Vec::from_iter(BTreeSet::from_iter(silent.flat_map(|cell| &cell.nodes)));
+    let reached = join_all(silent.iter().map(|node| dialer.reaches(node))).await;
+    let is_dead = |node: &String| silent.binary_search(&node).is_ok_and(|place| !reached[place]);
+    let alive = |cell| of_cell(cell, reports).into_iter().filter(|it| !is_dead(&it.node)).collect();
+    cells.into_iter().map(|cell| (cell.name.clone(), alive(cell))).collect()
 }
 
 fn of_cell(cell: &Cell, reports: &Reports) -> Vec<Replica> {

@@ -20,7 +20,7 @@ pub enum Error {
     Archived { cell: String, place: String, first: u64 },
     #[error("{0}")]
     UnknownCell(String),
-    #[error("no node answered for {}\n  {}", abridged(cells), failures.join("\n  "))]
+    #[error("no node answered for {}{}", abridged(cells), indented(failures))]
     Unanswered { cells: Vec<String>, failures: Vec<String> },
     #[error("{0} is not a node's data folder, an archive or an export")]
     NoChains(String),
@@ -41,6 +41,10 @@ pub enum Error {
     Store(#[from] qgate_store::Error),
     #[error(transparent)]
     Keys(#[from] qgate_config::KeyError),
+}
+
+fn indented(lines: &[String]) -> String {
+    lines.iter().flat_map(|line| ["\n  ", line]).collect()
 }
 
 /// For `map_err`: says which file or folder an I/O error is about.

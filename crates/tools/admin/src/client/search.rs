@@ -13,7 +13,7 @@ impl Nodes for Client {
         let nodes = cells.iter().filter_map(|cell| self.plant.cell(cell)).flat_map(|c| &c.nodes);
         let nodes = BTreeSet::from_iter(nodes.map(String::as_str));
         let reports = self.runtime.block_on(self.dialer.get_all(nodes.into_iter(), "/api/node"));
-        replicas::rank(&self.plant, cells, &reports)
+        self.runtime.block_on(replicas::rank(&self.plant, cells, &reports, &self.dialer))
     }
 
     fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {

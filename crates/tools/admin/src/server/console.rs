@@ -44,7 +44,7 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "image/svg+xml": "icon.svg";
     "text/javascript; charset=utf-8":
         "main.js", "api.js", "dom.js", "format.js", "plant.js", "cell.js", "plot.js",
-        "audit.js", "notes.js", "search-form.js", "writes.js";
+        "audit.js", "matches.js", "notes.js", "search-form.js", "writes.js";
 };
 
 pub(super) fn assets() -> Router<Arc<Shared>> {

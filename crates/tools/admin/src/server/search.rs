@@ -63,7 +63,13 @@ struct Peers {
 
 impl Nodes for Peers {
     fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
-        replicas::rank(&self.shared.identity().plant, cells, &self.survey.reports)
+        let (identity, survey) = (self.shared.identity(), self.survey.clone());
+        let cells = Vec::from_iter(cells.iter().map(|&cell| cell.to_owned()));
+        let ranked = self.runtime.spawn(async move {
+            replicas::rank(&identity.plant, &cells, &survey.reports, &identity.dialer).await
+        });
+        // This fails only as the port closes.
+        self.runtime.block_on(ranked).unwrap_or_default()
     }
 
     fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {

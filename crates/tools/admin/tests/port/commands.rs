@@ -1,9 +1,11 @@
 //! Declaring a node lost, and audit queries.
 
 use std::io::{self, Read};
+use std::net::TcpListener;
 use std::sync::atomic::Ordering;
 
 use qgate_admin::{Client, ClientError, Objection};
+use qgate_audit::search::Nodes;
 
 use crate::rig::Rig;
 
@@ -85,4 +87,13 @@ fn a_query_may_be_too_long_for_an_address() {
     let (rig, query) = (Rig::start(), "x".repeat(100_000));
     let answer = Client::new(&rig.plant).unwrap().audit("a", "log", &query).unwrap();
     assert_eq!(io::read_to_string(answer).unwrap(), format!("a {query}"));
+}
+
+#[test]
+fn a_search_does_not_wait_in_turn_for_the_nodes_of_a_silent_cell() {
+    let mut rig = Rig::start();
+    rig.servers = [None, None, None];
+    // A paused node's kernel accepts connections, and then nothing happens.
+    let _paused = [0, 1, 2].map(|node| TcpListener::bind(rig.address(node)).unwrap());
+    assert!(Client::new(&rig.plant).unwrap().replicas(&["c1"])["c1"].is_empty());
 }
