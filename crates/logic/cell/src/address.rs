@@ -7,6 +7,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
+/// The ports of a source address that writes come from. Linux chooses none of them by itself.
+pub const SOURCE_PORTS: std::ops::Range<u16> = 16_384..32_768;
+
 /// A cell's addresses, as the plant file gives them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AddressConfig {

@@ -51,7 +51,9 @@ mod time;
 mod timing;
 mod wire;
 
-pub use address::{AddressConfig, AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
+pub use address::{
+    AddressConfig, AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
+};
 pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 pub use engine::Engine;

@@ -123,7 +123,8 @@ pub enum Event {
         address: IpAddr,
         /// What the node should now do about it.
         claim: Claim,
-        /// Connections to its former holders, to be reset once this node holds it.
+        /// Connections to its former holders, to be reset once this node holds it. Port 0 stands for
+        /// a host that has no connection, and need only be told.
         stations: Vec<SocketAddr>,
     },
     /// Read no more from the connections to a controller's floating address, and close each once it

@@ -141,6 +141,8 @@ pub(crate) struct Candidacy {
     pub(crate) rank: u8,
     /// It is stopping, and has answered its stations.
     pub(crate) has_left: bool,
+    /// It has lost its way to the controller, and with it any request that it had sent.
+    pub(crate) is_cut_off: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use qgate_doctor::Verdict;
 /// Check a running plant, or one node's machine, against the deadline
 ///
 /// With --node, run it on that node's machine and with the node's privileges. It checks the disk,
-/// the limits, the peers and the controllers, and raises the fence, which then stays. Without, it
+/// the limits, the peers and the controllers, and raises the fence, which then stays. Before a cell
+/// runs, it also tries a takeover from its source address. Without, it
 /// checks the whole plant through its nodes, with read.token. It sends controllers only reads, and
 /// exits with 1 if a check fails.
 #[derive(clap::Args)]

@@ -22,9 +22,9 @@ use crate::recorder::{Recorder, receive, send};
 use crate::rig::{CELL, Lan, NODES, PLANT_FILE, Process, Rig, eventually};
 use crate::station::{Station, connect};
 
-const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
-const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 60));
-const GATE: SocketAddr = SocketAddr::new(FLOATING, FLOATING_PORT);
+pub(crate) const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
+pub(crate) const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 60));
+pub(crate) const GATE: SocketAddr = SocketAddr::new(FLOATING, FLOATING_PORT);
 
 type Action = fn(&mut Rig, usize);
 
@@ -365,7 +365,7 @@ fn the_last_node_takes_the_address_so_that_polls_go_on() {
 }
 
 /// A cell with both kinds of address. A failover that waited for `transit_max` would fail its test.
-fn addressed(lan: Lan, device: SocketAddr) -> Rig {
+pub(crate) fn addressed(lan: Lan, device: SocketAddr) -> Rig {
     let mut rig = Rig::on_lan(lan, device);
     rig.plant.transit_max = Duration::from_secs(60);
     rig.plant.cells[0].source_address = Some(SOURCE);
@@ -408,7 +408,7 @@ fn suffer_each_fault(rig: &mut Rig, address: IpAddr, stations: &[(&str, &Station
     }
 }
 
-fn setting(name: &str, default: usize) -> usize {
+pub(crate) fn setting(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |number| number.parse().unwrap())
 }
 
@@ -427,7 +427,7 @@ fn status(rig: &Rig) -> Value {
     serde_json::from_slice(&output.unwrap().stdout).unwrap()
 }
 
-fn holder(rig: &Rig, address: IpAddr) -> usize {
+pub(crate) fn holder(rig: &Rig, address: IpAddr) -> usize {
     eventually("a node holds the address", || {
         let status = status(rig);
         let mut addresses = status["cells"][0]["addresses"].as_array()?.iter();

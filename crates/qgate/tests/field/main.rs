@@ -7,6 +7,7 @@ mod clients;
 mod commands;
 mod frames;
 mod health;
+mod networks;
 mod package;
 mod recorder;
 mod rig;

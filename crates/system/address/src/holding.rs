@@ -41,7 +41,7 @@ impl Holding {
         let stations = stations.iter().map(|&(hop, station)| (hop, Some(station)));
         for (hop, station) in controllers.iter().map(|&hop| (hop, None)).chain(stations) {
             let introduction = introductions.entry(hop).or_insert(Introduction::new(now, hop));
-            introduction.stations.extend(station);
+            introduction.stations.extend(station.filter(|it| it.port() != 0));
         }
         Self {
             epoch,

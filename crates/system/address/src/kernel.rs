@@ -1,22 +1,26 @@
 //! The rules, routes and addresses that make a kernel carry an address without answering ARP for it.
 //!
 //! The kernel answers ARP for whatever it would deliver locally. But it looks ARP up with no IP
-//! protocol, so a local route that only TCP and ICMP can reach is hidden from ARP. It is hidden
+//! protocol, so a local route that only a rule for TCP or ICMP leads to is hidden from ARP. It is hidden
 //! from this machine's own sockets too, which can therefore reach a controller with that address.
 
 use std::io;
 use std::net::Ipv4Addr;
 
+use qgate_cell::SOURCE_PORTS;
+use qgate_config::FLOATING_PORT;
 use qgate_netlink::address::{AddressAttribute, AddressMessage, AddressScope};
 use qgate_netlink::route::{
     RouteAttribute, RouteHeader, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
-use qgate_netlink::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
+use qgate_netlink::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
 use qgate_netlink::{
     AddressFamily, LOOPBACK_INDEX, Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, Netlink,
 };
 
-/// The number of our routing table, the priority of our rules, and the owner of our routes.
+use crate::trial::TRIAL_PORT;
+
+/// The number of our first routing table, the priority of its rules, and the owner of our routes.
 const NUMBER: u8 = 183;
 /// The table and the rule's priority for what this machine would otherwise forward.
 const FORWARDING: u8 = NUMBER + 1;
@@ -24,17 +28,29 @@ const LOCAL_TABLE: u8 = 255;
 /// Behind any route that an operator would add.
 const LAST_RESORT: u32 = 1 << 16;
 
+/// A kind of packet that the kernel takes for an address. Each has a routing table, so that the
+/// machine's other services stay out of reach there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u8)]
+pub(crate) enum Traffic {
+    /// TCP from stations.
+    Requests = NUMBER,
+    /// TCP to the ports that writes come from.
+    Replies = FORWARDING + 1,
+    Icmp,
+}
+
 /// One thing that a node adds to its kernel.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Setting {
-    /// Packets of a protocol that arrive by an interface look in our table.
-    Rule { interface: String, protocol: u8 },
-    /// Every other packet from outside looks in a second table.
+    /// Packets of a kind that arrive by an interface look in their table.
+    Rule { interface: String, traffic: Traffic },
+    /// Every packet from outside that is not delivered looks in a last table.
     ForwardingRule,
     /// That table discards what is for a controller, since it would get there unlogged.
     NoForwarding(Ipv4Addr),
-    /// Our table delivers the address locally.
-    Deliver(Ipv4Addr),
+    /// The table for this kind of packet delivers the address locally.
+    Deliver(Ipv4Addr, Traffic),
     /// The kernel may send from the address without a socket. It can then refuse a station while
     /// the node is dead, where silence would cost the station a second.
     Own(Ipv4Addr),
@@ -45,14 +61,6 @@ pub(crate) enum Setting {
 }
 
 impl Setting {
-    /// The rules for packets that arrive by `interface`.
-    pub(crate) fn rules(interface: &str) -> [Self; 2] {
-        [libc::IPPROTO_TCP, libc::IPPROTO_ICMP].map(|protocol| Self::Rule {
-            interface: interface.to_owned(),
-            protocol: protocol as u8,
-        })
-    }
-
     /// Adds the setting unless it's there. It `is_new` if this process hasn't added it before.
     pub(crate) fn ensure(&self, netlink: &Netlink, is_new: bool) -> io::Result<()> {
         let add =
@@ -77,7 +85,7 @@ impl Setting {
     pub(crate) fn remove(&self, netlink: &Netlink) {
         // Another node on this machine may still need the rules.
         let is_needed = match self {
-            Self::Rule { .. } => !is_empty(netlink, NUMBER),
+            &Self::Rule { traffic, .. } => !is_empty(netlink, traffic as u8),
             Self::ForwardingRule => !is_empty(netlink, FORWARDING),
             _ => false,
         };
@@ -92,13 +100,23 @@ impl Setting {
         const MAIN: u8 = RouteHeader::RT_TABLE_MAIN;
         let both = |it: RouteMessage| [Message::NewRoute(it.clone()), Message::DelRoute(it)];
         match *self {
-            Self::Rule { ref interface, protocol } => {
-                let mut rule = rule(interface, NUMBER);
-                rule.attributes.push(RuleAttribute::IpProtocol(protocol.into()));
+            Self::Rule { ref interface, traffic } => {
+                let (protocol, ports) = match traffic {
+                    Traffic::Requests => (libc::IPPROTO_TCP, Some((FLOATING_PORT, FLOATING_PORT))),
+                    Traffic::Replies => {
+                        (libc::IPPROTO_TCP, Some((TRIAL_PORT, SOURCE_PORTS.end - 1)))
+                    }
+                    Traffic::Icmp => (libc::IPPROTO_ICMP, None),
+                };
+                let mut rule = rule(interface, traffic as u8, NUMBER);
+                rule.attributes.push(RuleAttribute::IpProtocol((protocol as u8).into()));
+                rule.attributes.extend(ports.map(|(start, end)| {
+                    RuleAttribute::DestinationPortRange(RulePortRange::new(start, end))
+                }));
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
             }
             Self::ForwardingRule => {
-                let mut rule = rule("lo", FORWARDING);
+                let mut rule = rule("lo", FORWARDING, FORWARDING);
                 rule.header.flags = RuleFlags::Invert;
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
             }
@@ -109,8 +127,8 @@ impl Setting {
                 let assignment = on_loopback(address);
                 [Message::NewAddress(assignment.clone()), Message::DelAddress(assignment)]
             }
-            Self::Deliver(address) => {
-                both(route(address, NUMBER, RouteType::Local, Some(LOOPBACK_INDEX)))
+            Self::Deliver(address, traffic) => {
+                both(route(address, traffic as u8, RouteType::Local, Some(LOOPBACK_INDEX)))
             }
             Self::Device { address, interface } => {
                 both(route(address, MAIN, RouteType::Unicast, Some(interface)))
@@ -124,13 +142,13 @@ impl Setting {
     }
 }
 
-fn rule(interface: &str, table: u8) -> RuleMessage {
+fn rule(interface: &str, table: u8, priority: u8) -> RuleMessage {
     let mut rule = RuleMessage::default();
     rule.header.family = AddressFamily::Inet;
     rule.header.table = table;
     rule.header.action = RuleAction::ToTable;
     rule.attributes = vec![
-        RuleAttribute::Priority(table.into()),
+        RuleAttribute::Priority(priority.into()),
         RuleAttribute::IifName(interface.to_owned()),
         // systemd-networkd deletes every other kind of rule that it didn't add.
         RuleAttribute::Protocol(RouteProtocol::Kernel),

@@ -23,9 +23,11 @@ mod speaker;
 mod speakers;
 mod survey;
 mod tickle;
+mod trial;
 mod trouble;
 
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;
 pub use tickle::tickle;
+pub use trial::{TrialError, try_takeover};
 pub use trouble::Trouble;

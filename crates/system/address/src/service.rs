@@ -1,6 +1,6 @@
 //! A node's handle on its addresses, and the threads behind it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
@@ -72,6 +72,15 @@ impl Addresses {
     /// with the gate. What goes wrong with an address is reported in its [`State`].
     pub fn set_plant(&self, plant: &Plant, node: &str) {
         self.0.set_plan(Plan::of(plant, node));
+    }
+
+    /// Has these floating addresses answer no ping, as their controllers wouldn't. This blocks.
+    pub fn set_silent(&self, addresses: BTreeSet<IpAddr>) {
+        let mut surveyor = self.0.surveyor.lock();
+        if surveyor.silent != addresses {
+            surveyor.silent = addresses;
+            self.0.order(Order::Sites(surveyor.survey()));
+        }
     }
 
     /// Gives up every address, and takes them out of the kernel. This blocks for a moment.

@@ -10,7 +10,7 @@ use qgate_netlink::{LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
 
 use crate::Trouble;
 use crate::arp::{Link, Mac};
-use crate::kernel::Setting;
+use crate::kernel::{Setting, Traffic};
 use crate::plan::{Plan, Purpose};
 
 /// Where an address is on this machine.
@@ -52,6 +52,8 @@ pub(crate) struct Surveyor {
     interfaces: Vec<Interface>,
     /// The retrofitted controllers whose isolated interface is on the stations' network.
     joined: BTreeMap<IpAddr, Trouble>,
+    /// The floating addresses whose controllers don't answer, and which therefore answer no ping.
+    pub(crate) silent: BTreeSet<IpAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,8 +70,8 @@ struct Interface {
 
 impl Surveyor {
     pub(crate) fn new() -> io::Result<Self> {
-        let (plan, settings, interfaces, joined) = Default::default();
-        Ok(Self { netlink: Netlink::open()?, plan, settings, interfaces, joined })
+        let (plan, settings, interfaces, joined, silent) = Default::default();
+        Ok(Self { netlink: Netlink::open()?, plan, settings, interfaces, joined, silent })
     }
 
     pub(crate) fn set_plan(&mut self, plan: Plan) {
@@ -120,7 +122,10 @@ impl Surveyor {
         let is_unwanted = |setting: &Setting| match setting {
             Setting::Rule { .. } => sites.is_empty(),
             Setting::ForwardingRule | Setting::NoForwarding(_) => !wanted.contains(setting),
-            Setting::Deliver(address) | Setting::Own(address) => !is_planned(address),
+            &Setting::Deliver(address, Traffic::Icmp) if self.silent.contains(&address.into()) => {
+                true
+            }
+            Setting::Deliver(address, _) | Setting::Own(address) => !is_planned(address),
             Setting::Device { address, .. } | Setting::NowhereElse(address) => {
                 !self.plan.addresses.contains(&((*address).into(), Purpose::Retrofit))
             }
@@ -175,10 +180,15 @@ impl Surveyor {
             }
         };
         let link = interface.link()?;
-        ensure(Setting::Deliver(address))?;
-        Setting::rules(&interface.name).into_iter().try_for_each(&mut ensure)?;
+        let is_source = matches!(purpose, Purpose::Source { .. });
+        let tcp = if is_source { Traffic::Replies } else { Traffic::Requests };
+        let icmp = (!self.silent.contains(&address.into())).then_some(Traffic::Icmp);
+        for traffic in [tcp].into_iter().chain(icmp) {
+            ensure(Setting::Deliver(address, traffic))?;
+            ensure(Setting::Rule { interface: interface.name.clone(), traffic })?;
+        }
         // A former leader's kernel must not be able to reset its successor's connections.
-        if !matches!(purpose, Purpose::Source { .. }) {
+        if !is_source {
             ensure(Setting::Own(address))?;
         }
         let peers = peers.iter().filter(|it| it.0 == link.interface).map(|it| it.1).collect();

@@ -11,7 +11,7 @@
 use std::io;
 use std::net::SocketAddrV4;
 
-use etherparse::PacketBuilder;
+use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader};
 use socket2::{Domain, Protocol, Socket, Type};
 
 const TIME_TO_LIVE: u8 = 64;
@@ -19,18 +19,33 @@ pub(crate) const SEQUENCES: [u32; 2] = [0, 1 << 31];
 
 /// Tickles `to` for its connection with `from`. This needs `CAP_NET_RAW`, and doesn't block.
 pub fn tickle(from: SocketAddrV4, to: SocketAddrV4) -> io::Result<()> {
-    let protocol = Protocol::from(libc::IPPROTO_RAW);
-    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
-    let host = SocketAddrV4::new(*to.ip(), 0).into();
-    let send = |sequence| socket.send_to(&packet(from, to, sequence), &host).map(drop);
-    SEQUENCES.into_iter().try_for_each(send)
+    send(to, &SEQUENCES.map(|sequence| packet(from, to, sequence)))
+}
+
+/// Resets a connection on which `to` expects `sequence` next.
+pub(crate) fn reset(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> io::Result<()> {
+    send(to, &[encode(segment(from, to, sequence).rst())])
 }
 
 /// A tickle, with its IP header.
 pub(crate) fn packet(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    encode(segment(from, to, sequence).ack(0).fin())
+}
+
+fn segment(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> PacketBuilderStep<TcpHeader> {
     let ip = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), TIME_TO_LIVE);
-    let segment = ip.tcp(from.port(), to.port(), sequence, u16::MAX).ack(0).fin();
+    ip.tcp(from.port(), to.port(), sequence, u16::MAX)
+}
+
+fn encode(segment: PacketBuilderStep<TcpHeader>) -> Vec<u8> {
+    let mut bytes = Vec::new();
     segment.write(&mut bytes, &[]).expect("an empty segment fits in a packet");
     bytes
+}
+
+fn send(to: SocketAddrV4, packets: &[Vec<u8>]) -> io::Result<()> {
+    let protocol = Protocol::from(libc::IPPROTO_RAW);
+    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
+    let host = SocketAddrV4::new(*to.ip(), 0).into();
+    packets.iter().try_for_each(|packet| socket.send_to(packet, &host).map(drop))
 }

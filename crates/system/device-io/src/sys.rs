@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
@@ -19,18 +20,26 @@ pub(crate) fn unsent_bytes(socket: impl AsFd) -> u64 {
 /// those for which `least` is under two ticks.
 pub(crate) fn retransmit_after(socket: impl AsFd, least: Duration) -> bool {
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let micros = least.as_micros() as libc::c_int;
-    // SAFETY: the descriptor is open, and the pointer and length describe `micros`.
+    set_tcp_option(socket, TCP_RTO_MIN_US, least.as_micros() as libc::c_int).is_ok()
+}
+
+/// Sets how often a listener repeats a SYN-ACK before it forgets the handshake.
+pub fn set_handshake_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
+    set_tcp_option(socket, libc::TCP_SYNCNT, retries.into())
+}
+
+fn set_tcp_option(socket: impl AsFd, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and the pointer and length describe `value`.
     let result = unsafe {
         libc::setsockopt(
             socket.as_fd().as_raw_fd(),
             libc::IPPROTO_TCP,
-            TCP_RTO_MIN_US,
-            (&raw const micros).cast(),
-            size_of_val(&micros) as libc::socklen_t,
+            option,
+            (&raw const value).cast(),
+            size_of_val(&value) as libc::socklen_t,
         )
     };
-    result == 0
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// The shortest round trip that TCP has seen of late, starting with its handshake.

@@ -99,7 +99,11 @@ impl Supervisor {
         let backend = Arc::new(AdminBackend::new(surroundings.clone(), loops.clone(), orders));
         let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
 
-        let _path_checks = path_checks::start(surroundings.setup.clone(), loops.clone())?;
+        let _path_checks = path_checks::start(
+            surroundings.setup.clone(),
+            surroundings.addresses.clone(),
+            loops.clone(),
+        )?;
         let (listeners, cells) = Default::default();
         let mut supervisor = Self {
             options,

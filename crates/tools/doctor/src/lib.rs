@@ -11,6 +11,7 @@ mod paths;
 mod peers;
 mod plant;
 mod retrofit;
+mod takeover;
 
 use std::path::Path;
 
@@ -45,6 +46,7 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
         findings.extend(tls.iter().flat_map(|tls| peers::examine(plant, node, tls)));
         findings.extend(paths::examine(plant, node, &held));
         findings.extend(controllers::examine(plant, node, &held));
+        findings.extend(takeover::examine(plant, node));
     });
     findings.extend(overview.iter().flat_map(|it| plant::problems_of(it, node)));
     findings

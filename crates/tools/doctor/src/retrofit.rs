@@ -1,6 +1,6 @@
 //! Controllers whose address the gate is to take over, and which their stations may still reach.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 
@@ -8,19 +8,23 @@ use qgate_admin::Overview;
 use qgate_config::{Cell, Controller, Plant};
 use qgate_netlink::{LOOPBACK_INDEX, Netlink};
 
-/// The addresses that nodes are known to hold.
+/// The addresses that nodes are known to hold, each with its holder.
 #[derive(Default)]
-pub(crate) struct Held(BTreeSet<IpAddr>);
+pub(crate) struct Held(BTreeMap<IpAddr, String>);
 
 impl Held {
     pub(crate) fn of(overview: &Overview) -> Self {
         let addresses = overview.cells.iter().flat_map(|cell| &cell.addresses);
-        Self(addresses.filter(|it| it.holder.is_some()).map(|it| it.address).collect())
+        Self(addresses.filter_map(|it| Some((it.address, it.holder.clone()?))).collect())
+    }
+
+    pub(crate) fn holder(&self, address: IpAddr) -> Option<&str> {
+        self.0.get(&address.to_canonical()).map(String::as_str)
     }
 
     /// Whether the controller may still be on the stations' network.
     pub(crate) fn awaits(&self, controller: &Controller) -> bool {
-        let is_held = |address: IpAddr| self.0.contains(&address.to_canonical());
+        let is_held = |address: IpAddr| self.holder(address).is_some();
         controller.is_retrofit() && !controller.floating_address.is_some_and(is_held)
     }
 }

@@ -352,7 +352,9 @@ impl Controllers {
         let remaining = Duration::from_micros(told.in_transit_us.into())
             .min(config.deadline + config.transit_max);
         let over_at = now + remaining + drift(remaining);
-        let expires = over_at - config.transit_max - config.timing().wire_margin();
+        // The clocks drift only until it expires, which may be far sooner than it's out of transit.
+        let in_transit = config.transit_max + config.timing().wire_margin();
+        let expires = now + remaining - in_transit + drift(remaining.abs_diff(in_transit));
         holds.add(Hold { write: told.write, unit, expires, over_at, cause: Cause::StalledAtPeer });
         host.advance_at(now);
     }

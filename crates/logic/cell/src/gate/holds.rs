@@ -119,6 +119,10 @@ impl Holds {
 
     pub(super) fn add(&mut self, hold: Hold) {
         match self.holds.iter_mut().find(|known| known.write == hold.write) {
+            // Each peer that passes the word on allows for more drift, and the first bound still holds.
+            Some(known) if [known.cause, hold.cause] == [Cause::StalledAtPeer; 2] => {
+                *known = Hold { expires: known.expires.min(hold.expires), ..hold };
+            }
             Some(known) if hold.is_stalled() && known.cause != Cause::StalledHere => *known = hold,
             Some(_) => return,
             None => self.holds.push(hold),

@@ -58,6 +58,10 @@ impl Reach {
         self.is_connected = None;
     }
 
+    pub(super) fn is_up(&self) -> bool {
+        self.is_connected == Some(true)
+    }
+
     pub(super) fn is_down(&self) -> bool {
         self.is_connected == Some(false)
     }
@@ -77,7 +81,11 @@ impl Reach {
 
     /// The same where this node alone links the other two. It then gets another chance sooner.
     pub(super) fn has_just_failed(&self, now: Instant) -> bool {
-        self.is_path_cut || self.failed_at.is_some_and(|at| now.since(at) <= 3 * RETRY_GAP)
+        self.is_path_cut || self.has_just_led_in_vain(now)
+    }
+
+    pub(super) fn has_just_led_in_vain(&self, now: Instant) -> bool {
+        self.failed_at.is_some_and(|at| now.since(at) <= 3 * RETRY_GAP)
     }
 
     pub(super) fn has_passed_trial(&self) -> bool {

@@ -88,6 +88,11 @@ impl Stations {
                     return;
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                    if let Some(count) = self.reset_log.admit(now.instant) {
+                        tracing::warn!(count, "reset a connection whose handshake took too long");
+                    }
+                }
                 Err(error) => {
                     if let Some(count) = self.crowding_log.admit(now.instant) {
                         tracing::warn!(count, "can't accept a station: {error}");
@@ -123,6 +128,7 @@ impl Stations {
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
         let mut connection = Connection::new(id, port, (socket, station), empty_at)?;
+        connection.opened_at = connection.opened_at.max(self.ports[port].listening_since);
         connection.identity = Some(self.ports[port].identify(station));
         if !connection.is_local {
             self.reach.handle_heard(clock::instant());

@@ -27,6 +27,10 @@ impl Stations {
 
     /// If nobody has been heard of late, returns the stations to probe along with the peers.
     pub(crate) fn poll_probes(&mut self, now: Instant) -> Option<Vec<SocketAddr>> {
+        // A node that is still starting has nobody to probe, and so learns nothing from silence.
+        if self.ports.is_empty() {
+            self.reach.handle_heard(now);
+        }
         if !self.reach.poll_probe(now) {
             return None;
         }

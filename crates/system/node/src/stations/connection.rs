@@ -13,7 +13,9 @@ use qgate_modbus::{FRAME_LEN_MAX, Frame};
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, count_rtu_frames};
 use super::overload::Shedding;
+use super::port::HANDSHAKE_TIME_MAX;
 use super::port::Identity;
+use super::presence::Presence;
 use crate::clock;
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
@@ -43,8 +45,7 @@ pub(super) struct Connection {
     pub(super) opened_at: Instant,
     /// When a request last came.
     pub(super) active_at: Instant,
-    /// Some packet, if only the answer to a keepalive probe, came no earlier than this.
-    heard_at: Instant,
+    presence: Presence,
     /// Requests that await their end.
     pub(super) outstanding: usize,
     /// It has a place in the queue of sockets to read.
@@ -118,9 +119,6 @@ pub(super) enum ReadError {
 
 impl Connection {
     /// Wraps a socket that can have received nothing before `empty_at`.
-    ///
-    /// It resets one whose handshake was cut short: the station may have taken the connection for
-    /// open all the while, and have a backlog for it.
     pub(super) fn new(
         id: u64,
         port: usize,
@@ -128,9 +126,13 @@ impl Connection {
         empty_at: Now,
     ) -> io::Result<Self> {
         let (info, now) = (tcp_info(&socket), clock::instant());
-        if info.tcpi_total_retrans > 0 {
+        // A station may take the connection for open while its last ACK is being lost, and have a
+        // backlog for it. A repeated SYN-ACK leaves only a bound on how long that has gone on.
+        let round_trip = Duration::from_micros(info.tcpi_rtt.into());
+        let handshake = if info.tcpi_total_retrans > 0 { HANDSHAKE_TIME_MAX } else { round_trip };
+        if round_trip >= STATION_SILENCE_MAX {
             reset_on_close(&socket);
-            return Err(io::ErrorKind::ConnectionAborted.into());
+            return Err(io::ErrorKind::TimedOut.into());
         }
         Ok(Self {
             id,
@@ -138,9 +140,9 @@ impl Connection {
             // A listener on `::` sees IPv4 stations under mapped addresses.
             station: SocketAddr::new(station.ip().to_canonical(), station.port()),
             is_local: socket.local_addr()?.ip() == station.ip(),
-            opened_at: now - Duration::from_micros(info.tcpi_rtt.into()),
+            opened_at: now - handshake,
             active_at: empty_at.instant,
-            heard_at: empty_at.instant,
+            presence: Presence::new(empty_at.instant),
             identity: None,
             outstanding: 0,
             queued_to_read: false,
@@ -216,14 +218,10 @@ impl Connection {
         if is_rtu { BadFraming::UnexpectedRtu.into() } else { ReadError::Unfinished }
     }
 
-    /// Whether the station's machine has missed its keepalive probes.
+    /// Whether the station's machine has been silent for too long.
     pub(super) fn is_out_of_reach(&mut self, now: Instant) -> bool {
-        if now.since(self.heard_at) >= STATION_SILENCE_MAX {
-            let info = tcp_info(&self.stream);
-            let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
-            self.heard_at = now - Duration::from_millis(silence_ms.into());
-        }
-        now.since(self.heard_at) >= STATION_SILENCE_MAX
+        self.presence.is_in_doubt(now)
+            && self.presence.is_lost(now, &self.stream, self.station.ip())
     }
 
     /// Has the connection end with a reset, which empties the station's side too.
@@ -301,7 +299,7 @@ impl Connection {
             (self.input, self.empty_at) = (Input::Empty, now);
         }
         self.active_at = now.instant;
-        self.heard_at = self.heard_at.max(receipt.last_byte);
+        self.presence.handle_heard(receipt.last_byte);
 
         let stream = &scratch[..self.partial.len() + receipt.len];
         if self.framing.is_none() {

@@ -54,6 +54,7 @@ impl Port {
         if socket.is_listener().unwrap_or(false) {
             _ = socket.shutdown(Shutdown::Read);
         }
+        self.listening_since = crate::clock::instant();
         self.epoch = epoch;
         if self.is_listening()
             && let Err(error) = socket.listen(BACKLOG)

@@ -9,6 +9,7 @@ mod floating;
 mod framing;
 mod overload;
 mod port;
+mod presence;
 mod readers;
 mod requests;
 

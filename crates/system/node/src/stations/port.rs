@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
@@ -18,6 +19,8 @@ use super::readers::Readers;
 use crate::throttle::Throttle;
 
 pub(super) const BACKLOG: i32 = 1024;
+/// TCP waits one second for the answer to its first SYN-ACK, and two for that to its second.
+pub(super) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Opens a socket for stations. Their connections inherit its options.
 ///
@@ -36,6 +39,8 @@ pub(crate) fn listen(address: SocketAddr, floating: bool) -> io::Result<TcpListe
     socket.set_tcp_keepalive(&probes)?;
     // With this the kernel resets a silent connection even while the node is paused.
     socket.set_tcp_user_timeout(Some(STATION_SILENCE_MAX))?;
+    // The kernel then repeats a SYN-ACK once, and gives the handshake up after `HANDSHAKE_TIME_MAX`.
+    qgate_device_io::set_handshake_retries(&socket, 1)?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
@@ -100,6 +105,8 @@ pub(super) struct Port {
     pub(super) waiting_since: Option<Now>,
     /// On a floating address, the epoch that stations are served in, unless they are refused.
     pub(super) epoch: Option<u64>,
+    /// No handshake began before this.
+    pub(super) listening_since: Instant,
     pub(super) connections: usize,
     /// Its connections' requests that await their end.
     pub(super) outstanding: usize,
@@ -119,6 +126,7 @@ impl Port {
         let waiting_since = Some(plan.listener.opened_at);
         let (malformed_log, denied_log) = Default::default();
         Self {
+            listening_since: plan.listener.opened_at.instant,
             plan,
             waiting_since,
             epoch: None,

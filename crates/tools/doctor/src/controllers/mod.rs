@@ -5,11 +5,12 @@
 //! is a retrofit's controller whose cable has yet to be moved, which no node can reach.
 
 mod clients;
+mod floating;
 mod survey;
 
 use std::time::Duration;
 
-use qgate_config::{Cell, Controller, Grant, Node, Plant, RuleMode};
+use qgate_config::{Address, Cell, Controller, Grant, Node, Plant, RuleMode};
 use qgate_device::allows_further_connections;
 use rayon::prelude::*;
 
@@ -36,9 +37,10 @@ fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node], held: &Hel
         let examine = |controller| {
             let in_place =
                 held.awaits(controller).then(|| examine_in_place(plant, cell, controller));
-            in_place
-                .flatten()
-                .or_else(|| examine_one(plant, cell, controller, gate_of(cell, running)))
+            match in_place.flatten() {
+                Some(finding) => Some(vec![finding]),
+                None => examine_one(plant, cell, controller, gate_of(cell, running), held),
+            }
         };
         cell.controllers.par_iter().map(examine).collect()
     };
@@ -47,7 +49,7 @@ fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node], held: &Hel
         let detail = "not read, as this machine belongs to no [[station]]; list it to time them";
         Finding::new(Verdict::Warn, "controllers", detail)
     });
-    results.into_iter().flatten().chain(skipped).collect()
+    results.into_iter().flatten().flatten().chain(skipped).collect()
 }
 
 fn gate_of<'a>(cell: &Cell, running: &[&'a Node]) -> Option<&'a Node> {
@@ -67,7 +69,8 @@ fn examine_one(
     cell: &Cell,
     device: &Controller,
     gate: Option<&Node>,
-) -> Option<Finding> {
+    held: &Held,
+) -> Option<Vec<Finding>> {
     let subject = format!("{}/{}", cell.name, device.name);
     let (way, settings) = match gate {
         None => (String::new(), device.clone()),
@@ -81,13 +84,12 @@ fn examine_one(
             {
                 return None;
             }
-            let Controller { timeout, probe, probe_unit, gap, .. } = *device;
-            let settings =
-                Controller { address, timeout, probe, probe_unit, gap, ..Controller::default() };
-            (format!(" through {}", node.name), settings)
+            (format!(" through {}", node.name), as_station(device, address))
         }
     };
-    Some(match survey(&settings, gate.map_or(Way::Direct, |_| Way::ThroughGate)) {
+    let survey = survey(&settings, gate.map_or(Way::Direct, |_| Way::ThroughGate));
+    let floating = survey.is_ok().then(|| floating::examine(plant, cell, device, held)).flatten();
+    let finding = match survey {
         Ok(survey) => judge(&subject, &way, survey, device, plant.deadline_of(device)),
         Err(_) if gate.is_some() => {
             let detail = format!("a read{way} got no answer; `qgate status` gives the cause");
@@ -96,7 +98,14 @@ fn examine_one(
         Err(why) => {
             Finding::new(Verdict::Fail, &subject, format!("reading from {}: {why}", device.address))
         }
-    })
+    };
+    Some([finding].into_iter().chain(floating).collect())
+}
+
+/// The settings with which to read `device` through the gate at `address`.
+fn as_station(device: &Controller, address: Address) -> Controller {
+    let Controller { timeout, probe, probe_unit, gap, .. } = *device;
+    Controller { address, timeout, probe, probe_unit, gap, ..Controller::default() }
 }
 
 /// Says whether writes can meet the deadline, and names the settings that would let them.

@@ -1,14 +1,14 @@
 //! One floating address: who holds it, when it moves, and whose writes through it count.
 //!
 //! A move breaks the stations' connections, so an address moves only when its holder is lost, is
-//! leaving or can't hold it. It never moves back for its own sake.
+//! leaving, can't hold it or has been cut from the controller. It never moves back for its own sake.
 //!
 //! Each holder's tenure is an *epoch*, numbered by the index of its record. A write names the epoch
 //! in which its connection was accepted, and the leader drops it if that has ended. Otherwise a
 //! command that lay in a stalled holder could undo one that its station sent to the next.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::Summary;
@@ -28,6 +28,8 @@ use crate::wire::{Candidacy, Message};
 
 /// Connections that are remembered for each peer. A port takes no more than this.
 const STATIONS_MAX: usize = 1024;
+/// Hosts that are remembered after their connections have closed. Each adds packets to every move.
+const HOSTS_MAX: usize = 16;
 /// The epoch before the first record, in which other software may be moving the address.
 const UNASSIGNED: u64 = 0;
 
@@ -46,6 +48,9 @@ pub(in crate::gate) struct Floating {
     unfit_since: Option<Instant>,
     own: Member,
     peers: [Member; 2],
+    /// The hosts that last connected, newest first. A small TCP stack ignores announcements, so
+    /// each must be told of a move even if it has no connection at that moment.
+    hosts: VecDeque<IpAddr>,
 }
 
 /// A node that is leaving first answers what it has taken in, if that is quick.
@@ -77,6 +82,7 @@ impl Floating {
             unfit_since: None,
             own: Member::default(),
             peers: Default::default(),
+            hosts: VecDeque::new(),
         }
     }
 
@@ -95,11 +101,9 @@ impl Floating {
         // A peer's first word shows that it now has the address, and will heed what it's told.
         if self.peers[peer].candidacy.replace(candidacy).is_none() {
             self.post_candidacy(link, cell);
-            for &station in &self.own.stations {
-                link.post(
-                    cell,
-                    &Message::Station { address: self.address, station, is_open: true },
-                );
+            let open = self.own.stations.iter().map(|&station| (station, true));
+            for (station, is_open) in self.past_stations().rev().map(|it| (it, false)).chain(open) {
+                link.post(cell, &Message::Station { address: self.address, station, is_open });
             }
         }
     }
@@ -110,6 +114,7 @@ impl Floating {
         station: SocketAddr,
         is_open: bool,
     ) {
+        self.note_host(station.ip());
         self.peers[peer].note_station(station, is_open);
     }
 
@@ -119,6 +124,7 @@ impl Floating {
         station: SocketAddr,
         is_open: bool,
     ) {
+        self.note_host(station.ip());
         self.own.note_station(station, is_open);
         // A reset from a node that is losing the address may not get through.
         if self.serving.is_some() {
@@ -150,7 +156,10 @@ impl Floating {
         let name = name.to_owned();
         let due_at = match holder {
             Some(holder) if holder == name => Instant::NEVER,
-            Some(holder) => self.move_due_at(host, consensus, holder, candidacy.readiness),
+            Some(holder) => {
+                let is_served = controllers[self.slot].reach.is_up() && !candidacy.is_cut_off;
+                self.move_due_at(host, consensus, holder, candidacy.readiness, is_served)
+            }
             // The first in succession gets a moment to start, which spreads the cells' addresses.
             None if candidacy.rank == 0 => Instant::default(),
             None => self.configured_at + RETRY_GAP,
@@ -170,8 +179,14 @@ impl Floating {
     }
 
     /// Makes the claim that the committed chain calls for, and tells the node and the peers.
-    pub(super) fn advance(&mut self, peers: &mut Peers, route: Route, departure: Departure) {
-        self.tell_candidacy(peers, departure);
+    pub(super) fn advance(
+        &mut self,
+        peers: &mut Peers,
+        route: Route,
+        departure: Departure,
+        is_cut_off: bool,
+    ) {
+        self.tell_candidacy(peers, departure, is_cut_off);
         let Peers { host, consensus, cell } = peers;
         self.unfit_since.take_if(|_| !consensus.is_leader());
         let holder = consensus.log().committed().holder(self.address);
@@ -196,7 +211,7 @@ impl Floating {
         }
         if std::mem::replace(&mut self.claim, new_claim) != new_claim {
             let stations = self.peers.iter().flat_map(|peer| peer.stations.iter().copied());
-            claim(host, self.address, new_claim, stations.collect());
+            claim(host, self.address, new_claim, stations.chain(self.past_stations()).collect());
         }
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             let holds =
@@ -230,13 +245,23 @@ impl Floating {
         }
     }
 
+    fn note_host(&mut self, host: IpAddr) {
+        self.hosts.retain(|&known| known != host);
+        self.hosts.truncate(HOSTS_MAX - 1);
+        self.hosts.push_front(host);
+    }
+
+    fn past_stations(&self) -> impl DoubleEndedIterator<Item = SocketAddr> {
+        self.hosts.iter().map(|&host| SocketAddr::new(host, 0))
+    }
+
     fn post_candidacy(&self, link: &mut Link, cell: CellKey) {
         if let Some(candidacy) = self.own.candidacy {
             link.post(cell, &Message::Candidacy { address: self.address, candidacy });
         }
     }
 
-    fn tell_candidacy(&mut self, peers: &mut Peers, departure: Departure) {
+    fn tell_candidacy(&mut self, peers: &mut Peers, departure: Departure, is_cut_off: bool) {
         let (now, deadline) = (peers.host.instant(), peers.host.timing.deadline);
         let has_left = match departure {
             Departure::Staying => false,
@@ -246,7 +271,8 @@ impl Floating {
             Departure::Done => true,
         };
         let rank = peers.consensus.rank();
-        let candidacy = Candidacy { readiness: self.standing.readiness, rank, has_left };
+        let candidacy =
+            Candidacy { readiness: self.standing.readiness, rank, has_left, is_cut_off };
         if self.own.candidacy.replace(candidacy) != Some(candidacy) {
             peers.post(&Message::Candidacy { address: self.address, candidacy });
             // The leader may be this node, and has yet to decide with this in mind.
@@ -263,16 +289,24 @@ impl Floating {
         let peers = alive.map(|peer| (consensus.peer_name(host, peer), self.peers[peer].candidacy));
         let all = peers.chain([(host.identity.name.as_str(), self.own.candidacy)]);
         let fit = all.filter_map(|(name, it)| Some((name, it.filter(|it| it.is_fit())?)));
-        fit.max_by_key(|(_, candidacy)| (candidacy.readiness, Reverse(candidacy.rank)))
+        // Where one node has been cut off, only the leader is known to reach the controller.
+        let is_any_cut_off =
+            self.peers.iter().filter_map(|it| it.candidacy).any(|it| it.is_cut_off);
+        fit.max_by_key(|&(name, it)| {
+            let is_proven = is_any_cut_off && name == host.identity.name;
+            (it.readiness, !it.is_cut_off, is_proven, Reverse(it.rank))
+        })
     }
 
-    /// When the address should leave `holder` for a node that is this `ready`.
+    /// When the address should leave `holder` for a node that is this `ready`, and through which
+    /// the controller `is_served` or not.
     fn move_due_at(
         &mut self,
         host: &Host,
         consensus: &Consensus,
         holder: &str,
         ready: Readiness,
+        is_served: bool,
     ) -> Instant {
         // The holder's last beat may have left a beat before its stall began.
         let grace = host.timing.deadline + host.timing.beat();
@@ -287,6 +321,8 @@ impl Floating {
         };
         match candidacy {
             Some(it) if it.has_left => Instant::default(),
+            // Its stations await answers that won't come, and only a move makes them ask again.
+            Some(it) if it.is_cut_off && is_served && it.readiness <= ready => Instant::default(),
             Some(it) if it.readiness >= ready => Instant::NEVER,
             _ => *self.unfit_since.get_or_insert(host.instant()) + grace,
         }

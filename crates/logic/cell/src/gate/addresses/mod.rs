@@ -109,7 +109,12 @@ impl Gate {
             };
             let route = self.route();
             let peers = &mut Peers { host, consensus, cell: self.cell };
-            self.floating.iter_mut().for_each(|it| it.advance(peers, route, departure));
+            for floating in &mut self.floating {
+                let has_failed = self.controllers[floating.slot]
+                    .reach
+                    .has_just_led_in_vain(peers.host.instant());
+                floating.advance(peers, route, departure, has_failed || self.source.is_lacking());
+            }
         }
     }
 

@@ -11,7 +11,9 @@ use qgate_chain::{Hash, Holder, Summary};
 
 use super::exemptions::{self, Exemptions};
 use super::{Assignment, claim};
-use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
+use crate::address::{
+    AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
+};
 use crate::config::PEERS;
 use crate::consensus::Consensus;
 use crate::gate::Controllers;
@@ -22,8 +24,6 @@ use crate::timing::RETRY_GAP;
 /// No node can have such a name.
 const LEADER: &str = "(leader)";
 const NOBODY: &str = "(nobody)";
-/// The ports that writes come from. Linux chooses none of them by itself.
-const PORTS: std::ops::Range<u16> = 16_384..32_768;
 
 #[derive(Default)]
 pub(in crate::gate) struct Source {
@@ -147,7 +147,7 @@ impl Source {
         }
         // Every leader must choose the same port, whatever its plant file lists beside this controller.
         let hash = Hash::ZERO.link(controllers[slot].config.device.as_bytes()).tag();
-        let port = PORTS.start + (hash % PORTS.len() as u64) as u16;
+        let port = SOURCE_PORTS.start + (hash % SOURCE_PORTS.len() as u64) as u16;
         WriteSource::Shared(SocketAddr::new(address, port))
     }
 
