@@ -1,5 +1,6 @@
 //! RTU framing as serial gateways carry it over TCP: unit id, PDU and CRC, with no length field.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crc::{CRC_16_MODBUS, Crc};
@@ -9,6 +10,8 @@ use crate::{Length, PDU_LEN_MAX, word};
 
 /// The bytes around the PDU: the unit id and the CRC.
 pub const OVERHEAD: usize = 3;
+/// The ids that a unit on a serial line can have. Higher ones are reserved.
+pub const UNITS: RangeInclusive<u8> = 1..=247;
 
 /// The last sub-function of [`DIAGNOSTICS`] that the specification defines.
 const PUBLIC_DIAGNOSTICS_MAX: u16 = 20;

@@ -144,8 +144,10 @@ pub(crate) fn parse_rtu<'a>(
     sent: &[u8],
     expects_echo: bool,
 ) -> Result<Parsed<'a>, Garbled> {
+    // Some devices also answer to a reserved id, and sign the answer with their own.
+    let is_universal = request.unit > *rtu::UNITS.end();
     let may_begin = |bytes: &[u8]| {
-        bytes[0] == request.unit
+        (bytes[0] == request.unit || is_universal && rtu::UNITS.contains(&bytes[0]))
             && bytes.get(1).is_none_or(|code| code & !EXCEPTION_BIT == request.pdu[0])
     };
     let noise = (0..input.len()).take_while(|&at| !may_begin(&input[at..])).count();

@@ -29,6 +29,17 @@ fn answers_are_found_among_noise_and_in_pieces() {
 }
 
 #[test]
+fn only_a_request_to_a_reserved_id_takes_another_unit_s_answer() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, mut request| {
+        request.unit = 5;
+        peer.answer(&request);
+    });
+    let mut rig = rig_for(&gateway);
+    assert_eq!([rig.read(248), rig.write(248)], [Fate::Answered, Fate::Answered]);
+    assert_eq!(rig.read(6), Fate::Silence);
+}
+
+#[test]
 fn a_damaged_answer_is_never_relayed() {
     let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
         let mut frame = peer.frame(&request, &answer_to(&request.pdu));
