@@ -115,8 +115,8 @@ pub struct Cell {
     pub copies: [Vec<Entry>; 3],
     /// The writes whose fate some boot memo holds at the end.
     pub remembered: Vec<WriteRef>,
-    /// Each time that a node took an operator's word that records may be lost.
-    pub losses_accepted: Vec<Time>,
+    /// Each node that took an operator's word that records may be lost, from then until it was active.
+    pub losses_accepted: Vec<(NodeIndex, Range<Time>)>,
 }
 
 /// A node's belief that the chain is committed up to and including a record.

@@ -38,7 +38,7 @@ use crate::config::{CellKey, ControllerConfig, PEERS, PeerId, PeerIndex, third};
 use crate::consensus::{Consensus, Log};
 use crate::fifo::Fifo;
 use crate::host::{Host, Priority};
-use crate::link::ClockBound;
+use crate::link::{ClockBound, Link};
 use crate::report::Counters;
 use crate::time::Instant;
 use crate::wire::{self, Message, PacketError, SHARE_BYTES, UnansweredWrite};
@@ -274,6 +274,7 @@ impl Gate {
         self.relay.shrink();
         self.deferred.shrink();
         host.events.shrink();
+        host.links.iter_mut().for_each(Link::shrink);
     }
 
     /// How soon this node has something of the gate's to tell `peer`.

@@ -218,8 +218,12 @@ impl ConnectionOrder {
     pub(super) fn tidy(&mut self, now: Instant) {
         self.connections.retain(|_, it| {
             it.released.retain(|write| now < write.effect.times_out_at);
+            it.polls.shrink();
+            it.waiting.shrink();
+            it.released.shrink();
             it.is_ready || it.polls.len() + it.waiting.len() + it.released.len() > 0
         });
+        self.connections.shrink_to(64);
     }
 
     fn add_to(&mut self, id: u64) -> &mut Connection {

@@ -164,6 +164,12 @@ impl Link {
         self.incoming.clear();
     }
 
+    /// Gives back the room that a flood took.
+    pub(crate) fn shrink(&mut self) {
+        self.outgoing.shrink();
+        self.incoming.shrink();
+    }
+
     /// Whether the peer is keeping up, so that news may be posted as it happens.
     pub(crate) fn is_flowing(&self) -> bool {
         self.liveness.is_alive() && self.outbox.has_room() && self.outgoing.has_room()

@@ -68,6 +68,10 @@ impl Outgoing {
         None
     }
 
+    pub(super) fn shrink(&mut self) {
+        self.awaited.shrink();
+    }
+
     pub(super) fn clear(&mut self) {
         self.first += self.awaited.len() as u64;
         self.awaited = Fifo::default();
@@ -102,6 +106,10 @@ impl Incoming {
     /// Whether no record waits for a flush.
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.0.shrink();
     }
 
     pub(super) fn clear(&mut self) {

@@ -131,7 +131,8 @@ fn set_options(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
     SockRef::from(socket).set_tcp_user_timeout(Some(STALL_TIME_MAX))
 }
 
-/// The first six bytes that each side sends. The version stays first in every later form.
+/// The first six bytes that each side sends. The version stays first in every later form. Counts
+/// come before indexes, or earlier releases would hang up without naming their version.
 #[derive(Clone, Copy)]
 struct Greeting {
     version: u16,
@@ -151,7 +152,7 @@ impl Greeting {
 
     fn write(self, stream: &mut impl Write) -> io::Result<()> {
         let Self { version, from, to } = self;
-        let words = [version.to_be_bytes(), [from.index, from.count], [to.index, to.count]];
+        let words = [version.to_be_bytes(), [from.count, to.count], [from.index, to.index]];
         stream.write_all(words.as_flattened())?;
         stream.flush()
     }
@@ -159,7 +160,7 @@ impl Greeting {
     fn read(stream: &mut impl Read) -> io::Result<Self> {
         let mut words = [[0; 2]; 3];
         stream.read_exact(words.as_flattened_mut())?;
-        let [from, to] = [words[1], words[2]].map(|[index, count]| Lane { index, count });
+        let [from, to] = [0, 1].map(|end| Lane { count: words[1][end], index: words[2][end] });
         Ok(Self { version: u16::from_be_bytes(words[0]), from, to })
     }
 

@@ -1,6 +1,7 @@
 //! Whether the chain is whole, and tells the truth.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::Reply;
@@ -8,6 +9,7 @@ use qgate_chain::{Hash, Outcome, Record, Topic, WriteRef};
 
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
+use crate::clock::Time;
 use crate::clock::{ms, us};
 use crate::fault::Fault;
 use crate::history::{Cell, Process, Request, Stop};
@@ -136,15 +138,17 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
-/// Whether a write came before the chain told of a loss, and was settled after that was accepted.
+/// Whether a write was open between an operator's accepting a loss and the cell's getting over it.
 fn spans_a_loss(evidence: &Evidence<'_>, cell: usize, logged: &Logged<'_>) -> bool {
     let record = &evidence.history.cells[cell];
     let is_loss = |it: &Record<'_>| matches!(it, Record::Note { topic: Topic::LossAccepted, .. });
     let note = evidence.records[cell].iter().rposition(is_loss);
     let told_at = note.and_then(|index| record.committed_at(index as u64));
     let settled_at = logged.settled_at.and_then(|index| record.committed_at(index));
-    logged.request.is_some_and(|(_, request)| Some(request.arrived) <= told_at)
-        && record.losses_accepted.iter().any(|&at| Some(at) <= settled_at)
+    let (Some((_, request)), Some(told_at)) = (logged.request, told_at) else { return false };
+    let spans =
+        |it: &Range<Time>| Some(it.start) <= settled_at && request.arrived <= told_at.max(it.end);
+    record.losses_accepted.iter().any(|(_, span)| spans(span))
 }
 
 pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {

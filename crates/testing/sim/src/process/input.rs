@@ -88,19 +88,23 @@ impl Process {
                 self.engine.handle_installed(now, cell, summary);
             }
             Input::Declare { lost } => {
-                for (&cell, record) in env.cell_ids.iter().zip(&mut env.history.cells) {
+                for cell in env.cell_ids.clone() {
                     // This operator knows that no disk was swapped for an older copy.
                     let check = self.engine.check_lost(cell, lost.as_str(), false);
                     let accepts = matches!(check, Err(DeclareError::Unvouched(_)));
                     let result = self.engine.declare_lost(now, cell, lost.as_str(), accepts);
-                    record.losses_accepted.extend((accepts && result.is_ok()).then_some(env.now));
+                    if accepts && result.is_ok() {
+                        self.record_loss(env, cell);
+                    }
                     trace!(env, "{name} is told that {lost} is lost: {result:?}");
                 }
             }
             Input::AcceptLoss => {
-                for (&cell, record) in env.cell_ids.iter().zip(&mut env.history.cells) {
+                for cell in env.cell_ids.clone() {
                     let result = self.engine.accept_loss(now, cell);
-                    record.losses_accepted.extend(result.is_ok().then_some(env.now));
+                    if result.is_ok() {
+                        self.record_loss(env, cell);
+                    }
                     trace!(env, "{name} is told to accept a loss: {result:?}");
                 }
             }

@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use qgate_backlog::Reach;
-use qgate_cell::{CellId, Event, Identity, Now, Reply, Restored, Ticket};
+use qgate_cell::{CellId, Event, Identity, Now, Phase, Reply, Restored, Ticket};
 use qgate_chain::{Members, WriteRef};
 
 use self::cells::Unadded;
@@ -261,6 +261,7 @@ impl Process {
             }
             Some(Event::Changed(cell)) => {
                 trace!(env, "{}", self.describe(env, cell));
+                self.record_end_of_loss(env, cell);
                 for new in self.peers.follow(&mut self.engine, cell, self.caller.name) {
                     // The node that was replaced has fallen silent to this one.
                     let fault = Fault::CutLink(self.caller.node, new.node);
@@ -317,6 +318,23 @@ impl Process {
                 let last = WriteRef { index: summary.len() - 1, tag: summary.head().tag() };
                 let commit = Commit { at: env.now, node: self.caller.node, last };
                 env.history.cells[cell].commits.push(commit);
+            }
+        }
+    }
+
+    fn record_loss(&self, env: &mut Env, cell: CellId) {
+        let number = env.cell_number(cell);
+        env.history.cells[number].losses_accepted.push((self.caller.node, env.now..Time::MAX));
+        self.record_end_of_loss(env, cell);
+    }
+
+    fn record_end_of_loss(&self, env: &mut Env, cell: CellId) {
+        let number = env.cell_number(cell);
+        for (node, span) in &mut env.history.cells[number].losses_accepted {
+            let is_active =
+                || self.engine.cell_status(cell).is_some_and(|it| it.phase == Phase::Active);
+            if *node == self.caller.node && span.end == Time::MAX && is_active() {
+                span.end = env.now;
             }
         }
     }
