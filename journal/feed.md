@@ -22,6 +22,19 @@ A proxy that reads a batch and then discards it still looks like a receiver, so 
 Stock rsyslog cuts a line at 8,096 bytes, which 60 tagged registers reach. Leaving the tags out would lose what a SIEM searches for, and a setting at the receiver is one that nobody finds in time.
 So the longest fields move to lines of their own, which carry the write's hash. Files and HTTP get whole lines.
 
+## Only the changes
+A whole plant's feed is about 1 TB a day. The nodes could filter it, as they do for `log --changes`, but each round would then read back through every chain for old values.
+So the feed keeps the last values itself, and forgets them after a failure, a gap or a release. That sends a little too much, and never too little.
+
+We ran a full feed and a filtered one into a stock rsyslog at once, on a shared machine with 32 cores and the nodes' folders in memory. For 60 s, 42 cells took 16,750 writes a second, of which 1% changed a value.
+
+| feed | lines of writes and events | bytes | CPU of the feed |
+| --- | --- | --- | --- |
+| Full | over 1,005,063 | 397 MB | 8.2 s |
+| `--changes` | 11,270 | 4.6 MB | 4.4 s |
+
+Every line parsed, both feeds kept up, and the filtered one had exactly the lines that a separate scan of the full one chose. That also held in an earlier run, at a load average above 30, in which the cells dropped 65,209 of 854,672 writes.
+
 ## Wrong guesses
 - We tested the receipt only on loopback, where the reset overtakes an early close.
 - We expected a wiped chain to show as a hash that differs at the saved position. It does only once the new chain has grown that long, and until then the feed would have been silent. A current copy that stays shorter for 20 rounds now counts too.

@@ -20,3 +20,5 @@ Falling silent isn't enough. Linux trusts an entry for 15 to 45 s and then takes
 So a released node probes for the controller, and announces the address with the controller's hardware address once it answers. Probes share a budget of four a second with the node's other addresses, so every other turn goes to a released one.
 
 In network namespaces, with a silent controller and a station whose entry never expires, the station was out for 0.13 s around the release and 0.87 s around its end. The script's cable move is instant.
+
+In the flood of 42 cells in [feed.md](feed.md#only-the-changes), releasing one cell took 45 ms and undoing that 112 ms, and no write was logged as dropped. An earlier run on a crowded machine dropped 7.6% across all cells, and we didn't record when.
