@@ -1,5 +1,6 @@
 //! The `qgate` program: parses the command line and calls the crate that does the work.
 
+mod allocator;
 mod commands;
 mod logging;
 mod metrics_file;
@@ -9,9 +10,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// A node wakes with cold caches, and this allocator touches fewer lines than the C library's.
+/// A node wakes with cold caches, and mimalloc touches fewer lines than the C library's allocator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::BySize = allocator::BySize;
 
 /// An inline Modbus proxy that logs every write on two of three nodes before forwarding it.
 #[derive(Parser)]
