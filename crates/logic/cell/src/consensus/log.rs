@@ -16,6 +16,8 @@ pub(crate) struct Log {
     /// No write before `base` can be sent after this.
     base_expires: Instant,
     entries: Entries,
+    /// The last entry's hash, which would otherwise be three steps away in memory.
+    head: Hash,
     committed: Summary,
     /// The terms that have records in memory, each with the index from which on it's known to hold.
     terms: Vec<(u64, u64)>,
@@ -36,6 +38,7 @@ impl Log {
             base_hash: base.head(),
             base_expires: expires,
             entries: Entries::default(),
+            head: base.head(),
             terms: vec![(base.len(), base.term())],
             sealed_len: base.len(),
             urgent_len: base.len(),
@@ -80,7 +83,7 @@ impl Log {
     }
 
     pub(crate) fn head(&self) -> Hash {
-        self.hash_at(self.len()).expect("the end is in memory")
+        self.head
     }
 
     pub(crate) fn get(&self, index: u64) -> Option<Entry<'_>> {
@@ -147,6 +150,7 @@ impl Log {
             self.terms.push((self.len(), term));
         }
         self.entries.push(entry);
+        self.head = entry.hash;
         match record {
             Record::Outcomes(_) => {}
             Record::Write(_) => self.urgent_len = self.len(),
@@ -157,6 +161,7 @@ impl Log {
     pub(super) fn truncate(&mut self, len: u64) {
         assert!(len >= self.committed.len(), "a committed record is never truncated");
         self.entries.truncate((len - self.base) as usize);
+        self.head = self.hash_at(self.len()).expect("the end is in memory");
         self.urgent_len = self.urgent_len.min(len);
         self.event_len = self.event_len.min(len);
         // The first is the term of a committed record.

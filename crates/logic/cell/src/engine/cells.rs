@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use qgate_prefetch::prefetch;
+
 use crate::config::{CellId, CellKey, CellNumber};
 use crate::host::Host;
 use crate::replica::Replica;
@@ -67,6 +69,11 @@ impl Cells {
 
     pub(super) fn get(&self, cell: CellNumber) -> Option<&Replica> {
         self.slots.get(cell.0 as usize)?.as_ref().map(|slot| &slot.replica)
+    }
+
+    /// Starts loading a cell that is about to be visited.
+    pub(super) fn prefetch(&self, cell: CellNumber) {
+        self.slots.get(cell.0 as usize).into_iter().flatten().for_each(|slot| prefetch(&**slot));
     }
 
     /// Gives out a cell for a change from which nothing follows.
@@ -137,6 +144,7 @@ impl Cells {
         }
         for (at, cell) in due.drain(..) {
             let Some(slot) = self.slot_mut(cell).filter(|slot| slot.timer == at) else { continue };
+            prefetch(slot);
             (slot.timer, slot.sweep_at) = (Instant::NEVER, Instant::NEVER);
             if slot.review_at <= now {
                 slot.review_at = now + host.timing.review_gap();
