@@ -68,11 +68,6 @@ impl<Q: Queue> Line<Q> {
         found.into_iter().for_each(|connection| connection.handle_ready(is_ending));
     }
 
-    /// Starts loading what [`Self::drive`] will need, apart from the line itself.
-    pub fn prefetch(&self) {
-        self.connections.open().for_each(qgate_prefetch::prefetch);
-    }
-
     /// Does all that can be done now: reads, reports results, connects, pulls and sends.
     pub fn drive(&mut self, now: Now, sockets: &mut impl Sockets, queue: &mut Q) {
         let step = &mut Step { now, key: self.key, queue, sockets, device: &mut self.device };

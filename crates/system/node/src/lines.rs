@@ -17,7 +17,6 @@ use qgate_config::Controller;
 use qgate_device::{Line, Report, SocketId};
 use qgate_device_io::TcpSockets;
 use qgate_fence::Fence;
-use qgate_prefetch::prefetch;
 use slab::Slab;
 
 use crate::source::Source;
@@ -128,11 +127,6 @@ impl Lines {
     /// Says whether any controller that has just answered has a queue left.
     pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> bool {
         let (mut now, mut any_is_busy) = (clock::now(), false);
-        self.ready.iter().for_each(|&slot| prefetch(&self.lines[slot]));
-        for Entry { controller, line, .. } in self.ready.iter().map(|&slot| &self.lines[slot]) {
-            engine.prefetch(*controller);
-            line.prefetch();
-        }
         for slot in self.ready.drain(..) {
             let due_at = engine.serve_by(now, self.lines[slot].controller);
             self.to_drive.push(Reverse((due_at, slot)));

@@ -3,8 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use qgate_prefetch::prefetch;
-
 use crate::config::{CellId, CellKey, CellNumber};
 use crate::host::Host;
 use crate::replica::Replica;
@@ -69,11 +67,6 @@ impl Cells {
 
     pub(super) fn get(&self, cell: CellNumber) -> Option<&Replica> {
         self.slots.get(cell.0 as usize)?.as_ref().map(|slot| &slot.replica)
-    }
-
-    /// Starts loading a cell that is about to be visited.
-    pub(super) fn prefetch(&self, cell: CellNumber) {
-        self.slots.get(cell.0 as usize).into_iter().flatten().for_each(|slot| prefetch(&**slot));
     }
 
     /// Gives out a cell for a change from which nothing follows.
@@ -144,7 +137,6 @@ impl Cells {
         }
         for (at, cell) in due.drain(..) {
             let Some(slot) = self.slot_mut(cell).filter(|slot| slot.timer == at) else { continue };
-            prefetch(slot);
             (slot.timer, slot.sweep_at) = (Instant::NEVER, Instant::NEVER);
             if slot.review_at <= now {
                 slot.review_at = now + host.timing.review_gap();

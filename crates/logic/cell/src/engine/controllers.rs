@@ -19,14 +19,6 @@ impl<J: Journal> Engine<J> {
         Some(ControllerId { cell: CellKey { id: cell, number: self.cells.number_of(cell)? }, slot })
     }
 
-    /// Starts loading what a request for a controller will need.
-    pub fn prefetch(&self, ControllerId { cell, slot }: ControllerId) {
-        self.cells.prefetch(cell.number);
-        self.cells
-            .get(cell.number)
-            .inspect(|it| qgate_prefetch::prefetch(&it.gate.controllers()[slot]));
-    }
-
     /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what
     /// is in flight and close: the device may take only one.
     pub fn wants_line(&self, ControllerId { cell, slot }: ControllerId) -> bool {

@@ -117,7 +117,6 @@ impl<J: Journal> Engine<J> {
         let (flushed, cells) = self.host.disk.finish();
         self.host.links.iter_mut().for_each(|link| link.handle_flushed(flushed));
         for &cell in &cells {
-            self.cells.prefetch(cell);
             self.traffic(now, cell, |replica, host| {
                 replica.consensus.flush_finished(host);
                 replica.follow_consensus(host);

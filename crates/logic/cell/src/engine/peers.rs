@@ -143,7 +143,6 @@ impl<J: Journal> Engine<J> {
     ) -> Result<(), PacketError> {
         // While a plant file is being changed, a peer may speak of a cell that isn't here.
         let cell = self.host.links[peer.0].names.ours(theirs);
-        cell.inspect(|&cell| self.cells.prefetch(cell));
         match cell.and_then(|cell| Some((cell, self.cells.get(cell)?.index_of(peer)?))) {
             Some((cell, index)) => {
                 let handle =
@@ -162,7 +161,6 @@ impl<J: Journal> Engine<J> {
     fn handle_stream_flushed(&mut self, peer: PeerId, flushed: Range<u64>) {
         while let Some(Awaited { cell, term, len }) = self.host.links[peer.0].outgoing.pop(&flushed)
         {
-            self.cells.prefetch(cell);
             self.cells.visit(&mut self.host, cell, |replica, host| {
                 if let Some(index) = replica.index_of(peer) {
                     replica.consensus.count_ack(host, index, term, len);

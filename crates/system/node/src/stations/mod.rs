@@ -110,7 +110,6 @@ impl Stations {
     /// Notes what has happened to a connection since `quiet_at`.
     pub(crate) fn handle_event(&mut self, slot: usize, event: &Event, quiet_at: Now) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
-        qgate_prefetch::prefetch(connection);
         let hung_up = event.is_read_closed() || event.is_error();
         // A read would be no evidence: a node that is behind reads what came long ago.
         if event.is_readable() && !event.is_error() && !connection.is_local {

@@ -9,7 +9,6 @@ use qgate_cell::{Instant, Now, Request, Ticket};
 use qgate_chain::Topic;
 use qgate_config::{OnDrop, Protocol};
 use qgate_modbus::{Exception, Frame};
-use qgate_prefetch::prefetch;
 
 use super::Stations;
 use super::connection::{Arrived, ReadError};
@@ -128,8 +127,6 @@ impl Stations {
         let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
-        prefetch(port);
-        engine.prefetch(controller);
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
         connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
