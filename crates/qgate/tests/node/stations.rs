@@ -51,6 +51,19 @@ fn a_long_pipeline_takes_effect_in_order_even_after_a_half_close() {
 }
 
 #[test]
+fn a_lone_station_gets_an_answer_to_each_of_thousands_of_pipelined_polls() {
+    let rig = Rig::start();
+    let mut station = rig.station(rig.follower(), 0);
+    let frames = Vec::from_iter((0..5_000).flat_map(|id| frame(id, &read(id as u8 % 100))));
+    let mut socket = station.socket.try_clone().unwrap();
+    let sender = std::thread::spawn(move || socket.write_all(&frames).unwrap());
+    let answered =
+        std::collections::HashSet::<u16>::from_iter((0..5_000).map(|_| station.receive().0));
+    assert_eq!(answered.len(), 5_000);
+    sender.join().unwrap();
+}
+
+#[test]
 fn an_rtu_request_never_becomes_a_command() {
     let rig = Rig::start();
     let mut station = rig.station(0, 0);

@@ -32,12 +32,12 @@ pub(crate) enum Overhead {
 }
 
 impl Overhead {
-    /// The gap between two, as a multiple of the cost of one. Wake-ups get an eighth of the loop's
+    /// The gap between two, as a multiple of the cost of one. Wake-ups get a quarter of the loop's
     /// time, and so do the packets to two peers. The disk may be busy for a quarter of the time.
     fn spacing(self) -> u32 {
         match self {
-            Self::WakeUp => 8,
-            Self::Packet => 16,
+            Self::WakeUp => 4,
+            Self::Packet => 8,
             Self::Flush => 4,
         }
     }
@@ -125,10 +125,10 @@ mod tests {
 
     #[test]
     fn gaps_grow_with_what_the_machine_is_short_of() {
-        assert_eq!(gaps([50, 20, 200], 0), [4, 3, 8]);
-        assert_eq!(gaps([100, 20, 200], 0), [8, 3, 8]);
-        assert_eq!(gaps([50, 50, 200], 0), [4, 8, 8]);
-        assert_eq!(gaps([50, 20, 600], 0), [8, 3, 24]);
+        assert_eq!(gaps([50, 20, 200], 0), [3, 2, 8]);
+        assert_eq!(gaps([200, 20, 200], 0), [8, 2, 8]);
+        assert_eq!(gaps([50, 100, 200], 0), [3, 8, 8]);
+        assert_eq!(gaps([50, 20, 600], 0), [8, 2, 24]);
     }
 
     #[test]
@@ -140,7 +140,7 @@ mod tests {
             pace.handle_round_trip(round_trip);
             pace.gap(NOW, Packet).as_micros()
         });
-        assert_eq!(gaps, [800, 1400, 2000, 2000]);
+        assert_eq!(gaps, [400, 1400, 2000, 2000]);
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod tests;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use qgate_modbus::Span;
@@ -56,6 +57,8 @@ struct Connection {
     waiting: Fifo<WaitingWrite>,
     released: Fifo<ReleasedWrite>,
     is_ready: bool,
+    /// No poll times out before this. One that waits in a pipeline which moves isn't abandoned.
+    patient_until: Instant,
 }
 
 #[derive(Clone)]
@@ -67,6 +70,7 @@ pub(super) struct OpenPoll {
     pub(super) pdu: Pdu,
     span: Option<Span>,
     reply_by: Instant,
+    timeout: Duration,
 }
 
 pub(super) struct WaitingWrite {
@@ -124,7 +128,16 @@ impl ConnectionOrder {
         let (Request { ticket, station, pdu, .. }, reply_by) =
             (*request, request.reply_by(controller));
         let (slot, host, span) = (request.controller.slot, station.ip(), Span::read_by(pdu));
-        let poll = OpenPoll { turn, ticket, slot, host, pdu: Pdu::from_slice(pdu), span, reply_by };
+        let poll = OpenPoll {
+            turn,
+            ticket,
+            slot,
+            host,
+            pdu: Pdu::from_slice(pdu),
+            span,
+            reply_by,
+            timeout: controller.timeout,
+        };
         self.due_at = self.due_at.min(reply_by);
         self.add_to(ticket.connection).polls.push_back(poll);
         true
@@ -163,10 +176,19 @@ impl ConnectionOrder {
     }
 
     /// Ends a released poll, unless it has been given up.
-    pub(super) fn end_poll(&mut self, id: u64, turn: Turn) -> Option<Ticket> {
+    pub(super) fn end_poll(
+        &mut self,
+        id: u64,
+        turn: Turn,
+        answered_at: Option<Instant>,
+    ) -> Option<Ticket> {
         let connection = self.connections.get_mut(&id)?;
         let place = connection.polls.binary_search_by_key(&turn, |poll| poll.turn).ok();
-        let ticket = connection.remove_poll(place.filter(|&it| it < connection.polls_released)?);
+        let place = place.filter(|&it| it < connection.polls_released)?;
+        if let Some(now) = answered_at {
+            connection.patient_until = now + connection.polls[place].timeout;
+        }
+        let ticket = connection.remove_poll(place);
         self.len -= 1;
         connection.list(id, &mut self.ready);
         Some(ticket)
@@ -260,7 +282,7 @@ impl Connection {
             *due_at = if now < time { time.min(*due_at) } else { *due_at };
             time <= now
         };
-        if self.polls.front().is_some_and(|poll| has_come(poll.reply_by)) {
+        if self.polls.front().is_some_and(|poll| has_come(poll.reply_by.max(self.patient_until))) {
             return Some(Release::GivenUp(self.remove_poll(0)));
         }
         if let Some(poll) = self.polls.get(self.polls_released)

@@ -90,7 +90,8 @@ impl Gate {
         answer: Option<&[u8]>,
     ) {
         if self.route().term() == Some(term)
-            && let Some(ticket) = self.order.end_poll(connection, turn)
+            && let Some(ticket) =
+                self.order.end_poll(connection, turn, answer.map(|_| host.instant()))
         {
             self.answer_poll(host, ticket, answer);
         }

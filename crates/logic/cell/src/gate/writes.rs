@@ -234,7 +234,7 @@ impl Gate {
                 // A node that had been running would have swept it up sooner.
                 DropReason::Late
             } else {
-                self.controllers[slot].queue.count_expired_write();
+                self.controllers[slot].queue.count_expired_write(now);
                 DropReason::ControllerBusy
             };
             self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
@@ -288,11 +288,17 @@ impl Gate {
                     unit,
                     pdu,
                     requester,
+                    host: record.station.ip(),
                 },
             )
         });
         if let Err(reason) = queued {
-            self.settle(host, consensus, write, requester, Outcome::Dropped(reason));
+            return self.settle(host, consensus, write, requester, Outcome::Dropped(reason));
+        }
+        let slot = slot.expect("it has been queued");
+        while let Some(it) = self.controllers[slot].queue.pop_excess_write(now) {
+            let outcome = Outcome::Dropped(DropReason::ControllerBusy);
+            self.settle(host, consensus, it.write, it.requester, outcome);
         }
     }
 

@@ -36,9 +36,10 @@ use crate::{Engine, Error};
 
 /// Readiness events fetched by one call.
 const EVENTS_MAX: usize = 1024;
-/// How long one turn may read stations, and how long it may serve controllers. It bounds what
-/// heartbeats and commits wait for.
-const TIME_BUDGET: Duration = Duration::from_micros(500);
+/// How long one turn may read stations. It bounds what heartbeats and commits wait for.
+const READING_TIME_MAX: Duration = Duration::from_micros(500);
+/// The same for serving controllers. It's longer, so that a loop finishes what it has taken on.
+const SERVING_TIME_MAX: Duration = Duration::from_millis(2);
 /// How often the loop looks for what has no timer of its own.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
 
@@ -186,7 +187,7 @@ impl EventLoop {
     }
 
     fn serve_controllers(&mut self) {
-        self.has_busy_controller |= self.lines.drive(&mut self.engine, TIME_BUDGET);
+        self.has_busy_controller |= self.lines.drive(&mut self.engine, SERVING_TIME_MAX);
     }
 
     /// Commits come first, and new requests last.
@@ -202,7 +203,7 @@ impl EventLoop {
         }
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
-            self.stations.read(&mut self.engine, TIME_BUDGET);
+            self.stations.read(&mut self.engine, READING_TIME_MAX);
         }
         let now = clock::now();
         if self.stations.has_overlap() {

@@ -20,7 +20,7 @@ const REST_STEP: Duration = Duration::from_micros(200);
 impl EventLoop {
     /// Returns once there is something to do, having told each ready socket's owner.
     pub(super) fn wait(&mut self) -> io::Result<()> {
-        if self.stations.is_overloaded() {
+        if self.stations.is_overloaded() || self.stations.is_behind() || self.lines.is_behind() {
             // On a shared core, the cell's other nodes and the flush need their turns soon.
             std::thread::yield_now();
         }

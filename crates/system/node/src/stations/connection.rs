@@ -275,6 +275,8 @@ impl Connection {
         let Reader { stamps, scratch } = reader;
         let (kept, room) = scratch.split_at_mut(self.partial.len());
         kept.copy_from_slice(&self.partial);
+        // More could take a lone station past its port's limit, which would refuse its polls.
+        let room = &mut room[..READ_BYTES_MAX];
         let empty_at = self.empty_at;
         let receipt = match arrival::receive(stamps, &self.stream, room, empty_at, now) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {

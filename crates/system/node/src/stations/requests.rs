@@ -22,7 +22,7 @@ use crate::{Engine, clock};
 const PORT_OUTSTANDING_MAX: usize = 1024;
 
 /// What one turn admits. A node that is behind then queues in its sockets, where refusing is cheap.
-const ADMITTED_PER_TURN: usize = 64;
+const ADMITTED_PER_TURN: usize = 32;
 /// One read counts as no more than this, so that a pipeline can't use up others' share.
 const COUNTED_PER_READ: usize = 8;
 /// Enough to empty a connection that was set aside for a second, at 1,000 requests a second.

@@ -107,7 +107,7 @@ fn behind_a_held_write_only_polls_of_its_registers_wait_until_it_has_timed_out()
 fn a_write_waits_only_for_polls_of_its_registers_and_no_write_passes_it() {
     let mut rig = Rig::with(&[OTHER_BLOCK, BLOCK, WRITE, [6, 0, 99, 0, 1]]);
     assert_eq!(rig.released(), [1, 2]);
-    assert!(rig.order.end_poll(7, 2).is_some());
+    assert!(rig.order.end_poll(7, 2, None).is_some());
     assert_eq!(rig.released(), [3, 4]);
 }
 
@@ -116,7 +116,7 @@ fn a_write_short_of_time_gives_up_the_polls_of_its_registers_and_their_answers()
     let mut rig = Rig::with(&[BLOCK, OTHER_BLOCK, WRITE]);
     assert_eq!(rig.released(), [1, 2]);
     assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![-1, 3]));
-    assert!(rig.order.end_poll(7, 1).is_none() && rig.order.end_poll(7, 2).is_some());
+    assert!(rig.order.end_poll(7, 1, None).is_none() && rig.order.end_poll(7, 2, None).is_some());
     assert!(rig.order.is_idle());
 }
 

@@ -9,6 +9,8 @@ mod polls;
 #[cfg(test)]
 mod tests;
 
+use std::net::IpAddr;
+
 use qgate_chain::{DropReason, WriteRef};
 
 use self::answer_time::AnswerTime;
@@ -19,7 +21,7 @@ use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
 use crate::fifo::Fifo;
 use crate::request::Pdu;
 use crate::time::Instant;
-use crate::timing::Timing;
+use crate::timing::{RETRY_GAP, Timing};
 
 /// Writes waiting for one controller: a whole deadline's worth at 180,000 a second.
 const WRITES_MAX: usize = 8192;
@@ -27,6 +29,8 @@ const WRITES_MAX: usize = 8192;
 const WRITE_STREAK_MAX: u32 = 8;
 /// How many of the first writes are looked at for the earliest deadline.
 const LOOKAHEAD: usize = 16;
+/// How many of the last writes are looked at for a host that takes more than its share.
+const LOOKBACK: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -40,6 +44,8 @@ pub(super) struct Queue {
     round: u64,
     write_streak: u32,
     expired_writes: u64,
+    /// Until then the controller counts as too busy for all its writes.
+    busy_until: Instant,
     last_unit: Option<u8>,
     answer_time: AnswerTime,
     /// Something may have become ready since the node was last told.
@@ -56,6 +62,7 @@ pub(super) struct QueuedWrite {
     pub(super) unit: u8,
     pub(super) pdu: Pdu,
     pub(super) requester: Requester,
+    pub(super) host: IpAddr,
 }
 
 /// How far the cell has got, which decides what may leave.
@@ -85,8 +92,21 @@ impl Queue {
     }
 
     /// Counts a write that ran out of time for no reason but the requests before it.
-    pub(super) fn count_expired_write(&mut self) {
+    pub(super) fn count_expired_write(&mut self, now: Instant) {
         self.expired_writes += 1;
+        self.busy_until = now + RETRY_GAP;
+    }
+
+    /// While writes are being lost to a busy controller, removes the newest of a host that has
+    /// clearly more waiting than the last write's host. Chain order allows no other way to take turns.
+    pub(super) fn pop_excess_write(&mut self, now: Instant) -> Option<QueuedWrite> {
+        let newcomer = self.writes.back().filter(|_| now < self.busy_until)?.host;
+        let recent = || self.writes.iter().enumerate().rev().take(LOOKBACK);
+        let count = |host| recent().filter(|(_, it)| it.host == host).count();
+        let share = 2 * count(newcomer) + 2;
+        let (place, _) = recent().find(|(_, it)| it.host != newcomer && count(it.host) > share)?;
+        self.expired_writes += 1;
+        self.writes.remove(place)
     }
 
     pub(super) fn first_write(&self) -> Option<WriteRef> {

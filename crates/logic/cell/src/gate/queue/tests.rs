@@ -116,3 +116,29 @@ fn screens_of_a_slow_controller_fall_into_step_and_one_that_stays_away_is_not_wa
     rig.now = rig.now + 10 * MS;
     assert_eq!(rig.serve(Accepts::Polls(2), 30 * MS), [4]);
 }
+
+#[test]
+fn at_a_busy_controller_the_greediest_host_loses_its_newest_writes_to_another_host() {
+    let (mut queue, mut index) = (Queue::default(), 0);
+    let mut push = |queue: &mut Queue, host: u8| {
+        index += 1;
+        let requester =
+            Requester { peer: None, origin: Origin { incarnation: 1, sequence: index } };
+        let write = QueuedWrite {
+            write: WriteRef { index, tag: 0 },
+            deadline: Instant::NEVER,
+            arrival: Instant(0),
+            came_late: false,
+            unit: 1,
+            pdu: Pdu::new(),
+            requester,
+            host: [10, 0, 0, host].into(),
+        };
+        queue.push_write(write).unwrap();
+        Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_excess_write(Instant(1))?.write.index)))
+    };
+    assert!([1, 1, 1, 1, 1, 1, 2].iter().all(|&host| push(&mut queue, host).is_empty()));
+    queue.count_expired_write(Instant(0));
+    assert_eq!(push(&mut queue, 1), [0; 0]);
+    assert_eq!(push(&mut queue, 3), [8, 6, 5]);
+}
