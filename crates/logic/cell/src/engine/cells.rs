@@ -39,8 +39,7 @@ impl Cells {
 
     pub(super) fn insert(&mut self, host: &mut Host, key: CellKey, replica: Replica) {
         assert!(self.numbers.insert(key.id, key.number).is_none(), "a cell is added once");
-        // Reviews are spread over their gap, so that they never come in a burst.
-        let review_at = host.instant() + host.timing.review_gap() / 16 * (key.number.0 % 16);
+        let review_at = next_review(host, key.number);
         let (sweep_at, timer) = (Instant::NEVER, Instant::NEVER);
         self.slots.push(Some(Box::new(Slot {
             is_listed: false,
@@ -139,7 +138,7 @@ impl Cells {
             let Some(slot) = self.slot_mut(cell).filter(|slot| slot.timer == at) else { continue };
             (slot.timer, slot.sweep_at) = (Instant::NEVER, Instant::NEVER);
             if slot.review_at <= now {
-                slot.review_at = now + host.timing.review_gap();
+                slot.review_at = next_review(host, cell);
                 slot.replica.disturb();
             }
             slot.replica.sweep(host);
@@ -182,4 +181,14 @@ impl Cells {
     fn slot_mut(&mut self, cell: CellNumber) -> Option<&mut Slot> {
         self.slots.get_mut(cell.0 as usize)?.as_deref_mut()
     }
+}
+
+/// Each cell has its own phase in the gap between reviews. So what they decide, such as to hand the
+/// lead back, never comes in a burst.
+fn next_review(host: &Host, cell: CellNumber) -> Instant {
+    const PHASES: u64 = 64;
+    let gap = host.timing.review_gap().as_nanos() as u64;
+    // Neighbours are about the golden ratio apart, which spreads any number of cells evenly.
+    let phase = gap / PHASES * (u64::from(cell.0) * 39 % PHASES);
+    Instant((host.instant().0 + phase) / gap * gap + gap - phase)
 }
