@@ -2,40 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_chain::Hash;
-use serde::{Deserialize, Serialize};
-
-use crate::timing::Timing;
-
-/// Names a cell to callers, to peers and on disk. It derives from the cell's name, so it
-/// doesn't change when other cells come and go.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct CellId(#[serde(with = "postcard::fixint::le")] pub u64);
-
-/// A cell's place in one engine, and its short name in that engine's packets. None is reused.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub(crate) struct CellNumber(pub(crate) u32);
-
-/// Both names of a cell.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct CellKey {
-    pub(crate) id: CellId,
-    pub(crate) number: CellNumber,
-}
-
-/// Another node, as numbered by [`Engine::add_peer`](crate::Engine::add_peer).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerId(pub usize);
-
-/// One of a cell's two other nodes: 0 or 1, in the order of their names. A node that a move
-/// brings in takes the index of the one that it replaces.
-pub(crate) type PeerIndex = usize;
-
-pub(crate) const PEERS: [PeerIndex; 2] = [0, 1];
+use qgate_consensus::{CellId, CellKey, Timing};
 
 /// One controller, as numbered by [`Engine::controller`](crate::Engine::controller). The number
 /// stays the same for as long as its cell is in the engine.
@@ -76,13 +43,6 @@ pub struct ControllerConfig {
     pub polls_without_leader: bool,
 }
 
-impl CellId {
-    /// The id of the cell with this name.
-    pub fn of(name: &str) -> Self {
-        Self(Hash::ZERO.link(name.as_bytes()).tag())
-    }
-}
-
 impl ControllerId {
     /// The cell that it belongs to.
     pub fn cell(self) -> CellId {
@@ -112,9 +72,4 @@ impl ControllerConfig {
             polls_without_leader: true,
         }
     }
-}
-
-/// The cell's third node, seen from the link to `peer`.
-pub(crate) fn third(peer: PeerIndex) -> PeerIndex {
-    1 - peer
 }

@@ -3,10 +3,10 @@
 use std::net::IpAddr;
 
 use qgate_chain::{DropReason, Origin, WriteRef};
+use qgate_consensus::{Instant, PeerId};
 
-use crate::config::{ControllerId, PeerId};
+use crate::config::ControllerId;
 use crate::request::Pdu;
-use crate::time::Instant;
 
 /// What a controller's connection can take at the moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

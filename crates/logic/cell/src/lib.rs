@@ -21,46 +21,36 @@
 //! | module | job |
 //! | --- | --- |
 //! | `engine` | Routes each input to its cell, and keeps the time for all of them |
-//! | `replica` | One cell on this node. It joins the next three, and owns nothing else |
-//! | `consensus` | The replicated log: elections, replication and recovery |
+//! | `replica` | One cell on this node. It joins [`qgate_consensus`] to the next two, and owns nothing else |
 //! | `gate` | Stations' requests, from their arrival to the controller and back |
 //! | `placement` | Which node should lead |
-//! | `link`, `disk` | The sessions and streams with peers, and the flush schedule, which all cells share |
-//! | `wire`, `status` | What peers say to each other |
-//! | `timing` | Every span of time |
+//! | `wire` | What peers say to each other |
 
 #![forbid(unsafe_code)]
 
 mod address;
 mod config;
-mod consensus;
-mod disk;
 mod dispatch;
 mod engine;
-mod fifo;
 mod gate;
 mod host;
-mod journal;
-mod link;
 mod placement;
 mod replica;
 mod report;
 mod request;
-mod status;
-mod time;
-mod timing;
 mod wire;
 
 pub use address::{
     AddressConfig, AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
 };
-pub use config::{CellConfig, CellId, ControllerConfig, ControllerId, PeerId};
+pub use config::{CellConfig, ControllerConfig, ControllerId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 pub use engine::Engine;
-pub use host::Identity;
-pub use journal::{Ballot, Journal, Progress, Restored};
-pub use report::{CellStatus, Counters, DeclareError, MoveError, Phase, drop_counts};
+pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};
+pub use qgate_consensus::{
+    Ballot, CellId, DeclareError, Identity, Instant, Journal, MoveError, Now, PeerId, Phase,
+    Progress, RESEND_WINDOW, Restored, Timing,
+};
+pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Event, LoggedResend, Pdu, Reply, Request, Ticket};
-pub use time::{Instant, Now};
-pub use timing::{RESEND_WINDOW, Timing};
-pub use wire::{PACKET_BYTES_MAX, PROTOCOL_VERSION, PacketError};
+pub use wire::PROTOCOL_VERSION;

@@ -5,8 +5,7 @@
 
 use std::cmp::Reverse;
 
-use crate::config::{PEERS, PeerIndex};
-use crate::status::{Connectivity, Fitness, Health};
+use qgate_consensus::{Connectivity, Fitness, Health, PEERS, PeerIndex};
 
 /// Fewer requests a second than this aren't worth moving the lead for.
 const LOAD_MIN: u32 = 20;
@@ -76,9 +75,9 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         ours.lacks_source.then_some(Reason::CanHoldTheSourceAddress)
     } else if theirs.bridges && !follower.third_is_alive {
         Some(Reason::Bridges)
-    } else if theirs.unreached.len() > ours.unreached.len() {
+    } else if theirs.unreached.count() > ours.unreached.count() {
         None
-    } else if theirs.unreached.len() < ours.unreached.len()
+    } else if theirs.unreached.count() < ours.unreached.count()
         && theirs.reached.intersects(ours.unreached)
     {
         Some(Reason::ReachesMoreControllers)
@@ -114,8 +113,9 @@ impl Load {
 
 #[cfg(test)]
 mod tests {
+    use qgate_consensus::ControllerSet;
+
     use super::*;
-    use crate::status::ControllerSet;
 
     fn healthy(rank: u8) -> Health {
         Health {

@@ -1,6 +1,7 @@
 //! What the engine tells operators.
 
 use qgate_chain::DropReason;
+use qgate_consensus::Phase;
 use serde::{Deserialize, Serialize};
 
 /// One node's view of one cell.
@@ -32,18 +33,6 @@ pub struct CellStatus {
     pub unreached: Vec<String>,
     /// What has happened here since the process started.
     pub counters: Counters,
-}
-
-/// A node's part in a cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Phase {
-    /// Its disk may be old, so it relays requests but neither votes nor acknowledges.
-    Recovering,
-    /// A full member.
-    Active,
-    /// It has seen a chain that contradicts its own, and only relays.
-    Halted,
 }
 
 /// Counts of what one node did for one cell. Summed over the three nodes, they count each
@@ -97,50 +86,4 @@ pub mod drop_counts {
         let counts = Vec::deserialize(input)?;
         Ok(std::array::from_fn(|reason| counts.get(reason).copied().unwrap_or(0)))
     }
-}
-
-/// Why a node won't accept that a peer, or a part of the chain, is lost.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DeclareError {
-    /// The node is not one of this node's two peers in the cell.
-    #[error("{0} is not a peer of this node in the cell")]
-    NotAPeer(String),
-    /// The node is running.
-    #[error("{0} is answering, so it isn't lost; stop it first")]
-    Alive(String),
-    /// The other survivor can't be asked.
-    #[error("{0} isn't answering either, and a cell needs two nodes; start it first")]
-    NoSurvivor(String),
-    /// Records that only the lost node held may be gone.
-    #[error("{0} has an empty, old or damaged disk, so committed records may be lost")]
-    SurvivorBehind(String),
-    /// This survivor is recovering, and its disk may be older than it seems.
-    #[error(
-        "{0} has restarted, and nothing shows that its data folder is the newest that it had; bring \
-         back the missing node, or add --accept-loss to go on with what the folder holds"
-    )]
-    Unvouched(String),
-    /// The cell isn't waiting for an operator to accept a loss.
-    #[error("the cell isn't waiting for a loss to be accepted")]
-    NothingLost,
-}
-
-/// Why a node won't replace a member of a cell, or not yet.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum MoveError {
-    /// The old node isn't a member, or the new one is.
-    #[error("the cell is on {0}")]
-    OtherMembers(String),
-    /// Only the leader can do it.
-    #[error("it doesn't lead the cell")]
-    NotLeader,
-    /// The last replacement isn't committed.
-    #[error("a replacement is under way")]
-    UnderWay,
-    /// The old node still guards the cell, so it may have requests in hand.
-    #[error("{0} hasn't left the cell")]
-    HasNotLeft(String),
-    /// The other node that stays must hold the whole log.
-    #[error("{0} is silent or behind")]
-    Behind(String),
 }

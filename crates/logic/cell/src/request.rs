@@ -3,11 +3,11 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::DropReason;
+use qgate_consensus::{CellId, CellKey, Instant, Now, PeerId};
 use smallvec::SmallVec;
 
 use crate::address::Claim;
-use crate::config::{CellId, CellKey, ControllerConfig, ControllerId, PeerId};
-use crate::time::{Instant, Now};
+use crate::config::{ControllerConfig, ControllerId};
 
 /// A PDU, which needs no allocation unless it has more than about twenty registers.
 pub type Pdu = SmallVec<[u8; 48]>;

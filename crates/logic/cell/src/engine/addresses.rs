@@ -2,12 +2,12 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use qgate_consensus::{CellId, Journal, Now};
+
 use super::Engine;
 use crate::address::{AddressConfig, AddressStatus, Standing, WriteSource};
-use crate::config::{CellId, ControllerId};
-use crate::journal::Journal;
+use crate::config::ControllerId;
 use crate::replica::Replica;
-use crate::time::Now;
 
 impl<J: Journal> Engine<J> {
     /// Replaces a cell's addresses. Call it straight after giving the cell its controllers.

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use crate::config::{CellId, CellKey, CellNumber};
+use qgate_consensus::{CellId, CellKey, CellNumber, Instant};
+
 use crate::host::Host;
 use crate::replica::Replica;
-use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Cells {

@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use qgate_chain::WriteRef;
+use qgate_consensus::{CellId, CellKey, Instant, Journal, Now, Timing};
 
 use super::Engine;
-use crate::config::{CellId, CellKey, ControllerId};
+use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
-use crate::journal::Journal;
 use crate::replica::Replica;
-use crate::time::{Instant, Now};
-use crate::timing::Timing;
 
 impl<J: Journal> Engine<J> {
     /// Looks up a controller.
@@ -29,7 +27,7 @@ impl<J: Journal> Engine<J> {
     pub fn timing_of(&self, ControllerId { cell, slot }: ControllerId) -> Timing {
         self.cells
             .get(cell.number)
-            .map_or(self.host.timing, |it| it.gate.controllers().timing(slot))
+            .map_or(self.host.base.timing, |it| it.gate.controllers().timing(slot))
     }
 
     /// What waits for a controller.
@@ -45,7 +43,7 @@ impl<J: Journal> Engine<J> {
     pub fn serve_by(&self, now: Now, ControllerId { cell, slot }: ControllerId) -> Instant {
         let next =
             self.cells.get(cell.number).and_then(|it| it.gate.controllers().next_deadline(slot));
-        next.unwrap_or(now.instant + self.host.timing.cutoff())
+        next.unwrap_or(now.instant + self.host.base.timing.cutoff())
     }
 
     /// The next thing to send to a controller. Ask only when it can be sent at once.

@@ -1,12 +1,9 @@
 //! Moving a cell to other nodes.
 
 use qgate_chain::Members;
+use qgate_consensus::{CellId, Journal, MoveError, Now};
 
 use super::Engine;
-use crate::config::CellId;
-use crate::journal::Journal;
-use crate::report::MoveError;
-use crate::time::Now;
 
 impl<J: Journal> Engine<J> {
     /// A cell's nodes, with `since` at 0 if it has never moved. A change comes with

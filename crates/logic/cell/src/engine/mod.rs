@@ -11,16 +11,15 @@ mod stations;
 use std::time::Duration;
 
 use qgate_chain::{Summary, Topic};
+use qgate_consensus::{
+    CellId, CellNumber, Fitness, Identity, Instant, Journal, Now, PeerId, Restored, Timing,
+};
 
 use self::cells::Cells;
-use crate::config::{CellConfig, CellId, CellNumber, ControllerConfig, PeerId};
-use crate::host::{Host, Identity};
-use crate::journal::{Journal, Restored};
+use crate::config::{CellConfig, ControllerConfig};
+use crate::host::Host;
 use crate::replica::Replica;
 use crate::request::Event;
-use crate::status::Fitness;
-use crate::time::{Instant, Now};
-use crate::timing::Timing;
 
 /// All the cells of one node, and its links to their other nodes.
 pub struct Engine<J> {
@@ -41,18 +40,18 @@ impl<J: Journal> Engine<J> {
             ticked_at: now.instant,
             fitness: Fitness::Fit,
             first_sequence: 1,
-            host: Host::new(now, identity, timing, journal),
+            host: Host::new(qgate_consensus::Host::new(now, identity, timing, journal)),
         }
     }
 
     /// The plant's deadline, and the times that follow from it.
     pub fn timing(&self) -> Timing {
-        self.host.timing
+        self.host.base.timing
     }
 
     /// Sets [`Timing::flush_gap`] and [`Timing::packet_gap`], which the caller fits to its load.
     pub fn set_gaps(&mut self, flush_gap: Duration, packet_gap: Duration) {
-        self.host.timing = Timing { flush_gap, packet_gap, ..self.host.timing };
+        self.host.base.timing = Timing { flush_gap, packet_gap, ..self.host.base.timing };
     }
 
     /// The journal, for the caller to flush.
@@ -62,7 +61,7 @@ impl<J: Journal> Engine<J> {
 
     /// The number of the node with this name, added if it's new. Numbers count up from 0.
     pub fn add_peer(&mut self, name: &str) -> PeerId {
-        Host::peer(&mut self.host, name)
+        self.host.peer(name)
     }
 
     /// Starts guarding a cell. Its other members are added as peers. If it has ever moved, follow
@@ -71,7 +70,11 @@ impl<J: Journal> Engine<J> {
         self.set_time(now);
         let key = self.cells.key_for(CellId::of(&config.name));
         let replica = Replica::new(&mut self.host, key, config, &restored, self.first_sequence);
-        self.host.links.iter_mut().for_each(|link| link.names.handle_added(key.id, key.number));
+        self.host
+            .base
+            .links
+            .iter_mut()
+            .for_each(|link| link.names.handle_added(key.id, key.number));
         self.cells.insert(&mut self.host, key, replica);
         key.id
     }
@@ -103,10 +106,10 @@ impl<J: Journal> Engine<J> {
     pub fn poll_flush(&mut self, now: Now) -> bool {
         self.set_time(now);
         self.cells.advance(&mut self.host);
-        if self.host.disk.due_at() > now.instant {
+        if self.host.base.disk.due_at() > now.instant {
             return false;
         }
-        for &cell in self.host.disk.start(now.instant) {
+        for &cell in self.host.base.disk.start(now.instant) {
             self.cells.get_mut(cell).into_iter().for_each(|it| it.consensus.flush_started());
         }
         true
@@ -114,15 +117,15 @@ impl<J: Journal> Engine<J> {
 
     /// Reports that the flush is on disk, and in the boot memo.
     pub fn handle_flushed(&mut self, now: Now) {
-        let (flushed, cells) = self.host.disk.finish();
-        self.host.links.iter_mut().for_each(|link| link.handle_flushed(flushed));
+        let (flushed, cells) = self.host.base.disk.finish();
+        self.host.base.links.iter_mut().for_each(|link| link.handle_flushed(flushed));
         for &cell in &cells {
             self.traffic(now, cell, |replica, host| {
                 replica.consensus.flush_finished(host);
                 replica.follow_consensus(host);
             });
         }
-        self.host.disk.recycle(cells);
+        self.host.base.disk.recycle(cells);
     }
 
     /// Reports that a cell's first `len` records are durable in its history, where peers can
@@ -144,13 +147,13 @@ impl<J: Journal> Engine<J> {
     /// Lets time pass, and works out what follows from this turn's inputs.
     pub fn handle_time(&mut self, now: Now) {
         self.set_time(now);
-        let (now, timing) = (now.instant, self.host.timing);
+        let (now, timing) = (now.instant, self.host.base.timing);
         // A running engine is woken at least once a beat.
         let pause = now.since(self.ticked_at + timing.beat());
         self.ticked_at = now;
-        self.host.disk.watch(now, &timing, pause);
+        self.host.base.disk.watch(now, &timing, pause);
         self.judge_peers(now, pause);
-        let fitness = Host::fitness(&self.host);
+        let fitness = self.host.fitness();
         if std::mem::replace(&mut self.fitness, fitness) != fitness {
             self.review_all();
         }
@@ -185,7 +188,7 @@ impl<J: Journal> Engine<J> {
 
     /// Has every cell look at everything, because something that they share has changed.
     fn review_all(&mut self) {
-        self.cells.disturb_all(&mut self.host, |_, host| host.advance_at(host.instant()));
+        self.cells.disturb_all(&mut self.host, |_, host| host.advance_soon());
     }
 
     /// Gives a cell an input that can change neither a role nor a status.

@@ -1,13 +1,10 @@
 //! What an operator sees, and the orders that one can give.
 
 use qgate_chain::Summary;
+use qgate_consensus::{CellId, DeclareError, Journal, Link, Now};
 
 use super::Engine;
-use crate::config::CellId;
-use crate::journal::Journal;
-use crate::link::Link;
-use crate::report::{CellStatus, DeclareError};
-use crate::time::Now;
+use crate::report::CellStatus;
 
 impl<J: Journal> Engine<J> {
     /// This node's view of a cell.
@@ -30,7 +27,7 @@ impl<J: Journal> Engine<J> {
     /// Whether stopping now would cost no write, outcome or answer.
     pub fn is_drained(&self) -> bool {
         let has_news = |link: &Link| link.liveness.is_alive() && link.is_urgent();
-        !self.host.links.iter().any(has_news)
+        !self.host.base.links.iter().any(has_news)
             && self.host.events.is_empty()
             && self.cells.iter().all(|replica| replica.is_drained(&self.host))
     }
@@ -44,7 +41,7 @@ impl<J: Journal> Engine<J> {
     ) -> Result<(), DeclareError> {
         let replica =
             self.cells.find(cell).ok_or_else(|| DeclareError::NotAPeer(node.to_owned()))?;
-        replica.consensus.check_lost(&self.host, node, accept_loss).map(drop)
+        replica.consensus.check_lost(&self.host.base, node, accept_loss).map(drop)
     }
 
     /// Accepts an operator's word that a peer is gone for good. Both survivors must be told.

@@ -3,14 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use qgate_consensus::wire::{self, Item, PACKET_BYTES_MAX, PacketError};
+use qgate_consensus::{Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId, PeerIndex};
+
 use super::Engine;
-use crate::config::{CellId, CellNumber, PeerId};
 use crate::host::Host;
-use crate::journal::Journal;
-use crate::link::Awaited;
 use crate::replica::Replica;
-use crate::time::{Instant, Now};
-use crate::wire::{self, Item, Message, PACKET_BYTES_MAX, PacketError};
+use crate::wire::take_item;
 
 impl<J: Journal> Engine<J> {
     /// Takes one whole packet from an authenticated peer. Packets may be lost, repeated or
@@ -25,7 +24,8 @@ impl<J: Journal> Engine<J> {
     ) -> Result<(), PacketError> {
         self.set_time(now);
         let (header, messages) = wire::take_header(packet)?;
-        let reception = self.host.links[peer.0].receive(now.instant, &self.host.timing, &header);
+        let reception =
+            self.host.base.links[peer.0].receive(now.instant, &self.host.base.timing, &header);
         if let Some(incarnation) = reception.ended {
             self.lose(peer, incarnation);
         }
@@ -36,12 +36,12 @@ impl<J: Journal> Engine<J> {
             return Ok(());
         }
         if messages.is_empty() {
-            let timing = &self.host.timing;
-            self.host.links.iter_mut().for_each(|link| link.join_beat(now.instant, timing));
+            let timing = &self.host.base.timing;
+            self.host.base.links.iter_mut().for_each(|link| link.join_beat(now.instant, timing));
         }
         self.handle_messages(peer, messages).inspect_err(|_| {
             // The rest of the packet is lost, which is a gap like any other.
-            self.host.links[peer.0].end_session();
+            self.host.base.links[peer.0].end_session();
             self.resynchronise(peer);
         })
     }
@@ -49,7 +49,7 @@ impl<J: Journal> Engine<J> {
     /// Adds a further link to the node `name`. A node with several event loops runs an engine in each,
     /// with some of its cells and a link of its own.
     pub fn add_link(&mut self, name: &str) -> PeerId {
-        Host::add_link(&mut self.host, name)
+        self.host.add_link(name)
     }
 
     /// Has a cell use `link` for the member that it leads to.
@@ -60,7 +60,7 @@ impl<J: Journal> Engine<J> {
     /// Reports that the connection to a peer broke, which saves waiting for its silence.
     pub fn handle_link_down(&mut self, now: Now, peer: PeerId) {
         self.set_time(now);
-        self.host.links[peer.0].liveness.lose();
+        self.host.base.links[peer.0].liveness.lose();
         self.review_all();
     }
 
@@ -68,7 +68,7 @@ impl<J: Journal> Engine<J> {
     /// `sent_at`. A refusal alone is no answer, since a firewall may have sent it.
     pub fn handle_peer_probed(&mut self, now: Now, peer: PeerId, sent_at: Instant) {
         self.set_time(now);
-        let probes = &mut self.host.links[peer.0].probes;
+        let probes = &mut self.host.base.links[peer.0].probes;
         probes.answered_at = probes.answered_at.max(sent_at);
         self.review_all();
     }
@@ -104,15 +104,15 @@ impl<J: Journal> Engine<J> {
 
     /// When a packet for `peer` is next due.
     pub fn packet_due_at(&self, peer: PeerId) -> Instant {
-        self.host.links[peer.0].due_at(&self.host.timing)
+        self.host.base.links[peer.0].due_at(&self.host.base.timing)
     }
 
     /// Decides which peers are alive, leaving out a `pause` of this process.
     pub(super) fn judge_peers(&mut self, now: Instant, pause: Duration) {
-        for peer in 0..self.host.links.len() {
-            let link = &mut self.host.links[peer];
+        for peer in 0..self.host.base.links.len() {
+            let link = &mut self.host.base.links[peer];
             link.liveness.excuse(now, pause);
-            if link.liveness.judge(now, &self.host.timing) {
+            if link.liveness.judge(now, &self.host.base.timing) {
                 let lost = link.incarnation().filter(|_| !link.liveness.is_alive());
                 self.review_all();
                 if let Some(incarnation) = lost {
@@ -124,10 +124,22 @@ impl<J: Journal> Engine<J> {
 
     fn handle_messages(&mut self, peer: PeerId, mut bytes: &[u8]) -> Result<(), PacketError> {
         while !bytes.is_empty() {
-            match wire::take_item(&mut bytes)? {
-                Item::About(theirs, message) => self.handle_message(peer, theirs, message)?,
+            match take_item(&mut bytes)? {
+                Item::Log(theirs, message) => self.handle_log_message(peer, theirs, message)?,
+                Item::User(theirs, message) => {
+                    if let Some((cell, index)) = self.addressee(peer, theirs) {
+                        let handle = |it: &mut Replica, host: &mut Host| {
+                            it.handle_message(host, index, message)
+                        };
+                        self.cells.visit(&mut self.host, cell, handle).transpose()?;
+                    }
+                }
                 Item::Name(theirs, id) => {
-                    self.host.links[peer.0].names.define(theirs, id, self.cells.number_of(id))?;
+                    self.host.base.links[peer.0].names.define(
+                        theirs,
+                        id,
+                        self.cells.number_of(id),
+                    )?;
                 }
                 Item::Flushed { from, until } => self.handle_stream_flushed(peer, from..until),
             }
@@ -135,31 +147,36 @@ impl<J: Journal> Engine<J> {
         Ok(())
     }
 
-    fn handle_message(
+    fn handle_log_message(
         &mut self,
         peer: PeerId,
         theirs: CellNumber,
-        message: Message<'_>,
+        message: wire::Message<'_>,
     ) -> Result<(), PacketError> {
-        // While a plant file is being changed, a peer may speak of a cell that isn't here.
-        let cell = self.host.links[peer.0].names.ours(theirs);
-        match cell.and_then(|cell| Some((cell, self.cells.get(cell)?.index_of(peer)?))) {
-            Some((cell, index)) => {
-                let handle =
-                    |it: &mut Replica, host: &mut Host| it.handle_message(host, index, message);
-                self.cells.visit(&mut self.host, cell, handle).expect("the cell is here")
+        let Some((cell, index)) = self.addressee(peer, theirs) else {
+            if let wire::Message::Streamed(streamed) = message {
+                self.host.link_mut(peer).refuse(streamed.number);
             }
-            None => {
-                if let Message::Streamed(streamed) = message {
-                    self.host.links[peer.0].refuse(streamed.number);
-                }
-                Ok(())
-            }
-        }
+            return Ok(());
+        };
+        let handle = |replica: &mut Replica, host: &mut Host| {
+            replica.consensus.handle_message(host, index, message)?;
+            replica.follow_consensus(host);
+            Ok(())
+        };
+        self.cells.visit(&mut self.host, cell, handle).expect("the cell is here")
+    }
+
+    /// The cell that a peer means by its own number, and the peer's index in it. While a plant file
+    /// is being changed, that cell may not be here.
+    fn addressee(&self, peer: PeerId, theirs: CellNumber) -> Option<(CellNumber, PeerIndex)> {
+        let cell = self.host.link(peer).names.ours(theirs)?;
+        Some((cell, self.cells.get(cell)?.index_of(peer)?))
     }
 
     fn handle_stream_flushed(&mut self, peer: PeerId, flushed: Range<u64>) {
-        while let Some(Awaited { cell, term, len }) = self.host.links[peer.0].outgoing.pop(&flushed)
+        while let Some(Awaited { cell, term, len }) =
+            self.host.base.links[peer.0].outgoing.pop(&flushed)
         {
             self.cells.visit(&mut self.host, cell, |replica, host| {
                 if let Some(index) = replica.index_of(peer) {
@@ -171,7 +188,7 @@ impl<J: Journal> Engine<J> {
     }
 
     fn resynchronise(&mut self, peer: PeerId) {
-        self.host.links[peer.0].restart_streams();
+        self.host.base.links[peer.0].restart_streams();
         self.cells.disturb_all(&mut self.host, |replica, host| {
             if let Some(index) = replica.index_of(peer) {
                 replica.resynchronise(host, index);

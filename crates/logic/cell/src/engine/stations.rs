@@ -1,14 +1,13 @@
 //! Requests from the stations.
 
 use qgate_chain::DropReason;
+use qgate_consensus::{CellId, Journal, Now};
 
 use super::Engine;
-use crate::config::{CellId, ControllerId};
+use crate::config::ControllerId;
 use crate::gate::Access;
-use crate::journal::Journal;
 use crate::replica::Replica;
 use crate::request::{Event, LoggedResend, Request};
-use crate::time::Now;
 
 impl<J: Journal> Engine<J> {
     /// Takes a request that must be logged.

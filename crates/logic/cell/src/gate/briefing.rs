@@ -6,11 +6,12 @@
 
 use std::collections::VecDeque;
 
+use qgate_consensus::wire::{self};
+use qgate_consensus::{CellKey, Consensus, PEERS, PeerIndex};
+
 use super::Gate;
-use crate::config::{CellKey, PEERS, PeerIndex};
-use crate::consensus::Consensus;
 use crate::host::Host;
-use crate::wire::{self, Message};
+use crate::wire::Message;
 
 /// Small, so that during a failover no cell's status waits long behind other cells' briefings.
 const PIECE_BYTES: usize = 4 << 10;

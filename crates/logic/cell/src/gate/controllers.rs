@@ -4,21 +4,18 @@ use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, WriteRef};
+use qgate_consensus::{
+    CellKey, Consensus, ControllerSet, Fifo, Instant, Log, PEERS, Phase, Timing, drift, micros,
+};
 
 use super::holds::{Cause, Hold, Holds, is_unanswered};
 use super::queue::{Queue, QueuedWrite};
 use super::reach::Reach;
 use super::relay::Route;
-use crate::config::{CellKey, ControllerConfig, ControllerId, PEERS};
-use crate::consensus::{Consensus, Log};
+use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::Backlog;
-use crate::fifo::Fifo;
 use crate::host::Host;
-use crate::report::Phase;
 use crate::request::Event;
-use crate::status::ControllerSet;
-use crate::time::{Instant, drift, micros};
-use crate::timing::Timing;
 use crate::wire::UnansweredWrite;
 
 /// Indexed by *slot*. Slots are never reused, so that a number given out stays good.

@@ -14,11 +14,11 @@
 use std::time::Duration;
 
 use qgate_chain::{Answer, Outcome, WriteRef};
+use qgate_consensus::{Instant, PeerId};
 
-use crate::config::{ControllerConfig, PeerId};
+use crate::config::ControllerConfig;
 use crate::dispatch::Dispatch;
 use crate::host::Host;
-use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Holds {

@@ -23,6 +23,11 @@ mod unresolved;
 mod writes;
 
 use qgate_chain::{Origin, Outcome, Record};
+use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
+use qgate_consensus::{
+    CellKey, ClockBound, Consensus, Fifo, Instant, Link, Log, PEERS, PeerId, PeerIndex, Priority,
+    third,
+};
 
 use self::addresses::{Floating, Source};
 use self::briefing::Briefing;
@@ -34,14 +39,10 @@ pub(crate) use self::relay::Route;
 use self::resends::Resends;
 pub(crate) use self::stations::Access;
 use self::writes::DeferredReply;
-use crate::config::{CellKey, ControllerConfig, PEERS, PeerId, PeerIndex, third};
-use crate::consensus::{Consensus, Log};
-use crate::fifo::Fifo;
-use crate::host::{Host, Priority};
-use crate::link::{ClockBound, Link};
+use crate::config::ControllerConfig;
+use crate::host::Host;
 use crate::report::Counters;
-use crate::time::Instant;
-use crate::wire::{self, Message, PacketError, SHARE_BYTES, UnansweredWrite};
+use crate::wire::{Message, UnansweredWrite};
 
 pub(crate) struct Gate {
     cell: CellKey,
@@ -130,7 +131,7 @@ impl Gate {
                 let cell = self.cell;
                 if let Some(floating) = self.floating_mut(address) {
                     floating.handle_candidacy((host.link_mut(from), cell), peer, candidacy);
-                    host.advance_at(host.instant());
+                    host.advance_soon();
                 }
             }
             Message::Station { address, station, is_open } => {
@@ -182,7 +183,7 @@ impl Gate {
                 Record::Outcomes(list) => {
                     list.for_each(|(write, outcome)| self.apply_outcome(host, log, write, outcome));
                 }
-                Record::Address { .. } => host.advance_at(host.instant()),
+                Record::Address { .. } => host.advance_soon(),
                 record => self.relay.handle_committed(host, index, &record),
             }
         }

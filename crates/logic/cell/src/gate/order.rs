@@ -16,13 +16,12 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use qgate_consensus::{Fifo, Instant};
 use qgate_modbus::Span;
 
 use super::stations::Access;
 use crate::config::ControllerConfig;
-use crate::fifo::Fifo;
 use crate::request::{OwnedRequest, Pdu, Request, Ticket};
-use crate::time::Instant;
 
 /// Requests of one cell that are kept here at a time.
 const REQUESTS_MAX: usize = 1 << 13;

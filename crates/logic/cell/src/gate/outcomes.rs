@@ -4,12 +4,10 @@
 //! write in doubt is amended when the old leader wakes, or by the node that relayed its answer.
 
 use qgate_chain::{BODY_BYTES_MAX, Outcome, Summary, WriteRef};
+use qgate_consensus::wire::{self};
+use qgate_consensus::{CellKey, Fifo, Instant, Log};
 
-use crate::config::CellKey;
-use crate::consensus::Log;
-use crate::fifo::Fifo;
-use crate::time::Instant;
-use crate::wire::{self, Message};
+use crate::wire::Message;
 
 /// More than a cell's queues hold. Only a node far behind with its log gets here, and the oldest
 /// outcomes, which it then forgets, were committed long ago.

@@ -2,12 +2,12 @@
 //! logged, so it needs only the way to the leader and its controller's queue.
 
 use qgate_chain::Origin;
+use qgate_consensus::{Consensus, PeerId};
 
 use super::Gate;
 use super::order::OpenPoll;
 use super::relay::Route;
-use crate::config::{ControllerId, PeerId};
-use crate::consensus::Consensus;
+use crate::config::ControllerId;
 use crate::dispatch::{Asker, Poll, Requester};
 use crate::host::Host;
 use crate::request::{Event, Pdu, Reply, Ticket};

@@ -5,8 +5,7 @@
 //! A trial comes from the node's own address, so it can pass where the source address will fail.
 //! It therefore counts for less each time that the node has led in vain.
 
-use crate::time::Instant;
-use crate::timing::{MEMORY, PATIENCE, RETRY_GAP};
+use qgate_consensus::{Instant, MEMORY, PATIENCE, RETRY_GAP};
 
 #[derive(Default)]
 pub(super) struct Reach {

@@ -3,18 +3,16 @@
 use std::collections::BTreeSet;
 
 use qgate_chain::{DropReason, Record, Topic, WallTime};
+use qgate_consensus::wire::{self};
+use qgate_consensus::{ClockBound, Consensus, Instant, PEERS};
 
 use super::Gate;
 use super::order::{Release, WaitingWrite};
 use super::relay::{Outgoing, Route};
 use super::resends::Screening;
-use crate::config::PEERS;
-use crate::consensus::Consensus;
 use crate::host::Host;
-use crate::link::ClockBound;
 use crate::request::{LoggedResend, Request};
-use crate::time::Instant;
-use crate::wire::{self, Message, Proposal};
+use crate::wire::{Message, Proposal};
 
 /// A note's text is cut to this length.
 const NOTE_BYTES_MAX: usize = 1024;

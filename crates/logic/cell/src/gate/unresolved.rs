@@ -6,16 +6,14 @@
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, Record, WriteRef};
+use qgate_consensus::{Consensus, Instant, Log, Progress, micros};
 
 use super::Gate;
 use super::addresses::Source;
 use super::controllers::Controller;
 use super::holds::{Cause, Hold};
-use crate::consensus::{Consensus, Log};
 use crate::dispatch::{Permit, Supersedes};
 use crate::host::Host;
-use crate::journal::Progress;
-use crate::time::{Instant, micros};
 
 impl Gate {
     /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
@@ -29,7 +27,7 @@ impl Gate {
         let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
         holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
         host.journal.note(self.cell.id, write, Progress::Settled(Outcome::InDoubt));
-        host.advance_at(host.instant());
+        host.advance_soon();
         self.announce_unanswered(host, consensus);
     }
 
@@ -123,7 +121,7 @@ impl Gate {
             }
             self.outcomes.doubt_from(over_at + host.timing.doubt_delay(), write);
         }
-        host.advance_at(host.instant());
+        host.advance_soon();
     }
 
     /// Calls in doubt the writes whose holds have ended with no outcome known.

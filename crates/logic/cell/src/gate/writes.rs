@@ -5,18 +5,17 @@
 //! this path.
 
 use qgate_chain::{Answer, DropReason, Origin, Outcome, Outcomes, Record, Write, WriteRef};
+use qgate_consensus::wire::{self, PacketError};
+use qgate_consensus::{Consensus, Instant, Log, PEERS, PeerId, Priority, Progress, micros};
 
 use super::Gate;
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
-use crate::config::{ControllerId, PEERS, PeerId};
-use crate::consensus::{Consensus, Log};
+use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
-use crate::host::{Host, Priority};
-use crate::journal::Progress;
+use crate::host::Host;
 use crate::request::Pdu;
-use crate::time::{Instant, micros};
-use crate::wire::{self, Condition, Message, PacketError, Proposal};
+use crate::wire::{Condition, Message, Proposal};
 
 /// The end of a write whose record isn't committed yet. If the record is replaced, another leader
 /// may yet forward the write.

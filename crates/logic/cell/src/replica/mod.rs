@@ -7,19 +7,18 @@
 mod report;
 
 use qgate_chain::Members;
+use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
+use qgate_consensus::{
+    CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PATIENCE, PEERS, PeerId,
+    PeerIndex, Phase, Priority, RETRY_GAP, Restored, Status, third,
+};
 
-use crate::config::{CellConfig, CellKey, PEERS, PeerId, PeerIndex, third};
-use crate::consensus::{Change, Consensus};
+use crate::config::CellConfig;
 use crate::gate::{Gate, Route};
-use crate::host::{Host, Priority};
-use crate::journal::Restored;
+use crate::host::Host;
 use crate::placement::{self, Follower, Load, Situation};
-use crate::report::Phase;
 use crate::request::Event;
-use crate::status::{Connectivity, Fitness, Health, Status};
-use crate::time::Instant;
-use crate::timing::{PATIENCE, RETRY_GAP};
-use crate::wire::{self, Message, PacketError, SHARE_BYTES};
+use crate::wire::Message;
 
 pub(crate) struct Replica {
     key: CellKey,
@@ -155,6 +154,12 @@ impl Replica {
                     self.terms_led += 1;
                     self.gate.handle_elected(host, &self.consensus);
                 }
+                Change::NeedsHistory { from } => {
+                    host.events.push_back(Event::FetchHistory { cell: self.key.id, from });
+                }
+                Change::Halted { peer, index } => {
+                    host.events.push_back(Event::Halted { cell: self.key.id, peer, index });
+                }
                 Change::Note(topic, text) => self.gate.note(host, topic, &text),
             }
         }
@@ -234,16 +239,6 @@ impl Replica {
                 self.consensus
                     .handle_members(host, Members { nodes: nodes.map(Into::into), since });
             }
-            Message::Fetch { term, from } => self.consensus.handle_fetch(peer, term, from),
-            Message::Append(append) => self.consensus.handle_append(host, peer, &append)?,
-            Message::Streamed(streamed) => {
-                if !self.consensus.handle_streamed(host, peer, &streamed)? {
-                    host.link_mut(self.consensus.peer_id(peer)).refuse(streamed.number);
-                }
-            }
-            Message::Commit { term, len } => self.consensus.handle_commit(host, peer, term, len),
-            Message::Sealed => self.consensus.handle_fetched_is_sealed(host, peer),
-            Message::Ack { term, len } => self.consensus.handle_ack(host, peer, term, len),
             _ => return self.gate.handle_message(host, &mut self.consensus, peer, message),
         }
         self.follow_consensus(host);

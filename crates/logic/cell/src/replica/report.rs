@@ -1,12 +1,11 @@
 //! The operator's view of one cell.
 
+use qgate_consensus::{Fitness, Instant, PEERS, Phase, third};
+
 use super::Replica;
-use crate::config::{PEERS, third};
 use crate::gate::Route;
 use crate::host::Host;
-use crate::report::{CellStatus, Counters, Phase};
-use crate::status::Fitness;
-use crate::time::Instant;
+use crate::report::{CellStatus, Counters};
 
 impl Replica {
     pub(crate) fn status(&self, host: &Host) -> CellStatus {

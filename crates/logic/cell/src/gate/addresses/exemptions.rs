@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 
 use qgate_chain::{Exemption, Summary};
+use qgate_consensus::{Consensus, Instant};
 
 use crate::address::WriteSource;
-use crate::consensus::Consensus;
 use crate::gate::Controllers;
 use crate::host::Host;
-use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Exemptions {

@@ -12,18 +12,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::Summary;
+use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerIndex, RETRY_GAP};
 
 use super::{Assignment, Peers, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure};
-use crate::config::{CellKey, ControllerId, PEERS, PeerIndex};
-use crate::consensus::Consensus;
+use crate::config::ControllerId;
 use crate::gate::controllers::Controller;
 use crate::gate::{Controllers, Route};
 use crate::host::Host;
-use crate::link::Link;
 use crate::request::Event;
-use crate::time::Instant;
-use crate::timing::RETRY_GAP;
 use crate::wire::{Candidacy, Message};
 
 /// Connections that are remembered for each peer. A port takes no more than this.

@@ -10,14 +10,13 @@ mod source;
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::Record;
+use qgate_consensus::{CellKey, Consensus, PEERS};
 
 use self::floating::Departure;
 pub(super) use self::floating::Floating;
 pub(super) use self::source::Source;
 use super::Gate;
 use crate::address::{AddressConfig, AddressStatus, Claim, Standing, WriteSource};
-use crate::config::{CellKey, PEERS};
-use crate::consensus::Consensus;
 use crate::host::Host;
 use crate::request::Event;
 use crate::wire::Message;

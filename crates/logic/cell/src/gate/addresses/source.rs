@@ -8,18 +8,15 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Hash, Holder, Summary};
+use qgate_consensus::{Consensus, Instant, PEERS, RETRY_GAP};
 
 use super::exemptions::{self, Exemptions};
 use super::{Assignment, claim};
 use crate::address::{
     AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
 };
-use crate::config::PEERS;
-use crate::consensus::Consensus;
 use crate::gate::Controllers;
 use crate::host::Host;
-use crate::time::Instant;
-use crate::timing::RETRY_GAP;
 
 /// No node can have such a name.
 const LEADER: &str = "(leader)";

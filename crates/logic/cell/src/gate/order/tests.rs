@@ -1,8 +1,9 @@
 use std::time::Duration;
 
+use qgate_consensus::Now;
+
 use super::*;
 use crate::config::ControllerId;
-use crate::time::Now;
 
 const MS: Duration = Duration::from_millis(1);
 const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::timing::PATIENCE;
+use qgate_consensus::PATIENCE;
 
 /// A controller that answers sooner isn't worth making a poll wait for company.
 const SLOW: Duration = Duration::from_millis(4);

@@ -1,11 +1,10 @@
 //! The requests that a controller has been given and has yet to end.
 
 use qgate_chain::WriteRef;
+use qgate_consensus::{Fifo, Instant};
 
 use crate::dispatch::{Asker, Poll};
-use crate::fifo::Fifo;
 use crate::request::Pdu;
-use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct InFlight {

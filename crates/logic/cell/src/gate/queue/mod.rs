@@ -12,16 +12,14 @@ mod tests;
 use std::net::IpAddr;
 
 use qgate_chain::{DropReason, WriteRef};
+use qgate_consensus::{Fifo, Instant, RETRY_GAP, Timing};
 
 use self::answer_time::AnswerTime;
 use self::in_flight::InFlight;
 use self::polls::{Returning, WaitingPoll};
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
-use crate::fifo::Fifo;
 use crate::request::Pdu;
-use crate::time::Instant;
-use crate::timing::{RETRY_GAP, Timing};
 
 /// Writes waiting for one controller: a whole deadline's worth at 180,000 a second.
 const WRITES_MAX: usize = 8192;

@@ -11,10 +11,11 @@
 //! next polls wait briefly until its stations have all asked again. A controller that answers once
 //! a scan loses nothing by that.
 
+use qgate_consensus::Instant;
+
 use super::Queue;
 use super::in_flight::SentPoll;
 use crate::dispatch::{Asker, Poll};
-use crate::time::Instant;
 
 /// Polls waiting for one controller.
 const POLLS_MAX: usize = 1024;

@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use qgate_chain::{Origin, Record, WallTime};
-
-use crate::time::Instant;
-use crate::timing::{RETRY_GAP, Timing};
+use qgate_consensus::{Instant, RETRY_GAP, Timing};
 
 /// Overload is this many slow writes in a row, over at least this many deadlines.
 const OVERLOAD_WRITES: u32 = 256;

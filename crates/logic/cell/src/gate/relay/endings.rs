@@ -5,12 +5,12 @@
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, Outcome, Record, Summary};
+use qgate_consensus::MEMORY;
 
 use super::pending::{Awaits, Pending};
 use super::{EXPIRED_MAX, Relay};
 use crate::host::Host;
 use crate::request::{Event, LoggedResend, Reply, Ticket};
-use crate::timing::MEMORY;
 
 /// A long backlog is swept less often, so that sweeping takes little of a core.
 const SWEEP_GAP_PER_REQUEST: Duration = Duration::from_micros(10);

@@ -11,18 +11,17 @@ mod pending;
 mod reported;
 
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
+use qgate_consensus::{CellKey, Fifo, Instant, PeerIndex};
 
 use self::admission::{LoadShedder, Refusals};
 use self::forbidden::ForbiddenBudget;
 pub(super) use self::pending::Outgoing;
 use self::pending::{Awaits, Body, Deadline, Pending};
 use self::reported::Reported;
-use crate::config::{CellKey, ControllerConfig, PeerIndex};
-use crate::fifo::Fifo;
+use crate::config::ControllerConfig;
 use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, Reply, Request, Ticket};
-use crate::time::Instant;
 use crate::wire::Condition;
 
 /// Writes of one cell that a node keeps at a time.

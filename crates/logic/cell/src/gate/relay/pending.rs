@@ -1,10 +1,10 @@
 //! What a node keeps of one record until it ends.
 
 use qgate_chain::DropReason;
+use qgate_consensus::Instant;
 use smallvec::SmallVec;
 
 use crate::request::Ticket;
-use crate::time::Instant;
 use crate::wire::Condition;
 
 /// An encoded record, which needs no allocation unless it has more than about twenty registers.

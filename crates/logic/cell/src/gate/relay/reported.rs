@@ -1,7 +1,8 @@
 //! How far this node's stations have been handed their replies, and what its peers know of that.
 //! They need it to recognise resends if this node is lost.
 
-use crate::config::{CellKey, PeerIndex};
+use qgate_consensus::{CellKey, PeerIndex};
+
 use crate::host::Host;
 
 pub(in crate::gate) struct Reported {

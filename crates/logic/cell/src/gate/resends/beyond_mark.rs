@@ -4,10 +4,9 @@
 //! flood bring thousands. So the list is kept between searches, and each reads only new records.
 
 use qgate_chain::{Origin, Write, WriteRef};
+use qgate_consensus::{Fifo, Log};
 
 use super::is_resendable;
-use crate::consensus::Log;
-use crate::fifo::Fifo;
 
 /// One peer's resendable writes in the log, from its mark on, as of the last search.
 #[derive(Default)]

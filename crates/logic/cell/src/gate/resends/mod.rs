@@ -16,17 +16,15 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
+use qgate_consensus::wire::PacketError;
+use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros};
 use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
 
 use self::beyond_mark::{BeyondMark, first_beyond, is_beyond};
 pub(super) use self::screening::Screening;
 use self::screening::Waiting;
-use crate::config::PeerIndex;
-use crate::consensus::Log;
 use crate::request::LoggedResend;
-use crate::time::{Instant, micros};
-use crate::timing::RESEND_WINDOW;
-use crate::wire::{PacketError, UnreportedWrite};
+use crate::wire::UnreportedWrite;
 
 /// More than a cell has in flight. Past it, the oldest are forgotten.
 const UNREPORTED_MAX: usize = 1024;

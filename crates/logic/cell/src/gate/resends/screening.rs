@@ -1,14 +1,13 @@
 //! Tells whether a frame is a resend, and keeps it back while that can't be known.
 
 use qgate_chain::{Origin, Write, WriteRef};
+use qgate_consensus::{Instant, Log, PEERS};
 
 use super::{Resends, State, Unreported, is_beyond, is_idempotent};
-use crate::config::{ControllerConfig, PEERS};
-use crate::consensus::Log;
+use crate::config::ControllerConfig;
 use crate::gate::stations::Access;
 use crate::host::Host;
 use crate::request::{OwnedRequest, Request};
-use crate::time::Instant;
 
 /// Past this many waiting requests, a frame that may be a resend is a new attempt.
 const WAITING_MAX: usize = 1024;

@@ -3,12 +3,12 @@
 use qgate_chain::{Hash, Outcome, Summary, WriteRef};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{CellId, PeerIndex};
+use crate::names::{CellId, PeerIndex};
 
 /// The write-ahead log and the boot memo, as the engine sees them. No method may wait.
 ///
 /// All but [`note`](Self::note) add to the batch that the next flush makes durable: see
-/// [`Engine::poll_flush`](crate::Engine::poll_flush). After a crash, a cell's state must be what
+/// the engine's `poll_flush`. After a crash, a cell's state must be what
 /// some prefix of its calls produced, and that prefix includes every batch reported as flushed.
 pub trait Journal: 'static {
     /// Adds the record at `index`, which is the length of the cell's log.

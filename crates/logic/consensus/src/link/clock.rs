@@ -6,7 +6,7 @@ use crate::time::{Instant, drift};
 
 /// The peer's clock read `theirs` no later than ours read `ours`.
 #[derive(Clone, Copy)]
-pub(crate) struct ClockBound {
+pub struct ClockBound {
     pub(super) theirs: Instant,
     pub(super) ours: Instant,
 }
@@ -16,7 +16,7 @@ impl ClockBound {
     pub(super) const UNKNOWN: Self = Self { theirs: Instant(0), ours: Instant(u64::MAX / 2) };
 
     /// The earliest that the peer's clock can read when ours reads `ours`.
-    pub(crate) fn convert(self, ours: Instant) -> Instant {
+    pub fn convert(self, ours: Instant) -> Instant {
         let (ahead, behind) = (ours.since(self.ours), self.ours.since(ours));
         self.theirs + ahead - behind - drift(ahead + behind)
     }

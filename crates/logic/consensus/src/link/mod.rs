@@ -17,27 +17,36 @@ mod stream;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub(crate) use self::clock::ClockBound;
+pub use self::clock::ClockBound;
+use serde::Serialize;
+
 use self::liveness::Liveness;
 use self::names::Names;
 use self::outbox::Outbox;
-pub(crate) use self::stream::Awaited;
+pub use self::stream::Awaited;
 use self::stream::{Incoming, Outgoing};
-use crate::config::{CellKey, CellNumber};
 use crate::host::Priority;
+use crate::names::{CellKey, CellNumber};
 use crate::time::Instant;
 use crate::timing::Timing;
-use crate::wire::{self, Header, Item, Message, Nonce};
+use crate::wire::{self, Header, Item, Nonce};
 
-pub(crate) struct Link {
-    pub(crate) name: String,
-    pub(crate) liveness: Liveness,
-    pub(crate) probes: Probes,
+/// The sessions with one peer. Within a session, messages arrive once and in order.
+pub struct Link {
+    /// The peer's name.
+    pub name: String,
+    /// Whether the peer is there.
+    pub liveness: Liveness,
+    /// Whether its machine is.
+    pub probes: Probes,
     /// Cells that have something to say, each at most once.
-    pub(crate) listed: VecDeque<CellNumber>,
-    pub(crate) names: Names,
-    pub(crate) outgoing: Outgoing,
-    pub(crate) incoming: Incoming,
+    pub listed: VecDeque<CellNumber>,
+    /// The peer's numbers for its cells.
+    pub names: Names,
+    /// The stream of the cells that this node leads.
+    pub outgoing: Outgoing,
+    /// The stream of those that the peer leads.
+    pub incoming: Incoming,
     /// It goes before whatever the listed cells have to say.
     outbox: Outbox,
     /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
@@ -58,19 +67,19 @@ struct Remote {
 
 /// Attempts to connect to a silent peer, which its kernel answers even if its process has stopped.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Probes {
-    pub(crate) asked_at: Instant,
+pub struct Probes {
+    pub asked_at: Instant,
     /// When the newest that got an answer was sent.
-    pub(crate) answered_at: Instant,
+    pub answered_at: Instant,
 }
 
 /// What a header means for the rest of its packet.
 #[derive(Default)]
-pub(crate) struct Reception {
+pub struct Reception {
     /// An incarnation of the peer that has ended.
-    pub(crate) ended: Option<u64>,
-    pub(crate) starts_session: bool,
-    pub(crate) is_accepted: bool,
+    pub ended: Option<u64>,
+    pub starts_session: bool,
+    pub is_accepted: bool,
 }
 
 impl Link {
@@ -94,16 +103,18 @@ impl Link {
         }
     }
 
-    pub(crate) fn incarnation(&self) -> Option<u64> {
+    /// The peer's process, once it has been heard.
+    pub fn incarnation(&self) -> Option<u64> {
         self.remote.as_ref().map(|remote| remote.nonce.incarnation)
     }
 
     /// What is known of the peer's clock.
-    pub(crate) fn clock(&self) -> ClockBound {
+    pub fn clock(&self) -> ClockBound {
         self.remote.as_ref().map_or(ClockBound::UNKNOWN, |remote| remote.clock)
     }
 
-    pub(crate) fn receive(&mut self, now: Instant, timing: &Timing, header: &Header) -> Reception {
+    /// Takes a packet's header.
+    pub fn receive(&mut self, now: Instant, timing: &Timing, header: &Header) -> Reception {
         let mut reception = Reception::default();
         let mut clock = ClockBound { theirs: header.sent_at, ours: now };
         match &self.remote {
@@ -152,38 +163,38 @@ impl Link {
     }
 
     /// Refuses all further messages until the peer has resynchronised.
-    pub(crate) fn end_session(&mut self) {
+    pub fn end_session(&mut self) {
         self.nonce.session += 1;
         self.expected_position = 0;
         self.urgent = true;
     }
 
     /// Forgets the records that were under way when a session ended.
-    pub(crate) fn restart_streams(&mut self) {
+    pub fn restart_streams(&mut self) {
         self.outgoing.clear();
         self.incoming.clear();
     }
 
     /// Gives back the room that a flood took.
-    pub(crate) fn shrink(&mut self) {
+    pub fn shrink(&mut self) {
         self.outgoing.shrink();
         self.incoming.shrink();
     }
 
     /// Whether the peer is keeping up, so that news may be posted as it happens.
-    pub(crate) fn is_flowing(&self) -> bool {
+    pub fn is_flowing(&self) -> bool {
         self.liveness.is_alive() && self.outbox.has_room() && self.outgoing.has_room()
     }
 
     /// Acknowledges the streamed records that the flushes up to `flushed` have made durable.
-    pub(crate) fn handle_flushed(&mut self, flushed: u64) {
+    pub fn handle_flushed(&mut self, flushed: u64) {
         while let Some((range, priority)) = self.incoming.pop_flushed(flushed) {
             self.post_item(priority, &Item::Flushed { from: range.start, until: range.end });
         }
     }
 
     /// Lets the peer forget a streamed record that no cell has taken. A later range does that too.
-    pub(crate) fn refuse(&mut self, number: u64) {
+    pub fn refuse(&mut self, number: u64) {
         if self.incoming.is_empty() {
             let until = number.saturating_add(1);
             self.post_item(Priority::Lazy, &Item::Flushed { from: until, until });
@@ -191,25 +202,25 @@ impl Link {
     }
 
     /// Tells the peer what this node's number for a cell means.
-    pub(crate) fn introduce(&mut self, cell: CellKey) {
+    pub fn introduce(&mut self, cell: CellKey) {
         self.post_item(Priority::Lazy, &Item::Name(cell.number, cell.id));
     }
 
     /// Posts the end of a request that the peer relayed in this `incarnation`. In a later one, the
     /// same sequence is another station's request.
-    pub(crate) fn reply(&mut self, incarnation: u64, cell: CellKey, message: &Message<'_>) {
+    pub fn reply(&mut self, incarnation: u64, cell: CellKey, message: &impl Serialize) {
         if self.incarnation() == Some(incarnation) {
             self.post(cell, message);
         }
     }
 
     /// Has a message sent at once.
-    pub(crate) fn post(&mut self, cell: CellKey, message: &Message<'_>) {
+    pub fn post(&mut self, cell: CellKey, message: &impl Serialize) {
         wire::put_message(self.outbox(Priority::Urgent), cell, message);
     }
 
     /// Where to add whole items that are to be sent with this priority.
-    pub(crate) fn outbox(&mut self, priority: Priority) -> &mut Vec<u8> {
+    pub fn outbox(&mut self, priority: Priority) -> &mut Vec<u8> {
         if self.outbox.is_overflowing() {
             // The peer sees the gap, and ends the session.
             self.outbox.clear();
@@ -219,26 +230,29 @@ impl Link {
         self.outbox.end()
     }
 
-    fn post_item(&mut self, priority: Priority, item: &Item<()>) {
+    fn post_item(&mut self, priority: Priority, item: &Item<'_, ()>) {
         wire::put(self.outbox(priority), item);
     }
 
-    pub(crate) fn hurry(&mut self) {
+    /// Has the next packet sent without waiting for the beat.
+    pub fn hurry(&mut self) {
         // Until the peer has been heard, only headers can be sent.
         self.urgent |= self.remote.is_some();
     }
 
     /// Brings a beat that is nearly due forward to a peer's. Waking is most of what an idle node
     /// does, and nodes that beat in step can share a wake-up.
-    pub(crate) fn join_beat(&mut self, now: Instant, timing: &Timing) {
+    pub fn join_beat(&mut self, now: Instant, timing: &Timing) {
         self.urgent |= now >= self.sent_at + timing.beat() * 2 / 3;
     }
 
-    pub(crate) fn is_urgent(&self) -> bool {
+    /// Whether something waits that can't wait for the beat.
+    pub fn is_urgent(&self) -> bool {
         self.urgent
     }
 
-    pub(crate) fn due_at(&self, timing: &Timing) -> Instant {
+    /// When to send the next packet.
+    pub fn due_at(&self, timing: &Timing) -> Instant {
         let wait = match self.urgent {
             _ if self.outbox.has_full_piece() => Duration::ZERO,
             true => timing.packet_gap,
@@ -248,7 +262,7 @@ impl Link {
     }
 
     /// Writes a packet's header and posted messages, and says whether more messages may follow.
-    pub(crate) fn start_packet(&mut self, now: Instant, out: &mut Vec<u8>) -> bool {
+    pub fn start_packet(&mut self, now: Instant, out: &mut Vec<u8>) -> bool {
         self.serial += 1;
         let header = Header {
             from: self.nonce,

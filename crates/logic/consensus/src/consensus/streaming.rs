@@ -8,9 +8,9 @@ use qgate_chain::Record;
 use super::Consensus;
 use super::entries::Entry;
 use super::replication::upstream_for;
-use crate::config::PeerIndex;
 use crate::host::Host;
 use crate::link::Awaited;
+use crate::names::PeerIndex;
 use crate::wire::{self, AppendedRecord, Message, PacketError, StreamedRecord};
 
 impl Consensus {
@@ -48,7 +48,7 @@ impl Consensus {
     }
 
     /// Has the followers told of the commit, since no further record may come to carry it.
-    pub(crate) fn announce_commit(&mut self) {
+    pub fn announce_commit(&mut self) {
         let committed = self.log().committed().len();
         for downstream in self.peers.iter_mut().filter_map(|peer| peer.downstream.as_mut()) {
             downstream.is_commit_due = downstream.committed < committed;
@@ -78,6 +78,6 @@ impl Consensus {
         let number = link.outgoing.push(Awaited { cell: self.cell.number, term, len: index + 1 });
         let (uncommitted, tag) = (index - committed, entry.hash.tag());
         let streamed = StreamedRecord { number, term, index, uncommitted, tag, record };
-        wire::put_message(link.outbox(priority), self.cell, &Message::Streamed(streamed));
+        wire::put_log_message(link.outbox(priority), self.cell, Message::Streamed(streamed));
     }
 }

@@ -19,13 +19,14 @@ use std::time::Duration;
 
 use qgate_chain::{Members, Origin, Summary, Topic};
 
-pub(crate) use self::log::Log;
+pub use self::entries::Entry;
+pub use self::log::Log;
 use self::recovery::Recovery;
 use self::replication::{Downstream, Upstream};
 use self::storage::Storage;
-use crate::config::{CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::host::Host;
 use crate::journal::{PeerEpoch, Restored, Vote};
+use crate::names::{CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::report::Phase;
 use crate::status::{Health, RecoveryReport, Role, Status};
 use crate::time::Instant;
@@ -33,7 +34,8 @@ use crate::time::Instant;
 /// How many of the latest terms' leaders are remembered.
 const LEADERS_MAX: usize = 8;
 
-pub(crate) struct Consensus {
+/// One node's part in one cell's log.
+pub struct Consensus {
     cell: CellKey,
     name: String,
     /// This node's place in the order of succession.
@@ -56,7 +58,8 @@ pub(crate) struct Consensus {
 }
 
 /// Something that the log's user must act on before it reads the log again.
-pub(crate) enum Change {
+#[expect(missing_docs, reason = "each variant names its fields")]
+pub enum Change {
     /// The records from this index on were removed. None of them was committed.
     Truncated(u64),
     /// This node has taken the lead, and has appended nothing but its term's first record.
@@ -65,6 +68,10 @@ pub(crate) enum Change {
     Moved,
     /// Another node has taken the position of `peer`, which was reached over `old`.
     Relinked { peer: PeerIndex, old: PeerId },
+    /// This node is further behind than `from` keeps in memory, and must fetch that peer's history.
+    NeedsHistory { from: PeerId },
+    /// `peer` holds another record at `index` than this node has committed.
+    Halted { peer: PeerId, index: u64 },
     /// Something happened that the chain should tell.
     Note(Topic, String),
 }
@@ -102,7 +109,7 @@ struct Peer {
 
 impl Consensus {
     /// No write in `restored` can be sent for longer than `deadline_max` from now.
-    pub(crate) fn new(
+    pub fn new(
         host: &mut Host,
         cell: CellKey,
         name: String,
@@ -138,17 +145,19 @@ impl Consensus {
     }
 
     /// Works out the changes of role that follow from the current state.
-    pub(crate) fn advance(&mut self, host: &mut Host) {
+    pub fn advance(&mut self, host: &mut Host) {
         self.advance_recovery(host);
         self.advance_election(host);
         self.choose_upstream(host);
     }
 
-    pub(crate) fn poll_change(&mut self) -> Option<Change> {
+    /// The next thing that the log's user must act on.
+    pub fn poll_change(&mut self) -> Option<Change> {
         self.changes.pop_front()
     }
 
-    pub(crate) fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
+    /// Takes a peer's newest status.
+    pub fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
         self.peers[peer].status = Some(status);
         self.heed_epochs(host, peer, &status);
         if self.member(peer).is_some() {
@@ -161,18 +170,19 @@ impl Consensus {
     }
 
     /// Forgets all that was said to and by a peer, at the start of a session.
-    pub(crate) fn resynchronise(&mut self, peer: PeerIndex) {
+    pub fn resynchronise(&mut self, peer: PeerIndex) {
         self.peers[peer] = Peer::new(self.peers[peer].id);
         self.forget_upstream(peer);
         self.recheck_recovery(peer);
     }
 
     /// Reaches `peer` over another link from now on. A new session must follow.
-    pub(crate) fn set_link(&mut self, peer: PeerIndex, link: PeerId) {
+    pub fn set_link(&mut self, peer: PeerIndex, link: PeerId) {
         self.peers[peer].id = link;
     }
 
-    pub(crate) fn status_for(&self, peer: PeerIndex, health: Health) -> Status {
+    /// What to tell `peer` of this node.
+    pub fn status_for(&self, peer: PeerIndex, health: Health) -> Status {
         let ballot = self.storage.ballot();
         Status {
             epoch: ballot.epoch,
@@ -192,19 +202,23 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn log(&self) -> &Log {
+    /// This node's copy.
+    pub fn log(&self) -> &Log {
         self.storage.log()
     }
 
-    pub(crate) fn term(&self) -> u64 {
+    /// The highest term seen.
+    pub fn term(&self) -> u64 {
         self.storage.ballot().term
     }
 
-    pub(crate) fn rank(&self) -> u8 {
+    /// This node's place in the order of succession.
+    pub fn rank(&self) -> u8 {
         self.rank
     }
 
-    pub(crate) fn phase(&self) -> Phase {
+    /// Whether this node is a full member.
+    pub fn phase(&self) -> Phase {
         match self.state {
             State::Recovering(_) => Phase::Recovering,
             State::Halted => Phase::Halted,
@@ -212,42 +226,44 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn is_candidate(&self) -> bool {
+    /// Whether this node is standing for election.
+    pub fn is_candidate(&self) -> bool {
         matches!(self.state, State::Candidate { .. })
     }
 
     /// On the leader, the fold of its whole log, committed or not.
-    pub(crate) fn tip(&self) -> Option<&Summary> {
+    pub fn tip(&self) -> Option<&Summary> {
         self.lead().map(|lead| &lead.tip)
     }
 
     /// On the leader, the index of its term's first record.
-    pub(crate) fn term_start(&self) -> Option<u64> {
+    pub fn term_start(&self) -> Option<u64> {
         self.lead().map(|lead| lead.first)
     }
 
-    pub(crate) fn is_leader(&self) -> bool {
+    /// Whether this node takes itself for the leader.
+    pub fn is_leader(&self) -> bool {
         self.lead().is_some()
     }
 
     /// Whether this node takes proposals and relayed polls that were sent in `term`.
-    pub(crate) fn is_open_in(&self, term: u64) -> bool {
+    pub fn is_open_in(&self, term: u64) -> bool {
         self.lead().is_some_and(|lead| lead.successor.is_none()) && term == self.term()
     }
 
     /// Whether this node leads, and has this record or a later one of the same process.
-    pub(crate) fn has_logged(&self, origin: Origin) -> bool {
+    pub fn has_logged(&self, origin: Origin) -> bool {
         self.tip().is_some_and(|tip| tip.has_reached(origin))
     }
 
     /// The peer that appended the record at `index`, if it's known to have been one.
-    pub(crate) fn appender_of(&self, index: u64) -> Option<PeerId> {
+    pub fn appender_of(&self, index: u64) -> Option<PeerId> {
         let term = self.log().term_at(index)?;
         self.leaders.iter().find(|(led, _)| *led == term).map(|&(_, peer)| self.peer_id(peer))
     }
 
     /// Whether no change of role is under way, so that only traffic can change anything.
-    pub(crate) fn is_steady(&self, host: &Host) -> bool {
+    pub fn is_steady(&self, host: &Host) -> bool {
         let has_leader = match &self.state {
             State::Leader(lead) => lead.successor.is_none(),
             State::Follower => self.leading_peer(host).is_some_and(|(peer, _)| {
@@ -258,31 +274,34 @@ impl Consensus {
         has_leader && self.storage.flushed_ballot() == self.storage.ballot()
     }
 
-    pub(crate) fn peer_id(&self, peer: PeerIndex) -> PeerId {
+    /// The link that leads to `peer`.
+    pub fn peer_id(&self, peer: PeerIndex) -> PeerId {
         self.peers[peer].id
     }
 
-    pub(crate) fn peer_name<'a>(&self, host: &'a Host, peer: PeerIndex) -> &'a str {
+    /// The name of the node at `peer`.
+    pub fn peer_name<'a>(&self, host: &'a Host, peer: PeerIndex) -> &'a str {
         &host.link(self.peer_id(peer)).name
     }
 
-    pub(crate) fn is_alive(&self, host: &Host, peer: PeerIndex) -> bool {
+    /// Whether packets get through to `peer` and back.
+    pub fn is_alive(&self, host: &Host, peer: PeerIndex) -> bool {
         host.link(self.peer_id(peer)).liveness.is_alive()
     }
 
     /// A peer's status, unless it comes from an epoch that this node doesn't accept.
-    pub(crate) fn known(&self, peer: PeerIndex) -> Option<&Status> {
+    pub fn known(&self, peer: PeerIndex) -> Option<&Status> {
         let accepted = self.storage.ballot().peer_epochs[peer];
         self.peers[peer].status.as_ref().filter(|status| accepted == PeerEpoch::Is(status.epoch))
     }
 
     /// The status of a peer whose votes and acknowledgements count.
-    pub(crate) fn member(&self, peer: PeerIndex) -> Option<&Status> {
+    pub fn member(&self, peer: PeerIndex) -> Option<&Status> {
         self.known(peer).filter(|status| status.role.is_active())
     }
 
     /// The peers that count and can be reached.
-    pub(crate) fn present<'a>(
+    pub fn present<'a>(
         &'a self,
         host: &'a Host,
     ) -> impl Iterator<Item = (PeerIndex, &'a Status)> + Clone {

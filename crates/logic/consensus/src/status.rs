@@ -8,14 +8,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::PeerEpoch;
 
+/// All that a node tells one peer of itself in one cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Status {
+pub struct Status {
     /// The sender's recovery epoch.
-    pub(crate) epoch: u64,
+    pub epoch: u64,
     pub(crate) term: u64,
     pub(crate) role: Role,
     /// Whether the sender holds a status of the receiver's.
-    pub(crate) has_yours: bool,
+    pub has_yours: bool,
     /// The receiver's epoch, once the sender has flushed it.
     pub(crate) your_epoch: PeerEpoch,
     /// The epoch that the sender holds for the third node.
@@ -25,10 +26,11 @@ pub(crate) struct Status {
     /// See `Ballot::is_whole`.
     pub(crate) is_whole: bool,
     /// An operator has told the sender to go on without records that may be lost.
-    pub(crate) accepts_loss: bool,
-    /// The answer to [`Role::Asking`].
-    pub(crate) report: Option<RecoveryReport>,
-    pub(crate) health: Health,
+    pub accepts_loss: bool,
+    /// The answer to `Role::Asking`.
+    pub report: Option<RecoveryReport>,
+    /// How well it would lead.
+    pub health: Health,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,47 +59,55 @@ pub(crate) enum Role {
 
 /// The end of a log. The greater of two is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogEnd {
-    pub(crate) term: u64,
-    pub(crate) len: u64,
+pub struct LogEnd {
+    pub term: u64,
+    pub len: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RecoveryReport {
-    pub(crate) round: u64,
-    pub(crate) end: LogEnd,
+pub struct RecoveryReport {
+    pub round: u64,
+    pub end: LogEnd,
 }
 
 /// How good a leader a node would make. No promise depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Health {
+pub struct Health {
     /// The sender's place in the order of succession.
-    pub(crate) rank: u8,
-    pub(crate) fitness: Fitness,
-    pub(crate) connectivity: Connectivity,
-    pub(crate) has_leader: bool,
+    pub rank: u8,
+    /// The state of the node itself.
+    pub fitness: Fitness,
+    /// The state of its links.
+    pub connectivity: Connectivity,
+    /// Whether it has a leader to send requests to.
+    pub has_leader: bool,
     /// The sender hears the third node, which has no leader.
-    pub(crate) bridges: bool,
+    pub bridges: bool,
     /// The sender can't hold the cell's source address at present.
-    pub(crate) lacks_source: bool,
+    pub lacks_source: bool,
     /// The controllers that the sender failed to reach while it led.
-    pub(crate) unreached: ControllerSet,
+    pub unreached: ControllerSet,
     /// Of those that the leader can't reach, the ones that the sender can.
-    pub(crate) reached: ControllerSet,
+    pub reached: ControllerSet,
 }
 
 /// The state of a node's own machine, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Fitness {
+pub enum Fitness {
+    /// Its flushes have stalled of late.
     SlowDisk,
+    /// It's stopping, or giving up the cell.
     Leaving,
+    /// Nothing speaks against it.
     Fit,
 }
 
 /// How well a node is connected to its two peers, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Connectivity {
+pub enum Connectivity {
+    /// It lacks a peer.
     Partial,
+    /// It reaches both peers.
     Both,
     /// Both links are likely to stay up.
     Steady,
@@ -106,7 +116,7 @@ pub(crate) enum Connectivity {
 /// Controllers by their place in the plant file. Past 64 they share bits, which at worst moves
 /// the lead less well.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ControllerSet(u64);
+pub struct ControllerSet(u64);
 
 impl Role {
     pub(crate) fn is_recovering(self) -> bool {
@@ -123,15 +133,18 @@ impl Role {
 }
 
 impl ControllerSet {
-    pub(crate) fn contains(self, place: usize) -> bool {
+    /// Whether it has the controller at this place in the plant file.
+    pub fn contains(self, place: usize) -> bool {
         self.intersects(Self::from_iter([place]))
     }
 
-    pub(crate) fn intersects(self, other: Self) -> bool {
+    /// Whether the two have any in common.
+    pub fn intersects(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
 
-    pub(crate) fn len(self) -> u32 {
+    /// How many it has.
+    pub fn count(self) -> u32 {
         self.0.count_ones()
     }
 }

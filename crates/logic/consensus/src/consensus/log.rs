@@ -9,7 +9,8 @@ use crate::host::Priority;
 use crate::status::LogEnd;
 use crate::time::Instant;
 
-pub(crate) struct Log {
+/// The records that aren't sealed yet, and the fold of those that are committed.
+pub struct Log {
     /// The index of the first entry. All before it is committed and sealed.
     base: u64,
     base_hash: Hash,
@@ -32,7 +33,7 @@ pub(crate) struct Log {
 
 impl Log {
     /// An empty log on top of sealed history, whose writes can't be sent after `expires`.
-    pub(crate) fn new(base: Summary, expires: Instant) -> Self {
+    pub fn new(base: Summary, expires: Instant) -> Self {
         Self {
             base: base.len(),
             base_hash: base.head(),
@@ -48,20 +49,24 @@ impl Log {
         }
     }
 
-    pub(crate) fn base(&self) -> u64 {
+    /// The index of the first record in memory.
+    pub fn base(&self) -> u64 {
         self.base
     }
 
     /// How many records are in the cell's history.
-    pub(crate) fn sealed_len(&self) -> u64 {
+    pub fn sealed_len(&self) -> u64 {
         self.sealed_len
     }
 
-    pub(crate) fn len(&self) -> u64 {
+    /// The index of the next record.
+    #[expect(clippy::len_without_is_empty, reason = "it's an index, and counts sealed records too")]
+    pub fn len(&self) -> u64 {
         self.base + self.entries.len() as u64
     }
 
-    pub(crate) fn urgent_len(&self) -> u64 {
+    /// The end of the last record that something waits for.
+    pub fn urgent_len(&self) -> u64 {
         self.urgent_len
     }
 
@@ -78,15 +83,18 @@ impl Log {
         LogEnd { term: self.terms.last().map_or(0, |&(_, term)| term), len: self.len() }
     }
 
-    pub(crate) fn committed(&self) -> &Summary {
+    /// The fold of the committed records.
+    pub fn committed(&self) -> &Summary {
         &self.committed
     }
 
-    pub(crate) fn head(&self) -> Hash {
+    /// The last record's hash.
+    pub fn head(&self) -> Hash {
         self.head
     }
 
-    pub(crate) fn get(&self, index: u64) -> Option<Entry<'_>> {
+    /// The record at `index`, if it's in memory.
+    pub fn get(&self, index: u64) -> Option<Entry<'_>> {
         self.entries.get(usize::try_from(index.checked_sub(self.base)?).ok()?)
     }
 
@@ -99,47 +107,47 @@ impl Log {
     }
 
     /// The entries from index `from` on, which must be in memory.
-    pub(crate) fn since(&self, from: u64) -> impl Iterator<Item = Entry<'_>> {
+    pub fn since(&self, from: u64) -> impl Iterator<Item = Entry<'_>> {
         (from..).map_while(|index| self.get(index))
     }
 
     /// The write at `index`, if that is one and it's in memory.
-    pub(crate) fn write_at(&self, index: u64) -> Option<(WriteRef, Write<'_>)> {
+    pub fn write_at(&self, index: u64) -> Option<(WriteRef, Write<'_>)> {
         let entry = self.get(index)?;
         let Record::Write(write) = entry.record() else { return None };
         Some((WriteRef { index, tag: entry.hash.tag() }, write))
     }
 
     /// Whether this very record is in memory.
-    pub(crate) fn contains(&self, write: WriteRef) -> bool {
+    pub fn contains(&self, write: WriteRef) -> bool {
         self.get(write.index).is_some_and(|entry| entry.hash.tag() == write.tag)
     }
 
     /// When the node that appended the write at `index` can no longer send it.
-    pub(crate) fn expires_at(&self, index: u64) -> Instant {
+    pub fn expires_at(&self, index: u64) -> Instant {
         self.get(index).map_or(self.base_expires, |entry| entry.expires)
     }
 
     /// The term in which the record at `index` was appended, if it's in memory.
-    pub(crate) fn term_at(&self, index: u64) -> Option<u64> {
+    pub fn term_at(&self, index: u64) -> Option<u64> {
         self.terms.iter().rfind(|&&(from, _)| from <= index).map(|&(_, term)| term)
     }
 
     /// Whether the committed chain has no use for any further outcome of `write`.
-    pub(crate) fn has_final_outcome(&self, write: WriteRef) -> bool {
+    pub fn has_final_outcome(&self, write: WriteRef) -> bool {
         let chain = &self.committed;
         write.index < chain.len() && !chain.is_open(write) && !chain.is_in_doubt(write)
     }
 
     /// Whether the committed chain may yet need this outcome of `write`.
-    pub(crate) fn lacks<B: AsRef<[u8]>>(&self, write: WriteRef, outcome: &Outcome<B>) -> bool {
+    pub fn lacks<B: AsRef<[u8]>>(&self, write: WriteRef, outcome: &Outcome<B>) -> bool {
         write.index >= self.committed.len()
             || self.committed.is_open(write)
             || outcome.is_final() && self.committed.is_in_doubt(write)
     }
 
     /// The fold of the whole log, committed or not.
-    pub(crate) fn tip(&self) -> Summary {
+    pub fn tip(&self) -> Summary {
         let mut tip = self.committed.clone();
         self.since(tip.len()).for_each(|entry| tip.apply(&entry.record(), entry.hash));
         tip
@@ -197,10 +205,9 @@ impl Log {
     }
 }
 
-#[cfg(test)]
 impl Log {
     /// A log of these records, none of them committed.
-    pub(crate) fn of<'a>(records: impl IntoIterator<Item = Record<'a>>) -> Self {
+    pub fn of<'a>(records: impl IntoIterator<Item = Record<'a>>) -> Self {
         let mut log = Self::new(Summary::default(), Instant(0));
         for record in records {
             let body = &record.to_body();

@@ -5,9 +5,9 @@ use qgate_chain::{Record, Summary};
 
 use super::entries::Entry;
 use super::log::Log;
-use crate::config::CellKey;
 use crate::host::{Host, Priority};
 use crate::journal::{Ballot, Restored};
+use crate::names::CellKey;
 use crate::time::Instant;
 
 /// At most what the journal adds to a record's body: its cell, index, hash and length.

@@ -6,7 +6,7 @@ use crate::time::Instant;
 use crate::timing::{MEMORY, PATIENCE, RETRY_GAP, Timing};
 
 #[derive(Default)]
-pub(crate) struct Liveness {
+pub struct Liveness {
     heard_at: Instant,
     hears: bool,
     hears_us: bool,
@@ -23,31 +23,31 @@ pub(crate) struct Liveness {
 
 impl Liveness {
     /// Whether packets from the peer arrive.
-    pub(crate) fn hears(&self) -> bool {
+    pub fn hears(&self) -> bool {
         self.hears
     }
 
     /// Whether packets get through in both directions.
-    pub(crate) fn is_alive(&self) -> bool {
+    pub fn is_alive(&self) -> bool {
         self.alive_since.is_some()
     }
 
-    pub(crate) fn alive_for(&self, now: Instant) -> Duration {
+    pub fn alive_for(&self, now: Instant) -> Duration {
         self.alive_since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
     /// When the peer's absence began, if it's absent. A broken connection is no stall that might
     /// end, so that absence has always lasted.
-    pub(crate) fn absent_since(&self) -> Option<Instant> {
+    pub fn absent_since(&self) -> Option<Instant> {
         (!self.is_alive()).then(|| if self.was_reset { Instant::default() } else { self.lost_at })
     }
 
     /// Whether the link is likely to stay up, so that the lead may be trusted to it.
-    pub(crate) fn is_steady(&self, now: Instant) -> bool {
+    pub fn is_steady(&self, now: Instant) -> bool {
         self.alive_for(now) >= if self.is_flapping { 2 * RETRY_GAP } else { PATIENCE }
     }
 
-    pub(crate) fn heard(&mut self, now: Instant, timing: &Timing, hears_us: bool) {
+    pub fn heard(&mut self, now: Instant, timing: &Timing, hears_us: bool) {
         let silence = now.since(self.heard_at);
         if !self.hears && (timing.suspicion()..timing.deadline).contains(&silence) {
             self.extra_beats = self.extra_beats.saturating_add(1);
@@ -60,19 +60,19 @@ impl Liveness {
         self.hears_us = hears_us;
     }
 
-    pub(crate) fn lose(&mut self) {
+    pub fn lose(&mut self) {
         (self.hears, self.was_reset) = (false, true);
     }
 
     /// Leaves out of the peer's silence a time during which this node itself didn't run. Whatever
     /// stopped it may have stopped the peer too.
-    pub(crate) fn excuse(&mut self, now: Instant, pause: Duration) {
+    pub fn excuse(&mut self, now: Instant, pause: Duration) {
         if self.hears {
             self.heard_at = now.min(self.heard_at + pause);
         }
     }
 
-    pub(crate) fn suspect_at(&self, timing: &Timing) -> Instant {
+    pub fn suspect_at(&self, timing: &Timing) -> Instant {
         if self.hears {
             let patience = timing.suspicion() + timing.beat() * self.extra_beats;
             self.heard_at + patience.min(timing.suspicion_max())
@@ -82,7 +82,7 @@ impl Liveness {
     }
 
     /// Weighs what has been heard, and says whether [`Self::is_alive`] changed.
-    pub(crate) fn judge(&mut self, now: Instant, timing: &Timing) -> bool {
+    pub fn judge(&mut self, now: Instant, timing: &Timing) -> bool {
         self.hears &= now < self.suspect_at(timing);
         let alive = self.hears && self.hears_us;
         let changed = alive != self.is_alive();

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use crate::config::CellNumber;
 use crate::host::Priority;
+use crate::names::CellNumber;
 use crate::time::Instant;
 use crate::timing::{PATIENCE, RETRY_GAP, Timing};
 
 /// A node whose disk has fallen this far behind stops taking records until it has caught up.
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
 
+/// The batch being filled, and the one being flushed.
 #[derive(Default)]
-pub(crate) struct Disk {
+pub struct Disk {
     /// The batch being filled.
     next: Batch,
     /// When it must be flushed, if it holds anything.
@@ -38,7 +39,7 @@ impl Disk {
     }
 
     /// Adds a cell that must hear when the batch being filled is flushed. Each is added once.
-    pub(crate) fn add_cell(&mut self, cell: CellNumber) {
+    pub fn add_cell(&mut self, cell: CellNumber) {
         self.next.cells.push(cell);
     }
 
@@ -57,12 +58,13 @@ impl Disk {
         self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
     }
 
-    pub(crate) fn due_at(&self) -> Instant {
+    /// When to start the next flush.
+    pub fn due_at(&self) -> Instant {
         self.due_at.filter(|_| self.flushing.is_none()).unwrap_or(Instant::NEVER)
     }
 
     /// Closes the batch, and returns the cells in it.
-    pub(crate) fn start(&mut self, now: Instant) -> &[CellNumber] {
+    pub fn start(&mut self, now: Instant) -> &[CellNumber] {
         (self.due_at, self.started_at) = (None, now);
         self.started += 1;
         let next = Batch { cells: std::mem::take(&mut self.spare), bytes: 0 };
@@ -70,18 +72,18 @@ impl Disk {
     }
 
     /// Returns the number of the flush that has finished, and its cells.
-    pub(crate) fn finish(&mut self) -> (u64, Vec<CellNumber>) {
+    pub fn finish(&mut self) -> (u64, Vec<CellNumber>) {
         (self.started, self.flushing.take().expect("a flush was started").cells)
     }
 
     /// Takes back the list that [`Self::finish`] gave out.
-    pub(crate) fn recycle(&mut self, mut cells: Vec<CellNumber>) {
+    pub fn recycle(&mut self, mut cells: Vec<CellNumber>) {
         cells.clear();
         self.spare = cells;
     }
 
     /// Looks for a stall, leaving out a `pause` of the whole process.
-    pub(crate) fn watch(&mut self, now: Instant, timing: &Timing, pause: Duration) {
+    pub fn watch(&mut self, now: Instant, timing: &Timing, pause: Duration) {
         if self.flushing.is_some() {
             self.started_at = now.min(self.started_at + pause);
             if now.since(self.started_at) > timing.stall() {

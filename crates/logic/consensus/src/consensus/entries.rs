@@ -12,12 +12,15 @@ pub(crate) const CHUNK_LEN: usize = 64;
 /// Room for a chunk of typical writes and their outcomes.
 const CHUNK_BYTES: usize = CHUNK_LEN * 48;
 
+/// One record of a log.
 #[derive(Clone, Copy)]
-pub(crate) struct Entry<'a> {
-    pub(crate) hash: Hash,
+pub struct Entry<'a> {
+    /// Its link in the chain.
+    pub hash: Hash,
     /// If this is a write, the node that appended it can't send it after this.
-    pub(crate) expires: Instant,
-    pub(crate) body: &'a [u8],
+    pub expires: Instant,
+    /// Its encoding.
+    pub body: &'a [u8],
 }
 
 #[derive(Default)]
@@ -39,7 +42,8 @@ struct Slot {
 }
 
 impl<'a> Entry<'a> {
-    pub(crate) fn record(self) -> Record<'a> {
+    /// Decodes it.
+    pub fn record(self) -> Record<'a> {
         Record::decode(self.body).expect("a body is checked before it enters the log")
     }
 }

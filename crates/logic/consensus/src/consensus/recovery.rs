@@ -16,9 +16,9 @@
 use qgate_chain::Topic;
 
 use super::{Change, Consensus, State};
-use crate::config::{PEERS, PeerIndex, third};
 use crate::host::Host;
 use crate::journal::{PeerEpoch, Vote};
+use crate::names::{PEERS, PeerIndex, third};
 use crate::report::{DeclareError, Phase};
 use crate::status::{LogEnd, RecoveryReport, Role, Status};
 
@@ -58,13 +58,13 @@ impl Recovery {
 
 impl Consensus {
     /// The peer that an operator declared lost, until it comes back.
-    pub(crate) fn lost_peer(&self) -> Option<PeerIndex> {
+    pub fn lost_peer(&self) -> Option<PeerIndex> {
         let epochs = self.storage.ballot().peer_epochs;
         PEERS.into_iter().find(|&peer| epochs[peer] == PeerEpoch::Revoked)
     }
 
     /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
-    pub(crate) fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
+    pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
         let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
         let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole, it.term));
         let ballot = self.storage.ballot();
@@ -82,12 +82,12 @@ impl Consensus {
     }
 
     /// Whether this node is going on after a loss that an operator accepted.
-    pub(crate) fn accepts_loss(&self) -> bool {
+    pub fn accepts_loss(&self) -> bool {
         self.accepts_loss
     }
 
     /// Takes an operator's word that the cell is to go on without what two disks held.
-    pub(crate) fn accept_loss(&mut self, host: &Host) -> Result<(), DeclareError> {
+    pub fn accept_loss(&mut self, host: &Host) -> Result<(), DeclareError> {
         let names = self.incomplete_disks(host).join(" and ");
         if names.is_empty() {
             return Err(DeclareError::NothingLost);
@@ -97,7 +97,7 @@ impl Consensus {
     }
 
     /// Checks an operator's word that `node` is gone for good.
-    pub(crate) fn check_lost(
+    pub fn check_lost(
         &self,
         host: &Host,
         node: &str,
@@ -124,7 +124,8 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn declare_lost(
+    /// Stops counting on a peer that an operator says is gone.
+    pub fn declare_lost(
         &mut self,
         host: &mut Host,
         node: &str,

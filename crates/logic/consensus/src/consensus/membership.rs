@@ -14,37 +14,40 @@
 use qgate_chain::{Members, Origin, Record, Summary};
 
 use super::{Change, Consensus};
-use crate::config::{PEERS, PeerId, PeerIndex, third};
 use crate::host::Host;
 use crate::journal::PeerEpoch;
+use crate::names::{PEERS, PeerId, PeerIndex, third};
 use crate::report::{MoveError, Phase};
 use crate::status::Fitness;
 
 impl Consensus {
     /// The cell's nodes, as far as this node knows them to be committed. It may not be among them.
-    pub(crate) fn members(&self) -> &Members {
+    pub fn members(&self) -> &Members {
         &self.members
     }
 
-    pub(crate) fn set_rank(&mut self, rank: u8) {
+    /// Sets this node's place in the order of succession.
+    pub fn set_rank(&mut self, rank: u8) {
         self.rank = rank;
     }
 
     /// Has the lead move elsewhere, since this node is about to stop guarding the cell.
-    pub(crate) fn begin_leaving(&mut self) {
+    pub fn begin_leaving(&mut self) {
         self.is_leaving = true;
     }
 
-    pub(crate) fn is_leaving(&self) -> bool {
+    /// Whether [`Self::begin_leaving`] has been called.
+    pub fn is_leaving(&self) -> bool {
         self.is_leaving
     }
 
-    pub(crate) fn fitness(&self, host: &Host) -> Fitness {
+    /// How fit this node is to lead this cell.
+    pub fn fitness(&self, host: &Host) -> Fitness {
         host.fitness().min(if self.is_leaving { Fitness::Leaving } else { Fitness::Fit })
     }
 
     /// Appends the record that puts `new` in the position of `old`, as the leader.
-    pub(crate) fn replace_member(
+    pub fn replace_member(
         &mut self,
         host: &mut Host,
         old: &str,
@@ -81,7 +84,7 @@ impl Consensus {
     }
 
     /// Acts on a move that this node's own log shows to be committed.
-    pub(crate) fn follow_members(&mut self, host: &mut Host) {
+    pub fn follow_members(&mut self, host: &mut Host) {
         let logged = self.log().committed().members();
         if let Some(logged) = logged.filter(|logged| logged.since > self.members.since) {
             self.handle_members(host, logged.clone());
@@ -89,7 +92,7 @@ impl Consensus {
     }
 
     /// Takes the word of the log, a peer or the roster that a move is committed.
-    pub(crate) fn handle_members(&mut self, host: &mut Host, members: Members) {
+    pub fn handle_members(&mut self, host: &mut Host, members: Members) {
         if members.since <= self.members.since {
             return;
         }

@@ -9,16 +9,16 @@
 
 use std::ops::Range;
 
-use crate::config::CellNumber;
 use crate::fifo::Fifo;
 use crate::host::Priority;
+use crate::names::CellNumber;
 
 /// A follower with this many records unacknowledged has stalled, and cells stop streaming to it.
 const AWAITED_MAX: usize = 1 << 14;
 
 /// The leader's end.
 #[derive(Default)]
-pub(crate) struct Outgoing {
+pub struct Outgoing {
     /// The number of the first awaited record. It never falls, so no range is ever misread.
     first: u64,
     awaited: Fifo<Awaited>,
@@ -26,15 +26,18 @@ pub(crate) struct Outgoing {
 
 /// The `Ack` that a streamed record's number stands for.
 #[derive(Clone, Copy)]
-pub(crate) struct Awaited {
-    pub(crate) cell: CellNumber,
-    pub(crate) term: u64,
-    pub(crate) len: u64,
+pub struct Awaited {
+    /// The record's cell.
+    pub cell: CellNumber,
+    /// The term in which it was streamed.
+    pub term: u64,
+    /// The log's length with it.
+    pub len: u64,
 }
 
 /// The follower's end.
 #[derive(Default)]
-pub(crate) struct Incoming(Fifo<Received>);
+pub struct Incoming(Fifo<Received>);
 
 struct Received {
     number: u64,
@@ -51,13 +54,13 @@ impl Outgoing {
     }
 
     /// Gives the next record its number.
-    pub(crate) fn push(&mut self, awaited: Awaited) -> u64 {
+    pub fn push(&mut self, awaited: Awaited) -> u64 {
         self.awaited.push_back(awaited);
         self.first + self.awaited.len() as u64 - 1
     }
 
     /// The next record that `flushed` covers. Those before it are forgotten.
-    pub(crate) fn pop(&mut self, flushed: &Range<u64>) -> Option<Awaited> {
+    pub fn pop(&mut self, flushed: &Range<u64>) -> Option<Awaited> {
         while self.first < flushed.end {
             let awaited = self.awaited.pop_front()?;
             self.first += 1;
@@ -80,11 +83,11 @@ impl Outgoing {
 
 impl Incoming {
     /// Notes a record that `cell` has taken, and that `flush` will make durable.
-    pub(crate) fn take(&mut self, number: u64, flush: u64, cell: CellNumber, priority: Priority) {
+    pub fn take(&mut self, number: u64, flush: u64, cell: CellNumber, priority: Priority) {
         self.0.push_back(Received { number, flush, cell: Some(cell), priority });
     }
 
-    pub(crate) fn detach(&mut self, cell: CellNumber) {
+    pub fn detach(&mut self, cell: CellNumber) {
         self.0.iter_mut().for_each(|it| _ = it.cell.take_if(|its| *its == cell));
     }
 

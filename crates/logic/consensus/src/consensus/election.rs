@@ -11,9 +11,9 @@ use std::cmp::Reverse;
 use qgate_chain::{FORMAT_VERSION, Record};
 
 use super::{Change, Consensus, Lead, State};
-use crate::config::{PEERS, PeerIndex};
 use crate::host::Host;
 use crate::journal::Vote;
+use crate::names::{PEERS, PeerIndex};
 use crate::report::Phase;
 use crate::status::{Connectivity, Fitness, Health, LogEnd, Role, Status};
 use crate::time::Instant;
@@ -43,7 +43,7 @@ enum Prospects {
 impl Consensus {
     /// The peer that leads and can be reached, with its term. A full member follows only the
     /// leader of its own term.
-    pub(crate) fn leading_peer(&self, host: &Host) -> Option<(PeerIndex, u64)> {
+    pub fn leading_peer(&self, host: &Host) -> Option<(PeerIndex, u64)> {
         let is_current = |term| self.phase() != Phase::Active || term == self.term();
         self.present(host)
             .filter(|(_, status)| status.role.is_leader() && is_current(status.term))
@@ -52,7 +52,7 @@ impl Consensus {
     }
 
     /// The health of a follower that could take over from this leader at once.
-    pub(crate) fn possible_successor(&self, host: &Host, peer: PeerIndex) -> Option<Health> {
+    pub fn possible_successor(&self, host: &Host, peer: PeerIndex) -> Option<Health> {
         let (lead, status, acked) = (self.lead()?, self.member(peer)?, self.peers[peer].acked);
         let is_ready = lead.successor.is_none()
             && self.is_alive(host, peer)
@@ -62,7 +62,8 @@ impl Consensus {
         is_ready.then_some(status.health)
     }
 
-    pub(crate) fn hand_over(&mut self, host: &mut Host, successor: PeerIndex) {
+    /// Stops appending, and has `successor` stand once it has the whole log.
+    pub fn hand_over(&mut self, host: &mut Host, successor: PeerIndex) {
         let State::Leader(lead) = &mut self.state else { panic!("only a leader hands over") };
         let until = host.instant() + host.timing.suspicion();
         host.advance_at(until);

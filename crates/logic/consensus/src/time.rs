@@ -48,12 +48,12 @@ impl Sub<Duration> for Instant {
 }
 
 /// The most by which two nodes' clocks may disagree over `span`: 1%, a hundred times a cheap crystal's error.
-pub(crate) fn drift(span: Duration) -> Duration {
+pub fn drift(span: Duration) -> Duration {
     Duration::from_nanos(nanos(span).div_ceil(100))
 }
 
 /// Whole microseconds, rounded up.
-pub(crate) fn micros(span: Duration) -> u32 {
+pub fn micros(span: Duration) -> u32 {
     u32::try_from(nanos(span).div_ceil(1000)).unwrap_or(u32::MAX)
 }
 

@@ -1,6 +1,6 @@
 //! What a peer's numbers for its cells mean here.
 
-use crate::config::{CellId, CellNumber};
+use crate::names::{CellId, CellNumber};
 use crate::wire::PacketError;
 
 /// A process that has added more cells than this, over its whole life, is broken.
@@ -9,10 +9,10 @@ const NUMBERS_MAX: usize = 1 << 20;
 /// Indexed by the peer's number. While a plant file is being changed, the peer may have cells that
 /// this node lacks.
 #[derive(Default)]
-pub(crate) struct Names(Vec<(Option<CellId>, Option<CellNumber>)>);
+pub struct Names(Vec<(Option<CellId>, Option<CellNumber>)>);
 
 impl Names {
-    pub(crate) fn define(
+    pub fn define(
         &mut self,
         theirs: CellNumber,
         id: CellId,
@@ -28,11 +28,11 @@ impl Names {
     }
 
     /// Notes that this node has added a cell.
-    pub(crate) fn handle_added(&mut self, id: CellId, ours: CellNumber) {
+    pub fn handle_added(&mut self, id: CellId, ours: CellNumber) {
         self.0.iter_mut().filter(|it| it.0 == Some(id)).for_each(|it| it.1 = Some(ours));
     }
 
-    pub(crate) fn ours(&self, theirs: CellNumber) -> Option<CellNumber> {
+    pub fn ours(&self, theirs: CellNumber) -> Option<CellNumber> {
         self.0.get(theirs.0 as usize)?.1
     }
 }

@@ -6,14 +6,16 @@ use std::ops::{Deref, DerefMut};
 /// A [`VecDeque`] that starts again at its first place whenever it's empty. Otherwise a queue that
 /// holds one request at a time would walk through all the room that its last burst took.
 #[derive(Debug)]
-pub(crate) struct Fifo<T>(VecDeque<T>);
+pub struct Fifo<T>(VecDeque<T>);
 
 impl<T> Fifo<T> {
-    pub(crate) fn push_back(&mut self, item: T) {
+    /// Adds an item at the end.
+    pub fn push_back(&mut self, item: T) {
         self.insert(self.len(), item);
     }
 
-    pub(crate) fn insert(&mut self, place: usize, item: T) {
+    /// Adds an item before the one at `place`.
+    pub fn insert(&mut self, place: usize, item: T) {
         if self.is_empty() {
             self.0.clear();
         }
@@ -21,7 +23,7 @@ impl<T> Fifo<T> {
     }
 
     /// Frees most of the spare room, but leaves enough that ordinary traffic allocates nothing.
-    pub(crate) fn shrink(&mut self) {
+    pub fn shrink(&mut self) {
         self.0.shrink_to(64.max(2 * self.len()));
     }
 }

@@ -10,10 +10,9 @@ use qgate_chain::{Hash, Record, Summary, WriteRef};
 
 use super::entries::Entry;
 use super::{Change, Consensus, State};
-use crate::config::{PEERS, PeerIndex};
 use crate::host::{Host, Priority};
 use crate::journal::Vote;
-use crate::request::Event;
+use crate::names::{PEERS, PeerIndex};
 use crate::status::Role;
 use crate::time::{Instant, drift, micros};
 use crate::timing::{MEMORY, PATIENCE, RETRY_GAP};
@@ -49,7 +48,7 @@ pub(super) struct Downstream {
 impl Consensus {
     /// Appends `record`, whose encoding is `body`, as the leader. If it's a write, this process
     /// won't send it after `expires`.
-    pub(crate) fn propose(
+    pub fn propose(
         &mut self,
         host: &mut Host,
         record: &Record<'_>,
@@ -67,46 +66,44 @@ impl Consensus {
     }
 
     /// Appends a record that is no write, as the leader.
-    pub(crate) fn propose_record(&mut self, host: &mut Host, record: &Record<'_>) {
+    pub fn propose_record(&mut self, host: &mut Host, record: &Record<'_>) {
         self.propose(host, record, &record.to_body(), Instant::default());
     }
 
     /// Whether this node must fetch history before it can acknowledge anything new.
-    pub(crate) fn lacks_history(&self) -> bool {
+    pub fn lacks_history(&self) -> bool {
         self.upstream.as_ref().is_some_and(|upstream| upstream.was_sealed)
     }
 
     /// How many of this leader's records `peer` has yet to acknowledge.
-    pub(crate) fn lag(&self, peer: PeerIndex) -> u64 {
+    pub fn lag(&self, peer: PeerIndex) -> u64 {
         self.log().len() - self.peers[peer].acked
     }
 
-    pub(crate) fn flush_started(&mut self) {
+    /// Notes that the batch which this cell had joined is being flushed.
+    pub fn flush_started(&mut self) {
         self.storage.flush_started();
     }
 
-    pub(crate) fn flush_finished(&mut self, host: &mut Host) {
+    /// Notes that it's on disk.
+    pub fn flush_finished(&mut self, host: &mut Host) {
         self.storage.flush_finished();
         self.count_copies(host);
     }
 
     /// Sealed records stay in memory until their writes have expired, and for long enough that a
     /// peer which has just fetched the history finds the records that follow it.
-    pub(crate) fn handle_sealed(&mut self, host: &Host, len: u64, deadline_max: Duration) {
+    pub fn handle_sealed(&mut self, host: &Host, len: u64, deadline_max: Duration) {
         self.storage.mark_sealed(len, host.instant() + 2 * PATIENCE.max(deadline_max));
     }
 
-    pub(crate) fn free_sealed(&mut self, now: Instant) {
+    /// Frees the records that have been sealed for long enough.
+    pub fn free_sealed(&mut self, now: Instant) {
         self.storage.free_sealed(now);
     }
 
     /// Moves the log onto history fetched from a peer, all of which is committed.
-    pub(crate) fn handle_installed(
-        &mut self,
-        host: &mut Host,
-        history: Summary,
-        deadline_max: Duration,
-    ) {
+    pub fn handle_installed(&mut self, host: &mut Host, history: Summary, deadline_max: Duration) {
         let committed = self.log().committed().len();
         if history.len() <= committed {
             return;
@@ -125,14 +122,36 @@ impl Consensus {
         self.upstream = None;
     }
 
-    pub(crate) fn handle_fetch(&mut self, peer: PeerIndex, term: u64, from: u64) {
+    /// Takes a peer's message about the log.
+    pub fn handle_message(
+        &mut self,
+        host: &mut Host,
+        peer: PeerIndex,
+        message: Message<'_>,
+    ) -> Result<(), PacketError> {
+        match message {
+            Message::Fetch { term, from } => self.handle_fetch(peer, term, from),
+            Message::Append(append) => self.handle_append(host, peer, &append)?,
+            Message::Streamed(streamed) => {
+                if !self.handle_streamed(host, peer, &streamed)? {
+                    host.link_mut(self.peer_id(peer)).refuse(streamed.number);
+                }
+            }
+            Message::Commit { term, len } => self.handle_commit(host, peer, term, len),
+            Message::Sealed => self.handle_fetched_is_sealed(host, peer),
+            Message::Ack { term, len } => self.handle_ack(host, peer, term, len),
+        }
+        Ok(())
+    }
+
+    fn handle_fetch(&mut self, peer: PeerIndex, term: u64, from: u64) {
         if term == self.term() {
             let next = from.min(self.log().len());
             self.peers[peer].downstream = Some(Downstream { next, ..Downstream::default() });
         }
     }
 
-    pub(crate) fn handle_append(
+    fn handle_append(
         &mut self,
         host: &mut Host,
         peer: PeerIndex,
@@ -172,23 +191,23 @@ impl Consensus {
         Ok(())
     }
 
-    pub(crate) fn handle_commit(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
+    fn handle_commit(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
         let upstream = upstream_for(&mut self.upstream, peer, term);
         if let Some(matched) = upstream.and_then(|upstream| upstream.matched) {
             self.storage.commit(host, len.min(matched));
         }
     }
 
-    pub(crate) fn handle_fetched_is_sealed(&mut self, host: &mut Host, peer: PeerIndex) {
+    fn handle_fetched_is_sealed(&mut self, host: &mut Host, peer: PeerIndex) {
         if let Some(upstream) = self.upstream.as_mut().filter(|upstream| upstream.peer == peer) {
             upstream.fetch_at = host.instant() + RETRY_GAP;
             upstream.was_sealed = true;
             let from = self.peer_id(peer);
-            host.events.push_back(Event::FetchHistory { cell: self.cell.id, from });
+            self.changes.push_back(Change::NeedsHistory { from });
         }
     }
 
-    pub(crate) fn handle_ack(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
+    fn handle_ack(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
         let is_current = term == self.term() && self.is_leader() && self.member(peer).is_some();
         if let Some(downstream) = &mut self.peers[peer].downstream {
             downstream.is_confirmed |= is_current && downstream.has_started;
@@ -197,7 +216,7 @@ impl Consensus {
     }
 
     /// Counts a peer's word that it has flushed the first `len` records of `term`'s leader.
-    pub(crate) fn count_ack(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
+    pub fn count_ack(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
         if term == self.term() && self.member(peer).is_some() {
             self.peers[peer].acked = self.peers[peer].acked.max(len.min(self.log().len()));
             self.count_copies(host);
@@ -205,12 +224,12 @@ impl Consensus {
     }
 
     /// How soon this node has something about the log to tell `peer`.
-    pub(crate) fn priority(&self, now: Instant, peer: PeerIndex) -> Option<Priority> {
+    pub fn priority(&self, now: Instant, peer: PeerIndex) -> Option<Priority> {
         self.upstream_priority(now, peer).max(self.downstream_priority(peer))
     }
 
     /// Asks `peer` for records, or acknowledges them, if this node copies from it.
-    pub(crate) fn write_upstream(&mut self, now: Instant, peer: PeerIndex, out: &mut Vec<u8>) {
+    pub fn write_upstream(&mut self, now: Instant, peer: PeerIndex, out: &mut Vec<u8>) {
         let Some(mut upstream) = self.upstream.take_if(|upstream| upstream.peer == peer) else {
             return;
         };
@@ -218,17 +237,17 @@ impl Consensus {
         if upstream.fetch_at <= now {
             upstream.fetch_at = Instant::NEVER;
             let from = self.log().committed().len();
-            wire::put_message(out, self.cell, &Message::Fetch { term, from });
+            wire::put_log_message(out, self.cell, Message::Fetch { term, from });
         }
         if let Some(len) = self.new_ack(&upstream) {
             upstream.acked = len;
-            wire::put_message(out, self.cell, &Message::Ack { term, len });
+            wire::put_log_message(out, self.cell, Message::Ack { term, len });
         }
         self.upstream = Some(upstream);
     }
 
     /// Sends `peer` about `room` bytes of records, if it copies from this node.
-    pub(crate) fn write_downstream(
+    pub fn write_downstream(
         &mut self,
         now: Instant,
         peer: PeerIndex,
@@ -239,7 +258,7 @@ impl Consensus {
         let Downstream { next: from, has_started, committed: told, .. } = downstream;
         let Some(prev) = self.log().hash_at(from) else {
             self.peers[peer].downstream = None;
-            return wire::put_message(out, self.cell, &Message::Sealed);
+            return wire::put_log_message(out, self.cell, Message::Sealed);
         };
         let term = self.term();
         let mut append = Append { term, from, prev, records: Vec::new(), last: prev.tag() };
@@ -251,11 +270,11 @@ impl Consensus {
         }
         let next = from + append.records.len() as u64;
         if next > from || !has_started {
-            wire::put_message(out, self.cell, &Message::Append(append));
+            wire::put_log_message(out, self.cell, Message::Append(append));
         }
         let committed = self.log().committed().len().min(next);
         if committed > told {
-            wire::put_message(out, self.cell, &Message::Commit { term, len: committed });
+            wire::put_log_message(out, self.cell, Message::Commit { term, len: committed });
         }
         self.peers[peer].downstream = Some(Downstream {
             next,
@@ -373,12 +392,8 @@ impl Consensus {
     fn halt(&mut self, host: &mut Host, peer: PeerIndex, index: u64) {
         self.state = State::Halted;
         self.upstream = None;
-        host.events.push_back(Event::Halted {
-            cell: self.cell.id,
-            peer: self.peer_id(peer),
-            index,
-        });
-        host.advance_at(host.instant());
+        self.changes.push_back(Change::Halted { peer: self.peer_id(peer), index });
+        host.advance_soon();
     }
 }
 

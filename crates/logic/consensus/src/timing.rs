@@ -9,11 +9,11 @@ use std::time::Duration;
 pub const RESEND_WINDOW: Duration = Duration::from_secs(10);
 
 /// How long a condition must last before the engine takes it for more than a glitch.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+pub const PATIENCE: Duration = Duration::from_millis(250);
 /// How long to wait before trying again what has failed, and how often to tidy up.
-pub(crate) const RETRY_GAP: Duration = PATIENCE.saturating_mul(4);
+pub const RETRY_GAP: Duration = PATIENCE.saturating_mul(4);
 /// How long a failure is held against a node.
-pub(crate) const MEMORY: Duration = RETRY_GAP.saturating_mul(60);
+pub const MEMORY: Duration = RETRY_GAP.saturating_mul(60);
 
 /// A deadline, and the times that follow from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ impl Timing {
     }
 
     /// How long after its arrival a write waits for its connection's earlier polls.
-    pub(crate) fn wait_for_polls(&self) -> Duration {
+    pub fn wait_for_polls(&self) -> Duration {
         self.cutoff() * 3 / 5
     }
 
@@ -73,34 +73,34 @@ impl Timing {
     }
 
     /// False alarms raise that to this. More would leave too little of the deadline for a failover.
-    pub(crate) fn suspicion_max(&self) -> Duration {
+    pub fn suspicion_max(&self) -> Duration {
         self.suspicion() + 2 * self.beat()
     }
 
     /// A flush or a commit that takes this long has stalled. A leader's slow disk costs nothing
     /// while both followers are well, so there is no hurry to decide.
-    pub(crate) fn stall(&self) -> Duration {
+    pub fn stall(&self) -> Duration {
         self.deadline * 4
     }
 
     /// How long after its deadline an inherited write is called in doubt. By then a leader that
     /// only paused or restarted has said what became of it.
-    pub(crate) fn doubt_delay(&self) -> Duration {
+    pub fn doubt_delay(&self) -> Duration {
         self.deadline * 8
     }
 
     /// How often a steady cell's outcomes are chained. Peers hear of each at once.
-    pub(crate) fn outcome_gap(&self) -> Duration {
+    pub fn outcome_gap(&self) -> Duration {
         (self.beat() * 4).min(PATIENCE / 5)
     }
 
     /// How often a cell that isn't steady looks for what is overdue.
-    pub(crate) fn sweep_gap(&self) -> Duration {
+    pub fn sweep_gap(&self) -> Duration {
         self.beat() * 2
     }
 
     /// How often a steady cell weighs its health and the placement of its lead again.
-    pub(crate) fn review_gap(&self) -> Duration {
+    pub fn review_gap(&self) -> Duration {
         (self.beat() * 10).max(PATIENCE)
     }
 }

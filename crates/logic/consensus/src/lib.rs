@@ -1,0 +1,37 @@
+//! Each cell's replicated log, and the links and the disk that a node's cells share. It knows nothing
+//! of stations or controllers, and has no I/O, clock, thread or randomness of its own.
+//!
+//! | type | job |
+//! | --- | --- |
+//! | [`Consensus`] | One cell's elections, replication and recovery |
+//! | [`Host`] | What the cells share: the time, the links and the journal |
+//! | [`Link`] | The sessions and streams with one peer |
+//! | [`Journal`] | What is asked of a disk |
+//! | [`Timing`] | Every span of time |
+
+#![forbid(unsafe_code)]
+
+mod consensus;
+mod disk;
+mod fifo;
+mod host;
+mod journal;
+mod link;
+mod names;
+mod report;
+mod status;
+mod time;
+mod timing;
+pub mod wire;
+
+pub use consensus::{Change, Consensus, Entry, Log};
+pub use disk::Disk;
+pub use fifo::Fifo;
+pub use host::{Host, Identity, Priority};
+pub use journal::{Ballot, Journal, Progress, Restored};
+pub use link::{Awaited, ClockBound, Link};
+pub use names::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
+pub use report::{DeclareError, MoveError, Phase};
+pub use status::{Connectivity, ControllerSet, Fitness, Health, Status};
+pub use time::{Instant, Now, drift, micros};
+pub use timing::{MEMORY, PATIENCE, RESEND_WINDOW, RETRY_GAP, Timing};
