@@ -9,6 +9,8 @@ use crate::timing::{PATIENCE, RETRY_GAP, Timing};
 
 /// A node whose disk has fallen this far behind stops taking records until it has caught up.
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
+/// A batch with fewer bytes has only two or three writes.
+const SMALL_BYTES: usize = 512;
 
 /// The batch being filled, and the one being flushed.
 #[derive(Default)]
@@ -53,6 +55,9 @@ impl Disk {
         self.next.bytes += bytes;
         let due_at = match priority {
             Priority::Lazy => now + PATIENCE / 10,
+            Priority::Urgent if self.next.bytes < SMALL_BYTES => {
+                self.started_at + timing.flush_gap.max(timing.small_flush_gap)
+            }
             Priority::Urgent => self.started_at + timing.flush_gap,
         };
         self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
@@ -102,5 +107,21 @@ impl Disk {
 
     pub(crate) fn is_full(&self) -> bool {
         self.next.bytes > BACKLOG_BYTES_MAX
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_batch_waits_longer_until_it_grows() {
+        let ms = Duration::from_millis;
+        let timing = Timing { flush_gap: ms(1), small_flush_gap: ms(2), ..Timing::new(ms(50)) };
+        let mut disk = Disk::default();
+        for due_ms in [2, 1] {
+            disk.wrote(Instant(0), &timing, SMALL_BYTES / 2, Priority::Urgent);
+            assert_eq!(disk.due_at(), Instant(0) + ms(due_ms));
+        }
     }
 }

@@ -22,6 +22,8 @@ pub struct Timing {
     pub deadline: Duration,
     /// The least time from the start of one flush to the start of the next.
     pub flush_gap: Duration,
+    /// The same if the next has only a few records. Each flush wears a whole sector.
+    pub small_flush_gap: Duration,
     /// The least time between two packets to one peer.
     pub packet_gap: Duration,
 }
@@ -29,7 +31,8 @@ pub struct Timing {
 impl Timing {
     /// Self-clocking flushes and packets under `deadline`.
     pub fn new(deadline: Duration) -> Self {
-        Self { deadline, flush_gap: Duration::ZERO, packet_gap: Duration::ZERO }
+        let [flush_gap, small_flush_gap, packet_gap] = [Duration::ZERO; 3];
+        Self { deadline, flush_gap, small_flush_gap, packet_gap }
     }
 
     /// The part of the deadline that is left for the wire to the controller.

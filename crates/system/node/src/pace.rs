@@ -91,6 +91,12 @@ impl Pace {
         own.max(least).min(self.gap_max(overhead))
     }
 
+    /// The flush gap for a small batch, on a node with this many `loops`. A light load then wears
+    /// the disk no more than it would with one.
+    pub(crate) fn small_flush_gap(&self, now: Instant, loops: u8) -> Duration {
+        (self.gap(now, Overhead::Flush) * loops.into()).min(self.gap_max(Overhead::Flush))
+    }
+
     fn gap_max(&self, overhead: Overhead) -> Duration {
         let turn = self.deadline / TURNS_PER_DEADLINE;
         match overhead {

@@ -49,9 +49,15 @@ impl<J: Journal> Engine<J> {
         self.host.base.timing
     }
 
-    /// Sets [`Timing::flush_gap`] and [`Timing::packet_gap`], which the caller fits to its load.
-    pub fn set_gaps(&mut self, flush_gap: Duration, packet_gap: Duration) {
-        self.host.base.timing = Timing { flush_gap, packet_gap, ..self.host.base.timing };
+    /// Sets the gaps of [`Timing`], which the caller fits to its load.
+    pub fn set_gaps(
+        &mut self,
+        flush_gap: Duration,
+        small_flush_gap: Duration,
+        packet_gap: Duration,
+    ) {
+        self.host.base.timing =
+            Timing { flush_gap, small_flush_gap, packet_gap, ..self.host.timing };
     }
 
     /// The journal, for the caller to flush.

@@ -54,6 +54,7 @@ pub(crate) struct Surroundings {
 }
 
 pub(crate) struct EventLoop {
+    lane: Lane,
     poll: Poll,
     events: Events,
     pace: Pace,
@@ -109,6 +110,7 @@ impl EventLoop {
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };
         let event_loop = Self {
+            lane,
             events: Events::with_capacity(EVENTS_MAX),
             pace: Pace::new(timing.deadline),
             quiet_at: now,
@@ -165,7 +167,8 @@ impl EventLoop {
 
         let now = clock::now();
         let gap = |overhead| self.pace.gap(now.instant, overhead);
-        self.engine.set_gaps(gap(Overhead::Flush), gap(Overhead::Packet));
+        let small_flush_gap = self.pace.small_flush_gap(now.instant, self.lane.count);
+        self.engine.set_gaps(gap(Overhead::Flush), small_flush_gap, gap(Overhead::Packet));
         self.engine.handle_time(now);
         self.lines.handle_time(now.instant);
         if self.engine.poll_flush(now) {
