@@ -12,13 +12,21 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) events: Fifo<Event>,
     /// The cells that have replied to a write since the node last said that replies were sent.
     pub(crate) replied: Vec<CellNumber>,
+    /// For encoding outcomes, which then needs no allocation.
+    pub(crate) buffers: [Vec<u8>; 2],
     turns: u64,
     pub(crate) base: qgate_consensus::Host<J>,
 }
 
 impl<J> Host<J> {
     pub(crate) fn new(base: qgate_consensus::Host<J>) -> Self {
-        Self { events: Fifo::default(), replied: Vec::new(), turns: 0, base }
+        Self {
+            events: Fifo::default(),
+            replied: Vec::new(),
+            buffers: Default::default(),
+            turns: 0,
+            base,
+        }
     }
 }
 

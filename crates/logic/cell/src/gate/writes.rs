@@ -113,16 +113,18 @@ impl Gate {
 
     /// Appends the outcomes that the leader knows and its log lacks.
     pub(crate) fn log_outcomes(&mut self, host: &mut Host, consensus: &mut Consensus) {
-        let mut list = Vec::with_capacity(64);
+        let Host { buffers: [list, body], base: host, .. } = host;
         while consensus.is_open_in(consensus.term())
             && self.outcomes.has_untold()
             && let Some(tip) = consensus.tip()
         {
             list.clear();
-            self.outcomes.list_untold(tip, &mut list);
+            self.outcomes.list_untold(tip, list);
             if !list.is_empty() {
-                let outcomes = Outcomes::parse(&list).expect("just encoded");
-                consensus.propose_record(host, &Record::Outcomes(outcomes));
+                let record = Record::Outcomes(Outcomes::parse(list).expect("just encoded"));
+                body.clear();
+                record.encode(body);
+                consensus.propose(host, &record, body, Instant::default());
             }
         }
     }

@@ -1,0 +1,162 @@
+//! Three engines that guard a hall in one thread, with no disk, network or controller.
+
+use std::hint::black_box;
+use std::time::Duration;
+
+use qgate_cell::{
+    Accepts, Ballot, CellConfig, CellId, ControllerConfig, ControllerId, Dispatch, Engine, Event,
+    Identity, Instant, Journal, Now, Progress, Reply, Request, Restored, Ticket, Timing,
+    WriteResult,
+};
+use qgate_chain::{Hash, WriteRef};
+
+const NODES: [&str; 3] = ["a", "b", "c"];
+const CELLS: usize = 42;
+const CONTROLLERS: [&str; 4] = ["oven", "dryer", "mixer", "press"];
+const DEADLINE: Duration = Duration::from_millis(50);
+const TURN: Duration = Duration::from_micros(500);
+const WRITE: &[u8] = &[16, 0, 40, 0, 4, 8, 1, 2, 3, 4, 5, 6, 7, 8];
+
+struct NoDisk;
+
+pub(crate) struct Hall {
+    now: Now,
+    engines: [Engine<NoDisk>; 3],
+    controllers: Vec<ControllerId>,
+    packet: Vec<u8>,
+    pub(crate) answered: u64,
+    /// Of all the packets so far.
+    pub(crate) bytes: usize,
+}
+
+impl Hall {
+    pub(crate) fn new() -> Self {
+        let now = Now { instant: Instant(1_000_000_000), ..Now::default() };
+        let mut engines = [0, 1, 2].map(|node| {
+            let identity = Identity { name: NODES[node].into(), incarnation: node as u64, boot: 1 };
+            Engine::new(now, identity, Timing::new(DEADLINE), NoDisk)
+        });
+        let mut controllers = Vec::new();
+        for cell in 0..CELLS {
+            let id =
+                engines.each_mut().map(|it| it.add_cell(now, config(cell), Restored::default()))[0];
+            controllers
+                .extend(CONTROLLERS.iter().filter_map(|name| engines[0].controller(id, name)));
+        }
+        Self { now, engines, controllers, packet: Vec::new(), answered: 0, bytes: 0 }
+    }
+
+    pub(crate) fn request(&mut self, number: u64, is_write: bool) {
+        let scattered = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+        let connection = scattered % (3 * self.controllers.len());
+        let pdu = if is_write { WRITE } else { &[3, 0, number as u8, 0, 4] };
+        let transaction = number as u16;
+        let request = Request {
+            ticket: Ticket {
+                connection: connection as u64,
+                transaction,
+                unit: 1,
+                function: pdu[0],
+            },
+            controller: self.controllers[connection / 3],
+            station_name: "",
+            denied: false,
+            station: ([10, 0, 0, 1], connection as u16).into(),
+            arrival: self.now,
+            came_at: self.now.instant,
+            early_ms: 0,
+            earlier: 1,
+            first_transaction: 0,
+            epoch: None,
+            pdu,
+        };
+        let engine = &mut self.engines[connection % 3];
+        if is_write {
+            engine.handle_write(self.now, request)
+        } else {
+            engine.handle_poll(self.now, request)
+        }
+    }
+
+    pub(crate) fn turn(&mut self) {
+        self.now.instant = self.now.instant + TURN;
+        for node in 0..3 {
+            self.engines[node].handle_time(self.now);
+            self.handle_events(node);
+            if self.engines[node].poll_flush(self.now) {
+                self.engines[node].handle_flushed(self.now);
+            }
+            (0..3).filter(|&peer| peer != node).for_each(|peer| self.send_packets(node, peer));
+            self.engines[node].handle_replies_sent();
+        }
+    }
+
+    fn handle_events(&mut self, node: usize) {
+        let (engine, now) = (&mut self.engines[node], self.now);
+        while let Some(event) = engine.poll_event() {
+            match event {
+                Event::Reply { reply: Reply::Answer(_), .. } => self.answered += 1,
+                Event::Attend(controller) => {
+                    while let Some(next) = engine.next_request(now, controller, Accepts::Anything) {
+                        match next {
+                            Dispatch::Write(permit) => {
+                                let result = WriteResult::Answered {
+                                    sent_at: now.instant,
+                                    pdu: &WRITE[..5],
+                                };
+                                engine.handle_write_result(now, permit, result);
+                            }
+                            Dispatch::Poll(poll) => {
+                                engine.handle_poll_result(now, poll, Some(&[3; 10]))
+                            }
+                            Dispatch::Probe { .. } | Dispatch::Reconnect => {}
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn send_packets(&mut self, from: usize, to: usize) {
+        let there = self.engines[from].add_peer(NODES[to]);
+        let back = self.engines[to].add_peer(NODES[from]);
+        while self.engines[from].poll_packet(self.now, there, &mut self.packet) {
+            self.engines[to].handle_packet(self.now, back, &self.packet).expect("a true packet");
+            self.bytes += self.packet.len();
+            self.packet.clear();
+        }
+    }
+}
+
+fn config(cell: usize) -> CellConfig {
+    let controller = |name: &str| ControllerConfig {
+        name: name.into(),
+        device: name.into(),
+        deadline: DEADLINE,
+        transit_max: Duration::ZERO,
+        timeout: Duration::from_secs(1),
+        polls_without_leader: true,
+    };
+    CellConfig {
+        name: format!("c{cell}"),
+        members: [0, 1, 2].map(|rank| NODES[(cell + rank) % 3].into()),
+        controllers: CONTROLLERS.map(controller).into(),
+    }
+}
+
+impl Journal for NoDisk {
+    fn append(&mut self, _: CellId, _: u64, _: Hash, body: &[u8]) {
+        black_box(body);
+    }
+
+    fn truncate(&mut self, _: CellId, _: u64) {}
+
+    fn commit(&mut self, _: CellId, _: u64) {}
+
+    fn restart_at(&mut self, _: CellId, _: u64) {}
+
+    fn ballot(&mut self, _: CellId, _: &Ballot) {}
+
+    fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
+}
