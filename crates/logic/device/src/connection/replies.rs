@@ -32,7 +32,7 @@ impl<Q: Queue> Connection<Q> {
         let socket = self.stream.socket;
         while self.is_readable {
             let received = step.sockets.receive(socket, &mut self.input);
-            // An answer can come before another thread has returned from sending its request.
+            // The answer's request needs its final time of sending.
             self.date_requests(step.sockets);
             match received {
                 Ok(0) => return self.take_short_reply(step).and(Err(Trouble::Closed)),
