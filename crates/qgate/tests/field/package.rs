@@ -6,7 +6,7 @@ use std::process::Command;
 
 use crate::clients::assert_logged;
 use crate::recorder::Recorder;
-use crate::rig::{Lan, Rig, succeeded};
+use crate::rig::{Lan, Rig, eventually, succeeded};
 use crate::station::Station;
 
 const NOBODY: u32 = 65534;
@@ -68,7 +68,10 @@ fn the_package_gates_writes_on_port_502_behind_the_fence_without_root() {
         let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
         let line = places.iter().fold(line.to_owned(), |line, (from, to)| line.replace(from, to));
         let line = format!("TO={to}; {line}{options}");
-        rig.lan().floor.run(|| run("sh", &["-c", &line]));
-        assert!(rig.folder().join(made).exists(), "{line}");
+        // An archive gets nothing until the nodes have sealed and signed.
+        eventually(&line, || {
+            rig.lan().floor.run(|| run("sh", &["-c", &line]));
+            rig.folder().join(made).exists().then_some(())
+        });
     }
 }

@@ -1,5 +1,7 @@
 //! Nodes that run several event loops.
 
+use std::fs;
+
 use crate::rig::Rig;
 
 const CELLS: usize = 12;
@@ -8,6 +10,13 @@ fn start(rig: &mut Rig, node: usize, loops: u8) {
     let node = &mut rig.cluster.nodes[node];
     node.environment = vec![("QGATE_LOOPS", loops.to_string().into())];
     node.start().unwrap();
+}
+
+fn loop_threads(rig: &Rig, node: usize) -> usize {
+    let threads = fs::read_dir(format!("/proc/{}/task", rig.cluster.nodes[node].id().unwrap()));
+    let names =
+        threads.unwrap().filter_map(|it| fs::read_to_string(it.ok()?.path().join("comm")).ok());
+    names.filter(|name| name == "qgate-loop\n").count()
 }
 
 #[test]
@@ -20,6 +29,7 @@ fn nodes_work_together_whatever_their_numbers_of_loops_and_restart_with_another(
         rig.cluster.nodes[restarted].kill();
         start(&mut rig, restarted, loops);
         rig.cluster.wait_until_ready().unwrap();
+        assert_eq!(loop_threads(&rig, restarted), usize::from(loops));
         for node in 0..3 {
             let value = sent.len() as u16 + 1;
             (0..CELLS).for_each(|cell| rig.station(node, cell).set(value));
