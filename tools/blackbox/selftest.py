@@ -142,6 +142,16 @@ def untold_drop(record: Record) -> None:
     drop(record, 125, 25)
 
 
+def doubted_refusal(record: Record, place: int, note: bytes) -> None:
+    """Two nodes are lost at 2.5 s, and a write that was refused is in doubt after `declare-lost`."""
+    fail(record, "kill", "ab", 2.5, 1)
+    drop(record, 125, 25)
+    record.events.append({"time": START + 3.4, "node": "c", "event": "declare-lost"})
+    append(record, "note", note)
+    record.requests[place].answer = bytes([0x90, wire.NO_PATH])
+    record.log[place].outcome = "in_doubt"
+
+
 def uncounted_write(record: Record) -> None:
     del record.log[0], record.receipts[0]
     record.requests[0].answer = None
@@ -184,6 +194,8 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.a_cell_with_time_to_spare_logs_every_frame, [lambda r: count_unlogged(r, 2, 2, 0)]),
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "b")]),
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
+    (checks.refusals_are_true, [lambda r: doubted_refusal(r, 149, b"accepting the loss")]),
+    (checks.refusals_are_true, [lambda r: doubted_refusal(r, 125, b"declared a lost")]),
     (checks.times_are_those_of_arrival, [lambda r: delay_last(r, 0.2)]),
     (
         checks.times_are_those_of_arrival,
@@ -257,6 +269,10 @@ class EachCheck(unittest.TestCase):
         held = change("requests", -1, held_at=START + 3.19)
         check = checks.times_are_those_of_arrival
         self.assertEqual(findings(check, lambda r: delay_last(r, 0.2), held), [])
+
+    def test_an_accepted_loss_may_put_a_refused_write_in_doubt(self) -> None:
+        check, note = checks.refusals_are_true, b"accepting the loss"
+        self.assertEqual(findings(check, lambda r: doubted_refusal(r, 125, note)), [])
 
     def test_a_leaders_pause_may_cost_writes(self) -> None:
         check = service.harmless_faults_cost_nothing

@@ -136,7 +136,8 @@ class Trace:
     def precedes_accepted_loss(self, logged: Logged) -> bool:
         """Whether a write came just as the cell lost the quorum that `declare-lost` restored."""
         declared = [e["time"] for e in self.record.events if e["event"] == "declare-lost"]
-        return any(
+        is_on_record = any(b"accepting the loss" in body for body in self.bodies("note"))
+        return is_on_record and any(
             abs(logged.time - begin) < 2 * MARGIN + self.record.deadline and begin < at
             for _, begin, _ in self.without_quorum()
             for at in declared
