@@ -439,3 +439,55 @@ pub(super) fn upstream_for(
 ) -> Option<&mut Upstream> {
     upstream.as_mut().filter(|upstream| (upstream.peer, upstream.term) == (peer, term))
 }
+
+#[cfg(test)]
+mod tests {
+    use qgate_chain::WallTime;
+
+    use super::*;
+    use crate::host::Identity;
+    use crate::journal::{Ballot, Journal, Progress, Restored};
+    use crate::names::{CellId, CellKey, CellNumber};
+    use crate::time::Now;
+    use crate::timing::Timing;
+    use crate::wire::StreamedRecord;
+
+    struct NoDisk;
+
+    impl Journal for NoDisk {
+        fn append(&mut self, _: CellId, _: u64, _: Hash, _: &[u8]) {}
+        fn truncate(&mut self, _: CellId, _: u64) {}
+        fn commit(&mut self, _: CellId, _: u64) {}
+        fn restart_at(&mut self, _: CellId, _: u64) {}
+        fn ballot(&mut self, _: CellId, _: &Ballot) {}
+        fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
+    }
+
+    /// Streams the third record of term 2's leader to a follower whose second is of `own_term`.
+    fn takes_streamed(own_term: u64, matched: u64) -> bool {
+        let term = |term| Record::Term { term, time: WallTime(0), leader: "a" }.to_body();
+        let genesis = Record::Genesis { version: 1, cell: "oven" }.to_body();
+        let (body, deadline) = (term(3), Duration::from_millis(50));
+        let tag = Hash::ZERO.link(&genesis).link(&term(2)).link(&body).tag();
+        let ballot = Ballot { term: 2, recovered_in: Some(1), is_whole: true, ..Ballot::default() };
+        let records = vec![genesis.into(), term(own_term).into()];
+        let restored = Restored { records, ballot, ..Restored::default() };
+        let identity = Identity { name: "b".into(), incarnation: 1, boot: 1 };
+        let host = &mut Host::new(Now::default(), identity, Timing::new(deadline), NoDisk);
+        let cell = CellKey { id: CellId::of("oven"), number: CellNumber(0) };
+        let nodes = ["a", "b", "c"].map(String::from);
+        let mut follower = Consensus::new(host, cell, "oven".into(), nodes, &restored, deadline);
+        let (fetch_at, matched) = (Instant::NEVER, Some(matched));
+        follower.upstream =
+            Some(Upstream { peer: 0, term: 2, fetch_at, matched, was_sealed: false, acked: 0 });
+        let record = AppendedRecord { remaining_us: 0, body: &body };
+        let streamed = StreamedRecord { number: 0, term: 2, index: 2, uncommitted: 2, tag, record };
+        follower.handle_streamed(host, 0, &streamed).expect("the leader is honest")
+    }
+
+    #[test]
+    fn a_streamed_record_never_follows_one_of_an_older_leader() {
+        assert!(takes_streamed(2, 2));
+        assert!(!takes_streamed(1, 1));
+    }
+}

@@ -296,6 +296,16 @@ mod tests {
     }
 
     #[test]
+    fn a_refusal_acknowledges_nothing() {
+        let (mut link, mut packet, mut empty) = (Link::new("b", 1), Vec::new(), Vec::new());
+        link.refuse(7);
+        link.start_packet(Instant(0), &mut packet);
+        let range: Item<'_, ()> = Item::Flushed { from: 8, until: 8 };
+        wire::put(&mut empty, &range);
+        assert_eq!(wire::take_header(&packet).unwrap().1, empty);
+    }
+
+    #[test]
     fn loss_is_noticed_after_a_stray_packet_from_an_earlier_incarnation() {
         let (mut a, mut b, mut earlier_b) =
             (Link::new("b", 1), Link::new("a", 2), Link::new("a", 3));

@@ -127,8 +127,8 @@ mod tests {
     #[test]
     fn only_records_that_were_taken_flushed_and_not_detached_reach_the_leader() {
         let (mut leader, mut follower) = (Outgoing::default(), Incoming::default());
-        // The third is refused, the second's cell is detached, and the last isn't flushed.
-        for (len, (cell, flush)) in (0..).zip([(0, 1), (1, 1), (2, 1), (0, 1), (0, 2)]) {
+        // The second is refused, the fourth's cell is detached, and the last isn't flushed.
+        for (len, (cell, flush)) in (0..).zip([(0, 1), (2, 1), (0, 1), (1, 1), (0, 1), (0, 2)]) {
             let number = leader.push(Awaited { cell: CellNumber(cell), term: 1, len });
             if cell != 2 {
                 follower.take(number, flush, CellNumber(cell), Priority::Urgent);
@@ -139,6 +139,6 @@ mod tests {
         while let Some((range, _)) = follower.pop_flushed(1) {
             acknowledged.extend(std::iter::from_fn(|| leader.pop(&range)).map(|it| it.len));
         }
-        assert_eq!(acknowledged, [0, 3]);
+        assert_eq!(acknowledged, [0, 2, 4]);
     }
 }
