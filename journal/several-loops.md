@@ -31,8 +31,27 @@ A packet gap buys nothing on a fast network, and each turn's gap is paid five ti
 
 ## The price
 
-A second loop has its own wake-ups, heartbeats and flushes, so **a normal day takes half as much CPU again** as 0.2.0 did. It also flushed more: 11,900 times in a
+A second loop has its own wake-ups, heartbeats and flushes, so **a normal day takes 40% more CPU** than 0.2.0 did. It also flushed more: 11,900 times in a
 run of 4 s, against 6,700. Letting a small batch wait a gap for each loop brought that to 9,700. We kept two loops, since the wait of the slowest comes before CPU.
+
+## Against the targets
+
+Commit 78d0991, in three runs on an idle 32-core machine, in turn with the model gate and 0.2.0. [performance.md](../docs/performance.md) has the rest.
+
+| | qgate | the model gate | target |
+| --- | --- | --- | --- |
+| A hall's flood: p50; p99; p99.9, ms | 2.0; 3.6; 8.4 | 1.2; 2.0; 5.9 | 1.25 times the model's: **missed** |
+| Its cores | 4.7 | 3.9 | 1.25 times: met |
+| A normal hall: p50; cores | 1.9; 2.1 | 0.85; 1.5 | 1.5 and 1.25 times: **missed** |
+| 140,000 writes a second: p99.9 | 27 to 36 | | 50: met |
+| 500,000, pipelined: lost | 0.24 to 0.28% | none | under 0.1%: **missed** |
+| 27 nodes: cores for writes; for the normal load | 14.2; 10.9 | 8.9; 7.2 | 1.25 times: **missed** |
+| Two-core machines at twice the plant's density: lost | 0.7 and 1.0% | 0.003% | 0.02% more: **missed** |
+| The same at four times | 40% | 0.2% | 0.5%: **missed** |
+
+The flush gap is the largest known part of the median. Making small batches wait longer cost a normal day 0.3 ms and saved 0.2 cores.
+With one loop, nothing here is better than 0.2.0 beyond 7% of CPU, and three loads may be worse: the normal load on 27 crowded nodes lost up to 0.9% of its writes against 0.07%,
+one core lost more polls in most runs, and the two-core machines lost more in both pairs of runs. We haven't traced why. The shorter gaps are the first suspect.
 
 ## On one core
 

@@ -53,6 +53,11 @@ The parts of the first row were built together, and weren't measured apart.
   in a warm loop, and the profile stays flat, with no function over 4%. We now suspect cold instruction caches and branch predictors, since a system call
   comes between any two requests. These machines have no performance counters, so that is unproved.
 
+## Seeds
+
+A million fresh seeds on commit daab363 broke no promise. Four failed the check of known outcomes: 10164094, 10265028, 10340956 and 10973166. In each an operator accepted a loss.
+In the one that we traced, the lost node came back before the note of that was committed, so its dropped writes are `in_doubt` in a chain that shows no loss. That is vague but not false, and isn't fixed.
+
 ## What to try next
 
 Run each turn in stages: all reads, then all of the engine's work, then all sends. Today a line reads, calls the engine and sends for one controller at a time.
