@@ -91,8 +91,8 @@ impl Pace {
         own.max(least).min(self.gap_max(overhead))
     }
 
-    /// The flush gap for a small batch, on a node with this many `loops`. A light load then wears
-    /// the disk no more than it would with one.
+    /// The flush gap for a small batch, on a node with this many `loops`. Each flushes for itself,
+    /// so a light load would otherwise wear the disk that many times as fast.
     pub(crate) fn small_flush_gap(&self, now: Instant, loops: u8) -> Duration {
         (self.gap(now, Overhead::Flush) * loops.into()).min(self.gap_max(Overhead::Flush))
     }

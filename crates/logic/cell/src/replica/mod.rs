@@ -203,8 +203,8 @@ impl Replica {
         }
     }
 
-    /// When this node must log the outcomes that its log lacks. Another node's holds may wait for
-    /// those of a cell that isn't steady.
+    /// When this node must log the outcomes that its log lacks. While it has holds it logs them
+    /// sooner, since other nodes' holds may wait for them.
     fn outcomes_due_at(&self, host: &Host) -> Instant {
         if !self.gate.has_untold_outcomes() || !self.consensus.is_open_in(self.consensus.term()) {
             return Instant::NEVER;
