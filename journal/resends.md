@@ -88,6 +88,22 @@ The [eleventh check](independent-check.md) saw 2 of 4,720 resent writes run agai
 - **The original was in doubt at the first resend.** With no answer to give, that frame is a new attempt, as designed. But scripting it showed a real fault beside it. The doubt closed the write for good,
   so when the old leader woke and amended the outcome, a resend that came afterwards ran again although the chain had the answer. A doubt now leaves the write open, and `ResendsRunOnce` also checks amended writes.
 
+## Screening on the leader alone, weighed again
+The design for 0.3.0 asked for it if it made the code smaller. We worked it through on paper, and didn't build it.
+
+| option | verdict |
+| --- | --- |
+| The leader screens, and drops a resend that it can't yet judge | About 170 lines less. But the resend that outruns the news of a loss, 1 in 17 after a kill, would cost a timeout, and a healthy cell would drop a repeat |
+| The leader screens, and keeps such a resend back | Sequences must rise, so every later write of that node would wait with it, in the middle of a failover |
+| The node of arrival asks the leader first | A round trip more for each connection's first write, and no less code |
+| The node of arrival screens, with less state | Chosen. About 160 lines less, and no test changed |
+
+None of the first three saves the lists or the reports. Any node may lead next, a restarted one has sealed the originals, and the leader may be lost together with the station's node.
+
+What a write's four states said now follows from the chain. A peer's lists are encoded as they are sent, from an index, where each change of route used to encode them whole for both peers.
+A packet carries one list of the cells whose replies have moved on, and its receiver only stores the numbers. That replaces two messages for each write, each of which visited the cell at both ends.
+One number for a whole link would need sequences that run across cells, and so gaps in each cell's own.
+
 ## What it can't know
 If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
 on disk would cost a flush for each batch of replies, so the manual states it as an assumption.

@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+use qgate_consensus::wire::{self, Item};
 use qgate_consensus::{CellNumber, Fifo, Instant, Journal, PeerId};
 
 use crate::request::Event;
@@ -12,7 +13,10 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) events: Fifo<Event>,
     /// The cells that have replied to a write since the node last said that replies were sent.
     pub(crate) replied: Vec<CellNumber>,
-    /// For encoding outcomes, which then needs no allocation.
+    /// By [`PeerId`], what its next packet reports: each cell once, with the sequence below which
+    /// its stations have been handed their replies.
+    reports: Vec<Vec<(CellNumber, u64)>>,
+    /// For encoding lists, which then needs no allocation.
     pub(crate) buffers: [Vec<u8>; 2],
     turns: u64,
     pub(crate) base: qgate_consensus::Host<J>,
@@ -23,6 +27,7 @@ impl<J> Host<J> {
         Self {
             events: Fifo::default(),
             replied: Vec::new(),
+            reports: Vec::new(),
             buffers: Default::default(),
             turns: 0,
             base,
@@ -49,6 +54,26 @@ impl Host {
             self.advance_at(now + gap);
         }
         false
+    }
+
+    /// Has `peer` told that a cell's writes below `sequence` have had their replies.
+    pub(crate) fn report(&mut self, peer: PeerId, cell: CellNumber, sequence: u64) {
+        self.reports.resize_with(self.base.links.len(), Vec::new);
+        let reports = &mut self.reports[peer.0];
+        match reports.binary_search_by_key(&cell, |&(cell, _)| cell) {
+            Ok(place) => reports[place].1 = sequence,
+            Err(place) => reports.insert(place, (cell, sequence)),
+        }
+    }
+
+    /// Writes all that there is to report to `peer`, as one item.
+    pub(crate) fn write_reports(&mut self, peer: PeerId, out: &mut Vec<u8>) {
+        if let Some(reports) = self.reports.get_mut(peer.0).filter(|it| !it.is_empty()) {
+            let [list, _] = &mut self.buffers;
+            list.clear();
+            reports.drain(..).for_each(|report| wire::put(list, &report));
+            wire::put(out, &Item::<()>::Reported(list));
+        }
     }
 
     /// Numbers this process's requests in the order of their coming.

@@ -47,8 +47,6 @@ pub(crate) enum Message<'a> {
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
     },
-    /// The sender's stations have been handed the replies to all its writes below `sequence`.
-    Reported { sequence: u64 },
     /// A write of a lost node, which its station may resend.
     Unreported(#[serde(borrow)] UnreportedWrite<'a>),
     /// A write that its controller hasn't answered.

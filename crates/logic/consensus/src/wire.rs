@@ -65,6 +65,8 @@ pub enum Item<'a, M> {
         /// The number after the last.
         until: u64,
     },
+    /// Pairs of a [`CellNumber`] and a sequence. The sender has replied to its earlier writes there.
+    Reported(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// What two nodes say to copy one cell's log. The order of the variants is part of the protocol.
@@ -125,7 +127,8 @@ pub struct StreamedRecord<'a> {
     pub(crate) record: AppendedRecord<'a>,
 }
 
-pub(crate) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+/// Appends any value.
+pub fn put(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, out).expect("writing to a vector can't fail");
 }
 

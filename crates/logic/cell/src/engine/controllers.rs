@@ -72,13 +72,8 @@ impl<J: Journal> Engine<J> {
     /// Reports that a write which was sent is still unacknowledged at its deadline. The peers are
     /// told at once, so that they keep its controller held even if this process stops.
     pub fn handle_unacknowledged(&mut self, now: Now, permit: &Permit) {
-        self.traffic(
-            now,
-            permit.controller.cell.number,
-            |Replica { consensus, gate, .. }, host| {
-                gate.handle_unacknowledged(host, consensus, permit);
-            },
-        );
+        let cell = permit.controller.cell.number;
+        self.traffic(now, cell, |it, host| it.gate.handle_unacknowledged(host, permit));
     }
 
     /// Takes back a poll, with the answer's PDU if one came.

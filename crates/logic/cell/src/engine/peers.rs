@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use qgate_chain::Origin;
 use qgate_consensus::wire::{self, Item, PACKET_BYTES_MAX, PacketError};
 use qgate_consensus::{Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId, PeerIndex};
 
@@ -85,6 +86,7 @@ impl<J: Journal> Engine<J> {
         // A cell may overshoot its share, but by far less than the other half.
         let limit = out.len() + PACKET_BYTES_MAX / 2;
         if host.link_mut(peer).start_packet(now.instant, out) {
+            host.write_reports(peer, out);
             while out.len() < limit
                 && let Some(cell) = host.link_mut(peer).listed.pop_front()
             {
@@ -142,6 +144,7 @@ impl<J: Journal> Engine<J> {
                     )?;
                 }
                 Item::Flushed { from, until } => self.handle_stream_flushed(peer, from..until),
+                Item::Reported(list) => self.handle_reports(peer, list)?,
             }
         }
         Ok(())
@@ -165,6 +168,18 @@ impl<J: Journal> Engine<J> {
             Ok(())
         };
         self.cells.visit(&mut self.host, cell, handle).expect("the cell is here")
+    }
+
+    fn handle_reports(&mut self, peer: PeerId, mut list: &[u8]) -> Result<(), PacketError> {
+        let incarnation = self.host.link(peer).incarnation().expect("it has been heard");
+        while !list.is_empty() {
+            let (theirs, sequence) = wire::take(&mut list)?;
+            if let Some((cell, index)) = self.addressee(peer, theirs) {
+                let replica = self.cells.get_mut(cell).expect("the cell is here");
+                replica.gate.handle_reported(index, Origin { incarnation, sequence });
+            }
+        }
+        Ok(())
     }
 
     /// The cell that a peer means by its own number, and the peer's index in it. While a plant file

@@ -40,9 +40,7 @@ impl<J: Journal> Engine<J> {
 
     /// Reports that the connection of an [`Event::Resent`] is no longer open.
     pub fn handle_unheard(&mut self, now: Now, resend: LoggedResend) {
-        self.control(now, resend.cell.id, |it, host| {
-            it.gate.handle_unheard(host, &it.consensus, resend)
-        });
+        self.control(now, resend.cell.id, |it, _| it.gate.handle_unheard(resend));
     }
 
     /// Reports that every [`Event::Reply`] taken so far has been written to its station's socket.
@@ -53,8 +51,7 @@ impl<J: Journal> Engine<J> {
         }
         for place in 0..self.host.replied.len() {
             if let Some(replica) = self.cells.get_mut(self.host.replied[place]) {
-                replica.gate.handle_replies_sent();
-                replica.tell_news(&mut self.host);
+                replica.gate.handle_replies_sent(&mut self.host, &replica.consensus);
             }
         }
         self.host.replied.clear();

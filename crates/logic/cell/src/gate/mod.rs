@@ -8,7 +8,6 @@
 //! The gate proposes records to [`Consensus`] and reads its log, and changes nothing else of it.
 
 mod addresses;
-mod briefing;
 mod controllers;
 mod holds;
 mod order;
@@ -20,17 +19,17 @@ mod relay;
 mod resends;
 mod stations;
 mod unresolved;
+mod untold;
 mod writes;
 
-use qgate_chain::{Origin, Outcome, Record};
-use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
+use qgate_chain::{Outcome, Record};
+use qgate_consensus::wire::{PacketError, SHARE_BYTES};
 use qgate_consensus::{
     CellKey, ClockBound, Consensus, Fifo, Instant, Link, Log, PEERS, PeerId, PeerIndex, Priority,
     third,
 };
 
 use self::addresses::{Floating, Source};
-use self::briefing::Briefing;
 pub(crate) use self::controllers::Controllers;
 use self::order::ConnectionOrder;
 use self::outcomes::KnownOutcomes;
@@ -38,6 +37,7 @@ use self::relay::Relay;
 pub(crate) use self::relay::Route;
 use self::resends::Resends;
 pub(crate) use self::stations::Access;
+use self::untold::Untold;
 use self::writes::DeferredReply;
 use crate::config::ControllerConfig;
 use crate::host::Host;
@@ -49,7 +49,7 @@ pub(crate) struct Gate {
     order: ConnectionOrder,
     relay: Relay,
     resends: Resends,
-    briefings: [Briefing; 2],
+    untold: [Untold; 2],
     controllers: Controllers,
     source: Source,
     floating: Vec<Floating>,
@@ -76,7 +76,7 @@ impl Gate {
             order: ConnectionOrder::new(),
             relay: Relay::new(cell, now, first_sequence),
             resends: Resends::default(),
-            briefings: Default::default(),
+            untold: [Untold::NOTHING; 2],
             controllers: Controllers::new(cell, controllers),
             source: Source::default(),
             floating: Vec::new(),
@@ -156,10 +156,6 @@ impl Gate {
                 let is_from_leader = self.route().term_at(peer).is_some();
                 self.learn(consensus.log(), write, outcome, !is_from_leader)
             }
-            Message::Reported { sequence } => {
-                let incarnation = host.link(from).incarnation().expect("it has been heard");
-                self.resends.handle_reported(peer, Origin { incarnation, sequence });
-            }
             Message::Unreported(write) => self.resends.handle_unreported(host.instant(), write)?,
             Message::Unanswered(told) => self.handle_unanswered(host, consensus.log(), told),
             _ => {}
@@ -212,7 +208,7 @@ impl Gate {
         };
         if new != old {
             self.reroute(new);
-            PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+            self.untold = [Untold::ALL; 2];
         }
     }
 
@@ -226,10 +222,10 @@ impl Gate {
         if self.route().term_at(peer).is_some() {
             self.reroute(Route::Waiting { since: host.instant() });
         }
-        self.relay.reported.tell_again(peer);
+        host.report(consensus.peer_id(peer), self.cell.number, self.relay.reported());
         let link = host.link_mut(consensus.peer_id(peer));
         self.floating.iter_mut().for_each(|it| it.resynchronise(link, self.cell, peer));
-        self.brief(host, consensus, peer);
+        self.untold[peer] = Untold::ALL;
     }
 
     /// Notes that a peer's process has fallen silent or been replaced.
@@ -241,7 +237,7 @@ impl Gate {
         incarnation: u64,
     ) {
         self.resends.handle_lost(host.instant(), consensus.log(), peer, incarnation);
-        self.brief(host, consensus, third(peer));
+        self.untold[third(peer)] = Untold::ALL;
     }
 
     /// Deals with all that has run out of time.
@@ -271,7 +267,6 @@ impl Gate {
         self.outcomes.tidy(log);
         self.controllers.shrink();
         self.resends.shrink();
-        self.relay.reported.invalidate(host);
         self.relay.shrink();
         self.deferred.shrink();
         host.events.shrink();
@@ -281,10 +276,8 @@ impl Gate {
     /// How soon this node has something of the gate's to tell `peer`.
     pub(crate) fn priority(&self, peer: PeerIndex) -> Option<Priority> {
         let has_news = || self.outcomes.has_untold() || self.relay.has_outgoing();
-        if self.is_briefing(peer) || self.route().term_at(peer).is_some() && has_news() {
-            return Some(Priority::Urgent);
-        }
-        self.relay.reported.has_news_for(peer).then_some(Priority::Lazy)
+        (self.has_untold_trouble(peer) || self.route().term_at(peer).is_some() && has_news())
+            .then_some(Priority::Urgent)
     }
 
     /// Writes the next of what `peer` hasn't been told, until `out` has grown to about `limit`.
@@ -296,9 +289,6 @@ impl Gate {
         out: &mut Vec<u8>,
         limit: usize,
     ) {
-        if let Some(sequence) = self.relay.reported.take_news_for(peer) {
-            wire::put_message(out, self.cell, &Message::Reported { sequence });
-        }
         if let Some(term) = self.route().term_at(peer) {
             self.outcomes.write_untold(self.cell, out);
             self.write_requests(now, clock, term, out, limit);
@@ -309,7 +299,7 @@ impl Gate {
     pub(crate) fn post_news(&mut self, host: &mut Host, link: PeerId, peer: PeerIndex) {
         let Some(priority) = self.priority(peer) else { return };
         let (now, link) = (host.instant(), host.link_mut(link));
-        if link.is_flowing() && !self.is_briefing(peer) {
+        if link.is_flowing() && !self.has_untold_trouble(peer) {
             let (clock, out) = (link.clock(), link.outbox(priority));
             self.write_to(now, clock, peer, out, out.len() + SHARE_BYTES);
         }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use qgate_chain::{DropReason, Record, Topic, WallTime};
+use qgate_chain::{DropReason, Origin, Record, Topic, WallTime};
 use qgate_consensus::wire::{self};
-use qgate_consensus::{ClockBound, Consensus, Instant, PEERS};
+use qgate_consensus::{ClockBound, Consensus, Instant, PEERS, PeerIndex};
 
 use super::Gate;
 use super::order::{Release, WaitingWrite};
@@ -59,20 +59,23 @@ impl Gate {
     }
 
     /// Keeps an answer for the next resend, on whichever node that arrives.
-    pub(crate) fn handle_unheard(
-        &mut self,
-        host: &Host,
-        consensus: &Consensus,
-        resend: LoggedResend,
-    ) {
+    pub(crate) fn handle_unheard(&mut self, resend: LoggedResend) {
         self.resends.handle_unheard(resend);
-        PEERS.into_iter().for_each(|peer| self.brief(host, consensus, peer));
+        self.untold.iter_mut().for_each(|it| it.unreported = Some(0));
     }
 
-    /// Notes that the stations have been handed all replies so far.
-    pub(crate) fn handle_replies_sent(&mut self) {
-        let mark = self.relay.mark_replies();
-        self.relay.reported.advance(mark);
+    /// Notes that the stations have been handed all replies so far, and has the peers told.
+    pub(crate) fn handle_replies_sent(&mut self, host: &mut Host, consensus: &Consensus) {
+        if self.relay.advance_reported() {
+            for peer in PEERS {
+                host.report(consensus.peer_id(peer), self.cell.number, self.relay.reported());
+            }
+        }
+    }
+
+    /// Takes a peer's word that it has replied to all its writes before `first_unreported`.
+    pub(crate) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
+        self.resends.handle_reported(peer, first_unreported);
     }
 
     /// Above every sequence that this cell has used.
@@ -158,8 +161,8 @@ impl Gate {
     }
 
     fn screen_waiting(&mut self, host: &mut Host, consensus: &Consensus) {
-        // A leader that has this node's status has briefed it, and one that hasn't may not have.
-        let is_briefed = match self.route() {
+        // A leader that has this node's status has told it of all unreported writes.
+        let is_informed = match self.route() {
             Route::Leader { peer: Some(peer), .. } => {
                 consensus.member(peer).is_some_and(|status| status.has_yours)
             }
@@ -172,7 +175,7 @@ impl Gate {
             let screening = if blocked.contains(&ticket.connection) {
                 Screening::Wait
             } else {
-                self.resends.screen(host, consensus.log(), is_briefed, controller, &mut waiting)
+                self.resends.screen(host, consensus.log(), is_informed, controller, &mut waiting)
             };
             let (access, request) = (waiting.access, waiting.request());
             match screening {

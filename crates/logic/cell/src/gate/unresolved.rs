@@ -17,18 +17,13 @@ use crate::host::Host;
 
 impl Gate {
     /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
-    pub(crate) fn handle_unacknowledged(
-        &mut self,
-        host: &mut Host,
-        consensus: &Consensus,
-        permit: &Permit,
-    ) {
+    pub(crate) fn handle_unacknowledged(&mut self, host: &mut Host, permit: &Permit) {
         let Permit { controller, write, deadline, unit, .. } = *permit;
         let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
         holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
         host.journal.note(self.cell.id, write, Progress::Settled(Outcome::InDoubt));
         host.advance_soon();
-        self.announce_unanswered(host, consensus);
+        self.announce_unanswered();
     }
 
     pub(crate) fn handle_handshake(

@@ -82,12 +82,12 @@ impl Gate {
             WriteResult::NotSent(reason) => Outcome::Dropped(reason),
             WriteResult::Delivered { sent_at } => {
                 holds.mark_unanswered(write, unit);
-                self.announce_unanswered(host, consensus);
+                self.announce_unanswered();
                 forwarded(sent_at, Answer::Unknown)
             }
             // It's called in doubt only when its hold ends, since that outcome ends others' holds.
             WriteResult::Unknown => {
-                self.handle_unacknowledged(host, consensus, &permit);
+                self.handle_unacknowledged(host, &permit);
                 return self.reply_to_write(host, requester, None, Outcome::InDoubt);
             }
         };

@@ -60,7 +60,10 @@ impl Replica {
         let consensus = Consensus::new(host, key, name, members, restored, deadline_max);
         gate.follow_log(host, consensus.log());
         gate.recall(host, consensus.log(), &restored.notes);
-        PEERS.into_iter().for_each(|peer| host.link_mut(consensus.peer_id(peer)).introduce(key));
+        for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
+            host.link_mut(peer).introduce(key);
+            host.report(peer, key.number, first_sequence);
+        }
         Self {
             key,
             consensus,
@@ -97,7 +100,7 @@ impl Replica {
     }
 
     /// Has the peers told what they lack: at once if that is only traffic, and else in their turn.
-    pub(crate) fn tell_news(&mut self, host: &mut Host) {
+    fn tell_news(&mut self, host: &mut Host) {
         for peer in PEERS {
             // Whatever a listed cell has to say must go first.
             if self.is_steady && !self.is_listed[peer] {
@@ -288,9 +291,9 @@ impl Replica {
         if std::mem::take(&mut self.has_missed[peer]) {
             wire::put_message(out, self.key, &Message::Gone);
         }
-        self.gate.write_briefing(peer, out);
-        // A peer takes writes once it knows who leads, so its first status ends the briefing.
-        if self.told[peer].is_none() && self.gate.is_briefing(peer) {
+        self.gate.write_trouble(now, self.consensus.log(), peer, out);
+        // A peer takes writes once it knows who leads, so its first status comes after all that.
+        if self.told[peer].is_none() && self.gate.has_untold_trouble(peer) {
             return;
         }
         if std::mem::take(&mut self.owes_status[peer])

@@ -2,7 +2,6 @@
 
 mod addresses;
 mod backlogs;
-mod briefings;
 mod checkers;
 mod clocks;
 mod failover;
@@ -11,6 +10,7 @@ mod model;
 mod moves;
 mod outcomes;
 mod recovery;
+mod rejoining;
 mod resends;
 mod seeds;
 mod stalls;

@@ -143,11 +143,16 @@ impl Relay {
         }
     }
 
-    /// The sequence below which every write has had its reply.
-    pub(in crate::gate) fn mark_replies(&mut self) -> u64 {
-        let from = self.reported.begin_update();
-        let first = self.pending.range(self.place_from(from)..).find(|it| it.ticket.is_some());
-        first.map_or(self.next_sequence, |it| it.sequence)
+    pub(in crate::gate) fn reported(&self) -> u64 {
+        self.reported
+    }
+
+    /// Notes that all replies so far have been handed over, and says whether that is news.
+    pub(in crate::gate) fn advance_reported(&mut self) -> bool {
+        let mut rest = self.pending.range(self.place_from(self.reported)..);
+        let first =
+            rest.find(|it| it.ticket.is_some()).map_or(self.next_sequence, |it| it.sequence);
+        std::mem::replace(&mut self.reported, first) < first
     }
 
     fn reply_to_write(&mut self, host: &mut Host, sequence: u64, ticket: Ticket, reply: Reply) {
@@ -155,7 +160,7 @@ impl Relay {
             self.ended.push((ticket.connection, sequence));
         }
         host.events.push_back(Event::Reply { ticket, reply });
-        self.reported.invalidate(host);
+        host.replied.push(self.cell.number);
     }
 
     fn take_if(&mut self, sequence: u64, is_it: impl FnOnce(&Pending) -> bool) -> Option<Pending> {

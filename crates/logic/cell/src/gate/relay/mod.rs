@@ -8,7 +8,6 @@ mod admission;
 mod endings;
 mod forbidden;
 mod pending;
-mod reported;
 
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 use qgate_consensus::{CellKey, Fifo, Instant, PeerIndex};
@@ -17,7 +16,6 @@ use self::admission::{LoadShedder, Refusals};
 use self::forbidden::ForbiddenBudget;
 pub(super) use self::pending::Outgoing;
 use self::pending::{Awaits, Body, Deadline, Pending};
-use self::reported::Reported;
 use crate::config::ControllerConfig;
 use crate::host::Host;
 use crate::report::Counters;
@@ -59,7 +57,8 @@ pub(super) struct Relay {
     shedders: Vec<LoadShedder>,
     forbidden: ForbiddenBudget,
     refusals: Option<Refusals>,
-    pub(super) reported: Reported,
+    /// The stations have been handed the replies to all writes below this sequence.
+    reported: u64,
     counters: Counters,
     /// Kept to save an allocation for each record.
     buffer: Vec<u8>,
@@ -103,7 +102,7 @@ impl Relay {
             shedders: Vec::new(),
             forbidden: ForbiddenBudget::new(),
             refusals: None,
-            reported: Reported::new(cell, first_sequence),
+            reported: first_sequence,
             counters: Counters::default(),
             buffer: Vec::new(),
         }

@@ -1,14 +1,14 @@
 //! Recognises a station's resend of a write whose answer was lost with a node.
 //!
 //! On a healthy cell every frame is a new command, and nothing is kept here. A node tells its peers
-//! how far it has handed replies to its stations. When it's lost, its writes beyond that mark are
+//! how far it has handed replies to its stations. When it's lost, its later writes are
 //! *unreported*, and only these can be resent.
 //!
 //! Several frames can be resends of one write at once, on different nodes. The leader gives the
 //! answer to the first that it logs, and drops the others. If that frame's connection has closed by
 //! the commit, its node tells the peers, and the answer is there for the next resend.
 
-mod beyond_mark;
+mod peer_writes;
 mod screening;
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros};
 use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
 
-use self::beyond_mark::{BeyondMark, first_beyond, is_beyond};
+use self::peer_writes::{PeerWrites, index_before, is_from};
 pub(super) use self::screening::Screening;
 use self::screening::Waiting;
 use crate::request::LoggedResend;
@@ -31,11 +31,8 @@ const UNREPORTED_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Resends {
-    /// Each peer's mark, which is its first write whose reply may not have been handed over.
-    marks: [BeyondMark; 2],
-    /// Whether each mark's process has been lost since. Its restart is then no second loss.
-    is_lost: [bool; 2],
-    /// The marks of the lost nodes, each with when its writes can no longer be resent.
+    peers: [PeerWrites; 2],
+    /// Each lost node's first unreported write, and when its writes can no longer be resent.
     losses: Vec<(Origin, Instant)>,
     unreported: BTreeMap<WriteRef, Unreported>,
     /// How many resends each of this node's connections has carried, while there are unreported writes.
@@ -48,40 +45,32 @@ pub(super) struct Resends {
 
 struct Unreported {
     body: Box<[u8]>,
-    state: State,
+    /// The controller's, once the log has it.
+    answer: Option<Box<[u8]>>,
     until: Instant,
     /// The index of its newest `Resend` record, or 0.
     last_resend: u64,
-    /// The same, of those whose answers found their connections closed.
+    /// When this node came upon that record.
+    resent_at: Instant,
+    /// The index of its newest `Resend` record whose answer found the connection closed, or 0.
     unheard: u64,
 }
 
-#[derive(PartialEq)]
-enum State {
-    /// It has no outcome, or is in doubt.
-    Open,
-    Answered(Box<[u8]>),
-    /// A resend had the answer at that time. A frame that arrived sooner is a resend too.
-    Resent(Box<[u8]>, Instant),
-    /// There is no answer to give.
-    Closed,
-}
-
 impl Resends {
-    pub(super) fn handle_reported(&mut self, peer: PeerIndex, mark: Origin) {
-        self.marks[peer].set_mark(mark);
-        self.is_lost[peer] = false;
+    pub(super) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
+        self.peers[peer].handle_reported(first_unreported);
     }
 
     /// Finds the unreported writes of a peer's process that has been lost.
     pub(super) fn handle_lost(&mut self, now: Instant, log: &Log, peer: PeerIndex, process: u64) {
-        let Some(mark) = self.running_mark(peer).filter(|mark| mark.incarnation == process) else {
-            return;
-        };
-        self.is_lost[peer] = true;
-        self.losses.push((mark, now + RESEND_WINDOW));
-        self.searched = self.searched.min(first_beyond(log, mark, 0));
-        self.follow_log(now, log);
+        let peer = &mut self.peers[peer];
+        if let Some(first) = peer.first_unreported.filter(|it| it.incarnation == process)
+            && !std::mem::replace(&mut peer.is_lost, true)
+        {
+            self.losses.push((first, now + RESEND_WINDOW));
+            self.searched = self.searched.min(index_before(log, first, 0));
+            self.follow_log(now, log);
+        }
     }
 
     /// Takes a peer's word of an unreported write, which this node's log may lack.
@@ -95,44 +84,43 @@ impl Resends {
         };
         let remaining = Duration::from_micros(told.remaining_us.into()).min(RESEND_WINDOW);
         let known = self.remember(told.write, told.body, now + remaining);
-        if let (State::Open, Some(answer)) = (&known.state, told.answer) {
-            known.state = State::Answered(answer.into());
-        }
-        known.mark_unheard(told.unheard);
+        known.answer = known.answer.take().or(told.answer.map(Into::into));
+        known.unheard = known.unheard.max(told.unheard);
         self.searched = self.searched.min(told.write.index);
         Ok(())
     }
 
     /// Takes back the answer of a resend whose connection had closed.
     pub(super) fn handle_unheard(&mut self, LoggedResend { index, of, .. }: LoggedResend) {
-        self.unreported.range_mut(at_index(of)).for_each(|(_, it)| it.mark_unheard(index));
+        for (_, it) in self.unreported.range_mut(at_index(of)) {
+            it.unheard = it.unheard.max(index);
+        }
     }
 
     /// Whether the log's resends of the write at `index` all went unheard.
     pub(super) fn is_still_owed(&mut self, now: Instant, log: &Log, index: u64) -> bool {
         self.follow_log(now, log);
-        self.unreported.range(at_index(index)).any(|(_, it)| it.is_still_owed())
+        self.unreported.range(at_index(index)).any(|(_, it)| it.went_unheard())
     }
 
-    /// The writes that may yet be resent, for a peer.
-    pub(super) fn unreported(&self, now: Instant) -> impl Iterator<Item = UnreportedWrite<'_>> {
-        self.unreported.iter().filter_map(
-            move |(write, Unreported { body, state, until, unheard, .. })| {
-                let answer = match state {
-                    State::Open => None,
-                    State::Answered(answer) => Some(&**answer),
-                    State::Resent(..) | State::Closed => return None,
-                };
-                let remaining_us = micros(until.since(now));
-                Some(UnreportedWrite {
-                    write: *write,
-                    body,
-                    answer,
-                    unheard: *unheard,
-                    remaining_us,
-                })
-            },
-        )
+    /// The writes from `index` on that may yet be resent, for a peer.
+    pub(super) fn unreported_from<'a>(
+        &'a self,
+        now: Instant,
+        log: &'a Log,
+        index: u64,
+    ) -> impl Iterator<Item = UnreportedWrite<'a>> {
+        let rest = self.unreported.range(WriteRef { index, tag: 0 }..);
+        let may_be_resent = |&(&write, it): &(_, &Unreported)| {
+            it.is_owed(log, write, Instant::NEVER) || log.committed().is_in_doubt(write)
+        };
+        rest.filter(may_be_resent).map(move |(&write, it)| UnreportedWrite {
+            write,
+            body: &it.body,
+            answer: it.answer.as_deref(),
+            unheard: it.unheard,
+            remaining_us: micros(it.until.since(now)),
+        })
     }
 
     /// Looks through the log's new records, while there is anything to look for.
@@ -151,9 +139,8 @@ impl Resends {
                 Record::Outcomes(list) => list.for_each(|(of, it)| self.settle(log, of, it)),
                 Record::Resend { of, .. } => {
                     for (_, it) in self.unreported.range_mut(at_index(of)) {
-                        if index > it.unheard {
-                            it.last_resend = it.last_resend.max(index);
-                            it.mark_resent(now);
+                        if index > it.last_resend {
+                            (it.last_resend, it.resent_at) = (index, now);
                         }
                     }
                 }
@@ -164,16 +151,19 @@ impl Resends {
 
     pub(super) fn handle_truncated(&mut self, len: u64) {
         self.searched = self.searched.min(len);
-        self.marks.iter_mut().for_each(|it| it.handle_truncated(len));
-        self.unreported.retain(|write, it| write.index < len || it.state != State::Open);
+        self.peers.iter_mut().for_each(|it| it.handle_truncated(len));
+        self.unreported.retain(|write, it| write.index < len || it.answer.is_some());
+        for it in self.unreported.values_mut().filter(|it| it.last_resend >= len) {
+            it.last_resend = 0;
+        }
     }
 
     /// Forgets what can no longer be resent. A lost process that `is_running` again replies to
     /// its later writes itself.
     pub(super) fn sweep(&mut self, now: Instant, is_running: impl Fn(u64) -> bool) {
-        self.losses.retain(|&(mark, until)| now < until && !is_running(mark.incarnation));
-        for (is_lost, beyond) in self.is_lost.iter_mut().zip(&self.marks) {
-            *is_lost &= !beyond.mark().is_some_and(|mark| is_running(mark.incarnation));
+        self.losses.retain(|&(first, until)| now < until && !is_running(first.incarnation));
+        for peer in &mut self.peers {
+            peer.is_lost &= !peer.first_unreported.is_some_and(|it| is_running(it.incarnation));
         }
         // Those further on in the log were mostly found later.
         while let Some(first) = self.unreported.first_entry().filter(|it| it.get().until <= now) {
@@ -185,15 +175,11 @@ impl Resends {
     }
 
     pub(super) fn shrink(&mut self) {
-        self.marks.iter_mut().for_each(BeyondMark::shrink);
-    }
-
-    fn running_mark(&self, peer: PeerIndex) -> Option<Origin> {
-        self.marks[peer].mark().filter(|_| !self.is_lost[peer])
+        self.peers.iter_mut().for_each(PeerWrites::shrink);
     }
 
     fn resendable_until(&self, write: &Write<'_>) -> Option<Instant> {
-        self.losses.iter().find(|&&(mark, _)| is_resendable(write, mark)).map(|&(_, until)| until)
+        self.losses.iter().find(|&&(first, _)| is_resendable(write, first)).map(|&(_, until)| until)
     }
 
     fn remember(&mut self, write: WriteRef, body: &[u8], until: Instant) -> &mut Unreported {
@@ -202,9 +188,10 @@ impl Resends {
         }
         let anew = || Unreported {
             body: body.into(),
-            state: State::Open,
+            answer: None,
             until,
             last_resend: 0,
+            resent_at: Instant::default(),
             unheard: 0,
         };
         self.unreported.entry(write).or_insert_with(anew)
@@ -212,47 +199,28 @@ impl Resends {
 
     /// Takes the outcome of the log's write at `index`.
     fn settle(&mut self, log: &Log, index: u64, outcome: Outcome<&[u8]>) {
+        let Outcome::Forwarded { answer, .. } = outcome else { return };
         for (&write, known) in self.unreported.range_mut(at_index(index)) {
             // A peer's word can be about a record that another has since replaced.
             let chain = log.committed();
-            let is_in_chain =
-                log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write);
-            let answer = match outcome {
-                _ if matches!(known.state, State::Resent(..) | State::Closed) => continue,
-                _ if !is_in_chain && index < log.base() && known.state != State::Open => continue,
-                _ if !is_in_chain => None,
-                // It may yet be amended.
-                Outcome::InDoubt => continue,
-                Outcome::Forwarded { answer, .. } => answer.pdu(known.record().pdu),
-                Outcome::Dropped(_) => None,
-            };
-            known.state = answer.map_or(State::Closed, |answer| State::Answered(answer.into()));
+            if log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write) {
+                known.answer = answer.pdu(known.record().pdu).map(Into::into);
+            }
         }
     }
 }
 
 impl Unreported {
-    fn mark_resent(&mut self, now: Instant) {
-        self.state = match std::mem::replace(&mut self.state, State::Closed) {
-            State::Answered(answer) => State::Resent(answer, now),
-            State::Open => State::Closed,
-            over => over,
-        };
+    /// Whether a frame that arrived at that time may have this write's answer, if there is one.
+    fn is_owed(&self, log: &Log, write: WriteRef, arrival: Instant) -> bool {
+        let chain = log.committed();
+        let may_have_answer = self.answer.is_some() || log.lacks(write, &Outcome::<&[u8]>::InDoubt);
+        // Nobody has been given the answer until the resend's record is committed.
+        let was_given = chain.is_resent(write.index) && self.last_resend < chain.len();
+        may_have_answer && (!was_given || self.went_unheard() || arrival <= self.resent_at)
     }
 
-    fn mark_unheard(&mut self, index: u64) {
-        if index <= self.unheard {
-            return;
-        }
-        self.unheard = index;
-        if let State::Resent(answer, _) = &mut self.state
-            && self.last_resend <= index
-        {
-            self.state = State::Answered(std::mem::take(answer));
-        }
-    }
-
-    fn is_still_owed(&self) -> bool {
+    fn went_unheard(&self) -> bool {
         self.unheard > 0 && self.last_resend <= self.unheard
     }
 
@@ -268,12 +236,12 @@ fn at_index(index: u64) -> RangeInclusive<WriteRef> {
     WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX }
 }
 
-/// Whether a write lies beyond its node's `mark`, and a repeat of it can be told from a new command.
-fn is_resendable(write: &Write<'_>, mark: Origin) -> bool {
+/// Whether a write is `first` or a later one of that process, and a repeat of it can be told from a new command.
+fn is_resendable(write: &Write<'_>, first: Origin) -> bool {
     // A client that starts its ids afresh repeats the first id in new commands.
     matches!(write.version, WriteVersion::V2 { resendable: true, .. })
         && is_idempotent(write.pdu)
-        && is_beyond(write.origin, mark)
+        && is_from(write.origin, first)
 }
 
 /// Whether carrying the write out twice in a row leaves the same values as once.
@@ -314,7 +282,7 @@ mod tests {
                 UnreportedWrite { write, body, answer: None, unheard: 0, remaining_us: 1_000 };
             resends.handle_unreported(Instant(0), told).unwrap();
             resends.settle(&log, 0, Outcome::Forwarded { waited_us: 0, answer: Answer::Echo });
-            assert_eq!(resends.unreported(Instant(0)).any(|it| it.answer.is_some()), is_answered);
+            assert_eq!(resends.unreported[&write].answer.is_some(), is_answered);
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Tells whether a frame is a resend, and keeps it back while that can't be known.
 
 use qgate_chain::{Origin, Write, WriteRef};
-use qgate_consensus::{Instant, Log, PEERS};
+use qgate_consensus::{Instant, Log};
 
-use super::{Resends, State, Unreported, is_beyond, is_idempotent};
+use super::{Resends, is_idempotent};
 use crate::config::ControllerConfig;
 use crate::gate::stations::Access;
 use crate::host::Host;
@@ -17,19 +17,8 @@ pub(in crate::gate) struct Waiting {
     pub(in crate::gate) access: Access,
     pub(in crate::gate) since: Instant,
     request: OwnedRequest,
-    /// What it was last found to wait for, and until when.
-    awaits: Option<(Awaited, Instant)>,
-}
-
-#[derive(Clone, Copy)]
-enum Awaited {
-    /// The leader's list, since this node may not have heard of the original yet.
-    Briefing,
-    /// The original's outcome.
-    Outcome(WriteRef),
-    /// Word of whether the original's node answered it. The station may have noticed the loss of
-    /// that node before this one has.
-    Mark(WriteRef, Origin),
+    /// The write that it waits to hear of. Finding it again in each turn would be too slow.
+    original: Option<(WriteRef, Origin)>,
 }
 
 pub(in crate::gate) enum Screening {
@@ -47,7 +36,7 @@ impl Resends {
     }
 
     pub(in crate::gate) fn wait(&mut self, now: Instant, access: Access, request: &Request<'_>) {
-        self.waiting.push(Waiting { access, since: now, request: request.into(), awaits: None });
+        self.waiting.push(Waiting { access, since: now, request: request.into(), original: None });
     }
 
     pub(in crate::gate) fn wait_again(&mut self, waiting: Waiting) {
@@ -62,64 +51,53 @@ impl Resends {
         std::mem::take(&mut self.waiting)
     }
 
-    /// Says what a request is, once those before it on its connection have been screened.
+    /// Says what a request is, once those before it on its connection have been screened. A node
+    /// `is_informed` once its leader has told it of the unreported writes.
     pub(in crate::gate) fn screen(
         &mut self,
         host: &Host,
         log: &Log,
-        is_briefed: bool,
+        is_informed: bool,
         controller: &ControllerConfig,
         waiting: &mut Waiting,
     ) -> Screening {
-        let (now, request) = (host.instant(), &waiting.request());
+        let (now, request) = (host.instant(), &waiting.request.get());
+        let arrival = request.arrival.instant;
         if !self.may_be_resend(waiting.access, request) {
             return Screening::New;
         }
-        // The searches below are too slow to repeat for each waiting frame in each turn.
-        if let Some((awaited, until)) = waiting.awaits
-            && now < until
-            && self.is_pending(log, is_briefed, awaited)
-        {
+        if !is_informed && now < arrival + controller.timing().cutoff() {
             return Screening::Wait;
         }
-        let arrival = request.arrival.instant;
-        let is_original = |&(&write, ref it): &(&WriteRef, &mut Unreported)| {
-            it.may_answer(log, write, arrival)
-                && now < it.until
-                && repeats(request, &controller.name, &it.record())
-        };
-        let awaits = match self.unreported.iter_mut().find(is_original) {
-            Some((&write, original)) => {
-                if let State::Answered(answer) | State::Resent(answer, _) = &original.state {
-                    let answer = answer.clone();
-                    original.mark_resent(now);
-                    *self.resent_on.entry(request.ticket.connection).or_default() += 1;
-                    return Screening::Resend { of: write.index, answer };
+        self.peers.iter_mut().for_each(|peer| peer.search(log));
+        let judge = |original @ (write, origin): (WriteRef, Origin)| {
+            let known = self.unreported.get(&write);
+            let screening = match known.map(|it| it.answer.as_ref()) {
+                _ if known
+                    .is_some_and(|it| it.until <= now || !it.is_owed(log, write, arrival)) =>
+                {
+                    return None;
                 }
-                Some((Awaited::Outcome(write), request.reply_by(controller)))
-            }
-            None if !is_briefed => {
-                Some((Awaited::Briefing, arrival + controller.timing().cutoff()))
-            }
-            None => (self.find_beyond_a_mark(log, &controller.name, request))
-                .map(|awaited| (awaited, arrival + host.timing.suspicion_max())),
+                Some(Some(answer)) => Screening::Resend { of: write.index, answer: answer.clone() },
+                Some(None) if now < request.reply_by(controller) => Screening::Wait,
+                // The station may have noticed the loss of the original's node before this one has.
+                None if now < arrival + host.timing.suspicion_max()
+                    && self.peers.iter().any(|peer| peer.may_report(origin)) =>
+                {
+                    Screening::Wait
+                }
+                _ => return None,
+            };
+            Some((original, screening))
         };
-        waiting.awaits = awaits.filter(|&(_, until)| now < until);
-        if waiting.awaits.is_some() { Screening::Wait } else { Screening::New }
-    }
-
-    fn is_pending(&self, log: &Log, is_briefed: bool, awaited: Awaited) -> bool {
-        match awaited {
-            Awaited::Briefing => !is_briefed,
-            Awaited::Outcome(write) => self.unreported.get(&write).is_some_and(|it| {
-                it.state == State::Open && it.may_answer(log, write, Instant::NEVER)
-            }),
-            Awaited::Mark(write, origin) => {
-                let is_before = |mark| is_beyond(origin, mark);
-                !self.unreported.contains_key(&write)
-                    && PEERS.into_iter().filter_map(|peer| self.running_mark(peer)).any(is_before)
-            }
+        let found = waiting.original.and_then(judge);
+        let found = found.or_else(|| self.originals(log, controller, request).find_map(judge));
+        let Some((original, screening)) = found else { return Screening::New };
+        waiting.original = Some(original);
+        if let Screening::Resend { .. } = screening {
+            *self.resent_on.entry(request.ticket.connection).or_default() += 1;
         }
+        screening
     }
 
     /// Whether it's a write on a connection that has carried nothing but resends.
@@ -130,32 +108,18 @@ impl Resends {
                 || self.resent_on.get(&request.ticket.connection) == Some(&request.earlier))
     }
 
-    /// The write that it would resend, if a peer that seems well had in fact been lost.
-    fn find_beyond_a_mark(
-        &mut self,
-        log: &Log,
-        controller: &str,
-        request: &Request<'_>,
-    ) -> Option<Awaited> {
-        let running = self.marks.iter_mut().zip(self.is_lost).filter(|&(_, is_lost)| !is_lost);
-        running
-            .flat_map(|(beyond, _)| beyond.with_transaction(log, request.ticket.transaction))
-            .find(|(_, write)| repeats(request, controller, write))
-            .map(|(at, write)| Awaited::Mark(at, write.origin))
-    }
-}
-
-impl Unreported {
-    /// Whether a frame that arrived at that time may be given this write's answer.
-    fn may_answer(&self, log: &Log, write: WriteRef, arrival: Instant) -> bool {
-        let chain = log.committed();
-        match self.state {
-            State::Open => !chain.is_in_doubt(write) && !chain.is_resent(write.index),
-            State::Answered(_) => !chain.is_resent(write.index) || self.is_still_owed(),
-            // Nobody has been given the answer until the resend's record is committed.
-            State::Resent(_, at) => arrival <= at || self.last_resend >= chain.len(),
-            State::Closed => false,
-        }
+    /// The writes that it repeats, of lost nodes and then of peers that have yet to report them.
+    fn originals<'a>(
+        &'a self,
+        log: &'a Log,
+        controller: &'a ControllerConfig,
+        request: &'a Request<'_>,
+    ) -> impl Iterator<Item = (WriteRef, Origin)> {
+        let transaction = request.ticket.transaction;
+        let of_lost = self.unreported.iter().map(|(&write, it)| (write, it.record()));
+        let of_peers = self.peers.iter().flat_map(move |it| it.with_transaction(log, transaction));
+        let all = of_lost.chain(of_peers).filter(|(_, it)| repeats(request, &controller.name, it));
+        all.map(|(at, write)| (at, write.origin))
     }
 }
 

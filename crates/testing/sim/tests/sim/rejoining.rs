@@ -6,7 +6,7 @@ use crate::{B, FOR_GOOD, deliveries, passes, plant};
 
 /// Kills `B` with `count` answered but unreported writes in each cell, and returns the last.
 fn kill_with_unreported_writes(world: &mut World, cells: usize, count: usize) -> usize {
-    // One write that is never answered keeps the node's mark behind all later ones.
+    // One write that is never answered leaves all later ones unreported.
     for cell in 0..cells {
         world.inject(Fault::MuteController(2 * cell + 1), FOR_GOOD);
         world.write(B, 2 * cell + 1);
@@ -36,7 +36,7 @@ fn resend_at_the_restart_is_carried_out_once(settings: Settings, count: usize, s
 }
 
 #[test]
-fn no_status_overtakes_a_briefing_that_fills_several_packets() {
+fn no_status_overtakes_a_list_that_fills_several_packets() {
     let usual = Settings::default();
     let timing = qgate_cell::Timing { packet_gap: us(500), ..usual.timing };
     for seed in 0..4 {
@@ -49,7 +49,7 @@ fn no_status_overtakes_a_briefing_that_fills_several_packets() {
 }
 
 #[test]
-fn briefings_of_several_megabytes_keep_no_node_out() {
+fn lists_of_several_megabytes_keep_no_node_out() {
     resend_at_the_restart_is_carried_out_once(
         Settings { cells: 36, ..Settings::default() },
         1_000,
@@ -58,7 +58,7 @@ fn briefings_of_several_megabytes_keep_no_node_out() {
 }
 
 #[test]
-fn cell_that_is_added_to_a_running_node_is_briefed() {
+fn cell_that_is_added_to_a_running_node_hears_of_unreported_writes() {
     for seed in 0..8 {
         let settings = Settings { cells_added_after: ms(10), ..Settings::default() };
         resend_at_the_restart_is_carried_out_once(settings, 1, seed);
