@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 
-use qgate_chain::{Answer, DropReason, Outcome, Record, Write, WriteVersion};
+use qgate_chain::{Answer, DropReason, Outcome, Record, Topic, Write, WriteVersion};
 use serde_json::{Value, json};
 
 use crate::records::{
@@ -205,4 +205,23 @@ fn a_release_is_noted_and_leaves_the_old_values_unknown() {
         let last = site.qgate(&words).json().pop().unwrap();
         assert_eq!(json!([last["index"], last["old_values"]]), json!([index, [null]]));
     }
+}
+
+#[test]
+fn a_search_that_lies_wholly_inside_a_release_says_so() {
+    let note = |topic, minutes: i64| {
+        let time = after(minutes * 60 * SECOND);
+        Record::Note { origin: ORIGIN, time, topic, node: "a", text: "" }.to_body()
+    };
+    let mut bodies = traffic(0);
+    pad(&mut bodies, 4094);
+    bodies.extend([(Topic::Released, 10), (Topic::Operator, 11)].map(|(it, at)| note(it, at)));
+    bodies.extend([(Topic::Operator, 12), (Topic::Resumed, 30)].map(|(it, at)| note(it, at)));
+    bodies.push(note(Topic::Released, 50));
+    let site = Site::honest(&["a"], &bodies);
+    let noted = ["05", "20", "40", "55"].map(|minute| {
+        let [from, to] = ["00", "30"].map(|second| format!("2027-01-01T00:{minute}:{second}Z"));
+        site.qgate(&format!("log a --from {from} --to {to}")).err.contains("was released")
+    });
+    assert_eq!(noted, [false, true, false, true]);
 }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_chain::{Category, Record, WallTime, Write};
+use qgate_chain::{Category, Record, Topic, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
@@ -31,6 +31,8 @@ pub(super) struct Pages {
     pub(super) controllers: Option<Vec<String>>,
     /// How many pages are made at once.
     pub(super) batch_len: usize,
+    /// The last two runs that begin before the request's times, once there is a plan.
+    lead_in: Vec<u64>,
 }
 
 /// The matches in one run.
@@ -53,7 +55,7 @@ impl Pages {
     ) -> Self {
         // A page reads the run on either side of its own, and a proof of signatures one more.
         let (cell, resolver) = (chain.cell().into(), Resolver::new(chain, batch_len + 3));
-        Self { cell, resolver, request, signers, controllers: None, batch_len }
+        Self { cell, resolver, request, signers, controllers: None, batch_len, lead_in: Vec::new() }
     }
 
     /// Reads the segments' indexes, and returns the runs in `records` that may hold a match.
@@ -67,10 +69,37 @@ impl Pages {
             }
         }
         scopes.iter().for_each(|(run, scope)| self.resolver.note(*run, scope));
+        if let Some(times) = &self.request.times {
+            let earlier = scopes.iter().filter(|(_, scope)| scope.earliest < times.start);
+            self.lead_in = earlier.map(|&(run, _)| run).rev().take(2).collect();
+        }
         let in_time =
             |place| self.request.times.as_ref().is_none_or(|t| may_cover(&scopes, place, t));
         let runs = (0..scopes.len()).filter(|&place| in_time(place)).map(|place| scopes[place].0);
         Ok(runs.filter(|run| *run < records.end && run + BLOCK_RECORDS > records.start).collect())
+    }
+
+    /// Whether a search for writes begins during a release. Such a cell logs little but hourly
+    /// reminders, so one of those is among the last records before that time.
+    pub(super) fn begins_released(&self, records: &Range<u64>) -> bool {
+        let (Kinds::Writes, Some(times)) = (self.request.kinds, &self.request.times) else {
+            return false;
+        };
+        let chain = &self.resolver.chain;
+        // Damage out here is an error only for a search that covers it.
+        let last_word = |&index: &u64| {
+            chain.may_have(index, is_about_release).ok().filter(|&may_have| may_have)?;
+            let run = chain.run(index).ok()?;
+            let read = run.iter().filter(|linked| linked.index >= records.start);
+            let notes = read.filter_map(|linked| match linked.record() {
+                Record::Note {
+                    topic: topic @ (Topic::Released | Topic::Resumed), time, ..
+                } => (time < times.start).then_some(topic),
+                _ => None,
+            });
+            notes.last()
+        };
+        self.lead_in.iter().find_map(last_word) == Some(Topic::Released)
     }
 
     /// The pages of `runs`, cut to `records`, without old values.

@@ -60,6 +60,7 @@ impl Scan {
         damage: Option<Error>,
     ) -> Result<Self, Error> {
         let runs = pages.plan(&records)?;
+        let released = pages.begins_released(&records).then_some(Gap::Released);
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
@@ -75,7 +76,7 @@ impl Scan {
         let archived = archived.filter(|_| seek.is_none());
         let end = damage.map_or(Ok(Item::Position(position)), Err);
         let mut scan = Self { records, pass: Pass::of(runs), seek, ..Self::empty(pages, end) };
-        archived.into_iter().for_each(|gap| scan.begin_with(gap));
+        archived.into_iter().chain(released).for_each(|gap| scan.begin_with(gap));
         Ok(scan)
     }
 
