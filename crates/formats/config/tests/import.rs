@@ -206,3 +206,13 @@ fn a_halls_cells_get_its_machines_and_its_addresses() {
     let error = import(&two_halls(), Plant::default(), &options).unwrap_err();
     assert!(error.line == 25 && error.message.contains("no address left"), "{error}");
 }
+
+#[test]
+fn only_new_cells_learn_their_rules() {
+    use qgate_config::RuleMode::{Enforce, Report};
+    let (list, options) = ("cell,controller,address\nc1,oven,10.0.2.1\n", pool(["a1", "b1", "c1"]));
+    let first = import(list.as_bytes(), Plant::default(), &options).unwrap().plant;
+    let (list, options) = (format!("{list}c2,oven,10.0.2.2"), Options { rules: Report, ..options });
+    let plant = import(list.as_bytes(), first, &options).unwrap().plant;
+    assert_eq!(Vec::from_iter(plant.cells.iter().map(|cell| cell.rules)), [Enforce, Report]);
+}

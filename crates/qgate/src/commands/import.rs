@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow};
 use qgate_config::import::{AddressRange, Imported, Machine, Options, import};
 use qgate_config::sheet::SheetError;
-use qgate_config::{Plant, read_limited};
+use qgate_config::{Plant, RuleMode, read_limited};
 
 /// Print a plant file made from a spreadsheet's list of controllers
 ///
@@ -29,6 +29,9 @@ pub(crate) struct Args {
     /// Have the nodes answer stations at each controller's own address, so that no station changes
     #[arg(long)]
     keep_addresses: bool,
+    /// Give each new cell rules = "report", so that it denies nothing while its rules are learnt
+    #[arg(long)]
+    learn_rules: bool,
     /// Leave out the column with this title
     #[arg(long, value_name = "TITLE")]
     ignore: Vec<String>,
@@ -38,12 +41,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { csv, nodes, machines, source_addresses, keep_addresses, ignore, onto } = args;
+    let Args { csv, nodes, machines, source_addresses, keep_addresses, learn_rules, ignore, onto } =
+        args;
     let mut pool: Vec<_> = nodes.into_iter().map(|node| Machine { node, hall: None }).collect();
     if let Some(list) = machines {
         pool.extend(read_list(&list, Machine::read_list)?);
     }
-    let options = Options { pool, source_addresses, keep_addresses, ignore };
+    let rules = if learn_rules { RuleMode::Report } else { RuleMode::Enforce };
+    let options = Options { pool, source_addresses, keep_addresses, rules, ignore };
     let base = onto.map(Plant::load_as_written).transpose()?.unwrap_or_default();
     let imported = read_list(&csv, |bytes| import(bytes, base, &options))?;
 

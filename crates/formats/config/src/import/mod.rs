@@ -15,7 +15,7 @@ use self::pool::Pool;
 use crate::check::{Checked, Section, is_name_char};
 use crate::limits::CONTROLLERS_MAX;
 use crate::sheet::{Sheet, SheetError};
-use crate::{Cell, Controller, Node, Plant};
+use crate::{Cell, Controller, Node, Plant, RuleMode};
 
 const PEER_PORT: u16 = 7400;
 const ADMIN_PORT: u16 = 7401;
@@ -30,6 +30,8 @@ pub struct Options {
     pub source_addresses: Vec<AddressRange>,
     /// Make each controller's own address its floating address.
     pub keep_addresses: bool,
+    /// What each new cell does about the station rules.
+    pub rules: RuleMode,
     /// The titles of columns to leave out.
     pub ignore: Vec<String>,
 }
@@ -44,11 +46,13 @@ pub fn import(csv: &[u8], base: Plant, options: &Options) -> Result<Imported, Sh
         return Err(row.error(format!("the limit is {CONTROLLERS_MAX} controllers in a plant")));
     }
     let columns = Columns::of(&sheet, &options.ignore)?;
+    let known_cells = base.cells.len();
     let mut builder = Builder { plant: base, ..Builder::default() };
     for row in &sheet.rows {
         let added = Entry::new(&columns.names, row).and_then(|entry| builder.add(&entry, row.line));
         added.map_err(|message| row.error(message))?;
     }
+    builder.plant.cells[known_cells..].iter_mut().for_each(|cell| cell.rules = options.rules);
     let ports_chosen = builder.choose_ports();
     builder.complete(options).map_err(|mistake| {
         let line = builder.lines.get(&mistake.section).copied().unwrap_or(sheet.header.line);
