@@ -47,7 +47,9 @@ groups:
           action: Check the node's disk, and run qgate verify on the cell's three folders.
 
       - alert: QgateControllerDown
-        expr: max by (cell, controller) (qgate_controller_up) == 0
+        expr: >
+          max by (cell, controller) (qgate_controller_up) == 0
+          unless on (cell, controller) qgate_address_awaits_cable == 1
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -226,11 +228,13 @@ groups:
           action: qgate status says what to do about each reason.
 
       - alert: QgateWritesSlow
-        expr: histogram_quantile(0.99, sum by (cell, le) (rate(qgate_write_wait_seconds_bucket[5m]))) > 0.025
+        expr: >
+          histogram_quantile(0.99, sum by (cell, le) (rate(qgate_write_wait_seconds_bucket[5m])))
+          > max by (cell) (qgate_cell_deadline_seconds) / 2
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Writes in {{ $labels.cell }} wait for half of a 50 ms deadline"
+          summary: "Writes in {{ $labels.cell }} wait for half of their deadline"
           action: Look at its nodes' flush times, and at how busy its controllers are.
 
       - alert: QgateFlushesSlow

@@ -116,11 +116,9 @@ impl Controller {
     /// two are allowed for, since one read of a station can be longer than those that were timed.
     pub fn cure_for_slowness(each: Duration, turns: u32, may_connect: bool) -> String {
         let deadline_ms = Self::deadline_for(each.saturating_mul(turns.max(2))).as_millis();
-        let other = ", or max_connections = 2 or more if it serves connections side by side";
-        format!(
-            "set deadline_ms = {deadline_ms}{}",
-            if may_connect && turns == 1 { other } else { "" }
-        )
+        let other =
+            ", and if it serves connections side by side, max_connections = 2 or up to its limit";
+        format!("set deadline_ms = {deadline_ms}{}", if may_connect { other } else { "" })
     }
 
     /// The deadline to advise where a write may wait this long for its turn. It leaves as much

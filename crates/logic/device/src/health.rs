@@ -127,6 +127,7 @@ pub(crate) struct Health {
     pub(crate) has_timed_out: bool,
     /// Why the last attempt to connect failed.
     outage: Option<Trouble>,
+    is_outage_logged: bool,
     /// What last went wrong on a connection, and when.
     latest: Option<(Trouble, Instant)>,
     too_slow: Option<(TooSlow, Instant)>,
@@ -171,10 +172,13 @@ impl Health {
         }
     }
 
+    /// Logs an outage once, however often the line gives up and tries again.
     pub(crate) fn note_reach(&mut self, reached: bool, controller: &Controller) {
-        match reached {
-            true => self.outage = None,
-            false => self.outage.iter().for_each(|trouble| log(controller, trouble)),
+        if reached {
+            (self.outage, self.is_outage_logged) = (None, false);
+        } else if let Some(trouble) = self.outage.as_ref().filter(|_| !self.is_outage_logged) {
+            log(controller, trouble);
+            self.is_outage_logged = true;
         }
     }
 

@@ -95,13 +95,8 @@ fn a_successor_takes_over_an_embedded_controller_that_has_many_connections_or_on
 
 /// A controller on the stations' network, and an isolated switch that every node is plugged into.
 fn retrofit() -> (Rig, Recorder, Host, Host) {
-    let (lan, plc, isolated) = (Lan::new(), Host::new(), Host::new());
-    isolated.sh("ip link add switch up type bridge");
-    for (number, node) in lan.nodes.iter().enumerate() {
-        node.plug("isolated", &isolated, &format!("port{number}"));
-        node.sh(&format!("ip addr add 10.0.0.20{number}/32 dev isolated"));
-        isolated.sh(&format!("ip link set port{number} master switch"));
-    }
+    let (lan, plc) = (Lan::new(), Host::new());
+    let isolated = lan.isolated_switch();
     attach(&plc, &lan.floor);
     let device = plc.run(|| Recorder::on(SocketAddr::from(([0, 0, 0, 0], FLOATING_PORT))));
     (addressed(lan, GATE), device, plc, isolated)

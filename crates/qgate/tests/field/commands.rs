@@ -53,7 +53,7 @@ fn doctor_checks_a_running_cell_through_its_nodes() {
     let mut rig = Rig::on_loopback(device.address);
     rig.start_all();
     let (_, report) = doctor(&rig, "a");
-    for expected in ["the keys match", "a read through a keeps it busy", "holds them"] {
+    for expected in ["the keys match", "a read through a takes", "holds them"] {
         assert!(report.contains(expected), "{report}");
     }
 
@@ -79,7 +79,7 @@ fn doctor_checks_a_whole_plant_from_a_bundle_and_fails_for_a_dead_node() {
         (output.status.code(), String::from_utf8(output.stdout).unwrap())
     };
     let (_, report) = doctor(&rig);
-    for expected in ["a read through a keeps it busy", "its clock agrees", "any host may write"] {
+    for expected in ["a read through a takes", "its clock agrees", "any host may write"] {
         assert!(report.contains(expected), "{report}");
     }
 

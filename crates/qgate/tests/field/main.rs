@@ -11,5 +11,6 @@ mod networks;
 mod package;
 mod recorder;
 mod rig;
+mod rollout;
 mod rules;
 mod station;

@@ -195,6 +195,18 @@ impl Lan {
         Self { nodes, floor }
     }
 
+    /// A second switch for a retrofit, which every node is plugged into.
+    pub(crate) fn isolated_switch(&self) -> Host {
+        let isolated = Host::new();
+        isolated.sh("ip link add switch up type bridge");
+        for (number, node) in self.nodes.iter().enumerate() {
+            node.plug("isolated", &isolated, &format!("port{number}"));
+            node.sh(&format!("ip addr add 10.0.0.20{number}/32 dev isolated"));
+            isolated.sh(&format!("ip link set port{number} master switch"));
+        }
+        isolated
+    }
+
     fn address(node: u8) -> IpAddr {
         Ipv4Addr::new(10, 0, 0, node + 1).into()
     }

@@ -192,7 +192,13 @@ impl Board {
             }
         }
         for (trouble, addresses) in troubles {
-            tracing::error!(others = addresses.len() - 1, "the address {} {trouble}", addresses[0]);
+            let (first, others) = (addresses[0], addresses.len() - 1);
+            // That is how a retrofit begins, and how a release should end up.
+            if trouble == Trouble::AwaitsCable.to_string() {
+                tracing::info!(others, "the address {first} {trouble}");
+            } else {
+                tracing::error!(others, "the address {first} {trouble}");
+            }
         }
     }
 }

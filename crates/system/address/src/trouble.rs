@@ -15,8 +15,8 @@ pub enum Trouble {
     )]
     Taken(Mac),
     #[error(
-        "is still in use by its controller on the stations' network. Move its cable to the \
-         isolated switch"
+        "is still in use by its controller on the stations' network. To guard it, move its cable \
+         to the isolated switch"
     )]
     AwaitsCable,
     #[error("can't be held without CAP_NET_ADMIN and CAP_NET_RAW. Grant both, or run as root")]

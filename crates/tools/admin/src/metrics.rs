@@ -6,10 +6,11 @@ use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
 use qgate_cell::{AddressStatus, Phase};
 use qgate_chain::DropReason;
+use qgate_config::Plant;
 
 use crate::{CellSnapshot, ControllerSnapshot, Histogram, LineState, Path, Snapshot};
 
-pub(crate) fn render(snapshot: &Snapshot) -> String {
+pub(crate) fn render(snapshot: &Snapshot, plant: &Plant) -> String {
     let mut families = BTreeMap::new();
     let mut node = Scope { families: &mut families, labels: vec![("node", &snapshot.name)] };
     of_node(&mut node, snapshot);
@@ -17,6 +18,10 @@ pub(crate) fn render(snapshot: &Snapshot) -> String {
         let mut scope = node.with("cell", &cell.name);
         of_replica(&mut scope, &snapshot.name, cell);
         of_traffic(&mut scope, cell);
+        let controllers = plant.cell(&cell.name).into_iter().flat_map(|it| &it.controllers);
+        let deadline = controllers.map(|it| plant.deadline_of(it)).max().unwrap_or(plant.deadline);
+        let help = "The longest deadline of its controllers.";
+        scope.gauge("cell_deadline_seconds", help, deadline.as_secs_f64());
         cell.addresses.iter().for_each(|address| of_address(&mut scope, address));
         for controller in &cell.controllers {
             of_controller(&mut scope.with("controller", &controller.name), controller);
@@ -97,7 +102,8 @@ fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus) {
     m.flag("address_held", "Whether this node holds it.", status.is_held);
     m.flag("address_unusable", "Whether this node can't use it.", status.trouble.is_some());
     let help = "Whether its controller still has it, in a retrofit.";
-    m.flag("address_awaits_cable", help, status.awaits_cable);
+    let controller = status.controller.as_deref().unwrap_or_default();
+    m.with("controller", controller).flag("address_awaits_cable", help, status.awaits_cable);
 }
 
 fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {

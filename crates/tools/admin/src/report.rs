@@ -47,6 +47,8 @@ pub struct Activity {
     pub writes: u64,
     /// Polls from stations.
     pub polls: u64,
+    /// Those that got no answer.
+    pub polls_unanswered: u64,
     /// Writes that there was no room to log, so that the chain only counts them.
     pub refused: u64,
     /// Writes that were logged and dropped, in the order of [`DropReason::ALL`].
@@ -86,6 +88,7 @@ impl Activity {
         Self {
             writes: counters.writes,
             polls: counters.polls,
+            polls_unanswered: counters.polls_unanswered,
             refused: counters.refused,
             dropped: counters.dropped,
             in_doubt: counters.in_doubt,
@@ -103,6 +106,7 @@ impl Activity {
         Self {
             writes: op(self.writes, other.writes),
             polls: op(self.polls, other.polls),
+            polls_unanswered: op(self.polls_unanswered, other.polls_unanswered),
             refused: op(self.refused, other.refused),
             dropped: std::array::from_fn(|i| op(self.dropped[i], other.dropped[i])),
             in_doubt: op(self.in_doubt, other.in_doubt),

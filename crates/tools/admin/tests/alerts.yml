@@ -43,6 +43,7 @@ tests:
       - { series: 'qgate_fence_info{node="a",mode="off"}', values: 1x70 }
       - { series: 'qgate_write_wait_seconds_bucket{node="a",cell="c",le="0.05"}', values: 0+9x70 }
       - { series: 'qgate_write_wait_seconds_bucket{node="a",cell="c",le="+Inf"}', values: 0+9x70 }
+      - { series: 'qgate_cell_deadline_seconds{node="a",cell="c"}', values: 0.05x70 }
       - { series: 'qgate_flush_seconds_bucket{node="a",le="0.05"}', values: 0+9x70 }
       - { series: 'qgate_flush_seconds_bucket{node="a",le="+Inf"}', values: 0+9x70 }
     promql_expr_test:
@@ -50,12 +51,16 @@ tests:
         eval_time: 70m
         exp_samples: [{ labels: "{}", value: 23 }]
 
-  - name: a retrofit, a resting cell and a live feed are no faults
+  - name: a retrofit, a slow controller, a resting cell and a live feed are no faults
     interval: 1m
     input_series:
       - { series: 'qgate_address_held{node="a",cell="c",address="f",kind="floating"}', values: 0x30 }
       - { series: 'qgate_address_unusable{node="a",cell="c",address="f",kind="floating"}', values: 1x30 }
-      - { series: 'qgate_address_awaits_cable{node="a",cell="c",address="f",kind="floating"}', values: 1x30 }
+      - { series: 'qgate_address_awaits_cable{node="a",cell="c",address="f",controller="oven"}', values: 1x30 }
+      - { series: 'qgate_controller_up{node="a",cell="c",controller="oven"}', values: 0x30 }
+      - { series: 'qgate_write_wait_seconds_bucket{node="a",cell="slow",le="0.1"}', values: 0+9x30 }
+      - { series: 'qgate_write_wait_seconds_bucket{node="a",cell="slow",le="+Inf"}', values: 0+9x30 }
+      - { series: 'qgate_cell_deadline_seconds{node="a",cell="slow"}', values: 0.4x30 }
       - { series: 'qgate_address_held{node="a",cell="c",address="s",kind="source"}', values: 0x30 }
       - { series: 'qgate_polls_total{node="a",cell="c"}', values: 0x30 }
       - { series: 'qgate_writes_total{node="a",cell="c"}', values: 0x5 3x24 }

@@ -48,7 +48,9 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
         findings.extend(controllers::examine(plant, node, &held));
         findings.extend(takeover::examine(plant, node));
     });
-    findings.extend(overview.iter().flat_map(|it| plant::problems_of(it, node)));
+    // The leaders have now timed the reads, and name the settings that a slow controller needs.
+    let overview = overview.and_then(|_| in_parallel(|| plant::overview_around(plant, node)));
+    findings.extend(overview.iter().flat_map(|it| plant::problems_of(plant, it, node)));
     findings
 }
 

@@ -23,7 +23,6 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
 
     let mut findings = Vec::from_iter(weak_settings(plant));
     let overview = Overview::new(plant, &reports);
-    findings.extend(overview.problems.iter().map(problem));
     let mut versions = BTreeSet::new();
     for (node, report) in &reports {
         let Ok(report) = report else {
@@ -44,6 +43,8 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
     let is_up = |node: &&Node| reports.get(&node.name).is_some_and(Result::is_ok);
     let running: Vec<_> = plant.nodes.iter().filter(is_up).collect();
     findings.extend(controllers::examine_through(plant, &running, &Held::of(&overview)));
+    // The leaders have now timed those reads, and name the settings that a slow controller needs.
+    findings.extend(client.overview().problems.iter().map(problem));
     Ok(findings)
 }
 
@@ -54,9 +55,15 @@ pub(crate) fn overview_around(plant: &Plant, node: &Node) -> Option<Overview> {
     Some(client.overview())
 }
 
-/// What `status` holds against `node`, if that runs.
-pub(crate) fn problems_of(overview: &Overview, node: &Node) -> Vec<Finding> {
-    let problems = overview.problems.iter().filter(|it| it.nodes.contains(&node.name));
+/// What `status` holds against `node` and its controllers, if it runs.
+pub(crate) fn problems_of(plant: &Plant, overview: &Overview, node: &Node) -> Vec<Finding> {
+    let is_of_its_controllers = |it: &Problem| {
+        it.nodes.is_empty()
+            && !it.controllers.is_empty()
+            && plant.cells_of(&node.name).any(|cell| it.cells.contains(&cell.name))
+    };
+    let is_its_own = |it: &&Problem| it.nodes.contains(&node.name) || is_of_its_controllers(it);
+    let problems = overview.problems.iter().filter(is_its_own);
     if is_running(node) { problems.map(problem).collect() } else { Vec::new() }
 }
 

@@ -46,6 +46,8 @@ pub struct CellOverview {
     pub released_on: Vec<String>,
     /// The controllers at which a committed write could not arrive.
     pub controllers_down: Vec<String>,
+    /// Those of a retrofit whose cables have yet to be moved.
+    pub controllers_unmoved: Vec<String>,
     /// The index of the last committed record, or 0 if no node tells of one.
     pub commit_index: u64,
     /// Its source address and floating addresses, with their holders.

@@ -86,10 +86,15 @@ impl Overview {
         let fences: BTreeSet<_> =
             self.nodes.iter().filter_map(|n| n.fence).map(FenceMode::name).collect();
         let fences = fences.into_iter().collect::<Vec<_>>().join(" or ");
-        let down = match self.cells.iter().map(|cell| cell.controllers_down.len() as u64).sum() {
+        let clause = |count: usize, state: &str| match count {
             0 => String::new(),
-            count => format!(", {} down", counted(count, "controller")),
+            count => format!(", {} {state}", counted(count as u64, "controller")),
         };
+        let down = self.cells.iter().flat_map(|cell| {
+            cell.controllers_down.iter().filter(|name| !cell.controllers_unmoved.contains(name))
+        });
+        let unmoved = self.cells.iter().flat_map(|cell| &cell.controllers_unmoved);
+        let down = clause(down.count(), "down") + &clause(unmoved.count(), "not cabled yet");
         let style = style(health).bold();
         writeln!(
             out,

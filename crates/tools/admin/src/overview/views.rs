@@ -139,6 +139,7 @@ impl<'a> Views<'a> {
 
     pub(super) fn overview(&self, plant: &Plant, health: Health) -> CellOverview {
         let names = self.cell.controllers.iter().map(|controller| &controller.name);
+        let unmoved = names.clone().filter(|name| !self.is_released() && self.awaits_cable(name));
         let outages: Vec<_> = names.filter_map(|name| Some((name, self.outage(name)?.0))).collect();
         let is_cut_off = outages.len() == self.cell.controllers.len().max(1)
             && outages
@@ -152,6 +153,7 @@ impl<'a> Views<'a> {
             writable: self.has_quorum() && !is_cut_off && !self.is_released(),
             released_on: self.released_on().map(str::to_owned).collect(),
             controllers_down: outages.into_iter().map(|(name, _)| name.clone()).collect(),
+            controllers_unmoved: unmoved.cloned().collect(),
             commit_index: committed.saturating_sub(1),
             addresses: self.addresses().collect(),
             hall: self.cell.hall.clone(),

@@ -117,7 +117,7 @@ async fn ready(State(shared): Node, query: Query<ReadyQuery>) -> Result<&'static
 }
 
 async fn scrape(State(shared): Node) -> Result<impl IntoResponse, Refusal> {
-    let text = metrics::render(&*shared.monitor.snapshot().await?);
+    let text = metrics::render(&*shared.monitor.snapshot().await?, &shared.identity().plant);
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 

@@ -62,12 +62,13 @@ fn a_node_that_is_cut_off_does_not_name_the_leader() {
 fn each_kind_of_trouble_is_named() {
     use Health::{Critical, Warning};
     type Fault = fn(&mut Snapshot);
-    let faults: [(Health, &str, Fault); 16] = [
+    let faults: [(Health, &str, Fault); 17] = [
         (Critical, "overtaken", |n| n.cells[0].status.counters.overtaken = 1),
         (Warning, "1 write acknowledged late", |n| n.cells[0].status.counters.late = 1),
         (Critical, "contradict", |n| n.cells[0].status.phase = Phase::Halted),
         (Critical, "segment 3", |n| n.cells[0].damage.push("segment 3".into())),
         (Warning, "2 polls denied", |n| n.cells[0].controllers[0].polls_denied = 2),
+        (Warning, "3 polls unanswered", |n| n.cells[0].status.counters.polls_unanswered = 3),
         (Critical, "under 2 days", |n| n.disk.days_left = Some(0.5)),
         (Warning, "full in 9 days", |n| n.disk.days_left = Some(9.0)),
         (Warning, "95% full", |n| n.disk.free_bytes = 3),

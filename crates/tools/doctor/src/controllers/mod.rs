@@ -19,6 +19,9 @@ use crate::finding::{Finding, Verdict};
 use crate::network::{connect, is_running};
 use crate::retrofit::{Held, towards_stations};
 
+/// The share of its deadline that a write can wait, as a node's own advice has it.
+const WAIT_SHARE_MAX: f64 = 0.8;
+
 /// Reads the controllers of `node`.
 pub(crate) fn examine(plant: &Plant, node: &Node, held: &Held) -> Vec<Finding> {
     let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
@@ -72,8 +75,8 @@ fn examine_one(
     held: &Held,
 ) -> Option<Vec<Finding>> {
     let subject = format!("{}/{}", cell.name, device.name);
-    let (way, settings) = match gate {
-        None => (String::new(), device.clone()),
+    let settings = match gate {
+        None => device.clone(),
         Some(node) => {
             let address = node.address(device.port);
             let own = connect(&address).and_then(|stream| stream.local_addr());
@@ -84,18 +87,24 @@ fn examine_one(
             {
                 return None;
             }
-            (format!(" through {}", node.name), as_station(device, address))
+            as_station(device, address)
         }
     };
     let survey = survey(&settings, gate.map_or(Way::Direct, |_| Way::ThroughGate));
     let floating = survey.is_ok().then(|| floating::examine(plant, cell, device, held)).flatten();
-    let finding = match survey {
-        Ok(survey) => judge(&subject, &way, survey, device, plant.deadline_of(device)),
-        Err(_) if gate.is_some() => {
-            let detail = format!("a read{way} got no answer; `qgate status` gives the cause");
+    let finding = match (survey, gate) {
+        (Ok(survey), None) => judge(&subject, "", survey, device, plant.deadline_of(device)),
+        // This time includes the wait behind other stations' polls. The leader knows the device's own.
+        (Ok(Survey { busy, .. }), Some(Node { name, .. })) => {
+            let detail = format!("a read through {name} takes {:.2} ms", busy.as_secs_f64() * 1e3);
+            Finding::new(Verdict::Pass, &subject, detail)
+        }
+        (Err(_), Some(Node { name, .. })) => {
+            let detail =
+                format!("a read through {name} got no answer; `qgate status` gives the cause");
             Finding::new(Verdict::Fail, &subject, detail)
         }
-        Err(why) => {
+        (Err(why), None) => {
             Finding::new(Verdict::Fail, &subject, format!("reading from {}: {why}", device.address))
         }
     };
@@ -118,14 +127,17 @@ fn judge(
 ) -> Finding {
     let Survey { busy, connections } = survey;
     let set = device.max_connections;
+    let is_unknown = connections.is_none() && set.is_none();
+    let may_connect = is_unknown && allows_further_connections(device);
+    let longer_deadline = Controller::cure_for_slowness(busy, 1, may_connect);
+    // All writes share one connection, so with any number of others one can wait for another.
+    let writes_collide = busy > deadline.mul_f64(WAIT_SHARE_MAX);
     let cure = match connections {
         Some(Connections::Exactly(count @ 2..) | Connections::AtLeast(count)) => {
-            format!("set max_connections = {count}")
+            let deadline = writes_collide.then(|| format!(", and {longer_deadline}"));
+            format!("set max_connections = {count}{}", deadline.unwrap_or_default())
         }
-        _ => {
-            let is_unknown = connections.is_none() && set.is_none();
-            Controller::cure_for_slowness(busy, 1, is_unknown && allows_further_connections(device))
-        }
+        _ => longer_deadline.clone(),
     };
     // On a shared connection, a write can find the device busy with a read and must wait that out.
     let step = format!("a read{way} keeps it busy for");
@@ -135,9 +147,18 @@ fn judge(
         && allows_further_connections(device)
         && !matches!(connections, Some(Connections::Exactly(1) | Connections::InTurn));
     if has_own_connection {
-        let detail =
-            format!("{step} {:.2} ms, and writes don't wait for reads", busy.as_secs_f64() * 1e3);
-        finding = Finding::new(Verdict::Pass, subject, detail);
+        let found = format!("{step} {:.2} ms", busy.as_secs_f64() * 1e3);
+        finding = if writes_collide {
+            let detail =
+                format!("{found}; a write behind another may be dropped, so {longer_deadline}");
+            Finding::new(Verdict::Warn, subject, detail)
+        } else {
+            Finding::new(
+                Verdict::Pass,
+                subject,
+                format!("{found}, and writes don't wait for reads"),
+            )
+        };
     }
     let (is_amiss, remark) = match connections {
         None => return finding,
@@ -167,8 +188,8 @@ mod tests {
     #[test]
     fn a_slow_controller_passes_once_the_advice_is_followed() {
         for (connections, advice, max_connections, deadline) in [
-            (Connections::Exactly(4), "set max_connections = 4", Some(4), DEADLINE),
-            (Connections::AtLeast(12), "set max_connections = 12", Some(12), DEADLINE),
+            (Connections::Exactly(4), "= 4, and set deadline_ms = 400", Some(4), 8 * DEADLINE),
+            (Connections::AtLeast(12), "set max_connections = 12", Some(12), 8 * DEADLINE),
             (Connections::InTurn, "set deadline_ms = 400", None, 8 * DEADLINE),
             (Connections::Exactly(1), "set deadline_ms = 400", Some(1), 8 * DEADLINE),
         ] {
@@ -178,6 +199,16 @@ mod tests {
             let device = Controller { max_connections, ..Controller::default() };
             assert_eq!(judge("oven", "", survey, &device, deadline).verdict, Verdict::Pass);
         }
+    }
+
+    #[test]
+    fn further_connections_are_enough_only_if_a_write_can_wait_out_another() {
+        let device = Controller { max_connections: Some(4), ..Controller::default() };
+        let verdicts = [30, 80].map(|ms| {
+            let survey = Survey { busy: Duration::from_millis(ms), connections: None };
+            judge("oven", "", survey, &device, DEADLINE).verdict
+        });
+        assert_eq!(verdicts, [Verdict::Pass, Verdict::Warn]);
     }
 
     #[test]

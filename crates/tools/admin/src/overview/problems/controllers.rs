@@ -10,9 +10,8 @@ impl Found {
         for name in views.cell.controllers.iter().map(|controller| &*controller.name) {
             if views.awaits_cable(name) {
                 let title = "Retrofit in progress: stations still reach the controller unlogged";
-                let advice = "Run `qgate doctor PLANT --node NAME --data DIR`, and give the \
-                              controller any setting that it prints. Then move its cable to the \
-                              isolated switch.";
+                let advice = "Run `qgate doctor PLANT`, and give the controller any setting that it \
+                              prints. Then move its cable to the isolated switch.";
                 self.add(Warning, title, advice).controller(views, name);
                 continue;
             }

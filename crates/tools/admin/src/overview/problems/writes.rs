@@ -1,4 +1,4 @@
-//! What went wrong with the writes of the last minute.
+//! What went wrong with the requests of the last minute.
 
 use qgate_chain::DropReason;
 
@@ -33,6 +33,14 @@ impl Found {
         let advice = "There was no room to log them: the cell had no quorum, or its node was \
                       overloaded. Stations saw timeouts.";
         tally("write", "refused in the last minute", advice, &|minute| minute.refused);
+        let concerned = cells.iter().filter(|views| views.minute.polls_unanswered > 0);
+        let timeouts = concerned.flat_map(|views| &views.cell.controllers).map(|it| it.timeout);
+        let advice = format!(
+            "Another problem here may say why. If they waited behind other requests to a slow \
+             controller, give it timeout_ms = {}, since a poll waits no longer than that.",
+            3 * timeouts.max().unwrap_or_default().as_millis()
+        );
+        tally("poll", "unanswered in the last minute", &advice, &|minute| minute.polls_unanswered);
         let advice = "None was forwarded. The nodes' logs name the stations that sent them.";
         tally("malformed frame", "in the last minute", advice, &|minute| minute.malformed);
         let advice = "Their hosts belong to no [[station]]. The nodes' logs name them.";
@@ -78,8 +86,7 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::Held => ("held for an earlier leader", failover),
         DropReason::ControllerBusy => (
             "the controller was busy",
-            "`qgate doctor PLANT --node NAME --data DIR` times it, and prints the setting that it \
-             needs. Or poll it less.",
+            "Give it any setting that another problem here names, or poll it less.",
         ),
         DropReason::ControllerDown => {
             ("the controller was unreachable", "Check the device and its network.")
