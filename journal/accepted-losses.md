@@ -18,3 +18,18 @@ node could expose it, so 25 committed writes went without a trace.
 Marking a folder with its machine's identity would catch a copy on another machine, but not a restored snapshot on the same one.
 The rule is therefore the boot memo's: a survivor that is recovering can't be vouched for, and needs `--accept-loss`.
 A plain reboot now leaves a note of a possible loss that didn't happen. That is the honest price, and replacing the dead node avoids it.
+
+## A loss that the chain never showed
+
+Four seeds in a million left writes `in_doubt` in a chain with no note of a loss. The note waited for a quorum in the memory of the node that the
+operator had told, and that node was killed first. Its peers had already heard of the loss, and doubted their writes.
+The same gap was worse than vague: a power cut just after the recovery lost committed records with no trace, as a scripted test then showed.
+
+| option | verdict |
+| --- | --- |
+| Every node that hears of the loss proposes a note | A power cut of all three still loses them, and a node's doubts travel ahead of its note |
+| The ballot owes a note until the log has any such note | A note from an earlier loss would pay that debt, and indexes can't be compared across a loss |
+| The ballot owes a note until the node's leader has committed one in its own term | Chosen. No record can be lost within one leader's term |
+
+The debt is flushed no later than the recovery that makes the loss real, and spreads by status. A leader that owes the note logs it before any outcome.
+The chain may then have two notes of one loss, the leader's and the operator's. The checker is unchanged.

@@ -56,7 +56,7 @@ The parts of the first row were built together, and weren't measured apart.
 ## Seeds
 
 A million fresh seeds on commit daab363 broke no promise. Four failed the check of known outcomes: 10164094, 10265028, 10340956 and 10973166. In each an operator accepted a loss.
-In the one that we traced, the lost node came back before the note of that was committed, so its dropped writes are `in_doubt` in a chain that shows no loss. That is vague but not false, and isn't fixed.
+In the one that we traced, the lost node came back before the note of that was committed, so its dropped writes are `in_doubt` in a chain that shows no loss. [That is now fixed.](accepted-losses.md#a-loss-that-the-chain-never-showed)
 
 ## What to try next
 

@@ -51,14 +51,35 @@ pub struct Ballot {
     pub(crate) term: u64,
     /// The [`Identity::boot`](crate::Identity::boot) under which recovery last finished.
     pub(crate) recovered_in: Option<u64>,
-    /// This disk has finished a recovery, and has lost nothing since as far as anyone can tell.
-    pub(crate) is_whole: bool,
+    pub(crate) flags: BallotFlags,
     /// Drawn anew for each recovery, so that peers can void what was promised before it.
     pub(crate) epoch: u64,
     /// Who has this node's vote in `term`.
     pub(crate) vote: Vote,
     /// The epoch accepted for each peer, in the order of their names.
     pub(crate) peer_epochs: [PeerEpoch; 2],
+}
+
+/// Stored as one byte, of which formats 1 and 2 used only the lowest bit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub(crate) struct BallotFlags {
+    /// This disk has finished a recovery, and has lost nothing since as far as anyone can tell.
+    pub(crate) is_whole: bool,
+    /// An operator has accepted a loss, and the chain may not say so yet.
+    pub(crate) owes_loss_note: bool,
+}
+
+impl From<u8> for BallotFlags {
+    fn from(bits: u8) -> Self {
+        Self { is_whole: bits & 1 != 0, owes_loss_note: bits & 2 != 0 }
+    }
+}
+
+impl From<BallotFlags> for u8 {
+    fn from(flags: BallotFlags) -> Self {
+        Self::from(flags.is_whole) | Self::from(flags.owes_loss_note) << 1
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

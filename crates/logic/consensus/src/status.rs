@@ -23,14 +23,24 @@ pub struct Status {
     pub(crate) thirds_epoch: Option<u64>,
     /// The sender has flushed that the third node is lost.
     pub(crate) third_is_lost: bool,
-    /// See `Ballot::is_whole`.
+    /// See `BallotFlags::is_whole`.
     pub(crate) is_whole: bool,
     /// An operator has told the sender to go on without records that may be lost.
     pub accepts_loss: bool,
+    pub(crate) loss_note: Option<LossNote>,
     /// The answer to `Role::Asking`.
     pub report: Option<RecoveryReport>,
     /// How well it would lead.
     pub health: Health,
+}
+
+/// How far the note of an accepted loss has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LossNote {
+    /// The chain may lack it.
+    Owed,
+    /// The sender leads, and has committed one in its term.
+    Committed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

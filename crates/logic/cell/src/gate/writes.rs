@@ -115,6 +115,7 @@ impl Gate {
     pub(crate) fn log_outcomes(&mut self, host: &mut Host, consensus: &mut Consensus) {
         let Host { buffers: [list, body], base: host, .. } = host;
         while consensus.is_open_in(consensus.term())
+            && !consensus.must_note_loss()
             && self.outcomes.has_untold()
             && let Some(tip) = consensus.tip()
         {

@@ -6,7 +6,7 @@
 
 mod report;
 
-use qgate_chain::Members;
+use qgate_chain::{Members, Topic};
 use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
 use qgate_consensus::{
     CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PATIENCE, PEERS, PeerId,
@@ -122,6 +122,10 @@ impl Replica {
         self.announce(host);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
+        if self.consensus.must_note_loss() && self.consensus.is_open_in(self.consensus.term()) {
+            self.gate.note(host, Topic::LossAccepted, "heard that an operator accepted a loss");
+            self.gate.serve_stations(host, &mut self.consensus);
+        }
         self.gate.advance_addresses(host, &mut self.consensus);
         let route = self.gate.route();
         self.gate.controllers_mut().choose_lines(host, &self.consensus, route);

@@ -228,7 +228,7 @@ impl Consensus {
     fn take_lead(&mut self, host: &mut Host) {
         let (tip, now) = (self.log().tip(), host.now);
         let first = tip.len().max(1);
-        let lead = Lead { tip, first, quorum_at: now.instant, successor: None };
+        let lead = Lead { tip, first, quorum_at: now.instant, successor: None, loss_note: None };
         self.state = State::Leader(Box::new(lead));
         if self.log().len() == 0 {
             let (version, cell) = (FORMAT_VERSION, &self.name.clone());

@@ -8,6 +8,7 @@
 mod election;
 mod entries;
 mod log;
+mod loss;
 mod membership;
 mod recovery;
 mod replication;
@@ -28,7 +29,7 @@ use crate::host::Host;
 use crate::journal::{PeerEpoch, Restored, Vote};
 use crate::names::{CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::report::Phase;
-use crate::status::{Health, RecoveryReport, Role, Status};
+use crate::status::{Health, LossNote, RecoveryReport, Role, Status};
 use crate::time::Instant;
 
 /// How many of the latest terms' leaders are remembered.
@@ -94,6 +95,8 @@ struct Lead {
     quorum_at: Instant,
     /// The peer that it's handing over to, and when it stops waiting. It appends nothing more.
     successor: Option<(PeerIndex, Instant)>,
+    /// The index of this term's first note of an accepted loss.
+    loss_note: Option<u64>,
 }
 
 /// What this node knows of one peer in the current session.
@@ -147,6 +150,7 @@ impl Consensus {
     /// Works out the changes of role that follow from the current state.
     pub fn advance(&mut self, host: &mut Host) {
         self.advance_recovery(host);
+        self.advance_loss(host);
         self.advance_election(host);
         self.choose_upstream(host);
     }
@@ -162,6 +166,9 @@ impl Consensus {
         self.heed_epochs(host, peer, &status);
         if self.member(peer).is_some() {
             self.observe_term(host, status.term);
+        }
+        if status.loss_note == Some(LossNote::Owed) {
+            self.owe_loss_note(host);
         }
         if status.role.is_leader() && !self.leaders.contains(&(status.term, peer)) {
             self.leaders.truncate(LEADERS_MAX - 1);
@@ -195,8 +202,9 @@ impl Consensus {
                 PeerEpoch::Unknown | PeerEpoch::Revoked => None,
             },
             third_is_lost: self.flushed_epoch(third(peer)) == PeerEpoch::Revoked,
-            is_whole: ballot.is_whole,
+            is_whole: ballot.flags.is_whole,
             accepts_loss: self.accepts_loss,
+            loss_note: self.loss_note(),
             report: self.peers[peer].report,
             health,
         }

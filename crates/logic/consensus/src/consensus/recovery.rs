@@ -11,7 +11,7 @@
 //! other, the first could still commit with an acknowledgement from the earlier epoch.
 //!
 //! If two of the three disks have lost something, the best log may lack committed records. The
-//! node then waits until an operator accepts that, and the chain says so.
+//! node then waits until an operator [accepts that](super::loss).
 
 use qgate_chain::Topic;
 
@@ -19,7 +19,7 @@ use super::{Change, Consensus, State};
 use crate::host::Host;
 use crate::journal::{PeerEpoch, Vote};
 use crate::names::{PEERS, PeerIndex, third};
-use crate::report::{DeclareError, Phase};
+use crate::report::Phase;
 use crate::status::{LogEnd, RecoveryReport, Role, Status};
 
 #[derive(Clone, Copy)]
@@ -57,91 +57,6 @@ impl Recovery {
 }
 
 impl Consensus {
-    /// The peer that an operator declared lost, until it comes back.
-    pub fn lost_peer(&self) -> Option<PeerIndex> {
-        let epochs = self.storage.ballot().peer_epochs;
-        PEERS.into_iter().find(|&peer| epochs[peer] == PeerEpoch::Revoked)
-    }
-
-    /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
-    pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
-        let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
-        let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole, it.term));
-        let ballot = self.storage.ballot();
-        let own_term = ballot.term.max(self.log().end().term);
-        let nodes: Vec<_> =
-            peers.chain([(&*host.identity.name, ballot.is_whole, own_term)]).collect();
-        let mut names = Vec::from_iter(nodes.iter().filter(|it| !it.1).map(|it| it.0));
-        // Nothing commits before the first election, so a new cell has nothing to lose.
-        let has_history = self.members.since > 0 || nodes.iter().any(|&(.., term)| term > 0);
-        if names.len() < 2 || !has_history || self.accepts_loss {
-            names.clear();
-        }
-        names.sort_unstable();
-        names
-    }
-
-    /// Whether this node is going on after a loss that an operator accepted.
-    pub fn accepts_loss(&self) -> bool {
-        self.accepts_loss
-    }
-
-    /// Takes an operator's word that the cell is to go on without what two disks held.
-    pub fn accept_loss(&mut self, host: &Host) -> Result<(), DeclareError> {
-        let names = self.incomplete_disks(host).join(" and ");
-        if names.is_empty() {
-            return Err(DeclareError::NothingLost);
-        }
-        self.consent_to_loss(format!("accepted the loss of what the disks of {names} held"));
-        Ok(())
-    }
-
-    /// Checks an operator's word that `node` is gone for good.
-    pub fn check_lost(
-        &self,
-        host: &Host,
-        node: &str,
-        accept_loss: bool,
-    ) -> Result<PeerIndex, DeclareError> {
-        let lost = PEERS.into_iter().find(|&peer| self.peer_name(host, peer) == node);
-        let lost = lost.ok_or_else(|| DeclareError::NotAPeer(node.to_owned()))?;
-        if self.is_alive(host, lost) {
-            return Err(DeclareError::Alive(node.to_owned()));
-        }
-        let survivor_name = || self.peer_name(host, third(lost)).to_owned();
-        let survivor = self.known(third(lost)).filter(|_| self.is_alive(host, third(lost)));
-        let survivor = survivor.ok_or_else(|| DeclareError::NoSurvivor(survivor_name()))?;
-        match (self.storage.ballot().is_whole, survivor.is_whole) {
-            _ if accept_loss => Ok(lost),
-            (false, _) => Err(DeclareError::SurvivorBehind(host.identity.name.clone())),
-            (_, false) => Err(DeclareError::SurvivorBehind(survivor_name())),
-            // An old copy of a data folder looks whole, and only the lost node could expose it.
-            _ if self.phase() != Phase::Active => {
-                Err(DeclareError::Unvouched(host.identity.name.clone()))
-            }
-            _ if !survivor.role.is_active() => Err(DeclareError::Unvouched(survivor_name())),
-            (true, true) => Ok(lost),
-        }
-    }
-
-    /// Stops counting on a peer that an operator says is gone.
-    pub fn declare_lost(
-        &mut self,
-        host: &mut Host,
-        node: &str,
-        accept_loss: bool,
-    ) -> Result<(), DeclareError> {
-        let lost = self.check_lost(host, node, accept_loss)?;
-        if self.check_lost(host, node, false).is_ok() {
-            self.changes.push_back(Change::Note(Topic::Operator, format!("declared {node} lost")));
-        } else {
-            self.consent_to_loss(format!("declared {node} lost, accepting the loss of records"));
-        }
-        self.set_peer_epoch(host, lost, PeerEpoch::Revoked);
-        self.recheck_recovery(lost);
-        Ok(())
-    }
-
     pub(super) fn begin_recovery(&mut self, host: &mut Host, is_intact: bool) {
         self.state = State::Recovering(Recovery::Joining);
         self.upstream = None;
@@ -149,7 +64,7 @@ impl Consensus {
         self.storage.change_ballot(host, |ballot| {
             ballot.epoch = epoch;
             ballot.recovered_in = None;
-            ballot.is_whole &= is_intact;
+            ballot.flags.is_whole &= is_intact;
             // What this disk says of the peers' epochs may be old too.
             for held in ballot.peer_epochs.iter_mut().filter(|held| **held != PeerEpoch::Revoked) {
                 *held = PeerEpoch::Unknown;
@@ -163,9 +78,6 @@ impl Consensus {
         {
             self.state = State::Recovering(next);
         }
-        // A consent covers the loss that the operator was shown, and no later one.
-        let is_whole = |peer| self.known(peer).is_some_and(|status| status.is_whole);
-        self.accepts_loss &= !(self.phase() == Phase::Active && PEERS.into_iter().any(is_whole));
     }
 
     /// Starts the second round again if what a peer said in it may no longer hold.
@@ -218,15 +130,6 @@ impl Consensus {
         if is_flushed { held } else { PeerEpoch::Unknown }
     }
 
-    fn consent_to_loss(&mut self, text: String) {
-        self.accepts_loss = true;
-        // Whoever answers the next round has heard of the loss before the cell goes on.
-        if let State::Recovering(step @ Recovery::Asking { .. }) = &mut self.state {
-            *step = Recovery::Joining;
-        }
-        self.changes.push_back(Change::Note(Topic::LossAccepted, text));
-    }
-
     pub(super) fn set_peer_epoch(&mut self, host: &mut Host, peer: PeerIndex, epoch: PeerEpoch) {
         self.storage.change_ballot(host, |ballot| ballot.peer_epochs[peer] = epoch);
         self.peers[peer].acked = 0;
@@ -254,7 +157,7 @@ impl Consensus {
                 );
                 let boot = host.identity.boot;
                 self.storage.change_ballot(host, |ballot| {
-                    (ballot.recovered_in, ballot.is_whole) = (Some(boot), true);
+                    (ballot.recovered_in, ballot.flags.is_whole) = (Some(boot), true);
                 });
                 Some(Recovery::Flushing)
             }
@@ -271,7 +174,7 @@ impl Consensus {
     }
 
     /// The peers that must answer: both, unless both survivors hold that the third is lost.
-    fn witnesses(&self) -> impl Iterator<Item = PeerIndex> {
+    pub(super) fn witnesses(&self) -> impl Iterator<Item = PeerIndex> {
         PEERS.into_iter().filter(|&peer| {
             let agreed = self.known(third(peer)).is_some_and(|status| status.third_is_lost);
             !(agreed && self.flushed_epoch(peer) == PeerEpoch::Revoked)

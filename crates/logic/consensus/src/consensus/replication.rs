@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use qgate_chain::{Hash, Record, Summary, WriteRef};
+use qgate_chain::{Hash, Record, Summary, Topic, WriteRef};
 
 use super::entries::Entry;
 use super::{Change, Consensus, State};
@@ -59,6 +59,9 @@ impl Consensus {
         let State::Leader(lead) = &mut self.state else { panic!("only a leader appends") };
         assert!(lead.successor.is_none(), "a handover has fixed the end of the log");
         lead.tip.apply(record, hash);
+        if let Record::Note { topic: Topic::LossAccepted, .. } = record {
+            lead.loss_note.get_or_insert(index);
+        }
         let entry = Entry { hash, expires, body };
         self.storage.append(host, record, entry);
         PEERS.into_iter().for_each(|peer| self.stream(host, peer, index, entry));
@@ -469,7 +472,8 @@ mod tests {
         let genesis = Record::Genesis { version: 1, cell: "oven" }.to_body();
         let (body, deadline) = (term(3), Duration::from_millis(50));
         let tag = Hash::ZERO.link(&genesis).link(&term(2)).link(&body).tag();
-        let ballot = Ballot { term: 2, recovered_in: Some(1), is_whole: true, ..Ballot::default() };
+        let ballot =
+            Ballot { term: 2, recovered_in: Some(1), flags: 1.into(), ..Ballot::default() };
         let records = vec![genesis.into(), term(own_term).into()];
         let restored = Restored { records, ballot, ..Restored::default() };
         let identity = Identity { name: "b".into(), incarnation: 1, boot: 1 };

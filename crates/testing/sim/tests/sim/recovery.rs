@@ -185,6 +185,10 @@ fn disks_that_come_back_put_no_write_in_doubt() {
     });
 }
 
+fn is_loss_note(record: Record<'_>) -> bool {
+    matches!(record, Record::Note { topic: Topic::LossAccepted, .. })
+}
+
 #[test]
 fn two_empty_disks_wait_for_an_operator() {
     on_one_cell(|mut world| {
@@ -201,9 +205,26 @@ fn two_empty_disks_wait_for_an_operator() {
         let history = world.finish();
         Promise::Progress.check(&history).unwrap();
         assert!(Promise::OneChain.check(&history).is_err(), "the second write is gone");
-        let says_so =
-            |(_, record)| matches!(record, Record::Note { topic: Topic::LossAccepted, .. });
-        assert!(records(&history).any(says_so));
+        assert!(records(&history).any(|(_, record)| is_loss_note(record)));
+    });
+}
+
+#[test]
+fn chain_shows_a_loss_though_the_node_that_accepted_it_died_first() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Kill(A, Moment::Now), ms(300));
+        world.run_for(ms(100));
+        assert!(forwards(&mut world, B));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::Wipe(node), ms(10)));
+        world.run_for(ms(1_000));
+        world.accept_loss();
+        while !(world.is_active(B) && world.is_active(C)) {
+            world.run_for(us(10));
+        }
+        NODES.into_iter().for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), ms(10)));
+        let history = world.finish();
+        Promise::Progress.check(&history).unwrap();
+        assert!(records(&history).any(|(_, record)| is_loss_note(record)));
     });
 }
 

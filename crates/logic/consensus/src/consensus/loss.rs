@@ -1,0 +1,150 @@
+//! An operator's word that a node or some records are gone for good.
+//!
+//! The chain must show an accepted loss, even if the node that was told of it dies. So each node
+//! that hears of one *owes a note*, in its ballot and in its status, until its leader has committed
+//! one in its own term. An older note could be about an earlier loss.
+
+use qgate_chain::Topic;
+
+use super::recovery::Recovery;
+use super::{Change, Consensus, State};
+use crate::host::Host;
+use crate::journal::PeerEpoch;
+use crate::names::{PEERS, PeerIndex, third};
+use crate::report::{DeclareError, Phase};
+use crate::status::LossNote;
+
+impl Consensus {
+    /// The peer that an operator declared lost, until it comes back.
+    pub fn lost_peer(&self) -> Option<PeerIndex> {
+        let epochs = self.storage.ballot().peer_epochs;
+        PEERS.into_iter().find(|&peer| epochs[peer] == PeerEpoch::Revoked)
+    }
+
+    /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
+    pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
+        let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
+        let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole, it.term));
+        let ballot = self.storage.ballot();
+        let own_term = ballot.term.max(self.log().end().term);
+        let nodes: Vec<_> =
+            peers.chain([(&*host.identity.name, ballot.flags.is_whole, own_term)]).collect();
+        let mut names = Vec::from_iter(nodes.iter().filter(|it| !it.1).map(|it| it.0));
+        // Nothing commits before the first election, so a new cell has nothing to lose.
+        let has_history = self.members.since > 0 || nodes.iter().any(|&(.., term)| term > 0);
+        if names.len() < 2 || !has_history || self.accepts_loss {
+            names.clear();
+        }
+        names.sort_unstable();
+        names
+    }
+
+    /// Whether this node is going on after a loss that an operator accepted.
+    pub fn accepts_loss(&self) -> bool {
+        self.accepts_loss
+    }
+
+    /// Takes an operator's word that the cell is to go on without what two disks held.
+    pub fn accept_loss(&mut self, host: &mut Host) -> Result<(), DeclareError> {
+        let names = self.incomplete_disks(host).join(" and ");
+        if names.is_empty() {
+            return Err(DeclareError::NothingLost);
+        }
+        self.consent_to_loss(host, format!("accepted the loss of what the disks of {names} held"));
+        Ok(())
+    }
+
+    /// Checks an operator's word that `node` is gone for good.
+    pub fn check_lost(
+        &self,
+        host: &Host,
+        node: &str,
+        accept_loss: bool,
+    ) -> Result<PeerIndex, DeclareError> {
+        let lost = PEERS.into_iter().find(|&peer| self.peer_name(host, peer) == node);
+        let lost = lost.ok_or_else(|| DeclareError::NotAPeer(node.to_owned()))?;
+        if self.is_alive(host, lost) {
+            return Err(DeclareError::Alive(node.to_owned()));
+        }
+        let survivor_name = || self.peer_name(host, third(lost)).to_owned();
+        let survivor = self.known(third(lost)).filter(|_| self.is_alive(host, third(lost)));
+        let survivor = survivor.ok_or_else(|| DeclareError::NoSurvivor(survivor_name()))?;
+        match (self.storage.ballot().flags.is_whole, survivor.is_whole) {
+            _ if accept_loss => Ok(lost),
+            (false, _) => Err(DeclareError::SurvivorBehind(host.identity.name.clone())),
+            (_, false) => Err(DeclareError::SurvivorBehind(survivor_name())),
+            // An old copy of a data folder looks whole, and only the lost node could expose it.
+            _ if self.phase() != Phase::Active => {
+                Err(DeclareError::Unvouched(host.identity.name.clone()))
+            }
+            _ if !survivor.role.is_active() => Err(DeclareError::Unvouched(survivor_name())),
+            (true, true) => Ok(lost),
+        }
+    }
+
+    /// Stops counting on a peer that an operator says is gone.
+    pub fn declare_lost(
+        &mut self,
+        host: &mut Host,
+        node: &str,
+        accept_loss: bool,
+    ) -> Result<(), DeclareError> {
+        let lost = self.check_lost(host, node, accept_loss)?;
+        if self.check_lost(host, node, false).is_ok() {
+            self.changes.push_back(Change::Note(Topic::Operator, format!("declared {node} lost")));
+        } else {
+            self.consent_to_loss(
+                host,
+                format!("declared {node} lost, accepting the loss of records"),
+            );
+        }
+        self.set_peer_epoch(host, lost, PeerEpoch::Revoked);
+        self.recheck_recovery(lost);
+        Ok(())
+    }
+
+    /// Whether this node leads, and must log the note of a loss before any outcome.
+    pub fn must_note_loss(&self) -> bool {
+        self.storage.ballot().flags.owes_loss_note
+            && self.lead().is_some_and(|lead| lead.loss_note.is_none())
+    }
+
+    pub(super) fn loss_note(&self) -> Option<LossNote> {
+        match self.lead().and_then(|lead| lead.loss_note) {
+            Some(index) if index < self.log().committed().len() => Some(LossNote::Committed),
+            _ => self.storage.ballot().flags.owes_loss_note.then_some(LossNote::Owed),
+        }
+    }
+
+    pub(super) fn owe_loss_note(&mut self, host: &mut Host) {
+        if !self.storage.ballot().flags.owes_loss_note && !self.is_loss_noted(host) {
+            self.storage.change_ballot(host, |ballot| ballot.flags.owes_loss_note = true);
+        }
+    }
+
+    pub(super) fn advance_loss(&mut self, host: &mut Host) {
+        // A consent covers the loss that the operator was shown, and no later one.
+        let is_whole = |peer| self.known(peer).is_some_and(|status| status.is_whole);
+        self.accepts_loss &= !(self.phase() == Phase::Active && PEERS.into_iter().any(is_whole));
+        if self.storage.ballot().flags.owes_loss_note && self.is_loss_noted(host) {
+            self.storage.change_ballot(host, |ballot| ballot.flags.owes_loss_note = false);
+        }
+    }
+
+    fn is_loss_noted(&self, host: &Host) -> bool {
+        let leader = self.leading_peer(host).filter(|_| self.phase() != Phase::Recovering);
+        let note = leader
+            .map_or(self.loss_note(), |(peer, _)| self.member(peer).and_then(|it| it.loss_note));
+        note == Some(LossNote::Committed)
+    }
+
+    fn consent_to_loss(&mut self, host: &mut Host, text: String) {
+        self.accepts_loss = true;
+        self.owe_loss_note(host);
+        // Whoever answers the next round has heard of the loss before the cell goes on.
+        if let State::Recovering(step @ Recovery::Asking { .. }) = &mut self.state {
+            *step = Recovery::Joining;
+        }
+        self.changes.push_back(Change::Note(Topic::LossAccepted, text));
+    }
+}
