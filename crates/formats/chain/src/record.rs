@@ -178,6 +178,14 @@ impl Category {
     }
 }
 
+impl Origin {
+    /// The id of the write in a valid body, if that is one. The rest of it isn't decoded.
+    #[inline]
+    pub fn of_write(body: &[u8]) -> Option<Self> {
+        (Category::of(body) == Category::Write).then(|| origin(&mut Reader(&body[1..])).ok())?
+    }
+}
+
 impl WallTime {
     /// The time since `earlier`, or zero if that is later.
     pub fn since(self, earlier: Self) -> Duration {

@@ -67,11 +67,18 @@ impl Summary {
         if self.assignments.is_some() || record.version() > 1 {
             self.assignments.get_or_insert_default().apply(record, self.len);
         }
-        if let Some(origin) = record.origin() {
-            self.note_origin(origin);
+        self.advance(record.origin(), hash);
+    }
+
+    /// The same for a body that is known to be valid. Of a write it needs only the id.
+    pub fn apply_valid(&mut self, body: &[u8], hash: Hash) {
+        match Origin::of_write(body) {
+            Some(origin) if self.version() > 1 => {
+                self.open.push_back(WriteRef { index: self.len, tag: hash.tag() });
+                self.advance(Some(origin), hash);
+            }
+            _ => self.apply(&Record::decode(body).expect("the body is valid"), hash),
         }
-        self.len += 1;
-        self.head = hash;
     }
 
     /// How many records are folded in, which is also the index of the next.
@@ -181,6 +188,13 @@ impl Summary {
     /// Whether a resend has had the answer of the write at `index`.
     pub fn is_resent(&self, index: u64) -> bool {
         self.resent.binary_search(&index).is_ok()
+    }
+
+    fn advance(&mut self, origin: Option<Origin>, hash: Hash) {
+        if let Some(origin) = origin {
+            self.note_origin(origin);
+        }
+        (self.len, self.head) = (self.len + 1, hash);
     }
 
     fn note_resent(&mut self, index: u64) {

@@ -108,8 +108,7 @@ impl World {
     fn agrees(&self) -> bool {
         let processes = || self.machines.iter().filter_map(|machine| machine.process.as_ref());
         let settled = |cell: usize| {
-            let chains =
-                processes().map(|running| running.engine.committed(self.env.cell_ids[cell]));
+            let chains = processes().map(|running| running.engine.applied(self.env.cell_ids[cell]));
             let heads: Vec<_> =
                 chains.flatten().map(|chain| (chain.head(), chain.open().count())).collect();
             let nothing_pending =

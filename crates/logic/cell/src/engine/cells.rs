@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use qgate_consensus::{CellId, CellKey, CellNumber, Instant};
 
 use crate::host::Host;
-use crate::replica::Replica;
+use crate::replica::{Replica, Sequel};
 
 #[derive(Default)]
 pub(super) struct Cells {
@@ -68,7 +68,7 @@ impl Cells {
         self.slots.get(cell.0 as usize)?.as_ref().map(|slot| &slot.replica)
     }
 
-    /// Gives out a cell for a change from which nothing follows.
+    /// Gives out a cell for an input. Call [`Self::follow`] next, if anything can follow from it.
     pub(super) fn get_mut(&mut self, cell: CellNumber) -> Option<&mut Replica> {
         self.slot_mut(cell).map(|slot| &mut slot.replica)
     }
@@ -94,8 +94,18 @@ impl Cells {
         act: impl FnOnce(&mut Replica, &mut Host) -> T,
     ) -> Option<T> {
         let result = act(&mut self.slot_mut(cell)?.replica, host);
-        self.follow_input(host, cell, Replica::sweep_soon_at);
+        self.follow(host, cell, Sequel::Traffic);
         Some(result)
+    }
+
+    /// Sees to what an input has left to be done.
+    pub(super) fn follow(&mut self, host: &mut Host, cell: CellNumber, sequel: Sequel) {
+        if sequel == Sequel::Sweep && self.get(cell).is_some_and(Replica::is_steady) {
+            let sweep_at = host.instant() + host.timing.outcome_gap();
+            self.set_timer(host, cell, sweep_at);
+        } else {
+            self.follow_input(host, cell, Replica::sweep_soon_at);
+        }
     }
 
     /// Gives every cell an input that isn't traffic.
@@ -106,7 +116,7 @@ impl Cells {
     ) {
         for cell in (0..self.slots.len() as u32).map(CellNumber) {
             self.visit(host, cell, |replica, host| {
-                replica.disturb();
+                replica.disturb(host);
                 act(replica, host);
             });
         }
@@ -139,7 +149,7 @@ impl Cells {
             (slot.timer, slot.sweep_at) = (Instant::NEVER, Instant::NEVER);
             if slot.review_at <= now {
                 slot.review_at = next_review(host, cell);
-                slot.replica.disturb();
+                slot.replica.disturb(host);
             }
             slot.replica.sweep(host);
             self.follow_input(host, cell, |replica, host| match replica.is_steady() {
@@ -159,7 +169,8 @@ impl Cells {
         let slot = self.slots[cell.0 as usize].as_mut().expect("it has just had an input");
         if slot.replica.is_steady() {
             slot.replica.follow_traffic(host);
-        } else if !std::mem::replace(&mut slot.is_listed, true) {
+        }
+        if !slot.replica.is_steady() && !std::mem::replace(&mut slot.is_listed, true) {
             self.to_advance.push(cell);
         }
         let sweep_at = sweep_at(&slot.replica, host);

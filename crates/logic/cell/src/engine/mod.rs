@@ -123,13 +123,15 @@ impl<J: Journal> Engine<J> {
 
     /// Reports that the flush is on disk, and in the boot memo.
     pub fn handle_flushed(&mut self, now: Now) {
+        self.set_time(now);
         let (flushed, cells) = self.host.base.disk.finish();
         self.host.base.links.iter_mut().for_each(|link| link.handle_flushed(flushed));
         for &cell in &cells {
-            self.traffic(now, cell, |replica, host| {
-                replica.consensus.flush_finished(host);
-                replica.follow_consensus(host);
-            });
+            if let Some(replica) = self.cells.get_mut(cell) {
+                let sequel =
+                    replica.handle_copy(&mut self.host, |it, host| it.flush_finished(host));
+                self.cells.follow(&mut self.host, cell, sequel);
+            }
         }
         self.host.base.disk.recycle(cells);
     }
@@ -225,7 +227,7 @@ impl<J: Journal> Engine<J> {
         act: impl FnOnce(&mut Replica, &mut Host) -> T,
     ) -> Option<T> {
         self.traffic_by_id(now, cell, |replica, host| {
-            replica.disturb();
+            replica.disturb(host);
             let result = act(replica, host);
             replica.follow_consensus(host);
             result

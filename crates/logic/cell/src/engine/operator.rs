@@ -1,6 +1,6 @@
 //! What an operator sees, and the orders that one can give.
 
-use qgate_chain::Summary;
+use qgate_chain::{Summary, WriteRef};
 use qgate_consensus::{CellId, DeclareError, Journal, Link, Now};
 
 use super::Engine;
@@ -12,9 +12,14 @@ impl<J: Journal> Engine<J> {
         Some(self.cells.find(cell)?.status(&self.host))
     }
 
-    /// The fold of the records of a cell that this node knows to be committed.
-    pub fn committed(&self, cell: CellId) -> Option<&Summary> {
-        Some(self.cells.find(cell)?.consensus.log().committed())
+    /// The fold of the records of a cell that this node has applied. They are committed, but a few more may be.
+    pub fn applied(&self, cell: CellId) -> Option<&Summary> {
+        Some(self.cells.find(cell)?.consensus.log().applied())
+    }
+
+    /// The newest record of a cell that this node knows to be committed.
+    pub fn last_committed(&self, cell: CellId) -> Option<WriteRef> {
+        self.cells.find(cell)?.consensus.log().last_committed()
     }
 
     /// Starts handing over every cell that this node leads, in order to shut down.

@@ -9,7 +9,6 @@ use qgate_consensus::{Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId
 
 use super::Engine;
 use crate::host::Host;
-use crate::replica::Replica;
 use crate::wire::take_item;
 
 impl<J: Journal> Engine<J> {
@@ -130,10 +129,9 @@ impl<J: Journal> Engine<J> {
                 Item::Log(theirs, message) => self.handle_log_message(peer, theirs, message)?,
                 Item::User(theirs, message) => {
                     if let Some((cell, index)) = self.addressee(peer, theirs) {
-                        let handle = |it: &mut Replica, host: &mut Host| {
-                            it.handle_message(host, index, message)
-                        };
-                        self.cells.visit(&mut self.host, cell, handle).transpose()?;
+                        let replica = self.cells.get_mut(cell).expect("the cell is here");
+                        let sequel = replica.handle_message(&mut self.host, index, message)?;
+                        self.cells.follow(&mut self.host, cell, sequel);
                     }
                 }
                 Item::Name(theirs, id) => {
@@ -162,12 +160,10 @@ impl<J: Journal> Engine<J> {
             }
             return Ok(());
         };
-        let handle = |replica: &mut Replica, host: &mut Host| {
-            replica.consensus.handle_message(host, index, message)?;
-            replica.follow_consensus(host);
-            Ok(())
-        };
-        self.cells.visit(&mut self.host, cell, handle).expect("the cell is here")
+        let replica = self.cells.get_mut(cell).expect("the cell is here");
+        let sequel = replica.handle_log_message(&mut self.host, index, message)?;
+        self.cells.follow(&mut self.host, cell, sequel);
+        Ok(())
     }
 
     fn handle_reports(&mut self, peer: PeerId, mut list: &[u8]) -> Result<(), PacketError> {
@@ -193,12 +189,13 @@ impl<J: Journal> Engine<J> {
         while let Some(Awaited { cell, term, len }) =
             self.host.base.links[peer.0].outgoing.pop(&flushed)
         {
-            self.cells.visit(&mut self.host, cell, |replica, host| {
-                if let Some(index) = replica.index_of(peer) {
-                    replica.consensus.count_ack(host, index, term, len);
-                    replica.follow_consensus(host);
-                }
-            });
+            if let Some(replica) = self.cells.get_mut(cell)
+                && let Some(index) = replica.index_of(peer)
+            {
+                let sequel = replica
+                    .handle_copy(&mut self.host, |it, host| it.count_ack(host, index, term, len));
+                self.cells.follow(&mut self.host, cell, sequel);
+            }
         }
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct Controllers {
     touched: u64,
     /// The same, of those that had holds or an unanswered write at that time.
     troubled: u64,
+    /// The same, of those that had holds or waiting requests.
+    occupied: u64,
 }
 
 pub(crate) struct Controller {
@@ -70,6 +72,10 @@ impl Controller {
             is_wanted: false,
         }
     }
+
+    fn is_occupied(&self) -> bool {
+        self.queue.has_writes() || self.queue.has_polls() || !self.holds.is_empty()
+    }
 }
 
 impl Controllers {
@@ -81,6 +87,7 @@ impl Controllers {
             uncommitted: Fifo::default(),
             touched: 0,
             troubled: 0,
+            occupied: 0,
         };
         controllers.configure(configs, 0);
         controllers
@@ -165,15 +172,17 @@ impl Controllers {
 
     /// Whether only traffic can change which connections are wanted.
     pub(crate) fn are_steady(&self, is_leader: bool) -> bool {
-        self.slots.iter().all(|it| it.holds.is_empty() && (is_leader || !it.queue.has_writes()))
+        self.busy().all(|it| it.holds.is_empty() && (is_leader || !it.queue.has_writes()))
     }
 
     /// Tells the node which queues may have something new.
     pub(crate) fn announce_work(&mut self, host: &mut Host) {
         self.troubled &= !self.touched;
+        self.occupied &= !self.touched;
         for slot in slots_in(std::mem::take(&mut self.touched), self.slots.len()) {
             let controller = &mut self.slots[slot];
             self.troubled |= if controller.holds.has_trouble() { bit(slot) } else { 0 };
+            self.occupied |= if controller.is_occupied() { bit(slot) } else { 0 };
             if controller.queue.take_wakeup() {
                 host.events.push_back(Event::Attend(ControllerId { cell: self.cell, slot }));
             }
@@ -183,7 +192,7 @@ impl Controllers {
     /// Queues a write that has just been appended, if there is room.
     pub(super) fn push_write(&mut self, slot: usize, write: QueuedWrite) -> Result<(), DropReason> {
         let index = write.write.index;
-        self.slots[slot].queue.push_write(write)?;
+        self[slot].queue.push_write(write)?;
         self.uncommitted.push_back((index, slot));
         Ok(())
     }
@@ -274,13 +283,22 @@ impl Controllers {
         0..self.slots.len()
     }
 
+    /// The slots that may have holds or waiting requests.
+    pub(super) fn busy_slots(&self) -> impl Iterator<Item = usize> + use<> {
+        slots_in(self.touched | self.occupied, self.slots.len())
+    }
+
+    fn busy(&self) -> impl Iterator<Item = &Controller> {
+        self.busy_slots().map(|slot| &self.slots[slot])
+    }
+
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Controller> {
         self.touched = u64::MAX;
         self.slots.iter_mut()
     }
 
     pub(super) fn are_idle(&self) -> bool {
-        self.slots.iter().all(|it| !it.queue.has_writes() && !it.queue.has_polls())
+        self.busy().all(|it| !it.queue.has_writes() && !it.queue.has_polls())
     }
 
     pub(super) fn are_drained(&self) -> bool {
@@ -370,7 +388,7 @@ impl Controllers {
         });
         // A peer that has restarted knows of these only that they are open.
         let is_sealed = |write: &WriteRef| write.index < log.sealed_len();
-        let open = log.committed().open().take_while(is_sealed).filter_map(|write| {
+        let open = log.applied().open().take_while(is_sealed).filter_map(|write| {
             let (_, record) = log.write_at(write.index)?;
             let slot = self.slot_of_logged(write.index, record.controller)?;
             let device = &self.slots[slot].config.device;

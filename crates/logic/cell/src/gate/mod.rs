@@ -22,7 +22,7 @@ mod unresolved;
 mod untold;
 mod writes;
 
-use qgate_chain::{Outcome, Record};
+use qgate_chain::{Origin, Outcome, Record};
 use qgate_consensus::wire::{PacketError, SHARE_BYTES};
 use qgate_consensus::{
     CellKey, ClockBound, Consensus, Fifo, Instant, Link, Log, PEERS, PeerId, PeerIndex, Priority,
@@ -41,6 +41,7 @@ use self::untold::Untold;
 use self::writes::DeferredReply;
 use crate::config::ControllerConfig;
 use crate::host::Host;
+use crate::replica::Sequel;
 use crate::report::Counters;
 use crate::wire::{Message, UnansweredWrite};
 
@@ -121,7 +122,7 @@ impl Gate {
         consensus: &mut Consensus,
         peer: PeerIndex,
         message: Message<'_>,
-    ) -> Result<(), PacketError> {
+    ) -> Result<Sequel, PacketError> {
         let from = consensus.peer_id(peer);
         match message {
             Message::Propose(proposal) => {
@@ -154,23 +155,29 @@ impl Gate {
             }
             Message::Outcome { write, outcome } => {
                 let is_from_leader = self.route().term_at(peer).is_some();
-                self.learn(consensus.log(), write, outcome, !is_from_leader)
+                let is_routine = is_from_leader && !self.controllers.may_resolve(&outcome);
+                self.learn(consensus.log(), write, outcome, !is_from_leader);
+                if is_routine {
+                    return Ok(Sequel::Sweep);
+                }
             }
             Message::Unreported(write) => self.resends.handle_unreported(host.instant(), write)?,
             Message::Unanswered(told) => self.handle_unanswered(host, consensus.log(), told),
             _ => {}
         }
-        Ok(())
+        Ok(Sequel::Traffic)
     }
 
-    /// Acts on the records that have entered the log or been committed since the last call.
+    /// Acts on the records that have entered the log or been applied since the last call.
     pub(crate) fn follow_log(&mut self, host: &mut Host, log: &Log) {
         self.resends.follow_log(host.instant(), log);
-        let (from, committed) = (self.applied.max(log.base()), log.committed().len());
-        if std::mem::replace(&mut self.applied, committed) == committed {
-            return;
-        }
-        for (index, entry) in (from..committed).zip(log.since(from)) {
+        let (from, applied) = (self.applied.max(log.base()), log.applied().len());
+        self.applied = applied;
+        for (index, entry) in (from..applied).zip(log.since(from)) {
+            if let Some(origin) = Origin::of_write(entry.body) {
+                self.relay.handle_committed(host, index, origin, None);
+                continue;
+            }
             let record = entry.record();
             if self.terms_led.iter().any(|&term| log.term_at(index) == Some(term)) {
                 self.count(&record);
@@ -180,11 +187,35 @@ impl Gate {
                     list.for_each(|(write, outcome)| self.apply_outcome(host, log, write, outcome));
                 }
                 Record::Address { .. } => host.advance_soon(),
-                record => self.relay.handle_committed(host, index, &record),
+                Record::Resend { origin, of, .. } => {
+                    self.relay.handle_committed(host, index, origin, Some(of));
+                }
+                record => {
+                    if let Some(origin) = record.origin() {
+                        self.relay.handle_committed(host, index, origin, None);
+                    }
+                }
             }
         }
-        self.controllers.handle_committed(committed);
-        self.send_deferred(host, committed);
+        self.handle_commit(host, log.commit_len());
+    }
+
+    /// Lets the first `len` records' writes go, and the replies that waited for them.
+    pub(crate) fn handle_commit(&mut self, host: &mut Host, len: u64) {
+        self.controllers.handle_committed(len);
+        self.send_deferred(host, len);
+    }
+
+    /// Whether only traffic can change anything. A follower's traffic waits for no commit.
+    pub(crate) fn is_steady(&self, is_leader: bool) -> bool {
+        self.controllers.are_steady(is_leader)
+            && !self.is_screening()
+            && (is_leader || self.deferred.is_empty())
+    }
+
+    /// Whether a request waits until it's known not to be a resend.
+    pub(crate) fn is_screening(&self) -> bool {
+        self.resends.has_waiting()
     }
 
     /// Finds where requests go now.
@@ -243,13 +274,13 @@ impl Gate {
     /// Deals with all that has run out of time.
     pub(crate) fn sweep(&mut self, host: &mut Host, consensus: &Consensus) {
         let (now, log) = (host.instant(), consensus.log());
-        for slot in self.controllers.slots() {
+        for slot in self.controllers.busy_slots() {
             self.expire(host, consensus, slot);
             self.controllers[slot].queue.wake();
         }
         self.order.sweep(now);
         let is_leaving = host.is_leaving || consensus.is_leaving();
-        self.relay.sweep(host, log.committed(), is_leaving);
+        self.relay.sweep(host, log.applied(), is_leaving);
         let is_running = |incarnation| {
             let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));
             links.any(|link| link.liveness.is_alive() && link.incarnation() == Some(incarnation))
@@ -313,7 +344,7 @@ impl Gate {
     /// When, after `now`, the next write runs out of time.
     pub(crate) fn next_expiry(&self, now: Instant) -> Instant {
         let deadlines =
-            self.controllers.slots().filter_map(|it| self.controllers.next_deadline(it));
+            self.controllers.busy_slots().filter_map(|it| self.controllers.next_deadline(it));
         deadlines
             .chain(self.relay.next_cutoff(now))
             .filter(|&at| at > now)

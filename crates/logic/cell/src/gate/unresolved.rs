@@ -37,7 +37,7 @@ impl Gate {
         let log = consensus.log();
         let Controller { config, holds, same_port_from, .. } = &mut self.controllers[slot];
         let shared_since =
-            Source::in_use_since(consensus.tip().unwrap_or(log.committed()), &config.device);
+            Source::in_use_since(consensus.tip().unwrap_or(log.applied()), &config.device);
         let ended = match (proof, shared_since) {
             (Supersedes::OwnConnections, _) => holds.end_own(),
             (Supersedes::AllConnections, None) => return,
@@ -83,14 +83,14 @@ impl Gate {
     /// been forwarded under such a record, whatever became of it here.
     pub(crate) fn handle_possible_loss(&mut self, log: &Log) {
         self.relay.doubt_proposed();
-        self.outcomes.doubt_drops_from(log.committed().len());
+        self.outcomes.doubt_drops_from(log.commit_len());
         self.deferred.clear();
     }
 
     /// Holds back each controller that an earlier leader may have sent to.
     pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
         let (log, Some(tip)) = (consensus.log(), consensus.tip()) else { return };
-        self.terms_led.retain(|&term| term >= log.committed().term());
+        self.terms_led.retain(|&term| term >= log.applied().term());
         self.terms_led.push(consensus.term());
         self.controllers.iter_mut().for_each(|controller| controller.holds.handle_elected());
         for write in tip.open() {

@@ -43,12 +43,12 @@ impl Gate {
         let readiness = Readiness {
             now,
             timing: config.timing(),
-            committed: log.committed().len(),
+            committed: log.commit_len(),
             is_held: queue.first_write().is_some_and(|write| holds.holds_back(write)),
         };
         let dispatch = queue.next(ControllerId { cell: self.cell, slot }, readiness, accepts)?;
         if let Dispatch::Write(Permit { write, .. }) = dispatch {
-            assert!(write.index < log.committed().len(), "only a committed write is sent");
+            assert!(write.index < log.commit_len(), "only a committed write is sent");
             assert!(write.index < log.base() || log.contains(write), "it's the committed record");
             host.journal.note(self.cell.id, write, Progress::Sending);
             *permits_out += 1;
@@ -186,7 +186,7 @@ impl Gate {
         tell: bool,
     ) {
         if self.controllers.may_resolve(&outcome)
-            && (log.contains(write) || log.committed().is_open(write))
+            && (log.contains(write) || log.applied().is_open(write))
         {
             self.controllers.resolve(log, write.index, &outcome);
         }
@@ -226,7 +226,7 @@ impl Gate {
             let Controller { config, held_at, reach, .. } = &self.controllers[slot];
             // The controller is to blame only if the write had half of its time left for it.
             let was_held_long = queued.deadline.since(*held_at) < config.timing().cutoff() / 2;
-            let reason = if queued.write.index >= log.committed().len() {
+            let reason = if queued.write.index >= log.commit_len() {
                 DropReason::NoQuorum
             } else if was_held_long {
                 DropReason::Held
@@ -318,7 +318,7 @@ impl Gate {
         self.counters.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
         let log = consensus.log();
         self.learn(log, write, outcome, true);
-        let is_committed = write.index < log.committed().len();
+        let is_committed = write.index < log.commit_len();
         // A successor would otherwise hold the controller for a write that is over.
         for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
             let (link, gets_reply) =

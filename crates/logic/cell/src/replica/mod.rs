@@ -1,7 +1,7 @@
 //! One cell on this node: its consensus, its gate, and the placement of its lead.
 //!
 //! A cell is *steady* while nothing is under way but traffic, and [`Replica::follow_traffic`] then
-//! follows each input at once. Any other input only changes state. [`Replica::advance`] later works
+//! follows each input at once, while committed records wait to be applied by the next sweep. Any other input only changes state. [`Replica::advance`] later works
 //! out all that follows from it, and [`Replica::write_to`] tells a peer what it hasn't been told.
 
 mod report;
@@ -47,6 +47,16 @@ pub(crate) struct Replica {
     handovers: u64,
 }
 
+/// What an input leaves to be done.
+#[derive(Clone, Copy, PartialEq)]
+#[must_use]
+pub(crate) enum Sequel {
+    /// Nothing before the next sweep.
+    Sweep,
+    /// Requests may be ready to move on, or the peers may have news.
+    Traffic,
+}
+
 impl Replica {
     pub(crate) fn new(
         host: &mut Host,
@@ -84,8 +94,10 @@ impl Replica {
     }
 
     /// Has the next [`Self::advance`] look at everything. Only traffic may skip this.
-    pub(crate) fn disturb(&mut self) {
-        self.is_steady = false;
+    pub(crate) fn disturb(&mut self, host: &mut Host) {
+        if std::mem::take(&mut self.is_steady) {
+            self.follow_consensus(host);
+        }
     }
 
     pub(crate) fn is_steady(&self) -> bool {
@@ -94,9 +106,14 @@ impl Replica {
 
     /// Does what follows from an input to a steady cell.
     pub(crate) fn follow_traffic(&mut self, host: &mut Host) {
+        if self.gate.is_screening() {
+            self.apply_committed(host);
+        }
         self.gate.serve_stations(host, &mut self.consensus);
         self.gate.controllers_mut().announce_work(host);
         self.tell_news(host);
+        // What is still being screened waits for records, and must see each as it comes.
+        self.is_steady &= !self.gate.is_screening();
     }
 
     /// Has the peers told what they lack: at once if that is only traffic, and else in their turn.
@@ -129,8 +146,8 @@ impl Replica {
         self.gate.advance_addresses(host, &mut self.consensus);
         let route = self.gate.route();
         self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
-        self.is_steady = self.consensus.is_steady(host)
-            && self.gate.controllers().are_steady(self.consensus.is_leader());
+        self.is_steady =
+            self.consensus.is_steady(host) && self.gate.is_steady(self.consensus.is_leader());
         if !self.is_steady {
             self.consensus.announce_commit();
         }
@@ -142,11 +159,19 @@ impl Replica {
     /// Brings the gate up to date with the log. It follows every input to consensus, since no
     /// write may be sent on the strength of a commit that replaced its record.
     pub(crate) fn follow_consensus(&mut self, host: &mut Host) {
-        self.consensus.follow_members(host);
+        if self.is_steady && !self.consensus.log().has_unapplied_event() {
+            self.gate.handle_commit(host, self.consensus.log().commit_len());
+        } else {
+            self.apply_committed(host);
+        }
+    }
+
+    fn apply_committed(&mut self, host: &mut Host) {
+        self.consensus.apply_committed(host);
         while let Some(change) = self.consensus.poll_change() {
             match change {
                 Change::Moved => {
-                    self.disturb();
+                    self.is_steady = false;
                     self.told = [None; 2];
                     host.events.push_back(Event::Changed(self.key.id));
                 }
@@ -175,6 +200,7 @@ impl Replica {
 
     /// Deals with all that has run out of time.
     pub(crate) fn sweep(&mut self, host: &mut Host) {
+        self.apply_committed(host);
         self.gate.sweep(host, &self.consensus);
         self.log_due_outcomes(host);
         self.consensus.announce_commit();
@@ -225,15 +251,50 @@ impl Replica {
         PEERS.into_iter().find(|&index| self.consensus.peer_id(index) == peer)
     }
 
+    pub(crate) fn handle_log_message(
+        &mut self,
+        host: &mut Host,
+        peer: PeerIndex,
+        message: wire::Message<'_>,
+    ) -> Result<Sequel, PacketError> {
+        if !matches!(message, wire::Message::Streamed(_) | wire::Message::Commit { .. }) {
+            self.disturb(host);
+        }
+        self.consensus.handle_message(host, peer, message)?;
+        let is_routine = self.is_steady && !self.consensus.log().has_unapplied_event();
+        if is_routine && self.consensus.is_attached() {
+            return Ok(Sequel::Sweep);
+        }
+        self.follow_consensus(host);
+        Ok(Sequel::Traffic)
+    }
+
+    /// Has `count` tell consensus that a node has flushed more of the log.
+    pub(crate) fn handle_copy(
+        &mut self,
+        host: &mut Host,
+        count: impl FnOnce(&mut Consensus, &mut Host),
+    ) -> Sequel {
+        let committed = self.consensus.log().commit_len();
+        count(&mut self.consensus, host);
+        // Only the second of a record's three copies commits it.
+        let is_idle_copy = self.consensus.log().commit_len() == committed;
+        if is_idle_copy && self.is_steady && self.consensus.is_leader() {
+            return Sequel::Sweep;
+        }
+        self.follow_consensus(host);
+        Sequel::Traffic
+    }
+
     pub(crate) fn handle_message(
         &mut self,
         host: &mut Host,
         peer: PeerIndex,
         message: Message<'_>,
-    ) -> Result<(), PacketError> {
+    ) -> Result<Sequel, PacketError> {
         match message {
             Message::Status(status) => {
-                self.disturb();
+                self.disturb(host);
                 self.told[peer].take_if(|_| !status.has_yours);
                 if status.accepts_loss {
                     self.gate.handle_possible_loss(self.consensus.log());
@@ -243,18 +304,19 @@ impl Replica {
             Message::Gone => self.resynchronise(host, peer),
             Message::Load(load) => self.reported_loads[peer] = load,
             Message::Members { nodes, since } => {
+                self.disturb(host);
                 self.consensus
                     .handle_members(host, Members { nodes: nodes.map(Into::into), since });
             }
             _ => return self.gate.handle_message(host, &mut self.consensus, peer, message),
         }
         self.follow_consensus(host);
-        Ok(())
+        Ok(Sequel::Traffic)
     }
 
     /// Forgets all that was said to and by a peer, at the start of a session.
     pub(crate) fn resynchronise(&mut self, host: &mut Host, peer: PeerIndex) {
-        self.disturb();
+        self.disturb(host);
         (self.told[peer], self.has_missed[peer]) = (None, false);
         (self.load.peers[peer], self.reported_loads[peer]) = (0, 0);
         host.link_mut(self.consensus.peer_id(peer)).introduce(self.key);

@@ -14,7 +14,7 @@ impl Replica {
         let (leader, has_quorum) = match (consensus.term_start(), self.gate.route()) {
             (Some(first), _) => {
                 let has_peer = consensus.present(host).next().is_some();
-                (Some(host.identity.name.clone()), has_peer && log.committed().len() > first)
+                (Some(host.identity.name.clone()), has_peer && log.commit_len() > first)
             }
             (None, Route::Leader { peer: Some(leader), .. }) => {
                 let has_quorum = consensus.phase() == Phase::Active
@@ -31,7 +31,7 @@ impl Replica {
             leader,
             writable: has_quorum && !self.is_stuck(host),
             term: consensus.term(),
-            committed: log.committed().len(),
+            committed: log.commit_len(),
             len: log.len(),
             lag: followers.map(|peer| (name(peer), consensus.lag(peer))).collect(),
             silent: silent.map(name).collect(),
@@ -67,7 +67,7 @@ impl Replica {
     /// Whether a write has waited far too long to commit, as when two disks have stalled.
     fn is_stuck(&self, host: &Host) -> bool {
         let log = self.consensus.log();
-        let mut expiries = (log.committed().len()..log.urgent_len()).map(|it| log.expires_at(it));
+        let mut expiries = (log.commit_len()..log.urgent_len()).map(|it| log.expires_at(it));
         let first = expiries.find(|&expires| expires != Instant::default());
         first.is_some_and(|at| host.instant() + host.timing.deadline > at + host.timing.stall())
     }

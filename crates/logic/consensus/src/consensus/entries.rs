@@ -7,7 +7,7 @@ use qgate_chain::{Hash, Record};
 
 use crate::time::Instant;
 
-/// Every chunk but the last holds exactly this many records.
+/// A full chunk holds this many records.
 pub(crate) const CHUNK_LEN: usize = 64;
 /// Room for a chunk of typical writes and their outcomes.
 const CHUNK_BYTES: usize = CHUNK_LEN * 48;
@@ -25,10 +25,12 @@ pub struct Entry<'a> {
 
 #[derive(Default)]
 pub(crate) struct Entries {
-    chunks: VecDeque<Chunk>,
-    len: usize,
+    full: VecDeque<Chunk>,
+    /// Kept apart, so that an append follows no pointer before it can write.
+    last: Chunk,
 }
 
+#[derive(Default)]
 struct Chunk {
     slots: Vec<Slot>,
     bodies: Vec<u8>,
@@ -50,42 +52,43 @@ impl<'a> Entry<'a> {
 
 impl Entries {
     pub(crate) fn len(&self) -> usize {
-        self.len
+        self.full.len() * CHUNK_LEN + self.last.slots.len()
     }
 
     pub(crate) fn get(&self, place: usize) -> Option<Entry<'_>> {
-        let chunk = self.chunks.get(place / CHUNK_LEN)?;
+        let number = place / CHUNK_LEN;
+        let chunk = if number == self.full.len() { &self.last } else { self.full.get(number)? };
         let &Slot { hash, expires, start, end } = chunk.slots.get(place % CHUNK_LEN)?;
         Some(Entry { hash, expires, body: &chunk.bodies[start as usize..end as usize] })
     }
 
     pub(crate) fn push(&mut self, Entry { hash, expires, body }: Entry<'_>) {
-        if self.len.is_multiple_of(CHUNK_LEN) {
-            if let Some(full) = self.chunks.back_mut() {
-                full.bodies.shrink_to_fit();
-            }
-            let (slots, bodies) = (Vec::with_capacity(CHUNK_LEN), Vec::with_capacity(CHUNK_BYTES));
-            self.chunks.push_back(Chunk { slots, bodies });
+        let Chunk { slots, bodies } = &mut self.last;
+        if slots.is_empty() {
+            slots.reserve_exact(CHUNK_LEN);
+            bodies.reserve_exact(CHUNK_BYTES);
         }
-        let chunk = self.chunks.back_mut().expect("the last chunk has room");
-        let start = chunk.bodies.len() as u32;
-        chunk.bodies.extend_from_slice(body);
-        chunk.slots.push(Slot { hash, expires, start, end: chunk.bodies.len() as u32 });
-        self.len += 1;
+        let start = bodies.len() as u32;
+        bodies.extend_from_slice(body);
+        slots.push(Slot { hash, expires, start, end: bodies.len() as u32 });
+        if slots.len() == CHUNK_LEN {
+            bodies.shrink_to_fit();
+            self.full.push_back(std::mem::take(&mut self.last));
+        }
     }
 
     pub(crate) fn truncate(&mut self, len: usize) {
-        self.len = self.len.min(len);
-        self.chunks.truncate(self.len.div_ceil(CHUNK_LEN));
-        if let Some(chunk) = self.chunks.get_mut(self.len / CHUNK_LEN) {
-            chunk.slots.truncate(self.len % CHUNK_LEN);
-            chunk.bodies.truncate(chunk.slots.last().map_or(0, |slot| slot.end as usize));
+        assert!(len <= self.len(), "a truncation only removes");
+        if let Some(chunk) = self.full.drain(len / CHUNK_LEN..).next() {
+            self.last = chunk;
         }
+        let Chunk { slots, bodies } = &mut self.last;
+        slots.truncate(len % CHUNK_LEN);
+        bodies.truncate(slots.last().map_or(0, |slot| slot.end as usize));
     }
 
     /// Frees the first [`CHUNK_LEN`] records, which must be there, and returns the last one's hash.
     pub(crate) fn pop_chunk(&mut self) -> Hash {
-        self.len -= CHUNK_LEN;
-        self.chunks.pop_front().expect("a full chunk").slots[CHUNK_LEN - 1].hash
+        self.full.pop_front().expect("a full chunk").slots[CHUNK_LEN - 1].hash
     }
 }

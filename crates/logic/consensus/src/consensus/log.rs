@@ -9,7 +9,10 @@ use crate::host::Priority;
 use crate::status::LogEnd;
 use crate::time::Instant;
 
-/// The records that aren't sealed yet, and the fold of those that are committed.
+/// The records that aren't sealed yet.
+///
+/// As in Raft, records are first *committed* and later *applied*, which folds them into a summary.
+/// Only a commit is on a write's path, and applying several at once takes far less than one by one.
 pub struct Log {
     /// The index of the first entry. All before it is committed and sealed.
     base: u64,
@@ -19,7 +22,8 @@ pub struct Log {
     entries: Entries,
     /// The last entry's hash, which would otherwise be three steps away in memory.
     head: Hash,
-    committed: Summary,
+    commit_len: u64,
+    applied: Summary,
     /// The terms that have records in memory, each with the index from which on it's known to hold.
     terms: Vec<(u64, u64)>,
     /// The end of the last record that something waits for. Nothing waits for outcomes.
@@ -44,7 +48,8 @@ impl Log {
             sealed_len: base.len(),
             urgent_len: base.len(),
             event_len: base.len(),
-            committed: base,
+            commit_len: base.len(),
+            applied: base,
             sealed: VecDeque::new(),
         }
     }
@@ -83,9 +88,25 @@ impl Log {
         LogEnd { term: self.terms.last().map_or(0, |&(_, term)| term), len: self.len() }
     }
 
-    /// The fold of the committed records.
-    pub fn committed(&self) -> &Summary {
-        &self.committed
+    /// How many records are known to be committed.
+    pub fn commit_len(&self) -> u64 {
+        self.commit_len
+    }
+
+    /// The newest committed record, if there is one.
+    pub fn last_committed(&self) -> Option<WriteRef> {
+        let tag = self.hash_at(self.commit_len)?.tag();
+        Some(WriteRef { index: self.commit_len.checked_sub(1)?, tag })
+    }
+
+    /// The fold of the records that have been applied. It may lag behind the commit.
+    pub fn applied(&self) -> &Summary {
+        &self.applied
+    }
+
+    /// Whether a record that is neither a write nor outcomes has yet to be applied.
+    pub fn has_unapplied_event(&self) -> bool {
+        self.applied.len() < self.event_len
     }
 
     /// The last record's hash.
@@ -135,21 +156,21 @@ impl Log {
 
     /// Whether the committed chain has no use for any further outcome of `write`.
     pub fn has_final_outcome(&self, write: WriteRef) -> bool {
-        let chain = &self.committed;
+        let chain = &self.applied;
         write.index < chain.len() && !chain.is_open(write) && !chain.is_in_doubt(write)
     }
 
     /// Whether the committed chain may yet need this outcome of `write`.
     pub fn lacks<B: AsRef<[u8]>>(&self, write: WriteRef, outcome: &Outcome<B>) -> bool {
-        write.index >= self.committed.len()
-            || self.committed.is_open(write)
-            || outcome.is_final() && self.committed.is_in_doubt(write)
+        write.index >= self.applied.len()
+            || self.applied.is_open(write)
+            || outcome.is_final() && self.applied.is_in_doubt(write)
     }
 
     /// The fold of the whole log, committed or not.
     pub fn tip(&self) -> Summary {
-        let mut tip = self.committed.clone();
-        self.since(tip.len()).for_each(|entry| tip.apply(&entry.record(), entry.hash));
+        let mut tip = self.applied.clone();
+        self.since(tip.len()).for_each(|entry| tip.apply_valid(entry.body, entry.hash));
         tip
     }
 
@@ -167,7 +188,7 @@ impl Log {
     }
 
     pub(super) fn truncate(&mut self, len: u64) {
-        assert!(len >= self.committed.len(), "a committed record is never truncated");
+        assert!(len >= self.commit_len, "a committed record is never truncated");
         self.entries.truncate((len - self.base) as usize);
         self.head = self.hash_at(self.len()).expect("the end is in memory");
         self.urgent_len = self.urgent_len.min(len);
@@ -177,22 +198,28 @@ impl Log {
     }
 
     pub(super) fn commit(&mut self, len: u64) {
-        while self.committed.len() < len {
-            let place = (self.committed.len() - self.base) as usize;
-            let entry = self.entries.get(place).expect("only records in the log commit");
-            self.committed.apply(&entry.record(), entry.hash);
+        assert!(len <= self.len(), "only records in the log commit");
+        self.commit_len = self.commit_len.max(len);
+    }
+
+    /// Applies all that is committed.
+    pub(super) fn apply(&mut self) {
+        while self.applied.len() < self.commit_len {
+            let place = (self.applied.len() - self.base) as usize;
+            let entry = self.entries.get(place).expect("it's freed only once it's applied");
+            self.applied.apply_valid(entry.body, entry.hash);
         }
     }
 
     pub(super) fn mark_sealed(&mut self, len: u64, free_at: Instant) {
-        self.sealed_len = self.sealed_len.max(len.min(self.committed.len()));
+        self.sealed_len = self.sealed_len.max(len.min(self.applied.len()));
         self.sealed.push_back((free_at, self.sealed_len));
     }
 
     /// Frees what has been sealed for long enough. A write stays until it has an outcome, since a
     /// new leader must know which controller it holds.
     pub(super) fn free_sealed(&mut self, now: Instant) {
-        let first_open = self.committed.open().next().map_or(u64::MAX, |write| write.index);
+        let first_open = self.applied.open().next().map_or(u64::MAX, |write| write.index);
         let may_go = |&mut (free_at, len): &mut (Instant, u64)| free_at <= now && len <= first_open;
         while let Some((_, len)) = self.sealed.pop_front_if(may_go) {
             while self.base + CHUNK_LEN as u64 <= len {

@@ -84,8 +84,8 @@ impl Consensus {
     }
 
     /// Acts on a move that this node's own log shows to be committed.
-    pub fn follow_members(&mut self, host: &mut Host) {
-        let logged = self.log().committed().members();
+    pub(super) fn follow_members(&mut self, host: &mut Host) {
+        let logged = self.log().applied().members();
         if let Some(logged) = logged.filter(|logged| logged.since > self.members.since) {
             self.handle_members(host, logged.clone());
         }

@@ -123,7 +123,7 @@ impl Consensus {
         let (storage, is_intact) = Storage::restore(cell, restored, host.instant() + deadline_max);
         let rank = succession.iter().position(|member| *member == host.identity.name);
         let rank = rank.expect("a node guards only its own cells") as u8;
-        let logged = storage.log().committed().members();
+        let logged = storage.log().applied().members();
         let (members, peers) = membership::first_members(host, logged, succession);
         let mut consensus = Self {
             cell,
@@ -274,6 +274,7 @@ impl Consensus {
     pub fn is_steady(&self, host: &Host) -> bool {
         let has_leader = match &self.state {
             State::Leader(lead) => lead.successor.is_none(),
+            State::Follower if PEERS.iter().any(|&peer| self.served(peer).is_some()) => false,
             State::Follower => self.leading_peer(host).is_some_and(|(peer, _)| {
                 self.member(peer).is_some_and(|it| it.role == Role::Leader { succeed_at: None })
             }),

@@ -94,6 +94,12 @@ impl Consensus {
         self.count_copies(host);
     }
 
+    /// Applies all that is committed, and acts on a move that it shows.
+    pub fn apply_committed(&mut self, host: &mut Host) {
+        self.storage.apply(host);
+        self.follow_members(host);
+    }
+
     /// Sealed records stay in memory until their writes have expired, and for long enough that a
     /// peer which has just fetched the history finds the records that follow it.
     pub fn handle_sealed(&mut self, host: &Host, len: u64, deadline_max: Duration) {
@@ -107,12 +113,12 @@ impl Consensus {
 
     /// Moves the log onto history fetched from a peer, all of which is committed.
     pub fn handle_installed(&mut self, host: &mut Host, history: Summary, deadline_max: Duration) {
-        let committed = self.log().committed().len();
+        let committed = self.log().commit_len();
         if history.len() <= committed {
             return;
         }
         if self.log().hash_at(history.len()) == Some(history.head()) {
-            self.storage.commit(host, history.len());
+            self.storage.commit(history.len());
         } else {
             if matches!(self.state, State::Candidate { .. } | State::Leader(_)) {
                 self.state = State::Follower;
@@ -140,7 +146,7 @@ impl Consensus {
                     host.link_mut(self.peer_id(peer)).refuse(streamed.number);
                 }
             }
-            Message::Commit { term, len } => self.handle_commit(host, peer, term, len),
+            Message::Commit { term, len } => self.handle_commit(peer, term, len),
             Message::Sealed => self.handle_fetched_is_sealed(host, peer),
             Message::Ack { term, len } => self.handle_ack(host, peer, term, len),
         }
@@ -165,7 +171,7 @@ impl Consensus {
         };
         let log = self.storage.log();
         if append.from > log.len() || log.hash_at(append.from).is_some_and(|it| it != append.prev) {
-            if append.from <= log.committed().len() {
+            if append.from <= log.commit_len() {
                 self.halt(host, peer, append.from.saturating_sub(1));
             } else if upstream.matched.take().is_some() {
                 // Left over from an earlier request. Otherwise, a new one is on its way.
@@ -183,7 +189,7 @@ impl Consensus {
                 if self.log().hash_at(index + 1).is_none_or(|known| known == entry.hash) {
                     continue;
                 }
-                if index < self.log().committed().len() {
+                if index < self.log().commit_len() {
                     self.halt(host, peer, index);
                     return Ok(());
                 }
@@ -194,10 +200,10 @@ impl Consensus {
         Ok(())
     }
 
-    fn handle_commit(&mut self, host: &mut Host, peer: PeerIndex, term: u64, len: u64) {
+    fn handle_commit(&mut self, peer: PeerIndex, term: u64, len: u64) {
         let upstream = upstream_for(&mut self.upstream, peer, term);
         if let Some(matched) = upstream.and_then(|upstream| upstream.matched) {
-            self.storage.commit(host, len.min(matched));
+            self.storage.commit(len.min(matched));
         }
     }
 
@@ -239,7 +245,7 @@ impl Consensus {
         let term = upstream.term;
         if upstream.fetch_at <= now {
             upstream.fetch_at = Instant::NEVER;
-            let from = self.log().committed().len();
+            let from = self.log().commit_len();
             wire::put_log_message(out, self.cell, Message::Fetch { term, from });
         }
         if let Some(len) = self.new_ack(&upstream) {
@@ -275,7 +281,7 @@ impl Consensus {
         if next > from || !has_started {
             wire::put_log_message(out, self.cell, Message::Append(append));
         }
-        let committed = self.log().committed().len().min(next);
+        let committed = self.log().commit_len().min(next);
         if committed > told {
             wire::put_log_message(out, self.cell, Message::Commit { term, len: committed });
         }
@@ -329,7 +335,7 @@ impl Consensus {
         let mut copies = self.copies(host);
         copies.sort_unstable();
         if copies[1] > first {
-            self.storage.commit(host, copies[1]);
+            self.storage.commit(copies[1]);
         }
     }
 
@@ -353,7 +359,7 @@ impl Consensus {
 
     fn downstream_priority(&self, peer: PeerIndex) -> Option<Priority> {
         let (downstream, log) = (self.peers[peer].downstream.as_ref()?, self.log());
-        let untold = downstream.committed..log.committed().len();
+        let untold = downstream.committed..log.commit_len();
         // The commit of a streamed write goes along with the cell's next record.
         let may_wait =
             downstream.is_confirmed && !downstream.is_commit_due && untold.start >= log.event_len();
@@ -372,7 +378,7 @@ impl Consensus {
     }
 
     /// The peer's request for the log, if this node is one to copy from.
-    fn served(&self, peer: PeerIndex) -> Option<&Downstream> {
+    pub(super) fn served(&self, peer: PeerIndex) -> Option<&Downstream> {
         let serves = match self.known(peer)?.role {
             Role::Copying => true,
             role => role.is_active() && self.is_leader(),

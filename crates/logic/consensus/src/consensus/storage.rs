@@ -42,6 +42,7 @@ impl Storage {
         }
         let expected = restored.committed.max(log.base() + restored.records.len() as u64);
         log.commit(restored.committed.min(log.len()));
+        log.apply();
         let is_intact = !restored.damaged && log.len() == expected;
         let (ballot, streamed_len) = (restored.ballot, 0);
         let flushed = Snapshot { len: log.len(), ballot };
@@ -114,17 +115,22 @@ impl Storage {
         self.wrote(host, Priority::Lazy);
     }
 
-    pub(super) fn commit(&mut self, host: &mut Host, len: u64) {
-        if len > self.log.committed().len() {
-            self.log.commit(len);
-            host.journal.commit(self.cell.id, len);
+    pub(super) fn commit(&mut self, len: u64) {
+        self.log.commit(len);
+    }
+
+    /// Nothing rests on the journal's knowing of a commit, so it hears of it only now.
+    pub(super) fn apply(&mut self, host: &mut Host) {
+        if self.log.applied().len() < self.log.commit_len() {
+            self.log.apply();
+            host.journal.commit(self.cell.id, self.log.commit_len());
             host.disk.wrote(host.now.instant, &host.timing, 0, Priority::Lazy);
         }
     }
 
     /// Replaces the log by an empty one on top of `history`.
     pub(super) fn restart_at(&mut self, host: &mut Host, history: Summary, expires: Instant) {
-        assert!(history.len() > self.log.committed().len(), "history only moves a log forward");
+        assert!(history.len() > self.log.commit_len(), "history only moves a log forward");
         self.detach(host);
         host.journal.restart_at(self.cell.id, history.len());
         self.log = Log::new(history, expires);

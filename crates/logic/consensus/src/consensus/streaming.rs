@@ -40,16 +40,22 @@ impl Consensus {
         let record = Record::decode(entry.body)?;
         upstream.matched = Some(index + 1);
         self.storage.append_streamed(host, &record, entry);
-        self.storage.commit(host, index.saturating_sub(uncommitted));
+        self.storage.commit(index.saturating_sub(uncommitted));
 
         let (flush, priority) = (host.disk.next_flush(), self.log().last_priority());
         host.link_mut(self.peer_id(peer)).incoming.take(number, flush, self.cell.number, priority);
         Ok(true)
     }
 
+    /// Whether the stream will acknowledge all of this follower's log.
+    pub fn is_attached(&self) -> bool {
+        self.storage.streamed_len() == self.log().len()
+            && self.upstream.as_ref().is_some_and(|it| it.matched.is_some())
+    }
+
     /// Has the followers told of the commit, since no further record may come to carry it.
     pub fn announce_commit(&mut self) {
-        let committed = self.log().committed().len();
+        let committed = self.log().commit_len();
         for downstream in self.peers.iter_mut().filter_map(|peer| peer.downstream.as_mut()) {
             downstream.is_commit_due = downstream.committed < committed;
         }
@@ -63,7 +69,7 @@ impl Consensus {
         index: u64,
         entry: Entry<'_>,
     ) {
-        let (term, committed) = (self.term(), self.log().committed().len());
+        let (term, committed) = (self.term(), self.log().commit_len());
         let (priority, record) =
             (self.log().last_priority(), AppendedRecord::of(host.instant(), entry));
         let link = host.link_mut(self.peer_id(peer));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qgate_backlog::Reach;
 use qgate_cell::{CellId, Event, Identity, Now, Phase, Reply, Restored, Ticket};
-use qgate_chain::{Members, WriteRef};
+use qgate_chain::Members;
 
 use self::cells::Unadded;
 pub(crate) use self::input::Input;
@@ -312,10 +312,9 @@ impl Process {
 
     fn note_commits(&mut self, env: &mut Env) {
         for (cell, known) in self.committed.iter_mut().enumerate() {
-            let Some(summary) = self.engine.committed(env.cell_ids[cell]) else { return };
-            assert!(summary.len() >= *known, "a commit was taken back");
-            if std::mem::replace(known, summary.len()) < summary.len() {
-                let last = WriteRef { index: summary.len() - 1, tag: summary.head().tag() };
+            let Some(last) = self.engine.last_committed(env.cell_ids[cell]) else { continue };
+            assert!(last.index + 1 >= *known, "a commit was taken back");
+            if std::mem::replace(known, last.index + 1) <= last.index {
                 let commit = Commit { at: env.now, node: self.caller.node, last };
                 env.history.cells[cell].commits.push(commit);
             }

@@ -44,7 +44,7 @@ impl Exemptions {
         consensus: &Consensus,
         controllers: &Controllers,
     ) -> bool {
-        let committed = consensus.log().committed().exemptions().iter().filter(|it| it.is_exempt);
+        let committed = consensus.log().applied().exemptions().iter().filter(|it| it.is_exempt);
         let wait = |exemption: &Exemption| {
             let from_now = || {
                 Some(host.instant() + controllers.deadline_max(host) + controllers.transit_max())

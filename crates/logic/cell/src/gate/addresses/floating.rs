@@ -186,7 +186,7 @@ impl Floating {
         self.tell_candidacy(peers, departure, is_cut_off);
         let Peers { host, consensus, cell } = peers;
         self.unfit_since.take_if(|_| !consensus.is_leader());
-        let holder = consensus.log().committed().holder(self.address);
+        let holder = consensus.log().applied().holder(self.address);
         let new_claim = match holder {
             Some(it) if it.node == host.identity.name => Claim::Holder { epoch: it.since },
             // Without a quorum nothing can be committed, but polls should go on.

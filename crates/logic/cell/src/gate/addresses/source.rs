@@ -86,7 +86,7 @@ impl Source {
         let is_outranked = consensus.is_leader() && self.standing.tenure == Tenure::Outranked;
         self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         let tip = consensus.tip().and_then(in_use).map(|holder| holder.address);
-        let committed = in_use(consensus.log().committed());
+        let committed = in_use(consensus.log().applied());
         let is_in_use =
             self.address.is_some() && [tip, committed.map(|it| it.address)].contains(&self.address);
         // An old leader that is still there gets to finish its writes first.
@@ -131,11 +131,11 @@ impl Source {
         controllers: &Controllers,
         slot: usize,
     ) -> WriteSource {
-        let Some(&Holder { address, .. }) = in_use(consensus.log().committed()) else {
+        let Some(&Holder { address, .. }) = in_use(consensus.log().applied()) else {
             return WriteSource::Own;
         };
         let exemption =
-            exemptions::latest(consensus.log().committed(), &controllers[slot].config.device);
+            exemptions::latest(consensus.log().applied(), &controllers[slot].config.device);
         if let Some(exemption) = exemption.filter(|it| it.is_exempt) {
             return self.exemptions.write_source(exemption);
         }
@@ -154,7 +154,7 @@ impl Source {
         consensus: &Consensus,
         controllers: &Controllers,
     ) -> Option<AddressStatus> {
-        let is_in_use = in_use(consensus.log().committed()).is_some();
+        let is_in_use = in_use(consensus.log().applied()).is_some();
         let trouble = match controllers.refusing_leaders().filter(|_| is_in_use) {
             Some(name) => Some(format!(
                 "gets no connection to {name}, though the nodes' own addresses do, so its requests \

@@ -16,15 +16,18 @@ use crate::request::{Event, LoggedResend, Reply, Ticket};
 const SWEEP_GAP_PER_REQUEST: Duration = Duration::from_micros(10);
 
 impl Relay {
-    /// Notes that the record at `index` is committed, in case it's one of this node's.
+    /// Notes that the record at `index` is committed, in case it's one of this node's. If it's a
+    /// resend, `repeats` is the index of its original.
     pub(in crate::gate) fn handle_committed(
         &mut self,
         host: &mut Host,
         index: u64,
-        record: &Record<'_>,
+        Origin { incarnation, sequence }: Origin,
+        repeats: Option<u64>,
     ) {
-        let own = record.origin().filter(|it| it.incarnation == host.identity.incarnation);
-        let Some(Origin { sequence, .. }) = own else { return };
+        if incarnation != host.identity.incarnation {
+            return;
+        }
         let Some(place) = self.place_of(sequence) else { return };
         match self.pending[place].awaits {
             Awaits::Outcome { .. } => self.committed.push_back((index, sequence)),
@@ -33,7 +36,7 @@ impl Relay {
                     ticket, awaits: Awaits::Resend { connection, answer }, ..
                 }) = self.pending.remove(place)
                 {
-                    let reply = if let Record::Resend { of, .. } = *record {
+                    let reply = if let Some(of) = repeats {
                         let resend = LoggedResend { connection, cell: self.cell, index, of };
                         host.events.push_back(Event::Resent(resend));
                         self.counters.resends += 1;

@@ -112,7 +112,7 @@ impl Resends {
     ) -> impl Iterator<Item = UnreportedWrite<'a>> {
         let rest = self.unreported.range(WriteRef { index, tag: 0 }..);
         let may_be_resent = |&(&write, it): &(_, &Unreported)| {
-            it.is_owed(log, write, Instant::NEVER) || log.committed().is_in_doubt(write)
+            it.is_owed(log, write, Instant::NEVER) || log.applied().is_in_doubt(write)
         };
         rest.filter(may_be_resent).map(move |(&write, it)| UnreportedWrite {
             write,
@@ -202,7 +202,7 @@ impl Resends {
         let Outcome::Forwarded { answer, .. } = outcome else { return };
         for (&write, known) in self.unreported.range_mut(at_index(index)) {
             // A peer's word can be about a record that another has since replaced.
-            let chain = log.committed();
+            let chain = log.applied();
             if log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write) {
                 known.answer = answer.pdu(known.record().pdu).map(Into::into);
             }
@@ -213,7 +213,7 @@ impl Resends {
 impl Unreported {
     /// Whether a frame that arrived at that time may have this write's answer, if there is one.
     fn is_owed(&self, log: &Log, write: WriteRef, arrival: Instant) -> bool {
-        let chain = log.committed();
+        let chain = log.applied();
         let may_have_answer = self.answer.is_some() || log.lacks(write, &Outcome::<&[u8]>::InDoubt);
         // Nobody has been given the answer until the resend's record is committed.
         let was_given = chain.is_resent(write.index) && self.last_resend < chain.len();

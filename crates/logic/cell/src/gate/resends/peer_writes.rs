@@ -78,8 +78,8 @@ pub(super) fn is_from(origin: Origin, first: Origin) -> bool {
 
 /// An index up to which the log, read from `start`, has nothing of that process from `first` on.
 pub(super) fn index_before(log: &Log, first: Origin, start: u64) -> u64 {
-    let mut from = log.committed().len().max(start);
-    if log.committed().has_reached(first) {
+    let mut from = log.applied().len().max(start);
+    if log.applied().has_reached(first) {
         let is_reported =
             |it: Origin| it.incarnation == first.incarnation && it.sequence < first.sequence;
         let origin_at = |index| log.get(index).and_then(|entry| entry.record().origin());
