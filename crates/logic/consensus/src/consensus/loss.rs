@@ -111,7 +111,7 @@ impl Consensus {
 
     pub(super) fn loss_note(&self) -> Option<LossNote> {
         match self.lead().and_then(|lead| lead.loss_note) {
-            Some(index) if index < self.log().committed().len() => Some(LossNote::Committed),
+            Some(index) if index < self.log().commit_len() => Some(LossNote::Committed),
             _ => self.storage.ballot().flags.owes_loss_note.then_some(LossNote::Owed),
         }
     }
