@@ -49,7 +49,7 @@ pub use engine::Engine;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};
 pub use qgate_consensus::{
     Ballot, CellId, DeclareError, Identity, Instant, Journal, MoveError, Now, PeerId, Phase,
-    Progress, RESEND_WINDOW, Restored, Timing,
+    Progress, RESEND_WINDOW, Restored, Timing, Urgency,
 };
 pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Event, LoggedResend, Pdu, Reply, Request, Ticket};

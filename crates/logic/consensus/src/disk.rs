@@ -1,100 +1,122 @@
-//! Decides when the shared log is flushed, and whether the disk is keeping up.
+//! Cuts the journal into batches, and watches whether the disk is keeping up.
 
 use std::time::Duration;
 
-use crate::host::Priority;
+use crate::fifo::Fifo;
 use crate::names::CellNumber;
 use crate::time::Instant;
 use crate::timing::{PATIENCE, RETRY_GAP, Timing};
 
 /// A node whose disk has fallen this far behind stops taking records until it has caught up.
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
-/// A batch with fewer bytes has only two or three writes.
-const SMALL_BYTES: usize = 512;
+/// With this many batches unflushed, the disk has stalled and the open one just grows.
+const FLUSHING_MAX: usize = 256;
 
-/// The batch being filled, and the one being flushed.
+/// What waits for a batch. The store's schedule decides from this when to flush.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// This many writes, which may be none.
+    Writes(u32),
+    /// Something rare that holds up a whole cell, such as a vote.
+    Cell,
+}
+
+/// The batch being filled, and those that await their flush.
 #[derive(Default)]
 pub struct Disk {
-    /// The batch being filled.
-    next: Batch,
-    /// When it must be flushed, if it holds anything.
-    due_at: Option<Instant>,
-    flushing: Option<Batch>,
-    /// How many flushes have been started.
-    started: u64,
-    /// An empty list, kept to save an allocation.
-    spare: Vec<CellNumber>,
-    started_at: Instant,
+    open: Option<Batch>,
+    flushing: Fifo<Batch>,
+    /// The cells to tell of each batch's flush, with its number.
+    cells: Fifo<(u64, CellNumber)>,
+    /// How many batches have been flushed.
+    flushed: u64,
+    /// In all the other batches.
+    bytes: usize,
+    /// Since when the disk has had work and finished none.
+    busy_since: Instant,
     slow_until: Instant,
 }
 
-#[derive(Default)]
 struct Batch {
-    cells: Vec<CellNumber>,
+    due_at: Instant,
     bytes: usize,
+    urgency: Urgency,
+}
+
+impl Urgency {
+    /// Nothing waits for it, so it goes along with whatever is next.
+    pub(crate) const LAZY: Self = Self::Writes(0);
+
+    fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Writes(some), Self::Writes(more)) => Self::Writes(some + more),
+            _ => Self::Cell,
+        }
+    }
 }
 
 impl Disk {
-    /// The number of the flush that will take the batch being filled.
+    /// The number of the batch being filled.
     pub(crate) fn next_flush(&self) -> u64 {
-        self.started + 1
+        self.flushed + self.flushing.len() as u64 + 1
     }
 
-    /// Adds a cell that must hear when the batch being filled is flushed. Each is added once.
-    pub fn add_cell(&mut self, cell: CellNumber) {
-        self.next.cells.push(cell);
+    /// Adds a cell that must hear when the batch being filled is flushed.
+    pub(crate) fn add_cell(&mut self, cell: CellNumber) {
+        self.cells.push_back((self.next_flush(), cell));
     }
 
-    pub(crate) fn wrote(
-        &mut self,
-        now: Instant,
-        timing: &Timing,
-        bytes: usize,
-        priority: Priority,
-    ) {
-        self.next.bytes += bytes;
-        let due_at = match priority {
-            Priority::Lazy => now + PATIENCE / 10,
-            Priority::Urgent if self.next.bytes < SMALL_BYTES => {
-                self.started_at + timing.flush_gap.max(timing.small_flush_gap)
-            }
-            Priority::Urgent => self.started_at + timing.flush_gap,
-        };
-        self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
+    pub(crate) fn wrote(&mut self, now: Instant, bytes: usize, urgency: Urgency) {
+        let due_at = if urgency == Urgency::LAZY { now + PATIENCE / 10 } else { now };
+        let open = self.open.get_or_insert(Batch { due_at, bytes: 0, urgency: Urgency::LAZY });
+        open.due_at = open.due_at.min(due_at);
+        open.urgency = open.urgency.and(urgency);
+        open.bytes += bytes;
+        self.bytes += bytes;
     }
 
-    /// When to start the next flush.
+    /// When to close the batch being filled.
     pub fn due_at(&self) -> Instant {
-        self.due_at.filter(|_| self.flushing.is_none()).unwrap_or(Instant::NEVER)
+        let open = self.open.as_ref().filter(|_| self.flushing.len() < FLUSHING_MAX);
+        open.map_or(Instant::NEVER, |open| open.due_at)
     }
 
-    /// Closes the batch, and returns the cells in it.
-    pub fn start(&mut self, now: Instant) -> &[CellNumber] {
-        (self.due_at, self.started_at) = (None, now);
-        self.started += 1;
-        let next = Batch { cells: std::mem::take(&mut self.spare), bytes: 0 };
-        &self.flushing.insert(std::mem::replace(&mut self.next, next)).cells
+    /// Closes the batch if it's due, and says what waits for it.
+    pub fn poll_batch(&mut self, now: Instant) -> Option<Urgency> {
+        let is_due = self.due_at() <= now;
+        let batch = self.open.take_if(|_| is_due)?;
+        if self.flushing.is_empty() {
+            self.busy_since = now;
+        }
+        let urgency = batch.urgency;
+        self.flushing.push_back(batch);
+        Some(urgency)
     }
 
-    /// Returns the number of the flush that has finished, and its cells.
-    pub fn finish(&mut self) -> (u64, Vec<CellNumber>) {
-        (self.started, self.flushing.take().expect("a flush was started").cells)
+    /// Notes that the oldest closed batch is flushed, and returns its number.
+    pub fn finish(&mut self, now: Instant) -> u64 {
+        self.bytes -= self.flushing.pop_front().expect("a batch was closed").bytes;
+        (self.flushed, self.busy_since) = (self.flushed + 1, now);
+        self.flushed
     }
 
-    /// Takes back the list that [`Self::finish`] gave out.
-    pub fn recycle(&mut self, mut cells: Vec<CellNumber>) {
-        cells.clear();
-        self.spare = cells;
+    /// The next cell that is to hear of a finished flush.
+    pub fn poll_flushed_cell(&mut self) -> Option<CellNumber> {
+        self.cells.pop_front_if(|(batch, _)| *batch <= self.flushed).map(|(_, cell)| cell)
     }
 
     /// Looks for a stall, leaving out a `pause` of the whole process.
     pub fn watch(&mut self, now: Instant, timing: &Timing, pause: Duration) {
-        if self.flushing.is_some() {
-            self.started_at = now.min(self.started_at + pause);
-            if now.since(self.started_at) > timing.stall() {
+        if !self.flushing.is_empty() {
+            self.busy_since = now.min(self.busy_since + pause);
+            if now.since(self.busy_since) > timing.stall() {
                 self.mark_slow(now);
             }
         }
+    }
+
+    pub(crate) fn flushed(&self) -> u64 {
+        self.flushed
     }
 
     pub(crate) fn mark_slow(&mut self, now: Instant) {
@@ -106,7 +128,7 @@ impl Disk {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.next.bytes > BACKLOG_BYTES_MAX
+        self.bytes > BACKLOG_BYTES_MAX
     }
 }
 
@@ -114,14 +136,29 @@ impl Disk {
 mod tests {
     use super::*;
 
+    const NOW: Instant = Instant(0);
+
     #[test]
-    fn a_small_batch_waits_longer_until_it_grows() {
-        let ms = Duration::from_millis;
-        let timing = Timing { flush_gap: ms(1), small_flush_gap: ms(2), ..Timing::new(ms(50)) };
+    fn a_batch_closes_while_earlier_ones_await_their_flush_and_its_cells_hear_only_of_its_own() {
         let mut disk = Disk::default();
-        for due_ms in [2, 1] {
-            disk.wrote(Instant(0), &timing, SMALL_BYTES / 2, Priority::Urgent);
-            assert_eq!(disk.due_at(), Instant(0) + ms(due_ms));
+        for cell in [0, 1].map(CellNumber) {
+            disk.add_cell(cell);
+            (0..2).for_each(|_| disk.wrote(NOW, 100, Urgency::Writes(1)));
+            assert_eq!(disk.poll_batch(NOW), Some(Urgency::Writes(2)));
         }
+        for cell in [0, 1].map(CellNumber) {
+            assert_eq!(disk.poll_flushed_cell(), None);
+            disk.finish(NOW);
+            assert_eq!(disk.poll_flushed_cell(), Some(cell));
+        }
+    }
+
+    #[test]
+    fn what_nothing_waits_for_goes_along_with_the_next_batch() {
+        let mut disk = Disk::default();
+        disk.wrote(NOW, 100, Urgency::LAZY);
+        assert_eq!(disk.poll_batch(NOW), None);
+        disk.wrote(NOW, 0, Urgency::Cell);
+        assert_eq!(disk.poll_batch(NOW), Some(Urgency::Cell));
     }
 }

@@ -22,7 +22,7 @@ pub struct Identity {
     pub boot: u64,
 }
 
-/// How soon something must be flushed or sent.
+/// How soon something must be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// Nothing waits for it, so it goes along with whatever is next.
@@ -41,7 +41,7 @@ pub struct Host<J: ?Sized = dyn Journal> {
     pub timing: Timing,
     /// By [`PeerId`].
     pub links: Vec<Link>,
-    /// The flush schedule.
+    /// The journal's batches.
     pub disk: Disk,
     /// The node is stopping.
     pub is_leaving: bool,

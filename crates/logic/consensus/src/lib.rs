@@ -25,7 +25,7 @@ mod timing;
 pub mod wire;
 
 pub use consensus::{Change, Consensus, Entry, Log};
-pub use disk::Disk;
+pub use disk::{Disk, Urgency};
 pub use fifo::Fifo;
 pub use host::{Host, Identity, Priority};
 pub use journal::{Ballot, Journal, Progress, Restored};

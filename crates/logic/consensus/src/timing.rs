@@ -20,19 +20,14 @@ pub const MEMORY: Duration = RETRY_GAP.saturating_mul(60);
 pub struct Timing {
     /// A write reaches its controller within this time of its arrival, or never.
     pub deadline: Duration,
-    /// The least time from the start of one flush to the start of the next.
-    pub flush_gap: Duration,
-    /// The same if the next has only a few records. Each flush wears a whole sector.
-    pub small_flush_gap: Duration,
     /// The least time between two packets to one peer.
     pub packet_gap: Duration,
 }
 
 impl Timing {
-    /// Self-clocking flushes and packets under `deadline`.
+    /// Self-clocking packets under `deadline`.
     pub fn new(deadline: Duration) -> Self {
-        let [flush_gap, small_flush_gap, packet_gap] = [Duration::ZERO; 3];
-        Self { deadline, flush_gap, small_flush_gap, packet_gap }
+        Self { deadline, packet_gap: Duration::ZERO }
     }
 
     /// The part of the deadline that is left for the wire to the controller.
@@ -62,6 +57,11 @@ impl Timing {
     /// How long after its arrival a write waits for its connection's earlier polls.
     pub fn wait_for_polls(&self) -> Duration {
         self.cutoff() * 3 / 5
+    }
+
+    /// The longest that a flush waits for more writes to join it.
+    pub fn flush_wait(&self) -> Duration {
+        (self.deadline / 16).min(Duration::from_millis(3))
     }
 
     /// The longest that a link stays silent. Outcomes wait for a packet too, hence the cap.

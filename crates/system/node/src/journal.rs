@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use qgate_admin::Histogram;
-use qgate_cell::{Ballot, CellId, Journal, Progress};
+use qgate_cell::{Ballot, CellId, Journal, Progress, Urgency};
 use qgate_chain::{Hash, Outcome, WriteRef};
-use qgate_store::{LogWriter, Notice};
+use qgate_store::{Demand, LogWriter, Notice};
 
 /// The store's [`LogWriter`], which also measures how long flushes take and forwarded writes wait.
 pub(crate) struct MeteredLog {
@@ -25,36 +25,32 @@ impl MeteredLog {
         Self { log, flushes, flush_times, waits }
     }
 
-    /// Starts the flush that the engine asked for.
-    pub(crate) fn flush(&mut self) {
+    /// Hands over the batch that the engine has closed. Writes may wait for others to join their flush.
+    pub(crate) fn flush(&mut self, urgency: Urgency, wait_max: Duration) {
         self.flushes.push_back(None);
-        self.log.flush();
+        self.log.flush(match urgency {
+            Urgency::Writes(writes) => Demand { writes, wait_max },
+            Urgency::Cell => Demand::AT_ONCE,
+        });
     }
 
     /// Starts a flush that the engine hears nothing of.
     pub(crate) fn flush_for(&mut self, done: Sender<()>) {
         self.flushes.push_back(Some(done));
-        self.log.flush();
+        self.log.flush(Demand::AT_ONCE);
     }
 
     /// The next notice for the engine.
     pub(crate) fn poll_notice(&mut self) -> Option<Notice> {
         loop {
             let notice = self.log.poll_notice()?;
-            if !matches!(notice, Notice::Flushed) {
-                return Some(notice);
-            }
-            self.flush_times.record(self.log.last_flush());
+            let Notice::Flushed(took) = notice else { return Some(notice) };
+            took.into_iter().for_each(|took| self.flush_times.record(took));
             match self.flushes.pop_front().expect("a flush was started") {
                 Some(done) => done.send(()).unwrap_or_default(),
                 None => return Some(notice),
             }
         }
-    }
-
-    /// How long the disk took over the newest flush.
-    pub(crate) fn last_flush(&self) -> Duration {
-        self.log.last_flush()
     }
 
     pub(crate) fn flush_times(&self) -> Histogram {

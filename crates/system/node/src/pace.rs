@@ -4,7 +4,8 @@
 //! and a flush. The node times each of them, and spaces it so that it takes up a fixed share of the
 //! time. Batches therefore grow just where the machine is short of CPU, packets or flushes.
 //!
-//! A write waits for at most three packets, two more wake-ups and one flush. Their gaps are capped,
+//! The store has its own schedule, so the flush gap only lengthens the turns on a slow disk.
+//! A write waits for at most three packets and two more wake-ups. Their gaps are capped,
 //! so that batching takes under a quarter of the deadline. A gap pays only if something may join
 //! the batch, so there are none until requests overlap.
 
@@ -64,6 +65,11 @@ impl Pace {
         self.batches_until = now + self.deadline;
     }
 
+    /// Whether anything might join a batch that waits.
+    pub(crate) fn is_batching(&self, now: Instant) -> bool {
+        now < self.batches_until
+    }
+
     /// Notes how long one wake-up, packet or flush took.
     pub(crate) fn handle_cost(&mut self, overhead: Overhead, took: Duration) {
         // One stall says little about the next call.
@@ -79,7 +85,7 @@ impl Pace {
 
     /// The least time from one wake-up, packet or flush to the next.
     pub(crate) fn gap(&self, now: Instant, overhead: Overhead) -> Duration {
-        if now >= self.batches_until {
+        if !self.is_batching(now) {
             return Duration::ZERO;
         }
         let own = self.costs[overhead as usize] * overhead.spacing();
@@ -89,12 +95,6 @@ impl Pace {
             Overhead::Flush => Duration::ZERO,
         };
         own.max(least).min(self.gap_max(overhead))
-    }
-
-    /// The flush gap for a small batch, on a node with this many `loops`. Each flushes for itself,
-    /// so a light load would otherwise wear the disk that many times as fast.
-    pub(crate) fn small_flush_gap(&self, now: Instant, loops: u8) -> Duration {
-        (self.gap(now, Overhead::Flush) * loops.into()).min(self.gap_max(Overhead::Flush))
     }
 
     fn gap_max(&self, overhead: Overhead) -> Duration {

@@ -14,7 +14,7 @@ use hdrhistogram::Histogram;
 use qgate_cell::{CellId, Journal};
 use qgate_chain::Hash;
 use qgate_history::synthetic::Traffic;
-use qgate_store::{LogWriter, Notice, Options, Store};
+use qgate_store::{Demand, LogWriter, Notice, Options, Store};
 use rustix::time::{ClockId, clock_gettime};
 
 const BATCH_WRITES_MAX: usize = 25_000;
@@ -107,10 +107,10 @@ fn open(options: &Options, count: usize) -> Result<(Store, LogWriter), Box<dyn E
 }
 
 fn flush(log: &mut LogWriter, cells: &mut [Cell]) -> Result<(), Box<dyn Error>> {
-    log.flush();
+    log.flush(Demand::AT_ONCE);
     loop {
         match log.poll_notice() {
-            Some(Notice::Flushed) => return Ok(()),
+            Some(Notice::Flushed(_)) => return Ok(()),
             Some(Notice::Failed(error)) => return Err(error.into()),
             Some(Notice::Sealed { cell, len }) => {
                 cells.iter_mut().filter(|each| each.id == cell).for_each(|cell| cell.sealed = len);

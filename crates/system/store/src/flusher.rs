@@ -2,36 +2,32 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{Receiver, Sender};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
+use crate::flush_queue::{Flush, Wake};
 use crate::flushed_log::FlushedBatch;
 use crate::format::{Alignment, LogPosition};
 use crate::log_file::LogFile;
 use crate::memo::Memo;
 use crate::shared::Shared;
-use crate::writer::{Inbox, Notice};
+use crate::writer::Notice;
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;
 /// Padding takes no memory and little time to replay. If it counted in full, a light load's small
 /// batches would start a round of sealing every few seconds.
 const PADDED_PER_BACKLOG_BYTE: usize = 4;
+/// Buffers keep this much room after a stall has swollen them.
+pub(crate) const KEPT_BYTES: usize = 256 << 10;
 const MEMO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-pub(crate) enum FlushRequest {
-    Flush(Vec<u8>, Arc<Inbox>),
-    Stop,
-}
 
 pub(crate) struct Flusher {
     pub(crate) shared: Arc<Shared>,
     pub(crate) memo: Arc<Memo>,
-    pub(crate) memo_checked_at: Instant,
-    pub(crate) orders: Receiver<FlushRequest>,
     pub(crate) file: LogFile,
     pub(crate) scratch: Vec<u8>,
     pub(crate) spares: Receiver<LogFile>,
@@ -42,50 +38,49 @@ pub(crate) struct Flusher {
 
 impl Flusher {
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        let (mut waiting, mut is_stopping) = (Vec::new(), false);
-        while !is_stopping && let FlushRequest::Flush(mut payload, inbox) = self.next_request() {
-            waiting.push(inbox);
-            // Whatever other loops have asked for meanwhile shares the flush.
-            for request in self.orders.try_iter() {
-                let FlushRequest::Flush(more, inbox) = request else {
-                    is_stopping = true;
-                    break;
-                };
-                payload.extend(more);
-                waiting.push(inbox);
+        let (mut flush, mut check_at) = (Flush::default(), Instant::now() + MEMO_CHECK_INTERVAL);
+        loop {
+            match self.shared.queue.wait(&mut flush, check_at) {
+                Wake::Due => self.flush(&mut flush)?,
+                Wake::Idle => {
+                    self.check_memo();
+                    check_at = Instant::now() + MEMO_CHECK_INTERVAL;
+                }
+                Wake::Closed => return Ok(()),
             }
-            if !payload.is_empty() {
-                self.wait_for_sealer();
-                self.write(payload)?;
-            }
-            if self.shared.failure().is_some() {
-                break;
-            }
-            waiting.drain(..).for_each(|inbox| inbox.post(Notice::Flushed));
         }
+    }
+
+    /// Flushes and reports the batches, and leaves `flush` empty.
+    fn flush(&mut self, flush: &mut Flush) -> Result<(), Error> {
+        let mut took = None;
+        if !flush.payload.is_empty() {
+            self.wait_for_sealer();
+            // The sealer gets a copy without spare room, since it may hold thousands.
+            let payload = flush.payload.clone();
+            flush.payload.clear();
+            flush.payload.shrink_to(KEPT_BYTES);
+            took = self.shared.failure().is_none().then(|| self.write(payload)).transpose()?;
+        }
+        if self.shared.failure().is_none() {
+            flush.inboxes.iter().for_each(|inbox| inbox.leave(Notice::Flushed(took.take())));
+            flush.inboxes.sort_unstable_by_key(Arc::as_ptr);
+            flush.inboxes.dedup_by_key(|inbox| Arc::as_ptr(inbox));
+            flush.inboxes.iter().for_each(|inbox| inbox.wake());
+        }
+        flush.inboxes.clear();
         Ok(())
     }
 
-    /// Looks after the memo while it waits.
-    fn next_request(&mut self) -> FlushRequest {
-        loop {
-            if self.memo_checked_at.elapsed() >= MEMO_CHECK_INTERVAL {
-                self.memo_checked_at = Instant::now();
-                match self.shared.memo.renew(self.position) {
-                    Ok(memo) => self.memo = memo,
-                    Err(error) => tracing::debug!("the next start will have to recover: {error}"),
-                }
-            }
-            match self.orders.recv_timeout(MEMO_CHECK_INTERVAL) {
-                Ok(request) => return request,
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return FlushRequest::Stop,
-            }
+    fn check_memo(&mut self) {
+        match self.shared.memo.renew(self.position) {
+            Ok(memo) => self.memo = memo,
+            Err(error) => tracing::debug!("the next start will have to recover: {error}"),
         }
     }
 
-    /// Makes one batch durable.
-    fn write(&mut self, payload: Vec<u8>) -> Result<(), Error> {
+    /// Makes one batch durable, and says how long the disk took.
+    fn write(&mut self, payload: Vec<u8>) -> Result<Duration, Error> {
         let len = Alignment::Sector.framed_len(&payload);
         let end = self.position.offset + len as u64;
         // Without a spare the file grows, which is slower than overwriting but needs no waiting.
@@ -101,12 +96,15 @@ impl Flusher {
         if let Err(cause) = self.file.append(len, &mut self.scratch, frame) {
             return Err(cause).context("flush", &self.shared.folder.file(self.position.file));
         }
-        self.shared.last_flush_us.store(began.elapsed().as_micros() as u64, Relaxed);
+        let took = began.elapsed();
+        self.scratch.clear();
+        self.scratch.shrink_to(KEPT_BYTES);
+        self.shared.queue.handle_flushed(began, took);
         let weight = payload.len().max(len / PADDED_PER_BACKLOG_BYTE);
         self.shared.backlog_bytes.fetch_add(weight as u64, Relaxed);
         self.memo.flushed(self.position);
         let _ = self.flushed.send((payload, self.position));
-        Ok(())
+        Ok(took)
     }
 
     /// If the sealer is hopelessly behind, the node acts as one with a slow disk.

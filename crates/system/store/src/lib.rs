@@ -14,14 +14,15 @@ pub mod format;
 
 mod error;
 mod file_pool;
+mod flush_queue;
 mod flushed_log;
 mod flusher;
 mod folder;
 mod live_tail;
 mod log_file;
 mod memo;
-
 mod parallel;
+mod schedule;
 mod sealer;
 mod services;
 mod shared;
@@ -37,6 +38,7 @@ pub use error::Error;
 pub use folder::history_of;
 pub use format::{LogDamage, Owner};
 pub use live_tail::LiveTail;
+pub use schedule::Demand;
 pub use services::{Network, Services, Stream};
 pub use stats::{CellStats, Scrubs, Stats};
 pub use store::{MEMO_DIR_VARIABLE, Options, Store};

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::atomic::AtomicU64;
-use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
@@ -11,8 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 
 use crate::error::Error;
+use crate::flush_queue::FlushQueue;
 use crate::flushed_log::FlushedLog;
-use crate::flusher::FlushRequest;
 use crate::folder::DataFolder;
 use crate::memo::MemoPlace;
 use crate::stats::{DiskUsage, Scrubs};
@@ -22,7 +21,7 @@ use crate::writer::{Notice, Notifier};
 pub(crate) struct Shared {
     pub(crate) folder: DataFolder,
     pub(crate) memo: MemoPlace,
-    pub(crate) last_flush_us: AtomicU64,
+    pub(crate) queue: FlushQueue,
     /// How much of the log follows the checkpoint, with padding at a discount.
     pub(crate) backlog_bytes: AtomicU64,
     pub(crate) usage: Mutex<DiskUsage>,
@@ -30,7 +29,6 @@ pub(crate) struct Shared {
     /// The cells that this process has opened.
     pub(crate) cells: Mutex<BTreeMap<CellId, Arc<StoredCell>>>,
     flushed: Mutex<FlushedLog>,
-    orders: Sender<FlushRequest>,
     pub(crate) notifier: Arc<Notifier>,
     failure: OnceLock<Arc<Error>>,
     /// Keeps other processes out for as long as any thread could write.
@@ -38,23 +36,16 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(
-        folder: DataFolder,
-        lock: File,
-        memo: MemoPlace,
-        log: FlushedLog,
-        orders: Sender<FlushRequest>,
-    ) -> Self {
+    pub(crate) fn new(folder: DataFolder, lock: File, memo: MemoPlace, log: FlushedLog) -> Self {
         Self {
             folder,
             memo,
-            last_flush_us: AtomicU64::new(0),
+            queue: FlushQueue::new(),
             backlog_bytes: AtomicU64::new(0),
             usage: Mutex::default(),
             scrubs: Mutex::default(),
             cells: Mutex::default(),
             flushed: Mutex::new(log),
-            orders,
             notifier: Arc::default(),
             failure: OnceLock::new(),
             _lock: lock,
@@ -72,11 +63,6 @@ impl Shared {
         self.cells.lock().values().cloned().collect()
     }
 
-    pub(crate) fn order(&self, order: FlushRequest) {
-        // The flush thread is gone only after a failure or a close, when no flush may finish.
-        let _ = self.orders.send(order);
-    }
-
     /// Starts a thread whose failure is the store's.
     pub(crate) fn spawn(
         self: &Arc<Self>,
@@ -92,6 +78,7 @@ impl Shared {
     /// Stops trusting the disk, for good, and tells the event loop to stop the node.
     fn fail(&self, error: Error) {
         self.memo.erase();
+        self.queue.close();
         let error = Arc::new(error);
         if self.failure.set(Arc::clone(&error)).is_ok() {
             self.notifier.post(Notice::Failed(error));

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::channel;
 use std::thread::JoinHandle;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
@@ -14,7 +13,7 @@ use qgate_cell::{CellId, Restored};
 use crate::error::{Context, Error};
 use crate::file_pool::FilePool;
 use crate::flushed_log::FlushedLog;
-use crate::flusher::{FlushRequest, Flusher};
+use crate::flusher::Flusher;
 use crate::folder::DataFolder;
 use crate::format::Owner;
 use crate::live_tail::{LiveTail, TailCopier};
@@ -88,15 +87,9 @@ impl Store {
         let file = files.recv().expect("the first file is ready");
 
         let notes = Mutex::new(memo.current().notes());
-        let (order, orders) = channel();
         let (flushed, flushes) = channel();
-        let shared = Arc::new(Shared::new(
-            folder,
-            lock,
-            memo,
-            FlushedLog { state, batches: flushes },
-            order,
-        ));
+        let shared =
+            Arc::new(Shared::new(folder, lock, memo, FlushedLog { state, batches: flushes }));
         DiskUsage::sample(&shared)?;
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
         let sealer = Sealer::new(Arc::clone(&shared), spares, position, Arc::clone(&sealer_order));
@@ -104,8 +97,6 @@ impl Store {
         let flusher = Flusher {
             shared: Arc::clone(&shared),
             memo: shared.memo.current(),
-            memo_checked_at: Instant::now(),
-            orders,
             file,
             scratch: Vec::new(),
             spares: files,
@@ -219,7 +210,7 @@ impl Store {
 impl Inner {
     fn stop(&self, sealer_order: u8) {
         let Some([flusher, sealer]) = self.threads.lock().take() else { return };
-        self.shared.order(FlushRequest::Stop);
+        self.shared.queue.close();
         flusher.join().expect("the flush thread doesn't panic");
         self.sealer_order.store(sealer_order, Ordering::Release);
         sealer.thread().unpark();

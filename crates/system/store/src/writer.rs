@@ -1,7 +1,6 @@
 //! An event loop's end of the log. All loops share its flushes.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
@@ -10,9 +9,10 @@ use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::{Hash, Summary, Topic, WriteRef};
 
 use crate::error::Error;
-use crate::flusher::FlushRequest;
+use crate::flusher::KEPT_BYTES;
 use crate::format::LogEntry;
 use crate::memo::Memo;
+use crate::schedule::Demand;
 use crate::shared::Shared;
 
 /// The [`Journal`] of a node's engine. None of its methods waits for the disk.
@@ -47,8 +47,9 @@ struct Writers {
 /// Something that the event loop must pass on to its engine.
 #[derive(Clone, Debug)]
 pub enum Notice {
-    /// What [`LogWriter::flush`] was given is on disk, and the boot memo says so.
-    Flushed,
+    /// What [`LogWriter::flush`] was given is on disk, and the boot memo says so. One of the
+    /// batches that shared a flush also tells how long the disk took.
+    Flushed(Option<Duration>),
     /// Peers can fetch the start of a cell's chain from the store, so the engine may free it.
     Sealed {
         /// The cell.
@@ -85,21 +86,16 @@ impl LogWriter {
         Self { shared, payload: Vec::new(), memo, ring, inbox, notices }
     }
 
-    /// Starts flushing all the entries so far. One [`Notice::Flushed`] follows each call.
-    pub fn flush(&mut self) {
-        let next = Vec::with_capacity(self.payload.len());
-        let payload = std::mem::replace(&mut self.payload, next);
-        self.shared.order(FlushRequest::Flush(payload, self.inbox.clone()));
+    /// Has all the entries so far flushed. One [`Notice::Flushed`] follows each call, in order.
+    pub fn flush(&mut self, demand: Demand) {
+        self.shared.queue.push(&self.payload, demand, &self.inbox);
+        self.payload.clear();
+        self.payload.shrink_to(KEPT_BYTES);
     }
 
     /// The next notice, if there is one.
     pub fn poll_notice(&mut self) -> Option<Notice> {
         self.notices.try_recv().ok()
-    }
-
-    /// How long the disk took over the newest flush.
-    pub fn last_flush(&self) -> Duration {
-        Duration::from_micros(self.shared.last_flush_us.load(Relaxed))
     }
 }
 
@@ -133,10 +129,18 @@ impl Journal for LogWriter {
 }
 
 impl Inbox {
-    pub(crate) fn post(&self, notice: Notice) {
-        if self.notices.send(notice).is_ok() {
-            (self.wake)();
-        }
+    fn post(&self, notice: Notice) {
+        self.leave(notice);
+        self.wake();
+    }
+
+    pub(crate) fn leave(&self, notice: Notice) {
+        // A writer that is gone needs no notice.
+        let _ = self.notices.send(notice);
+    }
+
+    pub(crate) fn wake(&self) {
+        (self.wake)();
     }
 }
 

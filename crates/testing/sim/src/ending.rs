@@ -116,7 +116,7 @@ impl World {
             heads.iter().all(|&head| head == (heads[0].0, 0))
                 && NODES.into_iter().all(nothing_pending)
         };
-        let at_rest = |running: &Process| running.flushing.is_none() && !running.leaving;
+        let at_rest = |running: &Process| running.flushes.current.batches == 0 && !running.leaving;
         let replied = |request: &Request| {
             let is_unread = !request.taken && self.env.connections[request.connection()].is_reset;
             !request.replies.is_empty() || is_unread || self.process(request.process).is_none()

@@ -21,6 +21,7 @@ mod ending;
 mod env;
 mod fault;
 mod field;
+mod flushes;
 mod line;
 mod machine;
 mod moves;

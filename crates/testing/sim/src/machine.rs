@@ -7,6 +7,7 @@ use crate::clock::{Clock, Time, ms};
 use crate::disk::{Disk, Journal, Notes, appended};
 use crate::env::{Action, Env, trace};
 use crate::field::Caller;
+use crate::flushes::Flush;
 use crate::history::{self, Stop};
 use crate::moves::first_members;
 use crate::name::Name;
@@ -113,7 +114,7 @@ impl Machine {
             (record.stop, record.stopped_at) = (Some(how), Some(env.now));
             process.record_counters(env);
             self.notes = std::mem::take(&mut process.engine.journal().notes);
-            self.disk.tear(&process.flushing.take().unwrap_or_default(), &mut env.rng);
+            self.disk.tear(&process.flushes.current.payload, &mut env.rng);
             for socket in process.sockets() {
                 env.disconnect(socket, if how == Stop::PowerCut { KEEPALIVE } else { Time::ZERO });
             }
@@ -130,13 +131,13 @@ impl Machine {
         if env.now < self.stalled_until {
             return env.after(ms(2), Action::Flushed { process: process.caller.process });
         }
-        let batch = process.flushing.take().expect("a flush was started");
-        self.disk.flush(&batch);
-        for (cell, record, body) in appended(&batch) {
+        let Flush { payload, batches } = process.flushes.finish(env, process.caller.process);
+        self.disk.flush(&payload);
+        for (cell, record, body) in appended(&payload) {
             trace!(env, "{} flushed {}: {}", self.name, record.index, describe(body));
             env.note_flushed(self.name.node, env.cell_number(cell), record);
         }
-        process.give(env, Input::Flushed);
+        (0..batches).for_each(|_| process.give(env, Input::Flushed));
     }
 
     pub(crate) fn seal(&mut self, env: &mut Env) {

@@ -23,7 +23,7 @@ pub struct Settings {
     pub cells: usize,
     /// How many controllers each cell has. They are numbered through the whole plant.
     pub controllers_per_cell: usize,
-    /// The deadline, and the pacing of flushes and packets.
+    /// The deadline, and the pacing of packets.
     pub timing: Timing,
     /// What the stations send.
     pub load: Load,
@@ -33,6 +33,8 @@ pub struct Settings {
     pub wall_error: Duration,
     /// A flush takes from half of this to all of it.
     pub flush_time: Duration,
+    /// Before it, an idle disk waits from half of this to all of it for more writes.
+    pub flush_wait: Duration,
     /// How often committed records move to sealed history.
     pub seal_every: Duration,
     /// The longest that a packet takes between a node and a controller.
@@ -112,6 +114,7 @@ impl Default for Settings {
             links: LinkQuality::clear(us(200)),
             wall_error: ms(2_000),
             flush_time: ms(1),
+            flush_wait: ms(0),
             seal_every: ms(200),
             wire_time: us(200),
             service_time: us(250),
@@ -146,7 +149,6 @@ impl Settings {
             cells,
             controllers_per_cell,
             timing: Timing {
-                flush_gap: pick(rng, &[ms(0), ms(0), ms(1)]),
                 packet_gap: pick(rng, &[ms(0), ms(0), us(500)]),
                 ..Timing::new(ms(50))
             },
@@ -162,6 +164,7 @@ impl Settings {
             },
             links: LinkQuality::clear(pick(rng, &[us(100), us(500), ms(2)])),
             flush_time: pick(rng, &[us(200), ms(2), ms(6)]),
+            flush_wait: pick(rng, &[ms(0), ms(0), ms(1)]),
             seal_every: pick(rng, &[ms(20), ms(100), ms(1000)]),
             wire_time: pick(rng, &[us(100), ms(1), ms(4)]),
             service_time: pick(rng, &[us(200), ms(2)]),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use qgate_chain::{Summary, Topic};
 use qgate_consensus::{
-    CellId, CellNumber, Fitness, Identity, Instant, Journal, Now, PeerId, Restored, Timing,
+    CellId, CellNumber, Fitness, Identity, Instant, Journal, Now, PeerId, Restored, Timing, Urgency,
 };
 
 use self::cells::Cells;
@@ -49,15 +49,9 @@ impl<J: Journal> Engine<J> {
         self.host.base.timing
     }
 
-    /// Sets the gaps of [`Timing`], which the caller fits to its load.
-    pub fn set_gaps(
-        &mut self,
-        flush_gap: Duration,
-        small_flush_gap: Duration,
-        packet_gap: Duration,
-    ) {
-        self.host.base.timing =
-            Timing { flush_gap, small_flush_gap, packet_gap, ..self.host.timing };
+    /// Sets [`Timing::packet_gap`], which the caller fits to its load.
+    pub fn set_packet_gap(&mut self, gap: Duration) {
+        self.host.base.timing.packet_gap = gap;
     }
 
     /// The journal, for the caller to flush.
@@ -107,33 +101,26 @@ impl<J: Journal> Engine<J> {
         self.traffic_by_id(now, cell, |replica, host| replica.gate.note(host, topic, text));
     }
 
-    /// Says whether to start flushing all that the journal has been given so far. If so, it says
-    /// no until [`Self::handle_flushed`].
-    pub fn poll_flush(&mut self, now: Now) -> bool {
+    /// Says whether to have all that the journal has been given so far flushed, and what waits for
+    /// that batch. Earlier batches may still await their flush.
+    pub fn poll_flush(&mut self, now: Now) -> Option<Urgency> {
         self.set_time(now);
         self.cells.advance(&mut self.host);
-        if self.host.base.disk.due_at() > now.instant {
-            return false;
-        }
-        for &cell in self.host.base.disk.start(now.instant) {
-            self.cells.get_mut(cell).into_iter().for_each(|it| it.consensus.flush_started());
-        }
-        true
+        self.host.base.disk.poll_batch(self.host.base.now.instant)
     }
 
-    /// Reports that the flush is on disk, and in the boot memo.
+    /// Reports that the oldest of those batches is on disk, and in the boot memo.
     pub fn handle_flushed(&mut self, now: Now) {
         self.set_time(now);
-        let (flushed, cells) = self.host.base.disk.finish();
+        let flushed = self.host.base.disk.finish(now.instant);
         self.host.base.links.iter_mut().for_each(|link| link.handle_flushed(flushed));
-        for &cell in &cells {
+        while let Some(cell) = self.host.base.disk.poll_flushed_cell() {
             if let Some(replica) = self.cells.get_mut(cell) {
                 let sequel =
                     replica.handle_copy(&mut self.host, |it, host| it.flush_finished(host));
                 self.cells.follow(&mut self.host, cell, sequel);
             }
         }
-        self.host.base.disk.recycle(cells);
     }
 
     /// Reports that a cell's first `len` records are durable in its history, where peers can

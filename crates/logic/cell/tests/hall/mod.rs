@@ -83,7 +83,7 @@ impl Hall {
         for node in 0..3 {
             self.engines[node].handle_time(self.now);
             self.handle_events(node);
-            if self.engines[node].poll_flush(self.now) {
+            if self.engines[node].poll_flush(self.now).is_some() {
                 self.engines[node].handle_flushed(self.now);
             }
             (0..3).filter(|&peer| peer != node).for_each(|peer| self.send_packets(node, peer));

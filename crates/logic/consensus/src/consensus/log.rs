@@ -79,7 +79,7 @@ impl Log {
         self.event_len
     }
 
-    /// How soon the last record must be flushed and copied.
+    /// How soon the last record must be copied.
     pub(crate) fn last_priority(&self) -> Priority {
         if self.urgent_len == self.len() { Priority::Urgent } else { Priority::Lazy }
     }

@@ -83,14 +83,9 @@ impl Consensus {
         self.log().len() - self.peers[peer].acked
     }
 
-    /// Notes that the batch which this cell had joined is being flushed.
-    pub fn flush_started(&mut self) {
-        self.storage.flush_started();
-    }
-
-    /// Notes that it's on disk.
+    /// Notes that a batch which this cell had joined is on disk.
     pub fn flush_finished(&mut self, host: &mut Host) {
-        self.storage.flush_finished();
+        self.storage.flush_finished(host.disk.flushed());
         self.count_copies(host);
     }
 

@@ -5,7 +5,9 @@ use qgate_chain::{Record, Summary};
 
 use super::entries::Entry;
 use super::log::Log;
-use crate::host::{Host, Priority};
+use crate::disk::Urgency;
+use crate::fifo::Fifo;
+use crate::host::Host;
 use crate::journal::{Ballot, Restored};
 use crate::names::CellKey;
 use crate::time::Instant;
@@ -18,9 +20,8 @@ pub(super) struct Storage {
     log: Log,
     ballot: Ballot,
     flushed: Snapshot,
-    flushing: Option<Snapshot>,
-    /// Whether the cell is in the batch being filled.
-    is_in_batch: bool,
+    /// What each unflushed batch that the cell has joined will make durable, by its number.
+    flushing: Fifo<(u64, Snapshot)>,
     /// The stream will acknowledge the log up to here, so `flushed` doesn't follow it.
     streamed_len: u64,
 }
@@ -46,10 +47,7 @@ impl Storage {
         let is_intact = !restored.damaged && log.len() == expected;
         let (ballot, streamed_len) = (restored.ballot, 0);
         let flushed = Snapshot { len: log.len(), ballot };
-        (
-            Self { cell, log, ballot, flushed, flushing: None, is_in_batch: false, streamed_len },
-            is_intact,
-        )
+        (Self { cell, log, ballot, flushed, flushing: Fifo::default(), streamed_len }, is_intact)
     }
 
     pub(super) fn log(&self) -> &Log {
@@ -77,7 +75,7 @@ impl Storage {
         self.detach(host);
         change(&mut self.ballot);
         host.journal.ballot(self.cell.id, &self.ballot);
-        self.wrote(host, Priority::Urgent);
+        self.wrote(host, Urgency::Cell);
     }
 
     pub(super) fn append(&mut self, host: &mut Host, record: &Record<'_>, entry: Entry<'_>) {
@@ -100,7 +98,7 @@ impl Storage {
     pub(super) fn detach(&mut self, host: &mut Host) {
         if std::mem::take(&mut self.streamed_len) > 0 {
             host.links.iter_mut().for_each(|link| link.incoming.detach(self.cell.number));
-            self.wrote(host, Priority::Urgent);
+            self.wrote(host, Urgency::Cell);
         }
     }
 
@@ -108,11 +106,11 @@ impl Storage {
         self.detach(host);
         self.log.truncate(len);
         // A flush that is under way must not vouch for the records that replace these.
-        for snapshot in self.flushing.iter_mut().chain([&mut self.flushed]) {
+        for snapshot in self.flushing.iter_mut().map(|it| &mut it.1).chain([&mut self.flushed]) {
             snapshot.len = snapshot.len.min(len);
         }
         host.journal.truncate(self.cell.id, len);
-        self.wrote(host, Priority::Lazy);
+        self.wrote(host, Urgency::LAZY);
     }
 
     pub(super) fn commit(&mut self, len: u64) {
@@ -124,7 +122,7 @@ impl Storage {
         if self.log.applied().len() < self.log.commit_len() {
             self.log.apply();
             host.journal.commit(self.cell.id, self.log.commit_len());
-            host.disk.wrote(host.now.instant, &host.timing, 0, Priority::Lazy);
+            host.disk.wrote(host.now.instant, 0, Urgency::LAZY);
         }
     }
 
@@ -134,7 +132,7 @@ impl Storage {
         self.detach(host);
         host.journal.restart_at(self.cell.id, history.len());
         self.log = Log::new(history, expires);
-        self.wrote(host, Priority::Urgent);
+        self.wrote(host, Urgency::Cell);
     }
 
     pub(super) fn mark_sealed(&mut self, len: u64, free_at: Instant) {
@@ -145,32 +143,34 @@ impl Storage {
         self.log.free_sealed(now);
     }
 
-    pub(super) fn flush_started(&mut self) {
-        self.is_in_batch = false;
-        self.flushing = Some(Snapshot { len: self.log.len(), ballot: self.ballot });
-    }
-
-    pub(super) fn flush_finished(&mut self) {
-        // A cell that was removed and added again meanwhile has no flush under way.
-        self.flushed = self.flushing.take().unwrap_or(self.flushed);
+    pub(super) fn flush_finished(&mut self, flushed: u64) {
+        while let Some((_, snapshot)) = self.flushing.pop_front_if(|it| it.0 <= flushed) {
+            self.flushed = snapshot;
+        }
         assert!(self.flushed.len <= self.log.len(), "only records in the log are flushed");
     }
 
     fn push(&mut self, host: &mut Host, record: &Record<'_>, entry: Entry<'_>) {
         host.journal.append(self.cell.id, self.log.len(), entry.hash, entry.body);
         self.log.push(record, entry);
-        let bytes = entry.body.len() + FRAMING_BYTES;
-        host.disk.wrote(host.now.instant, &host.timing, bytes, self.log.last_priority());
+        let urgency = match record {
+            Record::Outcomes(_) => Urgency::LAZY,
+            Record::Write(_) => Urgency::Writes(1),
+            _ => Urgency::Cell,
+        };
+        host.disk.wrote(host.now.instant, entry.body.len() + FRAMING_BYTES, urgency);
     }
 
-    fn wrote(&mut self, host: &mut Host, priority: Priority) {
+    fn wrote(&mut self, host: &mut Host, urgency: Urgency) {
         self.join_batch(host);
-        host.disk.wrote(host.now.instant, &host.timing, 0, priority);
+        host.disk.wrote(host.now.instant, 0, urgency);
     }
 
     fn join_batch(&mut self, host: &mut Host) {
-        if !std::mem::replace(&mut self.is_in_batch, true) {
+        let batch = host.disk.next_flush();
+        if self.flushing.pop_back_if(|it| it.0 == batch).is_none() {
             host.disk.add_cell(self.cell.number);
         }
+        self.flushing.push_back((batch, Snapshot { len: self.log.len(), ballot: self.ballot }));
     }
 }

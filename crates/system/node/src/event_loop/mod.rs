@@ -54,7 +54,6 @@ pub(crate) struct Surroundings {
 }
 
 pub(crate) struct EventLoop {
-    lane: Lane,
     poll: Poll,
     events: Events,
     pace: Pace,
@@ -110,7 +109,6 @@ impl EventLoop {
         let incarnation = getrandom::u64().map_err(io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };
         let event_loop = Self {
-            lane,
             events: Events::with_capacity(EVENTS_MAX),
             pace: Pace::new(timing.deadline),
             quiet_at: now,
@@ -166,13 +164,13 @@ impl EventLoop {
         self.take_input()?;
 
         let now = clock::now();
-        let gap = |overhead| self.pace.gap(now.instant, overhead);
-        let small_flush_gap = self.pace.small_flush_gap(now.instant, self.lane.count);
-        self.engine.set_gaps(gap(Overhead::Flush), small_flush_gap, gap(Overhead::Packet));
+        self.engine.set_packet_gap(self.pace.gap(now.instant, Overhead::Packet));
         self.engine.handle_time(now);
         self.lines.handle_time(now.instant);
-        if self.engine.poll_flush(now) {
-            self.engine.journal().flush();
+        if let Some(urgency) = self.engine.poll_flush(now) {
+            let wait_max =
+                self.pace.is_batching(now.instant).then(|| self.engine.timing().flush_wait());
+            self.engine.journal().flush(urgency, wait_max.unwrap_or_default());
         }
         self.handle_events();
         if has_busy_controller {
@@ -232,8 +230,8 @@ impl EventLoop {
     fn handle_notice(&mut self, notice: Notice) -> Result<(), Error> {
         let now = clock::now();
         match notice {
-            Notice::Flushed => {
-                self.pace.handle_cost(Overhead::Flush, self.engine.journal().last_flush());
+            Notice::Flushed(took) => {
+                took.into_iter().for_each(|took| self.pace.handle_cost(Overhead::Flush, took));
                 self.engine.handle_flushed(now);
             }
             Notice::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_chain::Hash;
 use qgate_history::{Block, Segment, Snapshot};
-use qgate_store::{Notice, Store, history_of, read_tail};
+use qgate_store::{Demand, Notice, Store, history_of, read_tail};
 
 use crate::disk::{Crash, Platter, watch};
 use crate::rig::{Chain, Machine, Node, chain, copy_dir, eventually};
@@ -187,16 +187,16 @@ fn fail_flushes(part: &'static str, code: i32, chain: &Chain) -> String {
     );
     node.append("c", chain, 0);
     qgate_cell::Journal::commit(&mut node.log, CellId::of("c"), chain.len() as u64);
-    node.log.flush();
+    node.log.flush(Demand::AT_ONCE);
     let failure = |notice: &Notice| match notice {
         Notice::Failed(error) => Some(error.to_string()),
         _ => None,
     };
     let message = node.wait_for(failure);
-    node.notices.retain(|notice| part == ".wal" && matches!(notice, Notice::Flushed));
+    node.notices.retain(|notice| part == ".wal" && matches!(notice, Notice::Flushed(_)));
 
     watch(&machine.data(), |_| Ok(()));
-    node.log.flush();
+    node.log.flush(Demand::AT_ONCE);
     assert!(node.store.close().is_err());
     assert!(node.notices.is_empty() && node.log.poll_notice().is_none(), "a flush was reported");
     let boot = node.store.boot();

@@ -3,6 +3,7 @@
 mod catch_up;
 mod crashes;
 mod disk;
+mod flushes;
 mod format;
 mod rig;
 mod sealing;

@@ -10,7 +10,7 @@ use qgate_cell::{CellId, Journal, Restored};
 use qgate_chain::Hash;
 use qgate_history::Snapshot;
 use qgate_history::synthetic::Traffic;
-use qgate_store::{LogWriter, Notice, Options, Store, read_tail};
+use qgate_store::{Demand, LogWriter, Notice, Options, Store, read_tail};
 use tempfile::TempDir;
 
 pub(crate) const PLANT: &str = "test";
@@ -105,10 +105,10 @@ impl Node {
     }
 
     pub(crate) fn flush(&mut self) {
-        self.log.flush();
+        self.log.flush(Demand::AT_ONCE);
         loop {
             match self.next_notice() {
-                Notice::Flushed => return,
+                Notice::Flushed(_) => return,
                 Notice::Failed(error) => panic!("{error}"),
                 other => self.notices.push(other),
             }

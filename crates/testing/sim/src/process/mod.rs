@@ -18,6 +18,7 @@ use crate::disk::Journal;
 use crate::env::{Action, Env, trace};
 use crate::fault::{Fault, Interruption, Moment, Trap};
 use crate::field::Caller;
+use crate::flushes::Flushes;
 use crate::history::{Commit, History};
 use crate::line::{Line, Step};
 use crate::peers::Peers;
@@ -36,8 +37,7 @@ pub(crate) struct Process {
     unadded: Option<Unadded>,
     /// The newest request under each ticket.
     pub(crate) tickets: HashMap<Ticket, usize>,
-    /// The batch that is on its way to the disk.
-    pub(crate) flushing: Option<Vec<u8>>,
+    pub(crate) flushes: Flushes,
     pub(crate) leaving: bool,
     pub(crate) trap: Option<Trap>,
     pub(crate) paused_until: Time,
@@ -94,7 +94,7 @@ impl Process {
             committed: vec![0; settings.cells],
             reach: Reach::new(now.instant),
             tickets: HashMap::new(),
-            flushing: None,
+            flushes: Flushes::default(),
             leaving: false,
             is_leaving_cell: false,
             trap: None,
@@ -205,12 +205,10 @@ impl Process {
             Stage::Flush => {
                 self.engine.handle_replies_sent();
                 let most = &mut env.history.processes[self.caller.process].unflushed_bytes_max;
-                *most = self.engine.journal().batch.len().max(*most);
-                if self.engine.poll_flush(self.now) {
+                *most = (self.engine.journal().batch.len() + self.flushes.bytes()).max(*most);
+                if let Some(urgency) = self.engine.poll_flush(self.now) {
                     let batch = std::mem::take(&mut self.engine.journal().batch);
-                    assert!(self.flushing.replace(batch).is_none(), "two flushes at once");
-                    let flush_time = env.about(env.settings.flush_time);
-                    env.after(flush_time, Action::Flushed { process: self.caller.process });
+                    self.flushes.push(env, self.caller.process, &batch, urgency);
                 }
                 Stage::Packets { peer: 0 }
             }

@@ -1,0 +1,115 @@
+//! When the node flushes. All its loops share this one schedule.
+//!
+//! A flush wears a whole sector and costs the same CPU however few writes it carries. So once
+//! writes come quickly, it waits until a few have gathered. Counting writes costs them a third less
+//! time than a fixed gap with as many flushes, and the wait shrinks as the load grows.
+
+use std::time::{Duration, Instant};
+
+/// Enough writes gather to keep the flushes this far apart,
+const WEAR_GAP: Duration = Duration::from_millis(2);
+/// but no flush waits for more than this many. A flood is rare, and its writes have no time to spare.
+const WRITES_MAX: u32 = 6;
+/// Flushes begin at least this many flush times apart, so they thin out where the disk or the CPU is short.
+const SPACING: u32 = 2;
+/// The rate of writes is an average over about this long, so that a short burst waits for nothing.
+const RATE_SPAN: Duration = Duration::from_millis(100);
+
+pub(crate) struct Schedule {
+    /// When the last flush began.
+    began: Instant,
+    /// A moving average of what a flush takes.
+    flush_time: Duration,
+    /// The writes of about the last [`RATE_SPAN`].
+    recent_writes: f32,
+    /// How many writes the next flush waits for.
+    wanted: u32,
+}
+
+/// What waits for the next flush.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    /// How many writes.
+    pub writes: u32,
+    /// The flush is due this long after the last one began, however few they are.
+    pub wait_max: Duration,
+}
+
+impl Demand {
+    /// A flush that is to wait for nothing.
+    pub const AT_ONCE: Self = Self { writes: 0, wait_max: Duration::ZERO };
+
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self { writes: self.writes + other.writes, wait_max: self.wait_max.min(other.wait_max) }
+    }
+}
+
+impl Schedule {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { began: now, flush_time: Duration::ZERO, recent_writes: 0.0, wanted: 1 }
+    }
+
+    pub(crate) fn due_at(&self, Demand { writes, wait_max }: Demand) -> Instant {
+        let rest = self.flush_time * SPACING;
+        self.began + if writes < self.wanted { wait_max } else { rest.min(wait_max) }
+    }
+
+    /// Notes a flush of `writes`.
+    pub(crate) fn handle_flush(&mut self, began: Instant, took: Duration, writes: u32) {
+        let age = (began - self.began).div_duration_f32(RATE_SPAN);
+        self.recent_writes = self.recent_writes * (-age).exp() + writes as f32;
+        self.began = began;
+        self.flush_time = (self.flush_time * 15 + took.min(WEAR_GAP)) / 16;
+        let for_wear = (self.recent_writes * WEAR_GAP.div_duration_f32(RATE_SPAN)).ceil() as u32;
+        self.wanted = for_wear.clamp(1, WRITES_MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLUSH_TIME: Duration = Duration::from_micros(100);
+    const WAIT_MAX: Duration = Duration::from_millis(3);
+    const SECONDS: u32 = 10;
+
+    /// The flushes a second, and the median and longest wait in microseconds, of writes at random times.
+    fn serve(rate: u32) -> (u32, u128, u128) {
+        let (mut now, mut seed) = (Instant::now(), 1_u64);
+        let mut schedule = Schedule::new(now);
+        let mut at = now;
+        let arrivals = Vec::from_iter((0..rate * SECONDS).map(|_| {
+            seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let uniform = ((seed >> 32) + 1) as f64 / 2_f64.powi(32);
+            at += Duration::from_secs_f64(-uniform.ln() / f64::from(rate));
+            at
+        }));
+        let (mut rest, mut flushes, mut waits) = (&arrivals[..], 0, Vec::new());
+        while !rest.is_empty() {
+            let due = |writes| schedule.due_at(Demand { writes, wait_max: WAIT_MAX });
+            let starts = (1..=WRITES_MAX).zip(rest).map(|(writes, &at)| due(writes).max(at));
+            let began = starts.min().unwrap().max(now);
+            now = began + FLUSH_TIME;
+            let taken = rest.split_off(..rest.partition_point(|&at| at <= began)).unwrap();
+            schedule.handle_flush(began, FLUSH_TIME, taken.len() as u32);
+            waits.extend(taken.iter().map(|&at| (began - at).as_micros()));
+            flushes += 1;
+        }
+        waits.sort_unstable();
+        (flushes / SECONDS, waits[waits.len() / 2], waits[waits.len() - 1])
+    }
+
+    #[test]
+    fn no_load_up_to_a_normal_days_flushes_more_than_550_times_a_second() {
+        for rate in [300, 600, 1000, 2000, 2800] {
+            let (flushes, _, longest) = serve(rate);
+            assert!(flushes <= 550 && longest <= WAIT_MAX.as_micros(), "{rate}: {:?}", serve(rate));
+        }
+    }
+
+    #[test]
+    fn a_light_load_waits_for_nothing_and_a_flood_for_little() {
+        assert_eq!(serve(300).1, 0);
+        assert!(serve(16_600).1 < 150, "{:?}", serve(16_600));
+    }
+}
