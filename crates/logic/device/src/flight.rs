@@ -34,8 +34,6 @@ pub(crate) struct Flight<Q: Queue> {
     pub(crate) was_ack_delayed: bool,
     /// The last time that it was seen unacknowledged on a path that passed nothing.
     pub(crate) stalled_at: Option<Instant>,
-    /// Whether another connection had requests in flight when it was sent.
-    pub(crate) is_crowded: bool,
     /// Whether no answer is expected.
     pub(crate) is_broadcast: bool,
     /// Whether a serial adapter has sent its bytes back.

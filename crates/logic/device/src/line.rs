@@ -131,7 +131,7 @@ impl<Q: Queue> Connections<Q> {
             }
         };
         // A request that was lost or cut short says nothing about the device.
-        if step.device.busy_sockets == 0 && !step.device.health.has_timed_out {
+        if self.open().all(Connection::is_idle) && !step.device.health.has_timed_out {
             step.device.health.silent_since = None;
         }
         let ping_at = self.drive_ping(step);

@@ -23,9 +23,6 @@ const IDLE_MAX: Duration = RETEST_AFTER.saturating_mul(30);
 /// A connection that can't be had for this long is given up. It's soon, because polls wait for it.
 const DIAL_TIME_MAX: Duration = HANDSHAKE_WAIT;
 
-/// Where writes keep overlapping polls, no request is ever alone.
-const BASELINE_TRIES: u64 = 8;
-
 pub(crate) struct Pollers<Q: Queue> {
     pub(crate) pollers: Vec<Poller<Q>>,
     /// No connection is added before this, because the last one failed.
@@ -86,13 +83,8 @@ impl<Q: Queue> Pollers<Q> {
     }
 
     fn would_use_another(&self, step: &Step<'_, Q>) -> bool {
-        // A second is added once there is something to compare it with, if there ever will be.
-        let speed = &step.device.speed;
-        let is_comparable = speed.has_baseline() || speed.answers() > BASELINE_TRIES;
         let mut serving = self.pollers.iter().filter(|poller| poller.duty != Duty::Rest);
-        step.instant() >= self.grow_at
-            && serving.all(|poller| is_comparable && poller.has_poll())
-            && step.backlog().polls > 0
+        step.instant() >= self.grow_at && serving.all(Poller::has_poll) && step.backlog().polls > 0
     }
 
     fn drive_one(&mut self, step: &mut Step<'_, Q>, place: usize, is_allowed: bool) {
@@ -142,7 +134,6 @@ fn limit<Q: Queue>(step: &Step<'_, Q>) -> usize {
     let could_help = further > 0
         && step.device.speed.is_slow()
         && allows_further_connections(step.settings())
-        && !step.device.speed.serves_in_turn(step.instant())
         && step.backlog().leads;
     if could_help { further.min(SocketId::COUNT_MAX - SocketId::POLLS.0) } else { 0 }
 }

@@ -34,6 +34,8 @@ pub trait Queue {
     fn handle_late(&mut self, now: Now, key: Self::Key, permit: &Self::Permit, late_by: Duration);
     fn handle_handshake(&mut self, now: Now, key: Self::Key, began_at: Instant, what: Supersedes);
     fn handle_reach(&mut self, now: Now, key: Self::Key, reached: bool);
+    /// Only a queue that shares polls needs this.
+    fn handle_answer_time(&mut self, _: Self::Key, _: Duration) {}
 }
 
 /// What is to be sent.
@@ -95,6 +97,10 @@ impl<J: Journal> Queue for Engine<J> {
 
     fn handle_reach(&mut self, now: Now, key: ControllerId, reached: bool) {
         self.handle_reach(now, key, reached);
+    }
+
+    fn handle_answer_time(&mut self, key: ControllerId, time: Duration) {
+        self.handle_answer_time(key, time);
     }
 }
 

@@ -83,6 +83,17 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Reports how long a controller now takes to answer. A quick one's changes needn't be reported.
+    pub fn handle_answer_time(
+        &mut self,
+        ControllerId { cell, slot }: ControllerId,
+        time: Duration,
+    ) {
+        if let Some(replica) = self.cells.get_mut(cell.number) {
+            replica.gate.controllers_mut().handle_answer_time(slot, time);
+        }
+    }
+
     /// Reports proof that earlier connections are dead at the controller, from a handshake whose
     /// first SYN left at `began_at`. A reset from the controller proves as much of one's own.
     pub fn handle_handshake(

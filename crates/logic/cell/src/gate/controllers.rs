@@ -166,6 +166,10 @@ impl Controllers {
         self.slots[slot].queue.next_deadline()
     }
 
+    pub(crate) fn handle_answer_time(&mut self, slot: usize, time: Duration) {
+        self.slots[slot].queue.set_answer_time(time);
+    }
+
     pub(crate) fn handle_path(&mut self, slot: usize, is_cut: bool) {
         self.slots[slot].reach.report_path(is_cut);
     }

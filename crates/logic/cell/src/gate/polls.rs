@@ -21,7 +21,7 @@ impl Gate {
         answer: Option<&[u8]>,
     ) {
         let slot = poll.controller.slot;
-        self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll, answer.is_some());
+        self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll);
         while let Some(asker) = self.controllers[slot].queue.pop_served(&poll) {
             self.reply_to_poll(host, asker, answer);
         }

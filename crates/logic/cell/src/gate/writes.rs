@@ -66,11 +66,7 @@ impl Gate {
         let Permit { controller, write, arrival, unit, requester, .. } = permit;
         let Controller { queue, holds, permits_out, .. } = &mut self.controllers[controller.slot];
         *permits_out -= 1;
-        queue.handle_write_ended(
-            host.instant(),
-            write,
-            matches!(result, WriteResult::Answered { .. }),
-        );
+        queue.handle_write_ended(write);
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),
             answer,

@@ -60,10 +60,6 @@ impl<Q: Queue> Channel<Q> {
             self.dial(step, duty);
             self.serve(step, duty);
         }
-        let (socket, is_busy) =
-            (self.dialer.socket.0, self.connection.iter().any(|it| !it.is_idle()));
-        step.device.busy_sockets =
-            step.device.busy_sockets & !(1 << socket) | u64::from(is_busy) << socket;
     }
 
     /// Resets the connection at once, and gives back every request in flight.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use qgate_cell::{Instant, WriteResult};
 use qgate_chain::DropReason;
-use qgate_modbus::{FRAME_LEN_MAX, Frame};
+use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 
 use self::timers::Overdue;
 use crate::codec::Codec;
@@ -26,6 +26,7 @@ use crate::timing::{ACK_POLL, TURNAROUND, part};
 
 /// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
 const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
+const BAUD_USUAL: u32 = 9_600;
 
 /// An established connection. After any error it must be given to [`Self::close`].
 pub(crate) struct Connection<Q: Queue> {
@@ -248,7 +249,6 @@ impl<Q: Queue> Connection<Q> {
             has_missed_fence: false,
             was_ack_delayed: false,
             stalled_at: None,
-            is_crowded: device.is_crowded(self.stream.socket),
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
             circumstance,
@@ -268,7 +268,7 @@ impl<Q: Queue> Connection<Q> {
         let pause = match self.codec {
             Codec::Rtu => {
                 let bytes = (flight.bytes.end - flight.bytes.start) as u32;
-                let on_the_line = device.speed.serial_time(bytes, &device.settings);
+                let on_the_line = rtu::line_time(bytes, device.settings.baud.unwrap_or(BAUD_USUAL));
                 on_the_line + TURNAROUND.max(device.settings.gap)
             }
             Codec::Ids | Codec::Order(_) => TCP_TURNAROUND.max(device.settings.gap),

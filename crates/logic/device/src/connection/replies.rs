@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use qgate_cell::Instant;
-use qgate_modbus::{Exception, Frame, may_confirm_itself, rtu};
+use qgate_modbus::{Exception, Frame, may_confirm_itself};
 
 use super::Connection;
 use crate::codec::{self, Codec, Garbled, Parsed};
@@ -206,19 +206,12 @@ impl<Q: Queue> Connection<Q> {
         }
         device.units.note_answer(job.unit());
         if flight.stalled_at.is_none() {
-            device.speed.note_company(
-                now,
-                took,
-                flight.is_crowded || device.is_crowded(self.stream.socket),
-            );
-            device.speed.note_answer(
-                now,
-                took,
-                (job.pdu().len() + pdu.len() + 2 * rtu::OVERHEAD) as u32,
-            );
-            device
-                .speed
-                .note_acknowledgement(flight.was_ack_delayed.then_some(took), job.is_write());
+            let (was_slow, speed) = (device.speed.is_slow(), &mut device.speed);
+            speed.note_answer(now, took);
+            speed.note_acknowledgement(flight.was_ack_delayed.then_some(took), job.is_write());
+            if was_slow || speed.is_slow() {
+                step.queue.handle_answer_time(step.key, speed.answer_time());
+            }
         }
     }
 

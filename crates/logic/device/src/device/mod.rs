@@ -14,7 +14,6 @@ pub(crate) use self::speed::Speed;
 pub(crate) use self::units::Units;
 use crate::codec::Codec;
 use crate::health::Health;
-use crate::sockets::SocketId;
 
 #[derive(Default)]
 pub(crate) struct Device {
@@ -30,8 +29,6 @@ pub(crate) struct Device {
     pub(crate) echoes: bool,
     /// Nothing is sent before this: the device needs a pause, or its serial line is busy.
     pub(crate) quiet_until: Instant,
-    /// One bit for each socket that has requests in flight.
-    pub(crate) busy_sockets: u64,
     /// When the newest connection was made.
     pub(crate) connected_at: Instant,
     /// It has closed one connection to make room for another.
@@ -47,11 +44,6 @@ impl Device {
 
     pub(crate) fn is_broadcast(&self, unit: u8) -> bool {
         unit == 0 && self.settings.broadcast_unit_0
-    }
-
-    /// Whether a connection other than `socket` has requests in flight.
-    pub(crate) fn is_crowded(&self, socket: SocketId) -> bool {
-        self.busy_sockets & !(1 << socket.0) != 0
     }
 
     /// Such a device may accept a connection that it won't read, or will close, while it still

@@ -8,7 +8,7 @@ use crate::request::Pdu;
 
 #[derive(Default)]
 pub(super) struct InFlight {
-    writes: Fifo<(WriteRef, Instant)>,
+    writes: Fifo<WriteRef>,
     polls: Fifo<SentPoll>,
 }
 
@@ -25,18 +25,18 @@ pub(super) struct SentPoll {
 }
 
 impl InFlight {
-    pub(super) fn push_write(&mut self, write: WriteRef, now: Instant) {
-        self.writes.push_back((write, now));
+    pub(super) fn push_write(&mut self, write: WriteRef) {
+        self.writes.push_back(write);
     }
 
     pub(super) fn has_write(&self, write: WriteRef) -> bool {
-        self.writes.iter().any(|&(sent, _)| sent == write)
+        self.writes.iter().any(|&sent| sent == write)
     }
 
-    /// Removes a write, and says when it was sent.
-    pub(super) fn pop_write(&mut self, write: WriteRef) -> Option<Instant> {
-        let place = self.writes.iter().position(|&(sent, _)| sent == write)?;
-        self.writes.remove(place).map(|(_, at)| at)
+    pub(super) fn remove_write(&mut self, write: WriteRef) {
+        if let Some(place) = self.writes.iter().position(|&sent| sent == write) {
+            self.writes.remove(place);
+        }
     }
 
     pub(super) fn push_poll(&mut self, poll: SentPoll) {

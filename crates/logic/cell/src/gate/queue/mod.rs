@@ -3,18 +3,17 @@
 //! Writes leave in chain order, once committed, and never after their deadline. They go ahead of
 //! polls, but never starve them. The node where a request arrives keeps its connection's order.
 
-mod answer_time;
 mod in_flight;
 mod polls;
 #[cfg(test)]
 mod tests;
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use qgate_chain::{DropReason, WriteRef};
 use qgate_consensus::{Fifo, Instant, RETRY_GAP, Timing};
 
-use self::answer_time::AnswerTime;
 use self::in_flight::InFlight;
 use self::polls::{Returning, WaitingPoll};
 use crate::config::ControllerId;
@@ -29,6 +28,8 @@ const WRITE_STREAK_MAX: u32 = 8;
 const LOOKAHEAD: usize = 16;
 /// How many of the last writes are looked at for a host that takes more than its share.
 const LOOKBACK: usize = 64;
+/// A controller that answers sooner isn't worth making a poll wait for company.
+const SLOW: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -45,7 +46,8 @@ pub(super) struct Queue {
     /// Until then the controller counts as too busy for all its writes.
     busy_until: Instant,
     last_unit: Option<u8>,
-    answer_time: AnswerTime,
+    /// How long an answer takes, if the controller is [`SLOW`].
+    answer_time: Option<Duration>,
     /// Something may have become ready since the node was last told.
     has_news: bool,
 }
@@ -146,11 +148,12 @@ impl Queue {
     }
 
     /// Notes that a write which [`Self::next`] gave out has ended.
-    pub(super) fn handle_write_ended(&mut self, now: Instant, write: WriteRef, is_answered: bool) {
-        let sent_at = self.in_flight.pop_write(write);
-        if let Some(sent_at) = sent_at.filter(|_| is_answered) {
-            self.answer_time.record(now.since(sent_at));
-        }
+    pub(super) fn handle_write_ended(&mut self, write: WriteRef) {
+        self.in_flight.remove_write(write);
+    }
+
+    pub(super) fn set_answer_time(&mut self, time: Duration) {
+        self.answer_time = (time >= SLOW).then_some(time);
     }
 
     pub(super) fn clear_polls(&mut self) {
@@ -180,7 +183,7 @@ impl Queue {
         let may_write = self.is_write_free(at) && !matches!(accepts, Accepts::Polls(_));
         Some(match self.choose_poll(at, accepts) {
             Some(place) => Dispatch::Poll(self.take_poll(place, at.now, accepts.connection())),
-            None if may_write => Dispatch::Write(self.take_write(controller, at.now)?),
+            None if may_write => Dispatch::Write(self.take_write(controller)?),
             None => return None,
         })
     }
@@ -199,11 +202,11 @@ impl Queue {
         self.first_ready_poll(at.now, accepts.connection()).inspect(|_| self.write_streak = 0)
     }
 
-    fn take_write(&mut self, controller: ControllerId, now: Instant) -> Option<Permit> {
+    fn take_write(&mut self, controller: ControllerId) -> Option<Permit> {
         let QueuedWrite { write, deadline, arrival, unit, pdu, requester, .. } =
             self.writes.pop_front()?;
         self.write_streak += 1;
-        self.in_flight.push_write(write, now);
+        self.in_flight.push_write(write);
         Some(Permit { controller, write, deadline, arrival, unit, pdu, requester })
     }
 
@@ -214,8 +217,7 @@ impl Queue {
     /// Whether a write is about to commit that couldn't wait out a poll on its connection. One that
     /// is slow to commit isn't waited for, since polls must go on without a quorum.
     fn saves_turn_for_write(&mut self, at: Readiness) -> bool {
-        let (Some(write), Some(answer_time)) = (self.writes.front(), self.answer_time.if_slow())
-        else {
+        let (Some(write), Some(answer_time)) = (self.writes.front(), self.answer_time) else {
             return false;
         };
         let committed_by = write.deadline - at.timing.cutoff() * 4 / 5;

@@ -65,21 +65,12 @@ impl Queue {
     }
 
     /// Notes that a poll has ended, before [`Self::pop_served`].
-    pub(in crate::gate) fn handle_poll_ended(
-        &mut self,
-        now: Instant,
-        poll: &Poll,
-        is_answered: bool,
-    ) {
-        let sent = self.in_flight.parts(poll).next().map(|sent| (sent.connection, sent.at));
-        if let Some((_, at)) = sent.filter(|_| is_answered) {
-            self.answer_time.record(now.since(at));
-        }
+    pub(in crate::gate) fn handle_poll_ended(&mut self, now: Instant, poll: &Poll) {
         // The connection that is now free asks by itself, but others may have waited for this.
-        if sent.is_some_and(|(connection, _)| connection != 0) {
+        if self.in_flight.parts(poll).next().is_some_and(|sent| sent.connection != 0) {
             self.wake();
         }
-        let Some(answer_time) = self.answer_time.if_slow() else { return };
+        let Some(answer_time) = self.answer_time else { return };
         let waiting = self.polls.iter().take(SEARCH_MAX).map(|it| &it.poll);
         let stations = self.in_flight.parts(poll).map(|it| it.asker);
         let twins = waiting.clone().filter(|it| it.is_twin_of(poll)).map(|it| it.asker);
@@ -140,7 +131,7 @@ impl Queue {
     }
 
     fn has_waited_for_twin(&mut self, place: usize, now: Instant) -> bool {
-        let Some(answer_time) = self.answer_time.if_slow() else { return true };
+        let Some(answer_time) = self.answer_time else { return true };
         let sent_at = self.in_flight.twin_sent_at(&self.polls[place].poll);
         sent_at.is_none_or(|sent_at| self.has_come(now, sent_at + 2 * answer_time))
     }

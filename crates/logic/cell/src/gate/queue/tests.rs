@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use qgate_chain::Origin;
 
 use super::*;
@@ -21,11 +19,8 @@ impl Rig {
     /// One whose controller has been answering in `answer_time`.
     fn new(answer_time: Duration) -> Self {
         let mut rig = Self::default();
-        for _ in 0..40 {
-            rig.poll(0, &OTHER_BLOCK);
-            rig.serve(Accepts::Anything, answer_time);
-        }
-        Self { requests: 0, ..rig }
+        rig.queue.set_answer_time(answer_time);
+        rig
     }
 
     /// Stations 0 to 9 are on one host, 10 to 19 on the next, and so on.
@@ -53,7 +48,7 @@ impl Rig {
     /// Answers a request, and gives the numbers of those that get the answer.
     fn answer(&mut self, request: Dispatch) -> Vec<u64> {
         let Dispatch::Poll(poll) = request else { panic!("{request:?} is no poll") };
-        self.queue.handle_poll_ended(self.now, &poll, true);
+        self.queue.handle_poll_ended(self.now, &poll);
         let served = std::iter::from_fn(|| self.queue.pop_served(&poll));
         served.map(|asker| asker.requester.origin.sequence).collect()
     }

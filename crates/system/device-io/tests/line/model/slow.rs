@@ -104,36 +104,6 @@ fn a_device_that_evicts_for_a_further_connection_is_diagnosed_and_left_in_peace(
     assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
 }
 
-/// A gateway to one serial line, on which each request takes 60 ms.
-fn gateway() -> Device {
-    let free_at = Cell::new(now());
-    Device::on_request(async move |peer, request| {
-        free_at.update(|at| at.max(request.at) + 60 * MS);
-        sleep(free_at.get().since(now())).await;
-        peer.answer(&request);
-    })
-}
-
-/// The node is stalled under any one of the first requests, or under none.
-#[test]
-fn a_gateway_whose_connections_take_turns_gets_only_one() {
-    for stall_at in (0..8).map(|step| Some(step * 50 * MS)).chain([None]) {
-        let device = gateway();
-        let mut rig =
-            Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(5), AMPLE));
-        let polls = [(); 50].map(|()| rig.queue_poll(1, 1));
-        if let Some(stall_at) = stall_at {
-            rig.run_for(stall_at);
-            stall(200 * MS);
-        }
-        assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
-        assert!(rig.report().connects > 1);
-        let is_on_the_first = |poll| device.log.receipts(poll)[0].connection == 0;
-        assert!(polls[45..].iter().all(is_on_the_first), "stalled at {stall_at:?}");
-        rig.assert_advice("deadline_ms = ");
-    }
-}
-
 #[test]
 fn one_stall_of_the_node_is_not_blamed_on_a_quick_device() {
     let device = Device::on_connection(Peer::behave);
