@@ -81,7 +81,7 @@ impl Malformed {
 /// mostly read: such a server doesn't know their bodies, and can take what is left for a write.
 pub fn classify(pdu: &[u8]) -> Result<Access, Malformed> {
     let &function = pdu.first().ok_or(Malformed::Empty)?;
-    let request = Request { function, pdu };
+    let request = RequestFields { function, pdu };
     request.length(1..=if is_vendor(function) { LONG_PDU_LEN_MAX } else { PDU_LEN_MAX })?;
     let write = |()| Access::Write;
     let read = |()| Access::Read;
@@ -117,12 +117,12 @@ fn fits_registers(registers: u16, bytes: u16) -> bool {
     bytes == 2 * registers || bytes == 4 * registers
 }
 
-struct Request<'a> {
+struct RequestFields<'a> {
     function: u8,
     pdu: &'a [u8],
 }
 
-impl Request<'_> {
+impl RequestFields<'_> {
     fn range_read(&self, quantity_max: u16) -> Result<(), Malformed> {
         self.length(5..=5)?;
         self.quantity(3, quantity_max).map(drop)

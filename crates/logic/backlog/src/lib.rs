@@ -6,8 +6,8 @@
 //!
 //! - **A cut anywhere.** The kernel sends a keepalive probe after each [`KEEPALIVE_INTERVAL`] of
 //!   silence. A connection that stays silent for [`STATION_SILENCE_MAX`] is reset.
-//! - **A cut of the node's own cable.** [`Reach`] sees that much sooner, because nobody at all is
-//!   heard and nobody answers a probe.
+//! - **A cut of the node's own cable.** [`NetworkContact`] sees that much sooner, because nobody at all is
+//!   heard and nobody answers a ping.
 //!
 //! The crate has no I/O, so the node and the simulator run the same code.
 
@@ -24,42 +24,42 @@ pub const STATION_SILENCE_MAX: Duration =
     KEEPALIVE_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
 
 /// Longer than the gap between a peer's heartbeats, whatever the plant's deadline.
-const PROBE_INTERVAL: Duration = Duration::from_millis(55);
+const PING_INTERVAL: Duration = Duration::from_millis(55);
 /// With this many, a cut is known after four intervals, well inside the promised 300 ms.
-const UNANSWERED_PROBES_MAX: u32 = 3;
+const UNANSWERED_PINGS_MAX: u32 = 3;
 
 /// Watches whether this machine can be reached at all.
 ///
 /// Silent peers alone prove nothing, since they may be down. So when nobody is heard, the node
-/// probes other machines, whose kernels answer even for a dead process. Only unanswered probes
+/// pings other machines, whose kernels answer even for a dead process. Only unanswered pings
 /// count, and never elapsed time, so a node that was itself paused concludes nothing from it.
 #[derive(Clone, Debug)]
-pub struct Reach {
-    /// When the node last heard somebody or probed.
+pub struct NetworkContact {
+    /// When the node last heard somebody or pinged.
     quiet_since: Instant,
-    unanswered_probes: u32,
-    first_probe_at: Instant,
+    unanswered_pings: u32,
+    first_ping_at: Instant,
     /// A moment inside the latest cut.
     cut_at: Option<Instant>,
     /// No peer has been heard since that cut.
     awaits_peer: bool,
 }
 
-impl Reach {
+impl NetworkContact {
     /// Starts from a machine that is in reach.
     pub fn new(now: Instant) -> Self {
         Self {
             quiet_since: now,
-            unanswered_probes: 0,
-            first_probe_at: now,
+            unanswered_pings: 0,
+            first_ping_at: now,
             cut_at: None,
             awaits_peer: false,
         }
     }
 
-    /// Notes a packet from a station on another machine, or an answer to a probe.
+    /// Notes a packet from a station on another machine, or an answer to a ping.
     pub fn handle_heard(&mut self, now: Instant) {
-        (self.quiet_since, self.unanswered_probes) = (self.quiet_since.max(now), 0);
+        (self.quiet_since, self.unanswered_pings) = (self.quiet_since.max(now), 0);
     }
 
     /// Notes a packet from a peer. If this returns true, reset every connection that
@@ -72,27 +72,27 @@ impl Reach {
         std::mem::take(&mut self.awaits_peer)
     }
 
-    /// Says whether to probe a few peers' and stations' machines now. Hand in all that has been
+    /// Says whether to ping a few peers' and stations' machines now. Hand in all that has been
     /// heard first.
     #[must_use]
-    pub fn poll_probe(&mut self, now: Instant) -> bool {
+    pub fn poll_ping(&mut self, now: Instant) -> bool {
         if now < self.wake_at() {
             return false;
         }
-        if self.unanswered_probes == 0 {
-            self.first_probe_at = now;
+        if self.unanswered_pings == 0 {
+            self.first_ping_at = now;
         }
         self.quiet_since = now;
-        self.unanswered_probes += 1;
+        self.unanswered_pings += 1;
         if self.is_cut_off() {
-            (self.cut_at, self.awaits_peer) = (Some(self.first_probe_at), true);
+            (self.cut_at, self.awaits_peer) = (Some(self.first_ping_at), true);
         }
         !self.is_cut_off()
     }
 
-    /// When to call [`Self::poll_probe`] next.
+    /// When to call [`Self::poll_ping`] next.
     pub fn wake_at(&self) -> Instant {
-        if self.is_cut_off() { Instant::NEVER } else { self.quiet_since + PROBE_INTERVAL }
+        if self.is_cut_off() { Instant::NEVER } else { self.quiet_since + PING_INTERVAL }
     }
 
     /// Whether a connection whose handshake began at `opened_at` has lived through a cut. Reset it
@@ -102,7 +102,7 @@ impl Reach {
     }
 
     fn is_cut_off(&self) -> bool {
-        self.unanswered_probes > UNANSWERED_PROBES_MAX
+        self.unanswered_pings > UNANSWERED_PINGS_MAX
     }
 }
 
@@ -114,21 +114,25 @@ mod tests {
         Instant(ms * 1_000_000)
     }
 
-    /// Runs the node through these milliseconds, and returns how often it probed.
-    fn run(reach: &mut Reach, times: impl Iterator<Item = u64>, is_answered: bool) -> usize {
-        let probes = |&ms: &u64| {
-            let probes = reach.poll_probe(at(ms));
-            if probes && is_answered {
+    /// Runs the node through these milliseconds, and returns how often it pinged.
+    fn run(
+        reach: &mut NetworkContact,
+        times: impl Iterator<Item = u64>,
+        is_answered: bool,
+    ) -> usize {
+        let pings = |&ms: &u64| {
+            let pings = reach.poll_ping(at(ms));
+            if pings && is_answered {
                 reach.handle_heard(at(ms));
             }
-            probes
+            pings
         };
-        times.filter(probes).count()
+        times.filter(pings).count()
     }
 
     #[test]
     fn a_cut_of_300_ms_condemns_the_connections_that_lived_through_it() {
-        let mut reach = Reach::new(at(1000));
+        let mut reach = NetworkContact::new(at(1000));
         assert_eq!(run(&mut reach, (1000..1300).step_by(15), false), 3);
         assert!(reach.is_suspect(at(999)) && !reach.is_suspect(at(1300)));
 
@@ -140,21 +144,21 @@ mod tests {
 
     #[test]
     fn a_lost_quorum_condemns_nothing_while_any_machine_answers() {
-        let mut reach = Reach::new(at(0));
+        let mut reach = NetworkContact::new(at(0));
         assert!(run(&mut reach, 0..60_000, true) > 1000);
         assert!(!reach.handle_peer_heard(at(60_000)) && !reach.is_suspect(at(0)));
     }
 
     #[test]
     fn the_nodes_own_pauses_condemn_nothing() {
-        let mut reach = Reach::new(at(0));
+        let mut reach = NetworkContact::new(at(0));
         assert_eq!(run(&mut reach, [5000, 9000].into_iter(), false), 2);
         assert!(!reach.handle_peer_heard(at(9001)) && !reach.is_suspect(at(0)));
     }
 
     #[test]
     fn a_cut_is_seen_during_a_lost_quorum_too() {
-        let mut reach = Reach::new(at(0));
+        let mut reach = NetworkContact::new(at(0));
         run(&mut reach, 0..5000, true);
         run(&mut reach, 5000..5300, false);
         run(&mut reach, 5300..6000, true);

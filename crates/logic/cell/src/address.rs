@@ -28,7 +28,7 @@ pub enum Claim {
     #[default]
     None,
     /// To hold it if no other node does.
-    StandIn {
+    Fallback {
         /// The node's place in the order of succession. Of two stand-ins, the first stays.
         rank: u8,
     },

@@ -36,21 +36,21 @@ impl<J> Host<J> {
 }
 
 impl Host {
-    /// Says whether `peer`'s process is silent although its machine has answered a probe that was
-    /// sent at `since` or later. If a probe might yet show that, one is asked for.
+    /// Says whether `peer`'s process is silent although its machine has answered a ping that was
+    /// sent at `since` or later. If a ping might yet show that, one is asked for.
     pub(crate) fn has_stopped(&mut self, peer: PeerId, since: Instant) -> bool {
         if !self.has_come(since) || self.link(peer).liveness.hears() {
             return false;
         }
-        let (now, probes) = (self.instant(), self.link(peer).probes);
-        if probes.answered_at >= since {
+        let (now, pings) = (self.instant(), self.link(peer).pings);
+        if pings.answered_at >= since {
             return true;
         }
         // The gaps grow, since a machine that doesn't answer at once is probably cut off.
         let gap = Duration::max(self.timing.beat() / 2, now.since(since) / 4);
-        if self.has_come(probes.asked_at + gap) {
-            self.link_mut(peer).probes.asked_at = now;
-            self.events.push_back(Event::ProbePeer(peer));
+        if self.has_come(pings.asked_at + gap) {
+            self.link_mut(peer).pings.asked_at = now;
+            self.events.push_back(Event::PingPeer(peer));
             self.advance_at(now + gap);
         }
         false

@@ -110,7 +110,7 @@ impl Disk {
         if !self.flushing.is_empty() {
             self.busy_since = now.min(self.busy_since + pause);
             if now.since(self.busy_since) > timing.stall() {
-                self.mark_slow(now);
+                self.note_slow(now);
             }
         }
     }
@@ -119,7 +119,7 @@ impl Disk {
         self.flushed
     }
 
-    pub(crate) fn mark_slow(&mut self, now: Instant) {
+    pub(crate) fn note_slow(&mut self, now: Instant) {
         self.slow_until = now + RETRY_GAP;
     }
 

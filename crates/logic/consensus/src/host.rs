@@ -22,15 +22,6 @@ pub struct Identity {
     pub boot: u64,
 }
 
-/// How soon something must be sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// Nothing waits for it, so it goes along with whatever is next.
-    Lazy,
-    /// A request waits for it.
-    Urgent,
-}
-
 /// The journal comes last so that cells can take `&mut Host` whatever its type.
 pub struct Host<J: ?Sized = dyn Journal> {
     /// The time of the latest input.

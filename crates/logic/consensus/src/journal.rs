@@ -32,6 +32,18 @@ pub trait Journal: 'static {
     fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>);
 }
 
+/// A journal that keeps nothing, for tests and benchmarks.
+pub struct NoDisk;
+
+impl Journal for NoDisk {
+    fn append(&mut self, _: CellId, _: u64, _: Hash, _: &[u8]) {}
+    fn truncate(&mut self, _: CellId, _: u64) {}
+    fn commit(&mut self, _: CellId, _: u64) {}
+    fn restart_at(&mut self, _: CellId, _: u64) {}
+    fn ballot(&mut self, _: CellId, _: &Ballot) {}
+    fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
+}
+
 /// How far a node got with a write that it appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Progress<B = Box<[u8]>> {
@@ -53,11 +65,11 @@ pub struct Ballot {
     pub(crate) recovered_in: Option<u64>,
     pub(crate) flags: BallotFlags,
     /// Drawn anew for each recovery, so that peers can void what was promised before it.
-    pub(crate) epoch: u64,
+    pub(crate) recovery_id: u64,
     /// Who has this node's vote in `term`.
     pub(crate) vote: Vote,
-    /// The epoch accepted for each peer, in the order of their names.
-    pub(crate) peer_epochs: [PeerEpoch; 2],
+    /// The recovery id accepted for each peer, in the order of their names.
+    pub(crate) peer_recovery_ids: [PeerRecoveryId; 2],
 }
 
 /// Stored as one byte, of which formats 1 and 2 used only the lowest bit.
@@ -86,18 +98,18 @@ impl From<BallotFlags> for u8 {
 pub(crate) enum Vote {
     #[default]
     Free,
-    /// Cast for this node itself, or perhaps cast in an earlier epoch.
+    /// Cast for this node itself, or perhaps cast in an earlier recovery id.
     Spent,
     /// Cast for this peer.
     For(PeerIndex),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum PeerEpoch {
+pub(crate) enum PeerRecoveryId {
     #[default]
     Unknown,
     Is(u64),
-    /// An operator declared the node lost. It counts again only with a new epoch.
+    /// An operator declared the node lost. It counts again only with a new recovery id.
     Revoked,
 }
 

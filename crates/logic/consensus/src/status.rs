@@ -6,21 +6,21 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::journal::PeerEpoch;
+use crate::journal::PeerRecoveryId;
 
 /// All that a node tells one peer of itself in one cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// The sender's recovery epoch.
-    pub epoch: u64,
+    /// The sender's recovery id.
+    pub recovery_id: u64,
     pub(crate) term: u64,
     pub(crate) role: Role,
     /// Whether the sender holds a status of the receiver's.
     pub has_yours: bool,
-    /// The receiver's epoch, once the sender has flushed it.
-    pub(crate) your_epoch: PeerEpoch,
-    /// The epoch that the sender holds for the third node.
-    pub(crate) thirds_epoch: Option<u64>,
+    /// The receiver's recovery id, once the sender has flushed it.
+    pub(crate) your_recovery_id: PeerRecoveryId,
+    /// The recovery id that the sender holds for the third node.
+    pub(crate) thirds_recovery_id: Option<u64>,
     /// The sender has flushed that the third node is lost.
     pub(crate) third_is_lost: bool,
     /// See `BallotFlags::is_whole`.
@@ -45,7 +45,7 @@ pub(crate) enum LossNote {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
-    /// First round of recovery: asks both peers to accept its new epoch.
+    /// First round of recovery: asks both peers to accept its new recovery id.
     Joining,
     /// Second round: asks for their terms and logs.
     Asking {

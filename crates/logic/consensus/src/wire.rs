@@ -52,7 +52,7 @@ pub struct Nonce {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Item<'a, M> {
     /// A message about the cell that has this number at the sender.
-    Log(CellNumber, #[serde(borrow)] Message<'a>),
+    Log(CellNumber, #[serde(borrow)] LogMessage<'a>),
     /// The same, from the log's user.
     User(CellNumber, M),
     /// Says which cell that is. It comes before the session's first message about it.
@@ -72,7 +72,7 @@ pub enum Item<'a, M> {
 /// What two nodes say to copy one cell's log. The order of the variants is part of the protocol.
 #[derive(Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant names its fields")]
-pub enum Message<'a> {
+pub enum LogMessage<'a> {
     /// Asks for the receiver's log from index `from` on, for as long as it stays in `term`.
     Fetch { term: u64, from: u64 },
     /// The answer to `Fetch`, and all that is appended later.
@@ -142,7 +142,7 @@ pub fn put_message(out: &mut Vec<u8>, cell: CellKey, message: &impl Serialize) {
     put(out, &Item::User(cell.number, message));
 }
 
-pub(crate) fn put_log_message(out: &mut Vec<u8>, cell: CellKey, message: Message<'_>) {
+pub(crate) fn put_log_message(out: &mut Vec<u8>, cell: CellKey, message: LogMessage<'_>) {
     put(out, &Item::<()>::Log(cell.number, message));
 }
 

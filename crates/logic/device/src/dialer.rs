@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use qgate_cell::Instant;
 
-use crate::sockets::{Dial, DialError, Path, SocketId, Sockets};
+use crate::sockets::{Dial, DialError, SocketId, SocketPath, Sockets};
 use crate::timing::{ACK_POLL, HANDSHAKE_WAIT, REACTION_MAX};
 
 /// An old port is given up once this many pings from other ports have fared better.
@@ -41,7 +41,7 @@ pub(crate) enum Goal {
 /// How an attempt ended well.
 pub(crate) struct Handshake {
     pub(crate) began_at: Instant,
-    pub(crate) path: Path,
+    pub(crate) path: SocketPath,
     pub(crate) end: End,
 }
 
@@ -59,7 +59,7 @@ struct Attempt {
     goal: Goal,
     dial: Dial,
     began_at: Instant,
-    path: Path,
+    path: SocketPath,
 }
 
 /// A connection that we reset.

@@ -5,11 +5,12 @@ use std::ops::Range;
 use qgate_cell::{Instant, WriteResult};
 use qgate_modbus::Frame;
 
-use crate::queue::{Queue, Request};
+use crate::health::Circumstance;
+use crate::source::{RequestSource, Sendable};
 use crate::step::Step;
 
 /// Whose request it is.
-pub(crate) enum Job<Q: Queue> {
+pub(crate) enum Job<Q: RequestSource> {
     /// A write, and the time by which it must leave to reach this controller by its deadline.
     Write(Q::Permit, Instant),
     Poll(Q::Poll),
@@ -18,7 +19,7 @@ pub(crate) enum Job<Q: Queue> {
 }
 
 /// A request that has been given to a socket.
-pub(crate) struct Flight<Q: Queue> {
+pub(crate) struct Flight<Q: RequestSource> {
     pub(crate) job: Job<Q>,
     pub(crate) transaction: u16,
     /// Its place in the socket's stream.
@@ -41,19 +42,7 @@ pub(crate) struct Flight<Q: Queue> {
     pub(crate) circumstance: Circumstance,
 }
 
-/// What was special about the moment of sending. If no answer comes, this hints at why.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Circumstance {
-    /// The connection had yet to answer anything.
-    FreshConnection,
-    /// Another request was in flight.
-    Pipelined,
-    /// It closely followed an answer.
-    BackToBack,
-    Ordinary,
-}
-
-impl<Q: Queue> Job<Q> {
+impl<Q: RequestSource> Job<Q> {
     pub(crate) fn unit(&self) -> u8 {
         match self {
             Self::Write(permit, _) => permit.unit(),
@@ -99,7 +88,7 @@ impl<Q: Queue> Job<Q> {
     }
 }
 
-impl<Q: Queue> Flight<Q> {
+impl<Q: RequestSource> Flight<Q> {
     pub(crate) fn request(&self) -> Frame<'_> {
         Frame { transaction: self.transaction, unit: self.job.unit(), pdu: self.job.pdu() }
     }

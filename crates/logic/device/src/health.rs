@@ -9,7 +9,6 @@ use qgate_config::Controller;
 use qgate_modbus::Exception;
 
 use crate::codec::Garbled;
-use crate::flight::Circumstance;
 use crate::sockets::DialError;
 use crate::timing::{RETEST_AFTER, TURNAROUND};
 
@@ -105,6 +104,18 @@ pub(crate) enum Trouble {
     ProbeIgnored,
 }
 
+/// What was special about the moment of sending. If no answer comes, this hints at why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Circumstance {
+    /// The connection had yet to answer anything.
+    FreshConnection,
+    /// Another request was in flight.
+    Pipelined,
+    /// It closely followed an answer.
+    BackToBack,
+    Ordinary,
+}
+
 /// A write may have to wait for `turns` requests that take `each`, which is more than its deadline.
 #[derive(Clone, Copy)]
 pub(crate) struct TooSlow {
@@ -116,7 +127,7 @@ pub(crate) struct TooSlow {
 
 /// Counts, and the latest trouble.
 #[derive(Default)]
-pub(crate) struct Health {
+pub(crate) struct Diagnostics {
     pub(crate) connects: u64,
     pub(crate) timeouts: u64,
     pub(crate) bad_answers: u64,
@@ -136,7 +147,7 @@ pub(crate) struct Health {
     quiet_until: Instant,
 }
 
-impl Health {
+impl Diagnostics {
     pub(crate) fn note(&mut self, now: Instant, controller: &Controller, trouble: Trouble) {
         if trouble.is_outage() {
             // A failover brings a few refusals, which are worth a word only if they last.

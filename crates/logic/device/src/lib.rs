@@ -1,6 +1,6 @@
 //! The line to one controller, as a state machine with no I/O, clock or thread of its own.
 //!
-//! A [`Line`] pulls requests from a [`Queue`], which decides their order, and gives each one back
+//! A [`Line`] pulls requests from a [`RequestSource`], which decides their order, and gives each one back
 //! with the truth about what became of it. It reaches the controller through [`Sockets`], which
 //! are the kernel's in a node (`qgate-device-io`) and a model of TCP in the simulator.
 //!
@@ -27,8 +27,8 @@ mod flight;
 mod health;
 mod line;
 mod pollers;
-mod queue;
 mod sockets;
+mod source;
 mod step;
 mod stream;
 mod timing;
@@ -36,5 +36,5 @@ mod timing;
 pub use health::{LineState, Report, SHOWN_FOR};
 pub use line::Line;
 pub use pollers::allows_further_connections;
-pub use queue::{Queue, Request};
-pub use sockets::{Dial, DialError, Guard, Path, SocketId, Sockets};
+pub use sockets::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
+pub use source::{RequestSource, Sendable};

@@ -3,15 +3,15 @@
 use qgate_cell::{Accepts, Instant, Now, WriteSource};
 use qgate_config::Controller;
 
-use crate::channel::{Channel, Duty};
+use crate::channel::{Channel, Mode};
 use crate::codec::Codec;
-use crate::connection::Connection;
+use crate::connection::DeviceConnection;
 use crate::device::{Device, Units};
 use crate::dialer::{Dialer, Goal};
 use crate::health::{LineState, Report, TooSlow, Trouble};
 use crate::pollers::{Pollers, allows_further_connections};
-use crate::queue::Queue;
 use crate::sockets::{SocketId, Sockets};
+use crate::source::RequestSource;
 use crate::step::Step;
 use crate::timing::UNREACHABLE_AFTER;
 
@@ -19,7 +19,7 @@ use crate::timing::UNREACHABLE_AFTER;
 ///
 /// Call [`Self::drive`] after each other call that takes `&mut self`, whenever the queue has news
 /// for this controller, and at [`Self::wake_at`].
-pub struct Line<Q: Queue> {
+pub struct Line<Q: RequestSource> {
     key: Q::Key,
     device: Device,
     connections: Connections<Q>,
@@ -27,7 +27,7 @@ pub struct Line<Q: Queue> {
 }
 
 /// All of a line that [`Step`] doesn't borrow.
-struct Connections<Q: Queue> {
+struct Connections<Q: RequestSource> {
     writes: Channel<Q>,
     polls: Pollers<Q>,
     ping: Dialer,
@@ -43,7 +43,7 @@ struct Connections<Q: Queue> {
     judged_at: (u64, u64),
 }
 
-impl<Q: Queue> Line<Q> {
+impl<Q: RequestSource> Line<Q> {
     /// An idle line.
     pub fn new(key: Q::Key, settings: Controller, sockets: &mut impl Sockets) -> Self {
         sockets.configure(&settings);
@@ -113,33 +113,33 @@ impl<Q: Queue> Line<Q> {
     }
 }
 
-impl<Q: Queue> Connections<Q> {
+impl<Q: RequestSource> Connections<Q> {
     /// Returns when to do this again.
     fn drive(&mut self, step: &mut Step<'_, Q>) -> Instant {
         self.set_wanted(step, step.queue.wants_line(step.key));
-        let duty = loop {
-            let duty = self.duty(step);
-            self.writes.drive(step, duty);
+        let mode = loop {
+            let mode = self.mode(step);
+            self.writes.drive(step, mode);
             let asked = (step.device.probe.latest_demand(), step.device.must_reconnect);
-            let is_serving = duty != Duty::Rest && self.writes.has_been_accepted();
+            let is_serving = mode != Mode::Rest && self.writes.has_been_accepted();
             self.polls.drive(step, is_serving);
             // Either part may have learnt something that changes the other's work.
             let is_settled =
                 asked == (step.device.probe.latest_demand(), step.device.must_reconnect);
-            if !self.apply_settings(step) && is_settled && self.duty(step) == duty {
-                break duty;
+            if !self.apply_settings(step) && is_settled && self.mode(step) == mode {
+                break mode;
             }
         };
         // A request that was lost or cut short says nothing about the device.
-        if self.open().all(Connection::is_idle) && !step.device.health.has_timed_out {
+        if self.open().all(DeviceConnection::is_idle) && !step.device.health.has_timed_out {
             step.device.health.silent_since = None;
         }
         let ping_at = self.drive_ping(step);
         self.report_reach(step);
-        self.judge_speed(step, duty);
+        self.judge_speed(step, mode);
 
         let (now, device) = (step.instant(), &*step.device);
-        let channels = self.writes.wake_at(now, device, duty).min(self.polls.wake_at(now, device));
+        let channels = self.writes.wake_at(now, device, mode).min(self.polls.wake_at(now, device));
         let others = [self.release_at(device), step.backlog().due_at];
         others.into_iter().filter(|&at| at > now).fold(channels.min(ping_at), Instant::min)
     }
@@ -159,19 +159,19 @@ impl<Q: Queue> Connections<Q> {
     }
 
     /// What the write connection should do.
-    fn duty(&mut self, step: &Step<'_, Q>) -> Duty {
+    fn mode(&mut self, step: &Step<'_, Q>) -> Mode {
         if self.is_released || step.instant() >= self.release_at(step.device) {
             let backlog = step.backlog();
             self.is_released = backlog.writes + backlog.polls == 0;
         }
         if !self.is_wanted || self.is_released || self.new_settings.is_some() {
-            return Duty::Rest;
+            return Mode::Rest;
         }
         let accepts = if self.polls.take_polls(step) { Accepts::Writes } else { Accepts::Anything };
         match self.source {
-            WriteSource::Own => Duty::Serve(accepts, None),
-            WriteSource::Pending => Duty::Serve(Accepts::Polls(SocketId::WRITES.0), None),
-            WriteSource::Shared(source) => Duty::Serve(accepts, Some(source)),
+            WriteSource::Own => Mode::Serve(accepts, None),
+            WriteSource::Pending => Mode::Serve(Accepts::Polls(SocketId::WRITES.0), None),
+            WriteSource::Shared(source) => Mode::Serve(accepts, Some(source)),
         }
     }
 
@@ -180,7 +180,7 @@ impl<Q: Queue> Connections<Q> {
         if device.settings.idle_close.is_zero() || self.writes.connection.is_none() {
             return Instant::NEVER;
         }
-        self.open().map(Connection::idle_since).max().unwrap_or_default()
+        self.open().map(DeviceConnection::idle_since).max().unwrap_or_default()
             + device.settings.idle_close
     }
 
@@ -200,7 +200,7 @@ impl<Q: Queue> Connections<Q> {
 
     /// Pings the device while a connection wants to know if the path works. Returns when it's due.
     fn drive_ping(&mut self, step: &mut Step<'_, Q>) -> Instant {
-        if !self.open().any(Connection::wants_ping) {
+        if !self.open().any(DeviceConnection::wants_ping) {
             self.ping.reset(step.sockets);
             return Instant::NEVER;
         }
@@ -216,7 +216,7 @@ impl<Q: Queue> Connections<Q> {
         let (now, failing_since) = (step.instant(), self.writes.dialer.failing_since);
         let reached = if !self.is_wanted {
             return;
-        } else if self.open().any(Connection::is_stalled) {
+        } else if self.open().any(DeviceConnection::is_stalled) {
             step.note(Trouble::Unacknowledged);
             false
         } else if self.writes.is_accepted(now, step.device) {
@@ -237,7 +237,7 @@ impl<Q: Queue> Connections<Q> {
     }
 
     /// After each answer of a slow device, checks whether writes can meet their deadline.
-    fn judge_speed(&mut self, step: &mut Step<'_, Q>, duty: Duty) {
+    fn judge_speed(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
         let (answers, settings) = (step.device.speed.answers(), step.settings());
         if answers == self.judged_at.0 || !step.device.speed.is_slow() && settings.gap.is_zero() {
             return;
@@ -246,7 +246,7 @@ impl<Q: Queue> Connections<Q> {
         let (_, expired) =
             std::mem::replace(&mut self.judged_at, (answers, backlog.expired_writes));
         let queued = backlog.writes as u64 + backlog.expired_writes.saturating_sub(expired);
-        let waits_out_polls = !matches!(duty, Duty::Serve(Accepts::Writes, _));
+        let waits_out_polls = !matches!(mode, Mode::Serve(Accepts::Writes, _));
         let turns = u32::try_from(queued).unwrap_or(u32::MAX).max(waits_out_polls.into());
         let each = step.device.speed.answer_time() + settings.gap;
         let timing = step.queue.timing_of(step.key);
@@ -264,12 +264,12 @@ impl<Q: Queue> Connections<Q> {
         self.ping.reset(step.sockets);
     }
 
-    fn open(&self) -> impl Iterator<Item = &Connection<Q>> {
+    fn open(&self) -> impl Iterator<Item = &DeviceConnection<Q>> {
         let polls = self.polls.pollers.iter().map(|poller| &poller.channel);
         [&self.writes].into_iter().chain(polls).filter_map(|channel| channel.connection.as_deref())
     }
 
-    fn open_mut(&mut self) -> impl Iterator<Item = &mut Connection<Q>> {
+    fn open_mut(&mut self) -> impl Iterator<Item = &mut DeviceConnection<Q>> {
         let polls = self.polls.pollers.iter_mut().map(|poller| &mut poller.channel);
         [&mut self.writes].into_iter().chain(polls).filter_map(|it| it.connection.as_deref_mut())
     }

@@ -9,12 +9,12 @@ use std::time::Duration;
 use qgate_cell::{Accepts, Instant};
 use qgate_config::Controller;
 
-use crate::channel::{Channel, Duty};
+use crate::channel::{Channel, Mode};
 use crate::codec::Codec;
 use crate::device::Device;
 use crate::health::Trouble;
-use crate::queue::Queue;
 use crate::sockets::SocketId;
+use crate::source::RequestSource;
 use crate::step::Step;
 use crate::timing::{HANDSHAKE_WAIT, RETEST_AFTER};
 
@@ -23,7 +23,7 @@ const IDLE_MAX: Duration = RETEST_AFTER.saturating_mul(30);
 /// A connection that can't be had for this long is given up. It's soon, because polls wait for it.
 const DIAL_TIME_MAX: Duration = HANDSHAKE_WAIT;
 
-pub(crate) struct Pollers<Q: Queue> {
+pub(crate) struct Pollers<Q: RequestSource> {
     pub(crate) pollers: Vec<Poller<Q>>,
     /// No connection is added before this, because the last one failed.
     grow_at: Instant,
@@ -32,12 +32,12 @@ pub(crate) struct Pollers<Q: Queue> {
     failures: u32,
 }
 
-pub(crate) struct Poller<Q: Queue> {
+pub(crate) struct Poller<Q: RequestSource> {
     pub(crate) channel: Channel<Q>,
-    duty: Duty,
+    mode: Mode,
 }
 
-impl<Q: Queue> Pollers<Q> {
+impl<Q: RequestSource> Pollers<Q> {
     pub(crate) fn new() -> Self {
         Self { pollers: Vec::new(), grow_at: Instant::default(), served_at_failure: 0, failures: 0 }
     }
@@ -54,18 +54,18 @@ impl<Q: Queue> Pollers<Q> {
             self.drive_one(step, place, place < limit);
         }
         if std::mem::take(&mut step.device.has_evicted)
-            && let Some(newest) = self.pollers.iter().rposition(|it| it.duty != Duty::Rest)
+            && let Some(newest) = self.pollers.iter().rposition(|it| it.mode != Mode::Rest)
         {
             self.give_up(step, newest);
         }
         if self.serving() < limit && self.would_use_another(step) {
-            let place = self.pollers.iter().position(|it| it.duty == Duty::Rest);
+            let place = self.pollers.iter().position(|it| it.mode == Mode::Rest);
             let place = place.unwrap_or_else(|| {
                 let channel = Channel::new(SocketId(SocketId::POLLS.0 + self.pollers.len()));
-                self.pollers.push(Poller { channel, duty: Duty::Rest });
+                self.pollers.push(Poller { channel, mode: Mode::Rest });
                 self.pollers.len() - 1
             });
-            self.pollers[place].duty = Duty::Serve(Accepts::Polls(SocketId::POLLS.0 + place), None);
+            self.pollers[place].mode = Mode::Serve(Accepts::Polls(SocketId::POLLS.0 + place), None);
             self.drive_one(step, place, true);
         }
     }
@@ -73,37 +73,37 @@ impl<Q: Queue> Pollers<Q> {
     pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
         let due_at = |poller: &Poller<Q>| {
             let idle_at = Some(poller.idle_at(device)).filter(|&at| at > now);
-            poller.channel.wake_at(now, device, poller.duty).min(idle_at.unwrap_or(Instant::NEVER))
+            poller.channel.wake_at(now, device, poller.mode).min(idle_at.unwrap_or(Instant::NEVER))
         };
         self.pollers.iter().map(due_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn serving(&self) -> usize {
-        self.pollers.iter().filter(|poller| poller.duty != Duty::Rest).count()
+        self.pollers.iter().filter(|poller| poller.mode != Mode::Rest).count()
     }
 
     fn would_use_another(&self, step: &Step<'_, Q>) -> bool {
-        let mut serving = self.pollers.iter().filter(|poller| poller.duty != Duty::Rest);
+        let mut serving = self.pollers.iter().filter(|poller| poller.mode != Mode::Rest);
         step.instant() >= self.grow_at && serving.all(Poller::has_poll) && step.backlog().polls > 0
     }
 
     fn drive_one(&mut self, step: &mut Step<'_, Q>, place: usize, is_allowed: bool) {
         let (now, poller) = (step.instant(), &mut self.pollers[place]);
         if !is_allowed || now >= poller.idle_at(step.device) {
-            poller.duty = Duty::Rest;
+            poller.mode = Mode::Rest;
         }
-        poller.channel.drive(step, poller.duty);
+        poller.channel.drive(step, poller.mode);
         let is_unserved = poller.channel.connection.as_ref().is_some_and(|it| it.is_unserved());
         let failing_for = poller.channel.dialer.failing_since.map(|since| now.since(since));
         let has_failed = poller.channel.was_turned_away() || failing_for > Some(DIAL_TIME_MAX);
-        if poller.duty != Duty::Rest && (is_unserved || has_failed) {
+        if poller.mode != Mode::Rest && (is_unserved || has_failed) {
             self.give_up(step, place);
         }
     }
 
     /// Drops a connection that is more than the device takes.
     fn give_up(&mut self, step: &mut Step<'_, Q>, place: usize) {
-        self.pollers[place].duty = Duty::Rest;
+        self.pollers[place].mode = Mode::Rest;
         self.pollers[place].channel.close(step);
         let (now, served) = (step.instant(), self.serving() + 1);
         // A former leader may hold some for a while, so only a limit that stays is reported.
@@ -117,7 +117,7 @@ impl<Q: Queue> Pollers<Q> {
     }
 }
 
-impl<Q: Queue> Poller<Q> {
+impl<Q: RequestSource> Poller<Q> {
     fn has_poll(&self) -> bool {
         self.channel.connection.iter().flat_map(|it| it.flights()).any(|it| !it.job.is_probe())
     }
@@ -129,7 +129,7 @@ impl<Q: Queue> Poller<Q> {
 }
 
 /// How many connections polls may have to themselves.
-fn limit<Q: Queue>(step: &Step<'_, Q>) -> usize {
+fn limit<Q: RequestSource>(step: &Step<'_, Q>) -> usize {
     let further = step.settings().max_connections.unwrap_or(1) - 1;
     let could_help = further > 0
         && step.device.speed.is_slow()

@@ -19,12 +19,12 @@ pub trait Sockets {
     fn configure(&mut self, settings: &Controller);
 
     /// Starts a handshake on a socket that is closed.
-    fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<Path, DialError>;
+    fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<SocketPath, DialError>;
 
     /// Whether the handshake is over, or why it failed.
     fn is_established(&mut self, socket: SocketId) -> io::Result<bool>;
 
-    /// Whether the socket's [`Path`] is still the way to the controller.
+    /// Whether the socket's [`SocketPath`] is still the way to the controller.
     fn is_current(&self, socket: SocketId) -> bool;
 
     /// The shortest round trip that TCP has seen of late, starting with its handshake.
@@ -86,7 +86,7 @@ pub struct Dial {
 
 /// The way that a socket takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Path {
+pub struct SocketPath {
     /// The socket's own address and port.
     pub source: SocketAddr,
     /// What keeps its bytes from leaving late.

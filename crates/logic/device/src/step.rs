@@ -5,10 +5,10 @@ use qgate_config::Controller;
 
 use crate::device::Device;
 use crate::health::Trouble;
-use crate::queue::Queue;
 use crate::sockets::Sockets;
+use crate::source::RequestSource;
 
-pub(crate) struct Step<'a, Q: Queue> {
+pub(crate) struct Step<'a, Q: RequestSource> {
     pub(crate) now: Now,
     pub(crate) key: Q::Key,
     pub(crate) queue: &'a mut Q,
@@ -16,7 +16,7 @@ pub(crate) struct Step<'a, Q: Queue> {
     pub(crate) device: &'a mut Device,
 }
 
-impl<Q: Queue> Step<'_, Q> {
+impl<Q: RequestSource> Step<'_, Q> {
     pub(crate) fn instant(&self) -> Instant {
         self.now.instant
     }

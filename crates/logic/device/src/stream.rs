@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qgate_cell::{Instant, Timing};
 
-use crate::sockets::{Guard, Path, SocketId, Sockets};
+use crate::sockets::{Guard, SocketId, SocketPath, Sockets};
 use crate::timing::ACK_POLL;
 
 /// A fence that lets bytes pass for this much longer isn't moved. A sender is seldom stalled for
@@ -13,9 +13,9 @@ use crate::timing::ACK_POLL;
 const FENCE_SLACK: Duration = ACK_POLL.saturating_mul(10);
 
 /// Positions count the bytes given to the socket since it opened.
-pub(crate) struct Stream {
+pub(crate) struct SocketStream {
     pub(crate) socket: SocketId,
-    pub(crate) path: Path,
+    pub(crate) path: SocketPath,
     /// The end of what the socket has taken.
     pub(crate) written: u64,
     /// The end of what the device is known to have received.
@@ -27,8 +27,8 @@ pub(crate) struct Stream {
     fenced_from: Instant,
 }
 
-impl Stream {
-    pub(crate) fn new(socket: SocketId, path: Path) -> Self {
+impl SocketStream {
+    pub(crate) fn new(socket: SocketId, path: SocketPath) -> Self {
         Self {
             socket,
             path,

@@ -26,7 +26,7 @@ const FIRST_PROBES: u32 = 3;
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(60);
 /// Epochs below this are those of stand-ins, and zero marks a probe that asks for no broadcast.
 const HOLDER_EPOCH_MIN: u64 = 4;
-/// A stand-in takes a holder for granted until probes have gone unanswered.
+/// A fallback holder takes a holder for granted until probes have gone unanswered.
 const UNHEARD_HOLDER: u64 = u64::MAX;
 
 /// How one address stands on this node.
@@ -122,7 +122,8 @@ impl Speaker {
     }
 
     pub(crate) fn set_claim(&mut self, claim: Claim, stations: Vec<(Ipv4Addr, SocketAddrV4)>) {
-        if matches!(claim, Claim::StandIn { .. }) && claim != self.claim && self.holding.is_none() {
+        if matches!(claim, Claim::Fallback { .. }) && claim != self.claim && self.holding.is_none()
+        {
             self.rival = Some(User::new(UNHEARD_HOLDER));
         } else {
             self.rival.take_if(|rival| rival.id == UNHEARD_HOLDER);
@@ -343,7 +344,7 @@ impl Speaker {
     fn claimed_epoch(&self) -> Option<u64> {
         match self.claim {
             Claim::None => None,
-            Claim::StandIn { rank } => Some(HOLDER_EPOCH_MIN - 1 - u64::from(rank.min(2))),
+            Claim::Fallback { rank } => Some(HOLDER_EPOCH_MIN - 1 - u64::from(rank.min(2))),
             Claim::Holder { epoch } => Some(HOLDER_EPOCH_MIN + epoch),
         }
     }

@@ -10,7 +10,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
+use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
@@ -75,7 +75,7 @@ impl TcpSockets {
         Self { interface, ..self }
     }
 
-    fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
+    fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
         let (address, route) = self.resolver.target()?;
         let guard = match &route {
             Route::Fenced(_) | Route::FencedLoopback => Guard::Fence,
@@ -136,7 +136,7 @@ impl TcpSockets {
             is_shared: dial.is_shared,
             is_established: false,
         });
-        Ok(Path { source, guard, retransmit_after })
+        Ok(SocketPath { source, guard, retransmit_after })
     }
 
     fn set_options(&self, socket: &Socket) -> io::Result<()> {
@@ -170,7 +170,7 @@ impl Sockets for TcpSockets {
         self.timeout = settings.timeout;
     }
 
-    fn dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
+    fn dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
         self.try_dial(id, dial).inspect_err(|_| self.resolver.note_failure())
     }
 

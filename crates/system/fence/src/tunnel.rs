@@ -14,14 +14,14 @@ use crate::Error;
 pub(crate) fn underlays(netlink: &Netlink, interface: u32) -> Result<Vec<u32>, Error> {
     let query = Message::GetLink(LinkMessage::default());
     let answers = netlink.request(query, NLM_F_DUMP).map_err(Error::of("list interfaces"))?;
-    let links: Vec<Link> = answers.iter().filter_map(Link::parse).collect();
+    let links: Vec<Interface> = answers.iter().filter_map(Interface::parse).collect();
 
     let mut on_the_way = stack(&links, interface);
-    if on_the_way.iter().all(|link| link.holding == Holding::Never) {
+    if on_the_way.iter().all(|link| link.holding == Queueing::Never) {
         return Ok(Vec::new());
     }
     on_the_way.extend(links.iter().filter(|link| link.is_up));
-    if let Some(link) = on_the_way.iter().find(|link| link.holding == Holding::Unmarked) {
+    if let Some(link) = on_the_way.iter().find(|link| link.holding == Queueing::Unmarked) {
         return Err(Error::Tunnel { interface: netlink.name_of(link.index) });
     }
     let others = links.iter().filter(|link| link.index != interface && !link.is_loopback);
@@ -30,7 +30,7 @@ pub(crate) fn underlays(netlink: &Netlink, interface: u32) -> Result<Vec<u32>, E
 
 /// How an interface can hold a packet back.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Holding {
+enum Queueing {
     /// It hands the packet straight to the network, or to an interface under it.
     Never,
     /// It sends the packet through the kernel's IP output again, with its mark.
@@ -39,18 +39,18 @@ enum Holding {
     Unmarked,
 }
 
-struct Link {
+struct Interface {
     index: u32,
     /// The interface that this one sends by, as a VLAN does.
     parent: Option<u32>,
     /// The bridge or bond that sends by this one.
     controller: Option<u32>,
-    holding: Holding,
+    holding: Queueing,
     is_up: bool,
     is_loopback: bool,
 }
 
-impl Link {
+impl Interface {
     fn parse(message: &Message) -> Option<Self> {
         let Message::NewLink(message) = message else { return None };
         let (mut kind, mut parent, mut controller, mut is_elsewhere) = (None, None, None, false);
@@ -73,8 +73,8 @@ impl Link {
             // The "parent" of a veth is the far end of its cable.
             parent: parent.filter(|_| !is_elsewhere && kind != Some(&InfoKind::Veth)),
             controller,
-            holding: match kind.map_or(Holding::Never, holding) {
-                Holding::Marked if is_elsewhere => Holding::Unmarked,
+            holding: match kind.map_or(Queueing::Never, holding) {
+                Queueing::Marked if is_elsewhere => Queueing::Unmarked,
                 holding => holding,
             },
             is_up: message.header.flags.contains(LinkFlags::Up),
@@ -83,26 +83,26 @@ impl Link {
     }
 }
 
-fn holding(kind: &InfoKind) -> Holding {
+fn holding(kind: &InfoKind) -> Queueing {
     use InfoKind as K;
     match kind {
-        K::Vxlan | K::Geneve | K::BareUdp | K::Gtp | K::ErSpan => Holding::Marked,
-        K::GreTap | K::GreTap6 | K::GreTun | K::GreTun6 => Holding::Marked,
+        K::Vxlan | K::Geneve | K::BareUdp | K::Gtp | K::ErSpan => Queueing::Marked,
+        K::GreTap | K::GreTap6 | K::GreTun | K::GreTun6 => Queueing::Marked,
         // A VRF is no tunnel, but it too routes a packet a second time.
-        K::IpIp | K::Ip6Tnl | K::SitTun | K::Vrf => Holding::Marked,
+        K::IpIp | K::Ip6Tnl | K::SitTun | K::Vrf => Queueing::Marked,
         K::Wireguard | K::Ovpn | K::Xfrm | K::Vti | K::Vti6 | K::Ppp | K::BatAdv => {
-            Holding::Unmarked
+            Queueing::Unmarked
         }
-        _ => Holding::Never,
+        _ => Queueing::Never,
     }
 }
 
 /// `top`, and the interfaces under it. The kernel allows no cycles among them.
-fn stack(links: &[Link], top: u32) -> Vec<&Link> {
+fn stack(links: &[Interface], top: u32) -> Vec<&Interface> {
     let mut stack = Vec::from_iter(links.iter().find(|link| link.index == top));
     let mut next = 0;
     while let Some(&upper) = stack.get(next) {
-        let is_under = |link: &&Link| {
+        let is_under = |link: &&Interface| {
             link.index != upper.index
                 && (upper.parent == Some(link.index) || link.controller == Some(upper.index))
         };

@@ -15,7 +15,7 @@ use crate::clock;
 use crate::command::{Command, LoopSnapshot};
 use crate::event_loop::Surroundings;
 use crate::loops::Loops;
-use crate::supervisor::Order;
+use crate::order::Order;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 /// An order to leave a cell waits for its handover, and the end of a release for a commit.

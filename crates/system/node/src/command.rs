@@ -14,14 +14,14 @@ use crate::Engine;
 use crate::placement::Lane;
 use crate::setup::Setup;
 use crate::stations::Listener;
-use crate::transport::Channel;
+use crate::transport::PeerChannel;
 
 pub(crate) enum Command {
     /// A connection to the peer's loop for `lane` is ready.
     Connected {
         peer: String,
         lane: Lane,
-        channel: Box<Channel>,
+        channel: Box<PeerChannel>,
     },
     /// A peer runs another number of loops than was thought.
     PeerLoops {
@@ -34,7 +34,7 @@ pub(crate) enum Command {
         error: String,
     },
     /// Run exactly these cells. The answer comes once all that was logged before is on disk.
-    Apply(Plan, Sender<()>),
+    Apply(LoopPlan, Sender<()>),
     /// Put a note in every cell's chain.
     Note(Topic, String),
     /// What the checks of the paths to the controllers now say.
@@ -51,7 +51,7 @@ pub(crate) enum Command {
 type EngineCall = Box<dyn FnOnce(&mut Engine, Now) + Send>;
 
 /// All that the loop is to run. Whatever could fail or wait has been done already.
-pub(crate) struct Plan {
+pub(crate) struct LoopPlan {
     pub(crate) setup: Arc<Setup>,
     pub(crate) cells: Vec<CellPlan>,
 }

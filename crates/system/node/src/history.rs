@@ -20,9 +20,9 @@ const SEND_SEGMENTS_MIN: usize = 4;
 
 /// Catch-up, the exchange of signed heads, and scrubbing.
 #[derive(Clone)]
-pub(crate) struct History(Arc<Services>);
+pub(crate) struct HistoryServices(Arc<Services>);
 
-impl History {
+impl HistoryServices {
     pub(crate) fn start(store: &Store, setup: SharedSetup) -> Self {
         Self(Arc::new(Services::start(store, setup)))
     }

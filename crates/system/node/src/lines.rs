@@ -19,7 +19,7 @@ use qgate_device_io::TcpSockets;
 use qgate_fence::Fence;
 use slab::Slab;
 
-use crate::source::Source;
+use crate::source::EventSource;
 use crate::{Engine, clock};
 
 /// A controller is busy with this many requests waiting. One may be a write that awaits its commit.
@@ -29,7 +29,7 @@ const BUSY_BACKLOG: usize = 2;
 pub(crate) struct Lines {
     registry: Arc<Registry>,
     fence: Fence,
-    lines: Slab<Entry>,
+    lines: Slab<DrivenLine>,
     /// The slot of each controller's line, by its [position](ControllerId::position).
     slots: Vec<Vec<Option<usize>>>,
     /// When each line is next due, by slot. Kept apart, so that looking through them is quick.
@@ -42,7 +42,7 @@ pub(crate) struct Lines {
     timers_from: Instant,
 }
 
-struct Entry {
+struct DrivenLine {
     controller: ControllerId,
     line: Line<Engine>,
     sockets: TcpSockets,
@@ -66,7 +66,7 @@ impl Lines {
     ) {
         let removed = self.lines.iter().filter(|(_, it)| !controllers.contains_key(&it.controller));
         for slot in Vec::from_iter(removed.map(|(slot, _)| slot)) {
-            let Entry { controller, mut line, mut sockets, .. } = self.lines.remove(slot);
+            let DrivenLine { controller, mut line, mut sockets, .. } = self.lines.remove(slot);
             self.set_slot(controller, None);
             self.timers[slot] = Instant::NEVER;
             line.close(clock::now(), &mut sockets, engine);
@@ -78,12 +78,12 @@ impl Lines {
                 self.lines[slot].line.reconfigure(settings.clone());
             } else {
                 let first = self.lines.vacant_key() * SocketId::COUNT_MAX;
-                let token_of = move |SocketId(socket)| Source::Line(first + socket).into();
+                let token_of = move |SocketId(socket)| EventSource::Line(first + socket).into();
                 let mut sockets =
                     TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of);
                 let line = Line::new(id, settings.clone(), &mut sockets);
                 let entry =
-                    Entry { controller: id, line, sockets, queued: false, has_input: false };
+                    DrivenLine { controller: id, line, sockets, queued: false, has_input: false };
                 let slot = self.lines.insert(entry);
                 self.set_slot(id, Some(slot));
                 self.timers.resize(self.timers.len().max(slot + 1), Instant::NEVER);
@@ -177,7 +177,7 @@ impl Lines {
     }
 }
 
-impl Entry {
+impl DrivenLine {
     fn queue(&mut self, slot: usize, ready: &mut Vec<usize>) {
         if !std::mem::replace(&mut self.queued, true) {
             ready.push(slot);

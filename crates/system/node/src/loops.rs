@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
 use crate::Error;
-use crate::command::{Command, LoopHandle, Plan};
+use crate::command::{Command, LoopHandle, LoopPlan};
 use crate::event_loop::{EventLoop, Surroundings};
 use crate::placement::Lane;
 
@@ -58,11 +58,11 @@ impl Loops {
     }
 
     /// Gives each loop its part of `plan`, and waits until all run it.
-    pub(crate) fn apply(&self, Plan { setup, mut cells }: Plan) {
+    pub(crate) fn apply(&self, LoopPlan { setup, mut cells }: LoopPlan) {
         let ask = |index| {
             let own =
                 cells.extract_if(.., |it| Lane::of(&it.cell.name, self.count()).index == index);
-            let plan = Plan { setup: setup.clone(), cells: own.collect() };
+            let plan = LoopPlan { setup: setup.clone(), cells: own.collect() };
             self.get(index).ask(|done| Command::Apply(plan, done))
         };
         // A loop that hangs up instead has failed, and says so itself.

@@ -3,16 +3,20 @@
 use std::io;
 
 use qgate_address::Addresses;
-use qgate_paths::{Path, Watch};
+use qgate_paths::{Path, PathWatch};
 
 use crate::command::Command;
 use crate::loops::Loops;
 use crate::setup::SharedSetup;
 
 /// Tells the event loops and the addresses what the checks find, for as long as the result is kept.
-pub(crate) fn start(setup: SharedSetup, addresses: Addresses, loops: Loops) -> io::Result<Watch> {
+pub(crate) fn start(
+    setup: SharedSetup,
+    addresses: Addresses,
+    loops: Loops,
+) -> io::Result<PathWatch> {
     let shared = setup.clone();
-    Watch::start(
+    PathWatch::start(
         setup.current().name.clone(),
         move || shared.current().plant.clone(),
         move |paths| {

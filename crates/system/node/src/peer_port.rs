@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use qgate_cell::Instant;
 
 use crate::command::Command;
-use crate::history::History;
+use crate::history::HistoryServices;
 use crate::loops::Loops;
 use crate::setup::SharedSetup;
 use crate::throttle::Throttle;
-use crate::transport::Channel;
+use crate::transport::PeerChannel;
 use crate::transport::handshake::{self, HandshakeError, Inbound, Purpose};
 use crate::{clock, crowd};
 
@@ -30,7 +30,7 @@ const CROWDED_PAUSE: Duration = Duration::from_millis(1);
 struct PeerPort {
     setup: SharedSetup,
     loops: Loops,
-    history: History,
+    history: HistoryServices,
     histories: AtomicUsize,
     unauthenticated: Mutex<Vec<Unauthenticated>>,
     refusal_log: Mutex<Throttle>,
@@ -48,7 +48,7 @@ pub(crate) fn open(
     listener: TcpListener,
     setup: SharedSetup,
     loops: Loops,
-    history: History,
+    history: HistoryServices,
 ) -> io::Result<()> {
     let (histories, unauthenticated, refusal_log) = Default::default();
     let port =
@@ -103,7 +103,7 @@ impl PeerPort {
         let (peer, purpose, stream) = accepted;
         match purpose {
             Purpose::Link { from: lane, to } => {
-                let channel = Box::new(Channel::new(stream.conn.into(), stream.sock)?);
+                let channel = Box::new(PeerChannel::new(stream.conn.into(), stream.sock)?);
                 self.loops.get(to.index).send(Command::Connected { peer, lane, channel });
             }
             Purpose::History => {

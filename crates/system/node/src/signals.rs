@@ -7,7 +7,8 @@ use std::time::Duration;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::supervisor::{Order, Supervisor};
+use crate::order::Order;
+use crate::supervisor::Supervisor;
 use crate::{Error, Options};
 
 /// How long a node may take to stop, however stuck its disk is.

@@ -4,7 +4,7 @@ use mio::Token;
 
 /// Something that can wake an event loop. The numbers are slots in their owners' tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
+pub(crate) enum EventSource {
     /// Another thread. Each turn looks for its messages anyway.
     Wakeup,
     /// A socket on which stations connect.
@@ -15,27 +15,27 @@ pub(crate) enum Source {
     Peer(usize),
     /// One of the sockets of a controller's line.
     Line(usize),
-    /// A probe of another machine.
-    Probe(usize),
+    /// A ping of another machine.
+    Ping(usize),
 }
 
 const KIND_BITS: u32 = 3;
 
-impl From<Source> for Token {
-    fn from(source: Source) -> Self {
+impl From<EventSource> for Token {
+    fn from(source: EventSource) -> Self {
         let (kind, slot) = match source {
-            Source::Wakeup => (0, 0),
-            Source::Port(slot) => (1, slot),
-            Source::Station(slot) => (2, slot),
-            Source::Peer(slot) => (3, slot),
-            Source::Line(slot) => (4, slot),
-            Source::Probe(slot) => (5, slot),
+            EventSource::Wakeup => (0, 0),
+            EventSource::Port(slot) => (1, slot),
+            EventSource::Station(slot) => (2, slot),
+            EventSource::Peer(slot) => (3, slot),
+            EventSource::Line(slot) => (4, slot),
+            EventSource::Ping(slot) => (5, slot),
         };
         Self(slot << KIND_BITS | kind)
     }
 }
 
-impl From<Token> for Source {
+impl From<Token> for EventSource {
     fn from(Token(token): Token) -> Self {
         let slot = token >> KIND_BITS;
         match token % (1 << KIND_BITS) {
@@ -43,7 +43,7 @@ impl From<Token> for Source {
             2 => Self::Station(slot),
             3 => Self::Peer(slot),
             4 => Self::Line(slot),
-            5 => Self::Probe(slot),
+            5 => Self::Ping(slot),
             _ => Self::Wakeup,
         }
     }

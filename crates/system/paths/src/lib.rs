@@ -6,12 +6,12 @@
 
 #![forbid(unsafe_code)]
 
-mod probe;
+mod ping;
 mod watch;
 
-pub use probe::{PROBE_PORT, Reply, probe};
+pub use ping::{PING_PORT, PingResult, ping};
 use serde::{Deserialize, Serialize};
-pub use watch::{Paths, Watch};
+pub use watch::{PathWatch, Paths};
 
 /// What a node knows of its own path to a controller.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

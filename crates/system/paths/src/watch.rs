@@ -1,4 +1,4 @@
-//! Probes a node's controllers in rounds, on a thread of its own.
+//! Pings a node's controllers in rounds, on a thread of its own.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -9,11 +9,11 @@ use std::{io, thread};
 
 use qgate_config::{Controller, Plant};
 
-use crate::{Path, Reply, probe};
+use crate::{Path, PingResult, ping};
 
-/// So many probes in a row must go unanswered, since any packet can be lost.
+/// So many pings in a row must go unanswered, since any packet can be lost.
 const MISSES_MAX: u8 = 3;
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often host names are looked up again.
 const LOOKUP_GAP: Duration = Duration::from_secs(60);
 /// How soon a reload that turns the checks on is noticed.
@@ -31,11 +31,11 @@ impl Paths {
 }
 
 /// Keeps checking a node's paths until it is dropped.
-pub struct Watch {
+pub struct PathWatch {
     _alive: Sender<()>,
 }
 
-impl Watch {
+impl PathWatch {
     /// `plant` gives the plant file in force. `report` gets the paths after each change to either.
     pub fn start(
         node: String,
@@ -44,15 +44,15 @@ impl Watch {
     ) -> io::Result<Self> {
         let (_alive, dropped) = mpsc::channel();
         thread::Builder::new().name("qgate-paths".into()).spawn(move || {
-            let (mut prober, mut reported) = (Prober::new(node, plant()), Arc::default());
+            let (mut pinger, mut reported) = (Pinger::new(node, plant()), Arc::default());
             loop {
-                let (began, was_reloaded) = (Instant::now(), prober.follow(plant()));
-                let paths = Arc::new(prober.round());
+                let (began, was_reloaded) = (Instant::now(), pinger.follow(plant()));
+                let paths = Arc::new(pinger.round());
                 if was_reloaded || paths != reported {
                     reported = paths.clone();
                     report(paths);
                 }
-                let gap = Some(prober.plant.path_check).filter(|gap| !gap.is_zero());
+                let gap = Some(pinger.plant.path_check).filter(|gap| !gap.is_zero());
                 let rest = gap.unwrap_or(IDLE_GAP).saturating_sub(began.elapsed());
                 if dropped.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
                     return;
@@ -63,7 +63,7 @@ impl Watch {
     }
 }
 
-struct Prober {
+struct Pinger {
     node: String,
     plant: Arc<Plant>,
     /// By each controller's host, as the plant file spells it.
@@ -72,12 +72,12 @@ struct Prober {
     evidence: HashMap<IpAddr, Evidence>,
 }
 
-impl Prober {
+impl Pinger {
     fn new(node: String, plant: Arc<Plant>) -> Self {
         let (addresses, evidence) = Default::default();
-        let mut prober = Self { node, plant, addresses, looked_up_at: Instant::now(), evidence };
-        prober.look_up();
-        prober
+        let mut pinger = Self { node, plant, addresses, looked_up_at: Instant::now(), evidence };
+        pinger.look_up();
+        pinger
     }
 
     /// Takes up `plant`, and says whether it is a new one.
@@ -102,7 +102,7 @@ impl Prober {
 
     fn round(&mut self) -> Paths {
         let hosts: Vec<_> = self.evidence.keys().copied().collect();
-        let replies = probe(&hosts, PROBE_TIMEOUT).unwrap_or_else(|error| {
+        let replies = ping(&hosts, PING_TIMEOUT).unwrap_or_else(|error| {
             tracing::debug!(%error, "can't check the paths to the controllers");
             Vec::new()
         });
@@ -129,27 +129,27 @@ struct Evidence {
 }
 
 impl Evidence {
-    fn add(&mut self, reply: Reply) {
-        self.has_answered |= reply == Reply::Answered;
-        self.misses = if reply == Reply::Answered { 0 } else { self.misses.saturating_add(1) };
+    fn add(&mut self, reply: PingResult) {
+        self.has_answered |= reply == PingResult::Answered;
+        self.misses = if reply == PingResult::Answered { 0 } else { self.misses.saturating_add(1) };
         self.path = match reply {
-            Reply::Answered => Path::Open,
-            Reply::NoRoute => Path::Cut,
-            Reply::Nothing if self.misses < MISSES_MAX => self.path,
-            Reply::Nothing if self.has_answered => Path::Cut,
-            Reply::Nothing => Path::Silent,
+            PingResult::Answered => Path::Open,
+            PingResult::NoRoute => Path::Cut,
+            PingResult::Nothing if self.misses < MISSES_MAX => self.path,
+            PingResult::Nothing if self.has_answered => Path::Cut,
+            PingResult::Nothing => Path::Silent,
         };
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Reply::{Answered, NoRoute, Nothing};
+    use super::PingResult::{Answered, NoRoute, Nothing};
     use super::*;
 
     #[test]
     fn silence_proves_a_cut_only_where_there_was_an_answer() {
-        let cases: [(&[Reply], Path); 7] = [
+        let cases: [(&[PingResult], Path); 7] = [
             (&[Nothing, Nothing], Path::Unknown),
             (&[Nothing, Nothing, Nothing], Path::Silent),
             (&[Answered, Nothing, Nothing, Answered, Nothing, Nothing], Path::Open),

@@ -22,7 +22,7 @@ use crate::parallel::{self, THREADS_MAX};
 use crate::shared::Shared;
 use crate::stats::DiskUsage;
 use crate::stored_cell::StoredCell;
-use crate::turns::{self, CYCLE, Step};
+use crate::turns::{self, CYCLE, SealStep};
 
 pub(crate) const GO_ON: u8 = 0;
 pub(crate) const FINISH: u8 = 1;
@@ -151,7 +151,7 @@ impl Sealer {
         }
         let (began, now) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let places = Vec::from_iter(round.due.iter().map(|cell| *cell.place.lock()));
-        let Step { cell, pause } = turns::next_step(now, &places);
+        let SealStep { cell, pause } = turns::next_step(now, &places);
         cell.map_or(Ok(()), |position| round.due.remove(position).seal(&self.shared))?;
         Ok(pause.saturating_sub(began.elapsed()))
     }

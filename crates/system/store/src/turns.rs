@@ -17,7 +17,7 @@ pub(crate) type Place = u8;
 
 /// What to do next about the cells that a round has yet to seal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Step {
+pub(crate) struct SealStep {
     /// The position of the cell to seal now, if it's the turn of any.
     pub(crate) cell: Option<usize>,
     /// From now until the next step.
@@ -26,18 +26,18 @@ pub(crate) struct Step {
 
 /// Picks a step at the Unix time `now`, given this node's place in each cell. A cell whose peers
 /// aren't known has no turn to wait for.
-pub(crate) fn next_step(now: Duration, places: &[Option<Place>]) -> Step {
+pub(crate) fn next_step(now: Duration, places: &[Option<Place>]) -> SealStep {
     if let Some(cell) = places.iter().position(Option::is_none) {
-        return Step { cell: Some(cell), pause: Duration::ZERO };
+        return SealStep { cell: Some(cell), pause: Duration::ZERO };
     }
     let turn = Some((now.as_secs() % NODES) as Place);
     let elapsed = Duration::from_nanos(now.subsec_nanos().into());
     match places.iter().position(|&place| place == turn).filter(|_| elapsed < USED) {
         Some(cell) => {
             let count = places.iter().filter(|&&place| place == turn).count();
-            Step { cell: Some(cell), pause: (USED - elapsed) / count as u32 }
+            SealStep { cell: Some(cell), pause: (USED - elapsed) / count as u32 }
         }
-        None => Step { cell: None, pause: Duration::from_secs(1) - elapsed },
+        None => SealStep { cell: None, pause: Duration::from_secs(1) - elapsed },
     }
 }
 
@@ -50,7 +50,7 @@ mod tests {
         let (mut cells, mut places): (Vec<usize>, Vec<_>) = places.map(Some).enumerate().unzip();
         let mut times = vec![Duration::ZERO; cells.len()];
         while !cells.is_empty() {
-            let Step { cell, pause } = next_step(now, &places);
+            let SealStep { cell, pause } = next_step(now, &places);
             if let Some(position) = cell {
                 places.remove(position);
                 times[cells.remove(position)] = now;

@@ -18,8 +18,8 @@ use crate::world::World;
 
 /// How often a process speaks for its claims.
 const SPEAK_GAP: Duration = ms(20);
-/// How long a stand-in listens before it speaks. The real one waits longer.
-const STAND_IN_WAIT: Duration = ms(250);
+/// How long a fallback holder listens before it speaks. The real one waits longer.
+const FALLBACK_WAIT: Duration = ms(250);
 
 /// What an address is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,7 +104,7 @@ impl Claimant {
     fn strength(&self) -> (bool, u64) {
         match self.claim {
             Claim::None => (false, 0),
-            Claim::StandIn { rank } => (false, 3 - u64::from(rank)),
+            Claim::Fallback { rank } => (false, 3 - u64::from(rank)),
             Claim::Holder { epoch } => (true, epoch),
         }
     }
@@ -181,7 +181,7 @@ impl World {
             });
             let tenure = match claimant.claim {
                 Claim::None => Tenure::None,
-                Claim::StandIn { .. } if self.env.now < claimant.since + STAND_IN_WAIT => {
+                Claim::Fallback { .. } if self.env.now < claimant.since + FALLBACK_WAIT => {
                     Tenure::Outranked
                 }
                 _ if is_outranked => Tenure::Outranked,

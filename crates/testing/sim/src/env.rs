@@ -16,7 +16,7 @@ use crate::field::{Caller, Field, FieldAction};
 use crate::history::{Cell, History};
 use crate::name::Name;
 use crate::network::Network;
-use crate::probe::Probe;
+use crate::ping::Ping;
 use crate::process::Input;
 use crate::settings::Settings;
 use crate::station::Station;
@@ -79,8 +79,8 @@ pub(crate) enum Action {
     Transmit { connection: usize, timeout: Duration },
     /// A node's stations have answered no keepalive probe for too long, unless the cut has healed.
     KeepaliveExpires(NodeIndex),
-    /// A probe or its answer reaches a machine.
-    Probe(Probe),
+    /// A ping or its answer reaches a machine.
+    Ping(Ping),
     /// A node's clock is no longer slewed.
     EndSlew(NodeIndex),
     /// A station stops waiting for the answer to a write.

@@ -24,8 +24,8 @@ pub struct History {
     pub controllers_per_cell: usize,
     /// Every fault, with the span in which it was in force.
     pub faults: Vec<(Fault, Range<Time>)>,
-    /// Each time that a silent node's kernel answered a peer's probe.
-    pub probes: Vec<(NodeIndex, Time)>,
+    /// Each time that a silent node's kernel answered a peer's ping.
+    pub pings: Vec<(NodeIndex, Time)>,
     /// Every request, in the order sent.
     pub requests: Vec<Request>,
     /// Everything that reached a controller, in order of arrival.

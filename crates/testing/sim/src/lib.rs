@@ -29,7 +29,7 @@ mod name;
 mod nemesis;
 mod network;
 mod peers;
-mod probe;
+mod ping;
 mod process;
 mod settings;
 mod station;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use qgate_cell::{ControllerId, Instant, Now};
 use qgate_chain::WriteRef;
 use qgate_config::Controller;
-use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
+use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
 use qgate_modbus::{Access, Frame, classify};
 
 use crate::clock::{Clock, Time};
@@ -127,7 +127,7 @@ impl Sockets for ModelledSockets<'_> {
 
     fn configure(&mut self, _: &Controller) {}
 
-    fn dial(&mut self, id: SocketId, dial: Dial) -> Result<Path, DialError> {
+    fn dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
         let port = dial.source.map(|source| source.port());
         let socket = self.env.connect(self.caller, self.table.controller, id, port, dial.is_ping);
         self.env.field.sockets[socket].is_shared = dial.is_shared;
@@ -135,7 +135,7 @@ impl Sockets for ModelledSockets<'_> {
         let address = dial.source.filter(|_| dial.is_shared).map_or(own, |source| source.ip());
         assert_eq!(self.table.open[id.0].replace(socket), None, "the socket was open");
         let settings = &self.env.settings;
-        Ok(Path {
+        Ok(SocketPath {
             source: SocketAddr::new(address, self.socket(id).port),
             guard: if settings.fence { Guard::Fence } else { Guard::None },
             retransmit_after: settings.retransmit_after,

@@ -245,7 +245,7 @@ impl World {
             Action::Burst { station } => self.burst(station),
             Action::Transmit { connection, timeout } => self.transmit(connection, timeout),
             Action::KeepaliveExpires(node) => self.expire_keepalive(node),
-            Action::Probe(probe) => self.deliver_probe(probe),
+            Action::Ping(ping) => self.deliver_ping(ping),
             Action::EndSlew(node) => self.slew(node, 0),
             Action::GiveUp { request } => self.give_up(request),
             Action::Field(action) => self.env.handle_field(action),

@@ -1,7 +1,7 @@
 //! This machine's own path to the controllers, which a read through a running node doesn't test.
 
 use qgate_config::{Node, Plant};
-use qgate_paths::{PROBE_PORT, Reply, probe};
+use qgate_paths::{PING_PORT, PingResult, ping};
 
 use crate::finding::{Finding, Verdict, abridged};
 use crate::network::NETWORK_TIMEOUT;
@@ -18,7 +18,7 @@ pub(crate) fn examine(plant: &Plant, node: &Node, held: &Held) -> Option<Finding
     if hosts.is_empty() || plant.path_check.is_zero() {
         return None;
     }
-    let replies = match probe(&hosts, NETWORK_TIMEOUT) {
+    let replies = match ping(&hosts, NETWORK_TIMEOUT) {
         Ok(replies) => replies,
         Err(error) => return Some(Finding::new(Verdict::Warn, "paths", error)),
     };
@@ -27,12 +27,13 @@ pub(crate) fn examine(plant: &Plant, node: &Node, held: &Held) -> Option<Finding
         let names: Vec<_> = found.map(|(host, _)| host.to_string()).collect();
         (!names.is_empty()).then(|| abridged(&names))
     };
-    let (verdict, detail) = match (those_with(Reply::NoRoute), those_with(Reply::Nothing)) {
+    let (verdict, detail) = match (those_with(PingResult::NoRoute), those_with(PingResult::Nothing))
+    {
         (Some(hosts), _) => {
             (Verdict::Fail, format!("no route to {hosts}; check this machine's cable and routes"))
         }
         (None, Some(hosts)) => {
-            let cure = format!("check the cable, and let any firewall pass TCP port {PROBE_PORT}");
+            let cure = format!("check the cable, and let any firewall pass TCP port {PING_PORT}");
             (Verdict::Warn, format!("no answer from {hosts}; {cure}"))
         }
         (None, None) => (Verdict::Pass, "every controller's machine answers this one".into()),

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use crate::finding::{Finding, Verdict};
 use crate::network::is_running;
 
-/// A stand-in takes an address after three unanswered probes, which are a second apart.
+/// A fallback holder takes an address after three unanswered probes, which are a second apart.
 const HOLD_TIME_MAX: Duration = Duration::from_secs(8);
 const LOOK_GAP: Duration = Duration::from_millis(20);
 
@@ -27,8 +27,8 @@ pub(crate) fn examine(plant: &Plant, node: &Node) -> Vec<Finding> {
     // The check of the addresses reports whatever keeps this machine from holding one.
     let Some(Ok(addresses)) = (!cells.is_empty()).then(Addresses::start) else { return Vec::new() };
     addresses.set_plant(plant, &node.name);
-    // A stand-in yields to any node that is running after all.
-    cells.iter().for_each(|&(_, it)| addresses.claim(it, Claim::StandIn { rank: 2 }, Vec::new()));
+    // A fallback holder yields to any node that is running after all.
+    cells.iter().for_each(|&(_, it)| addresses.claim(it, Claim::Fallback { rank: 2 }, Vec::new()));
     let (watch, give_up_at) = (addresses.watch(|| ()), Instant::now() + HOLD_TIME_MAX);
     let is_held = |source| watch.state(source).standing.tenure == Tenure::Held;
     let is_settled = |&(_, it): &(&Cell, IpAddr)| is_held(it) || watch.state(it).trouble.is_some();

@@ -11,7 +11,7 @@ use crate::replica::{Replica, Sequel};
 #[derive(Default)]
 pub(super) struct Cells {
     /// By number. A removed cell leaves a gap.
-    slots: Vec<Option<Box<Slot>>>,
+    slots: Vec<Option<Box<ScheduledCell>>>,
     numbers: BTreeMap<CellId, CellNumber>,
     /// The cells that aren't steady, and have had an input since they were last advanced.
     to_advance: Vec<CellNumber>,
@@ -21,7 +21,7 @@ pub(super) struct Cells {
     due: Vec<(Instant, CellNumber)>,
 }
 
-struct Slot {
+struct ScheduledCell {
     is_listed: bool,
     sweep_at: Instant,
     /// When to look at everything, though nothing may have happened.
@@ -41,7 +41,7 @@ impl Cells {
         assert!(self.numbers.insert(key.id, key.number).is_none(), "a cell is added once");
         let review_at = next_review(host, key.number);
         let (sweep_at, timer) = (Instant::NEVER, Instant::NEVER);
-        self.slots.push(Some(Box::new(Slot {
+        self.slots.push(Some(Box::new(ScheduledCell {
             is_listed: false,
             sweep_at,
             review_at,
@@ -189,7 +189,7 @@ impl Cells {
         }
     }
 
-    fn slot_mut(&mut self, cell: CellNumber) -> Option<&mut Slot> {
+    fn slot_mut(&mut self, cell: CellNumber) -> Option<&mut ScheduledCell> {
         self.slots.get_mut(cell.0 as usize)?.as_deref_mut()
     }
 }

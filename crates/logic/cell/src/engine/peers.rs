@@ -64,12 +64,12 @@ impl<J: Journal> Engine<J> {
         self.review_all();
     }
 
-    /// Reports that a peer's machine answered the [probe](crate::Event::ProbePeer) that left at
+    /// Reports that a peer's machine answered the [ping](crate::Event::PingPeer) that left at
     /// `sent_at`. A refusal alone is no answer, since a firewall may have sent it.
-    pub fn handle_peer_probed(&mut self, now: Now, peer: PeerId, sent_at: Instant) {
+    pub fn handle_peer_pinged(&mut self, now: Now, peer: PeerId, sent_at: Instant) {
         self.set_time(now);
-        let probes = &mut self.host.base.links[peer.0].probes;
-        probes.answered_at = probes.answered_at.max(sent_at);
+        let pings = &mut self.host.base.links[peer.0].pings;
+        pings.answered_at = pings.answered_at.max(sent_at);
         self.review_all();
     }
 
@@ -152,10 +152,10 @@ impl<J: Journal> Engine<J> {
         &mut self,
         peer: PeerId,
         theirs: CellNumber,
-        message: wire::Message<'_>,
+        message: wire::LogMessage<'_>,
     ) -> Result<(), PacketError> {
         let Some((cell, index)) = self.addressee(peer, theirs) else {
-            if let wire::Message::Streamed(streamed) = message {
+            if let wire::LogMessage::Streamed(streamed) = message {
                 self.host.link_mut(peer).refuse(streamed.number);
             }
             return Ok(());

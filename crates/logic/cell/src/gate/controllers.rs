@@ -353,7 +353,7 @@ impl Controllers {
             match (logged.filter(|_| target == Some(slot)), outcome) {
                 (None, _) | (_, Outcome::Dropped(_)) => {}
                 (Some((at, write)), _) if is_unanswered(outcome) => {
-                    holds.mark_unanswered(at, write.unit)
+                    holds.note_unanswered(at, write.unit)
                 }
                 (Some(_), _) => holds.handle_answered(index),
             }
@@ -365,7 +365,7 @@ impl Controllers {
         let Some(slot) = self.slot_of_device(told.device) else { return };
         let Controller { config, holds, .. } = &mut self[slot];
         if told.in_transit_us == 0 {
-            return holds.mark_unanswered(told.write, told.unit);
+            return holds.note_unanswered(told.write, told.unit);
         }
         let (now, unit) = (host.instant(), Some(told.unit));
         let remaining = Duration::from_micros(told.in_transit_us.into())

@@ -4,7 +4,7 @@
 //! unresolved write on another connection *holds* all later writes, until one of these is true:
 //!
 //! 1. It was answered, acknowledged or never sent, or a handshake has proved its connection dead.
-//! 2. Its appender's process is silent, yet that machine's kernel has answered a probe since the
+//! 2. Its appender's process is silent, yet that machine's kernel has answered a ping since the
 //!    write expired. So neither the machine nor its cable has stalled.
 //! 3. The controller's `transit_max` has passed since the write's deadline.
 //!
@@ -131,7 +131,7 @@ impl Holds {
     }
 
     /// Notes that a write which is no longer in transit has had no answer.
-    pub(super) fn mark_unanswered(&mut self, write: WriteRef, unit: u8) {
+    pub(super) fn note_unanswered(&mut self, write: WriteRef, unit: u8) {
         if write.index > self.unanswered_max {
             self.unanswered_max = write.index;
             self.unanswered = Some((write, unit));
@@ -185,7 +185,7 @@ impl Holds {
         self.end_where(|hold| hold.write.index >= from && (counts_for_all || hold.is_own()))
     }
 
-    /// Ends the holds that time or a probe has settled, and returns them.
+    /// Ends the holds that time or a ping has settled, and returns them.
     pub(super) fn advance(&mut self, host: &mut Host, config: &ControllerConfig) -> Vec<Hold> {
         let margin = config.timing().wire_margin();
         self.end_where(|hold| {

@@ -77,7 +77,7 @@ impl Gate {
             }
             WriteResult::NotSent(reason) => Outcome::Dropped(reason),
             WriteResult::Delivered { sent_at } => {
-                holds.mark_unanswered(write, unit);
+                holds.note_unanswered(write, unit);
                 self.announce_unanswered();
                 forwarded(sent_at, Answer::Unknown)
             }

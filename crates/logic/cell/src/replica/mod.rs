@@ -255,9 +255,9 @@ impl Replica {
         &mut self,
         host: &mut Host,
         peer: PeerIndex,
-        message: wire::Message<'_>,
+        message: wire::LogMessage<'_>,
     ) -> Result<Sequel, PacketError> {
-        if !matches!(message, wire::Message::Streamed(_) | wire::Message::Commit { .. }) {
+        if !matches!(message, wire::LogMessage::Streamed(_) | wire::LogMessage::Commit { .. }) {
             self.disturb(host);
         }
         self.consensus.handle_message(host, peer, message)?;

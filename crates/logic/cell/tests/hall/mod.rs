@@ -1,14 +1,11 @@
 //! Three engines that guard a hall in one thread, with no disk, network or controller.
 
-use std::hint::black_box;
 use std::time::Duration;
 
 use qgate_cell::{
-    Accepts, Ballot, CellConfig, CellId, ControllerConfig, ControllerId, Dispatch, Engine, Event,
-    Identity, Instant, Journal, Now, Progress, Reply, Request, Restored, Ticket, Timing,
-    WriteResult,
+    Accepts, CellConfig, ControllerConfig, ControllerId, Dispatch, Engine, Event, Identity,
+    Instant, NoDisk, Now, Reply, Request, Restored, Ticket, Timing, WriteResult,
 };
-use qgate_chain::{Hash, WriteRef};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
 const CELLS: usize = 42;
@@ -16,8 +13,6 @@ const CONTROLLERS: [&str; 4] = ["oven", "dryer", "mixer", "press"];
 const DEADLINE: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_micros(500);
 const WRITE: &[u8] = &[16, 0, 40, 0, 4, 8, 1, 2, 3, 4, 5, 6, 7, 8];
-
-struct NoDisk;
 
 pub(crate) struct Hall {
     now: Now,
@@ -143,20 +138,4 @@ fn config(cell: usize) -> CellConfig {
         members: [0, 1, 2].map(|rank| NODES[(cell + rank) % 3].into()),
         controllers: CONTROLLERS.map(controller).into(),
     }
-}
-
-impl Journal for NoDisk {
-    fn append(&mut self, _: CellId, _: u64, _: Hash, body: &[u8]) {
-        black_box(body);
-    }
-
-    fn truncate(&mut self, _: CellId, _: u64) {}
-
-    fn commit(&mut self, _: CellId, _: u64) {}
-
-    fn restart_at(&mut self, _: CellId, _: u64) {}
-
-    fn ballot(&mut self, _: CellId, _: &Ballot) {}
-
-    fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
 }

@@ -218,7 +218,7 @@ impl Consensus {
                 if self.present(host).any(|(_, status)| is_cut(status)) {
                     return;
                 }
-                host.disk.mark_slow(host.now.instant);
+                host.disk.note_slow(host.now.instant);
             }
             self.timeouts = (self.timeouts + 1).min(DOUBLINGS_MAX);
             self.state = State::Follower;

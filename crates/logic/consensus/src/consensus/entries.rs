@@ -32,11 +32,11 @@ pub(crate) struct Entries {
 
 #[derive(Default)]
 struct Chunk {
-    slots: Vec<Slot>,
+    slots: Vec<PackedEntry>,
     bodies: Vec<u8>,
 }
 
-struct Slot {
+struct PackedEntry {
     hash: Hash,
     expires: Instant,
     start: u32,
@@ -58,7 +58,7 @@ impl Entries {
     pub(crate) fn get(&self, place: usize) -> Option<Entry<'_>> {
         let number = place / CHUNK_LEN;
         let chunk = if number == self.full.len() { &self.last } else { self.full.get(number)? };
-        let &Slot { hash, expires, start, end } = chunk.slots.get(place % CHUNK_LEN)?;
+        let &PackedEntry { hash, expires, start, end } = chunk.slots.get(place % CHUNK_LEN)?;
         Some(Entry { hash, expires, body: &chunk.bodies[start as usize..end as usize] })
     }
 
@@ -70,7 +70,7 @@ impl Entries {
         }
         let start = bodies.len() as u32;
         bodies.extend_from_slice(body);
-        slots.push(Slot { hash, expires, start, end: bodies.len() as u32 });
+        slots.push(PackedEntry { hash, expires, start, end: bodies.len() as u32 });
         if slots.len() == CHUNK_LEN {
             bodies.shrink_to_fit();
             self.full.push_back(std::mem::take(&mut self.last));

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use qgate_chain::{Hash, Outcome, Record, Summary, Write, WriteRef};
 
 use super::entries::{CHUNK_LEN, Entries, Entry};
-use crate::host::Priority;
+use crate::priority::Priority;
 use crate::status::LogEnd;
 use crate::time::Instant;
 
@@ -211,7 +211,7 @@ impl Log {
         }
     }
 
-    pub(super) fn mark_sealed(&mut self, len: u64, free_at: Instant) {
+    pub(super) fn note_sealed(&mut self, len: u64, free_at: Instant) {
         self.sealed_len = self.sealed_len.max(len.min(self.applied.len()));
         self.sealed.push_back((free_at, self.sealed_len));
     }

@@ -9,7 +9,7 @@ use qgate_chain::Topic;
 use super::recovery::Recovery;
 use super::{Change, Consensus, State};
 use crate::host::Host;
-use crate::journal::PeerEpoch;
+use crate::journal::PeerRecoveryId;
 use crate::names::{PEERS, PeerIndex, third};
 use crate::report::{DeclareError, Phase};
 use crate::status::LossNote;
@@ -17,8 +17,8 @@ use crate::status::LossNote;
 impl Consensus {
     /// The peer that an operator declared lost, until it comes back.
     pub fn lost_peer(&self) -> Option<PeerIndex> {
-        let epochs = self.storage.ballot().peer_epochs;
-        PEERS.into_iter().find(|&peer| epochs[peer] == PeerEpoch::Revoked)
+        let recovery_ids = self.storage.ballot().peer_recovery_ids;
+        PEERS.into_iter().find(|&peer| recovery_ids[peer] == PeerRecoveryId::Revoked)
     }
 
     /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
@@ -98,7 +98,7 @@ impl Consensus {
                 format!("declared {node} lost, accepting the loss of records"),
             );
         }
-        self.set_peer_epoch(host, lost, PeerEpoch::Revoked);
+        self.set_peer_recovery_id(host, lost, PeerRecoveryId::Revoked);
         self.recheck_recovery(lost);
         Ok(())
     }

@@ -5,17 +5,17 @@
 //! 1. The old node stops guarding the cell.
 //! 2. The leader appends a record that puts the new node in the old one's position. From there on,
 //!    a commit needs both nodes that stay, so each of them holds the whole log.
-//! 3. Each node that learns of the commit revokes the old node's epoch, and turns to the new one.
+//! 3. Each node that learns of the commit revokes the old node's id, and turns to the new node.
 //! 4. The new node [recovers](super::recovery) from both, like any node with an empty disk.
 //!
-//! Names only say where messages go. Votes and acknowledgements count by epoch, so a node that
+//! Names only say where messages go. Votes and acknowledgements count by recovery id, so a node that
 //! hasn't heard of a move is no more dangerous than a replaced machine that wakes.
 
 use qgate_chain::{Members, Origin, Record, Summary};
 
 use super::{Change, Consensus};
 use crate::host::Host;
-use crate::journal::PeerEpoch;
+use crate::journal::PeerRecoveryId;
 use crate::names::{PEERS, PeerId, PeerIndex, third};
 use crate::report::{MoveError, Phase};
 use crate::status::Fitness;
@@ -111,8 +111,9 @@ impl Consensus {
             self.set_link(peer, peers[peer]);
             self.resynchronise(peer);
             self.leaders.retain(|&(_, leader)| leader != peer);
-            let epoch = if is_current { PeerEpoch::Revoked } else { PeerEpoch::Unknown };
-            self.set_peer_epoch(host, peer, epoch);
+            let recovery_id =
+                if is_current { PeerRecoveryId::Revoked } else { PeerRecoveryId::Unknown };
+            self.set_peer_recovery_id(host, peer, recovery_id);
         }
         if !is_current && !replaced.is_empty() && self.phase() != Phase::Halted {
             self.begin_recovery(host, true);

@@ -26,7 +26,7 @@ use self::recovery::Recovery;
 use self::replication::{Downstream, Upstream};
 use self::storage::Storage;
 use crate::host::Host;
-use crate::journal::{PeerEpoch, Restored, Vote};
+use crate::journal::{PeerRecoveryId, Restored, Vote};
 use crate::names::{CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::report::Phase;
 use crate::status::{Health, LossNote, RecoveryReport, Role, Status};
@@ -42,7 +42,7 @@ pub struct Consensus {
     /// This node's place in the order of succession.
     rank: u8,
     members: Members,
-    peers: [Peer; 2],
+    peers: [PeerState; 2],
     state: State,
     storage: Storage,
     upstream: Option<Upstream>,
@@ -100,13 +100,13 @@ struct Lead {
 }
 
 /// What this node knows of one peer in the current session.
-struct Peer {
+struct PeerState {
     id: PeerId,
     status: Option<Status>,
     /// The answer to its second round of recovery.
     report: Option<RecoveryReport>,
     downstream: Option<Downstream>,
-    /// How much of this leader's log it has flushed, in its current epoch.
+    /// How much of this leader's log it has flushed, in its current recovery id.
     acked: u64,
 }
 
@@ -130,7 +130,7 @@ impl Consensus {
             name,
             rank,
             members,
-            peers: peers.map(Peer::new),
+            peers: peers.map(PeerState::new),
             state: State::Follower,
             storage,
             upstream: None,
@@ -163,7 +163,7 @@ impl Consensus {
     /// Takes a peer's newest status.
     pub fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
         self.peers[peer].status = Some(status);
-        self.heed_epochs(host, peer, &status);
+        self.heed_recovery_ids(host, peer, &status);
         if self.member(peer).is_some() {
             self.observe_term(host, status.term);
         }
@@ -178,7 +178,7 @@ impl Consensus {
 
     /// Forgets all that was said to and by a peer, at the start of a session.
     pub fn resynchronise(&mut self, peer: PeerIndex) {
-        self.peers[peer] = Peer::new(self.peers[peer].id);
+        self.peers[peer] = PeerState::new(self.peers[peer].id);
         self.forget_upstream(peer);
         self.recheck_recovery(peer);
     }
@@ -192,16 +192,16 @@ impl Consensus {
     pub fn status_for(&self, peer: PeerIndex, health: Health) -> Status {
         let ballot = self.storage.ballot();
         Status {
-            epoch: ballot.epoch,
+            recovery_id: ballot.recovery_id,
             term: ballot.term,
             role: self.role_for(peer),
             has_yours: self.peers[peer].status.is_some(),
-            your_epoch: self.flushed_epoch(peer),
-            thirds_epoch: match ballot.peer_epochs[third(peer)] {
-                PeerEpoch::Is(epoch) => Some(epoch),
-                PeerEpoch::Unknown | PeerEpoch::Revoked => None,
+            your_recovery_id: self.flushed_recovery_id(peer),
+            thirds_recovery_id: match ballot.peer_recovery_ids[third(peer)] {
+                PeerRecoveryId::Is(recovery_id) => Some(recovery_id),
+                PeerRecoveryId::Unknown | PeerRecoveryId::Revoked => None,
             },
-            third_is_lost: self.flushed_epoch(third(peer)) == PeerEpoch::Revoked,
+            third_is_lost: self.flushed_recovery_id(third(peer)) == PeerRecoveryId::Revoked,
             is_whole: ballot.flags.is_whole,
             accepts_loss: self.accepts_loss,
             loss_note: self.loss_note(),
@@ -298,10 +298,13 @@ impl Consensus {
         host.link(self.peer_id(peer)).liveness.is_alive()
     }
 
-    /// A peer's status, unless it comes from an epoch that this node doesn't accept.
+    /// A peer's status, unless it comes from a recovery id that this node doesn't accept.
     pub fn known(&self, peer: PeerIndex) -> Option<&Status> {
-        let accepted = self.storage.ballot().peer_epochs[peer];
-        self.peers[peer].status.as_ref().filter(|status| accepted == PeerEpoch::Is(status.epoch))
+        let accepted = self.storage.ballot().peer_recovery_ids[peer];
+        self.peers[peer]
+            .status
+            .as_ref()
+            .filter(|status| accepted == PeerRecoveryId::Is(status.recovery_id))
     }
 
     /// The status of a peer whose votes and acknowledgements count.
@@ -345,7 +348,7 @@ impl State {
     }
 }
 
-impl Peer {
+impl PeerState {
     fn new(id: PeerId) -> Self {
         Self { id, status: None, report: None, downstream: None, acked: 0 }
     }

@@ -3,12 +3,12 @@
 //! An old disk looks valid from inside. So unless the boot memo vouches for it, a node neither
 //! votes nor acknowledges until it has:
 //!
-//! 1. drawn a new *epoch*, which both peers have flushed, voiding all that it promised before;
+//! 1. drawn a new *recovery id*, which both peers have flushed, voiding all that it promised before;
 //! 2. only then asked both for their terms and logs;
 //! 3. copied the best of the three logs, and adopted the highest term as already voted in.
 //!
 //! Joining the first two rounds loses records: between the answer of one peer and that of the
-//! other, the first could still commit with an acknowledgement from the earlier epoch.
+//! other, the first could still commit with an acknowledgement from the earlier recovery id.
 //!
 //! If two of the three disks have lost something, the best log may lack committed records. The
 //! node then waits until an operator [accepts that](super::loss).
@@ -17,7 +17,7 @@ use qgate_chain::Topic;
 
 use super::{Change, Consensus, State};
 use crate::host::Host;
-use crate::journal::{PeerEpoch, Vote};
+use crate::journal::{PeerRecoveryId, Vote};
 use crate::names::{PEERS, PeerIndex, third};
 use crate::report::Phase;
 use crate::status::{LogEnd, RecoveryReport, Role, Status};
@@ -60,14 +60,16 @@ impl Consensus {
     pub(super) fn begin_recovery(&mut self, host: &mut Host, is_intact: bool) {
         self.state = State::Recovering(Recovery::Joining);
         self.upstream = None;
-        let epoch = host.draw();
+        let recovery_id = host.draw();
         self.storage.change_ballot(host, |ballot| {
-            ballot.epoch = epoch;
+            ballot.recovery_id = recovery_id;
             ballot.recovered_in = None;
             ballot.flags.is_whole &= is_intact;
-            // What this disk says of the peers' epochs may be old too.
-            for held in ballot.peer_epochs.iter_mut().filter(|held| **held != PeerEpoch::Revoked) {
-                *held = PeerEpoch::Unknown;
+            // What this disk says of the peers' recovery ids may be old too.
+            for held in
+                ballot.peer_recovery_ids.iter_mut().filter(|held| **held != PeerRecoveryId::Revoked)
+            {
+                *held = PeerRecoveryId::Unknown;
             }
         });
     }
@@ -89,29 +91,31 @@ impl Consensus {
         }
     }
 
-    /// Accepts a peer's new epoch, answers its second round, and heeds what it says of ours.
-    pub(super) fn heed_epochs(&mut self, host: &mut Host, peer: PeerIndex, status: &Status) {
+    /// Accepts a peer's new recovery id, answers its second round, and heeds what it says of ours.
+    pub(super) fn heed_recovery_ids(&mut self, host: &mut Host, peer: PeerIndex, status: &Status) {
         let ballot = self.storage.ballot();
-        let (held, claimed) = (ballot.peer_epochs[peer], PeerEpoch::Is(status.epoch));
+        let (held, claimed) =
+            (ballot.peer_recovery_ids[peer], PeerRecoveryId::Is(status.recovery_id));
         let is_credible = held == claimed || status.role.is_active();
-        let is_superseded = match status.your_epoch {
-            PeerEpoch::Unknown => false,
-            // A node that was declared lost has missed its peers' new epochs, and isn't believed.
-            PeerEpoch::Is(ours) => {
-                ours != ballot.epoch && held != PeerEpoch::Revoked && is_credible
+        let is_superseded = match status.your_recovery_id {
+            PeerRecoveryId::Unknown => false,
+            // A node that was declared lost has missed its peers' new ids, and isn't believed.
+            PeerRecoveryId::Is(ours) => {
+                ours != ballot.recovery_id && held != PeerRecoveryId::Revoked && is_credible
             }
-            PeerEpoch::Revoked => true,
+            PeerRecoveryId::Revoked => true,
         };
         if is_superseded && self.phase() == Phase::Active {
             self.begin_recovery(host, true);
         }
-        let held = self.storage.ballot().peer_epochs[peer];
+        let held = self.storage.ballot().peer_recovery_ids[peer];
         // Until it has chosen a source, a recovering node has built nothing on what it holds.
         let is_open =
             matches!(self.state, State::Recovering(Recovery::Joining | Recovery::Asking { .. }));
-        let is_unsettled = held == PeerEpoch::Unknown || is_open && held != PeerEpoch::Revoked;
+        let is_unsettled =
+            held == PeerRecoveryId::Unknown || is_open && held != PeerRecoveryId::Revoked;
         if held != claimed && (is_unsettled || status.role == Role::Joining) {
-            self.set_peer_epoch(host, peer, claimed);
+            self.set_peer_recovery_id(host, peer, claimed);
         }
         let (end, answers) = (self.log().end(), self.phase() != Phase::Halted);
         let report = &mut self.peers[peer].report;
@@ -123,23 +127,29 @@ impl Consensus {
         };
     }
 
-    /// The epoch that this node holds for a peer, once it's flushed.
-    pub(super) fn flushed_epoch(&self, peer: PeerIndex) -> PeerEpoch {
-        let held = self.storage.ballot().peer_epochs[peer];
-        let is_flushed = self.storage.flushed_ballot().peer_epochs[peer] == held;
-        if is_flushed { held } else { PeerEpoch::Unknown }
+    /// The recovery id that this node holds for a peer, once it's flushed.
+    pub(super) fn flushed_recovery_id(&self, peer: PeerIndex) -> PeerRecoveryId {
+        let held = self.storage.ballot().peer_recovery_ids[peer];
+        let is_flushed = self.storage.flushed_ballot().peer_recovery_ids[peer] == held;
+        if is_flushed { held } else { PeerRecoveryId::Unknown }
     }
 
-    pub(super) fn set_peer_epoch(&mut self, host: &mut Host, peer: PeerIndex, epoch: PeerEpoch) {
-        self.storage.change_ballot(host, |ballot| ballot.peer_epochs[peer] = epoch);
+    pub(super) fn set_peer_recovery_id(
+        &mut self,
+        host: &mut Host,
+        peer: PeerIndex,
+        recovery_id: PeerRecoveryId,
+    ) {
+        self.storage.change_ballot(host, |ballot| ballot.peer_recovery_ids[peer] = recovery_id);
         self.peers[peer].acked = 0;
         self.peers[peer].downstream = None;
         self.forget_upstream(peer);
     }
 
     fn next_step(&mut self, host: &mut Host, step: Recovery) -> Option<Recovery> {
-        let ours = PeerEpoch::Is(self.storage.ballot().epoch);
-        let has_joined = |peer| self.known(peer).is_some_and(|status| status.your_epoch == ours);
+        let ours = PeerRecoveryId::Is(self.storage.ballot().recovery_id);
+        let has_joined =
+            |peer| self.known(peer).is_some_and(|status| status.your_recovery_id == ours);
         match step {
             // Drawn at random, so that no answer to an earlier round can pass for this one's.
             Recovery::Joining if self.witnesses().all(has_joined) => {
@@ -177,7 +187,7 @@ impl Consensus {
     pub(super) fn witnesses(&self) -> impl Iterator<Item = PeerIndex> {
         PEERS.into_iter().filter(|&peer| {
             let agreed = self.known(third(peer)).is_some_and(|status| status.third_is_lost);
-            !(agreed && self.flushed_epoch(peer) == PeerEpoch::Revoked)
+            !(agreed && self.flushed_recovery_id(peer) == PeerRecoveryId::Revoked)
         })
     }
 
@@ -197,16 +207,17 @@ impl Consensus {
         Some(Recovery::Copying { source, source_term, term, target })
     }
 
-    /// Whether the third node knows this peer by another epoch. Then this may be a replaced machine
+    /// Whether the third node knows this peer by another id. Then this may be a replaced machine
     /// that has woken, and a quorum with it would be a second one beside that of the other two.
     fn is_disputed(&self, peer: PeerIndex, status: &Status) -> bool {
-        let theirs = self.known(third(peer)).and_then(|third| third.thirds_epoch);
-        theirs.is_some_and(|epoch| epoch != status.epoch)
+        let theirs = self.known(third(peer)).and_then(|third| third.thirds_recovery_id);
+        theirs.is_some_and(|recovery_id| recovery_id != status.recovery_id)
     }
 
     fn finish_recovery(&mut self, host: &mut Host) {
-        let (flushed, epoch) = (self.storage.flushed_ballot(), self.storage.ballot().epoch);
-        if (flushed.epoch, flushed.recovered_in) != (epoch, Some(host.identity.boot)) {
+        let (flushed, recovery_id) =
+            (self.storage.flushed_ballot(), self.storage.ballot().recovery_id);
+        if (flushed.recovery_id, flushed.recovered_in) != (recovery_id, Some(host.identity.boot)) {
             return;
         }
         self.state = State::Follower;

@@ -10,13 +10,14 @@ use qgate_chain::{Hash, Record, Summary, Topic, WriteRef};
 
 use super::entries::Entry;
 use super::{Change, Consensus, State};
-use crate::host::{Host, Priority};
+use crate::host::Host;
 use crate::journal::Vote;
 use crate::names::{PEERS, PeerIndex};
+use crate::priority::Priority;
 use crate::status::Role;
 use crate::time::{Instant, drift, micros};
 use crate::timing::{MEMORY, PATIENCE, RETRY_GAP};
-use crate::wire::{self, Append, AppendedRecord, Message, PacketError};
+use crate::wire::{self, Append, AppendedRecord, LogMessage, PacketError};
 
 /// The peer that this node copies from.
 pub(super) struct Upstream {
@@ -98,7 +99,7 @@ impl Consensus {
     /// Sealed records stay in memory until their writes have expired, and for long enough that a
     /// peer which has just fetched the history finds the records that follow it.
     pub fn handle_sealed(&mut self, host: &Host, len: u64, deadline_max: Duration) {
-        self.storage.mark_sealed(len, host.instant() + 2 * PATIENCE.max(deadline_max));
+        self.storage.note_sealed(len, host.instant() + 2 * PATIENCE.max(deadline_max));
     }
 
     /// Frees the records that have been sealed for long enough.
@@ -131,19 +132,19 @@ impl Consensus {
         &mut self,
         host: &mut Host,
         peer: PeerIndex,
-        message: Message<'_>,
+        message: LogMessage<'_>,
     ) -> Result<(), PacketError> {
         match message {
-            Message::Fetch { term, from } => self.handle_fetch(peer, term, from),
-            Message::Append(append) => self.handle_append(host, peer, &append)?,
-            Message::Streamed(streamed) => {
+            LogMessage::Fetch { term, from } => self.handle_fetch(peer, term, from),
+            LogMessage::Append(append) => self.handle_append(host, peer, &append)?,
+            LogMessage::Streamed(streamed) => {
                 if !self.handle_streamed(host, peer, &streamed)? {
                     host.link_mut(self.peer_id(peer)).refuse(streamed.number);
                 }
             }
-            Message::Commit { term, len } => self.handle_commit(peer, term, len),
-            Message::Sealed => self.handle_fetched_is_sealed(host, peer),
-            Message::Ack { term, len } => self.handle_ack(host, peer, term, len),
+            LogMessage::Commit { term, len } => self.handle_commit(peer, term, len),
+            LogMessage::Sealed => self.handle_fetched_is_sealed(host, peer),
+            LogMessage::Ack { term, len } => self.handle_ack(host, peer, term, len),
         }
         Ok(())
     }
@@ -241,11 +242,11 @@ impl Consensus {
         if upstream.fetch_at <= now {
             upstream.fetch_at = Instant::NEVER;
             let from = self.log().commit_len();
-            wire::put_log_message(out, self.cell, Message::Fetch { term, from });
+            wire::put_log_message(out, self.cell, LogMessage::Fetch { term, from });
         }
         if let Some(len) = self.new_ack(&upstream) {
             upstream.acked = len;
-            wire::put_log_message(out, self.cell, Message::Ack { term, len });
+            wire::put_log_message(out, self.cell, LogMessage::Ack { term, len });
         }
         self.upstream = Some(upstream);
     }
@@ -262,7 +263,7 @@ impl Consensus {
         let Downstream { next: from, has_started, committed: told, .. } = downstream;
         let Some(prev) = self.log().hash_at(from) else {
             self.peers[peer].downstream = None;
-            return wire::put_log_message(out, self.cell, Message::Sealed);
+            return wire::put_log_message(out, self.cell, LogMessage::Sealed);
         };
         let term = self.term();
         let mut append = Append { term, from, prev, records: Vec::new(), last: prev.tag() };
@@ -274,11 +275,11 @@ impl Consensus {
         }
         let next = from + append.records.len() as u64;
         if next > from || !has_started {
-            wire::put_log_message(out, self.cell, Message::Append(append));
+            wire::put_log_message(out, self.cell, LogMessage::Append(append));
         }
         let committed = self.log().commit_len().min(next);
         if committed > told {
-            wire::put_log_message(out, self.cell, Message::Commit { term, len: committed });
+            wire::put_log_message(out, self.cell, LogMessage::Commit { term, len: committed });
         }
         self.peers[peer].downstream = Some(Downstream {
             next,
@@ -450,22 +451,11 @@ mod tests {
 
     use super::*;
     use crate::host::Identity;
-    use crate::journal::{Ballot, Journal, Progress, Restored};
+    use crate::journal::{Ballot, NoDisk, Restored};
     use crate::names::{CellId, CellKey, CellNumber};
     use crate::time::Now;
     use crate::timing::Timing;
     use crate::wire::StreamedRecord;
-
-    struct NoDisk;
-
-    impl Journal for NoDisk {
-        fn append(&mut self, _: CellId, _: u64, _: Hash, _: &[u8]) {}
-        fn truncate(&mut self, _: CellId, _: u64) {}
-        fn commit(&mut self, _: CellId, _: u64) {}
-        fn restart_at(&mut self, _: CellId, _: u64) {}
-        fn ballot(&mut self, _: CellId, _: &Ballot) {}
-        fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
-    }
 
     /// Streams the third record of term 2's leader to a follower whose second is of `own_term`.
     fn takes_streamed(own_term: u64, matched: u64) -> bool {

@@ -19,15 +19,15 @@ pub(super) struct Storage {
     cell: CellKey,
     log: Log,
     ballot: Ballot,
-    flushed: Snapshot,
+    flushed: FlushPoint,
     /// What each unflushed batch that the cell has joined will make durable, by its number.
-    flushing: Fifo<(u64, Snapshot)>,
+    flushing: Fifo<(u64, FlushPoint)>,
     /// The stream will acknowledge the log up to here, so `flushed` doesn't follow it.
     streamed_len: u64,
 }
 
 #[derive(Clone, Copy)]
-struct Snapshot {
+struct FlushPoint {
     len: u64,
     ballot: Ballot,
 }
@@ -46,7 +46,7 @@ impl Storage {
         log.apply();
         let is_intact = !restored.damaged && log.len() == expected;
         let (ballot, streamed_len) = (restored.ballot, 0);
-        let flushed = Snapshot { len: log.len(), ballot };
+        let flushed = FlushPoint { len: log.len(), ballot };
         (Self { cell, log, ballot, flushed, flushing: Fifo::default(), streamed_len }, is_intact)
     }
 
@@ -135,8 +135,8 @@ impl Storage {
         self.wrote(host, Urgency::Cell);
     }
 
-    pub(super) fn mark_sealed(&mut self, len: u64, free_at: Instant) {
-        self.log.mark_sealed(len, free_at);
+    pub(super) fn note_sealed(&mut self, len: u64, free_at: Instant) {
+        self.log.note_sealed(len, free_at);
     }
 
     pub(super) fn free_sealed(&mut self, now: Instant) {
@@ -171,6 +171,6 @@ impl Storage {
         if self.flushing.pop_back_if(|it| it.0 == batch).is_none() {
             host.disk.add_cell(self.cell.number);
         }
-        self.flushing.push_back((batch, Snapshot { len: self.log.len(), ballot: self.ballot }));
+        self.flushing.push_back((batch, FlushPoint { len: self.log.len(), ballot: self.ballot }));
     }
 }

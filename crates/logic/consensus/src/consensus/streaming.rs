@@ -11,7 +11,7 @@ use super::replication::upstream_for;
 use crate::host::Host;
 use crate::link::Awaited;
 use crate::names::PeerIndex;
-use crate::wire::{self, AppendedRecord, Message, PacketError, StreamedRecord};
+use crate::wire::{self, AppendedRecord, LogMessage, PacketError, StreamedRecord};
 
 impl Consensus {
     /// Takes a streamed record if it's the next, and says whether it did.
@@ -84,6 +84,6 @@ impl Consensus {
         let number = link.outgoing.push(Awaited { cell: self.cell.number, term, len: index + 1 });
         let (uncommitted, tag) = (index - committed, entry.hash.tag());
         let streamed = StreamedRecord { number, term, index, uncommitted, tag, record };
-        wire::put_log_message(link.outbox(priority), self.cell, Message::Streamed(streamed));
+        wire::put_log_message(link.outbox(priority), self.cell, LogMessage::Streamed(streamed));
     }
 }

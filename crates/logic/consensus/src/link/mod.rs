@@ -24,9 +24,9 @@ use self::liveness::Liveness;
 use self::names::Names;
 use self::outbox::Outbox;
 pub use self::stream::Awaited;
-use self::stream::{Incoming, Outgoing};
-use crate::host::Priority;
+use self::stream::{IncomingStream, OutgoingStream};
 use crate::names::{CellKey, CellNumber};
+use crate::priority::Priority;
 use crate::time::Instant;
 use crate::timing::Timing;
 use crate::wire::{self, Header, Item, Nonce};
@@ -38,15 +38,15 @@ pub struct Link {
     /// Whether the peer is there.
     pub liveness: Liveness,
     /// Whether its machine is.
-    pub probes: Probes,
+    pub pings: PingTimes,
     /// Cells that have something to say, each at most once.
     pub listed: VecDeque<CellNumber>,
     /// The peer's numbers for its cells.
     pub names: Names,
     /// The stream of the cells that this node leads.
-    pub outgoing: Outgoing,
+    pub outgoing: OutgoingStream,
     /// The stream of those that the peer leads.
-    pub incoming: Incoming,
+    pub incoming: IncomingStream,
     /// It goes before whatever the listed cells have to say.
     outbox: Outbox,
     /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
@@ -67,7 +67,7 @@ struct Remote {
 
 /// Attempts to connect to a silent peer, which its kernel answers even if its process has stopped.
 #[derive(Clone, Copy, Default)]
-pub struct Probes {
+pub struct PingTimes {
     pub asked_at: Instant,
     /// When the newest that got an answer was sent.
     pub answered_at: Instant,
@@ -87,11 +87,11 @@ impl Link {
         Self {
             name: name.to_owned(),
             liveness: Liveness::default(),
-            probes: Probes::default(),
+            pings: PingTimes::default(),
             listed: VecDeque::new(),
             names: Names::default(),
-            outgoing: Outgoing::default(),
-            incoming: Incoming::default(),
+            outgoing: OutgoingStream::default(),
+            incoming: IncomingStream::default(),
             outbox: Outbox::default(),
             urgent: true,
             sent_at: Instant::default(),

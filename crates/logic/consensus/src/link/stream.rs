@@ -10,15 +10,15 @@
 use std::ops::Range;
 
 use crate::fifo::Fifo;
-use crate::host::Priority;
 use crate::names::CellNumber;
+use crate::priority::Priority;
 
 /// A follower with this many records unacknowledged has stalled, and cells stop streaming to it.
 const AWAITED_MAX: usize = 1 << 14;
 
 /// The leader's end.
 #[derive(Default)]
-pub struct Outgoing {
+pub struct OutgoingStream {
     /// The number of the first awaited record. It never falls, so no range is ever misread.
     first: u64,
     awaited: Fifo<Awaited>,
@@ -37,7 +37,7 @@ pub struct Awaited {
 
 /// The follower's end.
 #[derive(Default)]
-pub struct Incoming(Fifo<Received>);
+pub struct IncomingStream(Fifo<Received>);
 
 struct Received {
     number: u64,
@@ -48,7 +48,7 @@ struct Received {
     priority: Priority,
 }
 
-impl Outgoing {
+impl OutgoingStream {
     pub(super) fn has_room(&self) -> bool {
         self.awaited.len() < AWAITED_MAX
     }
@@ -81,7 +81,7 @@ impl Outgoing {
     }
 }
 
-impl Incoming {
+impl IncomingStream {
     /// Notes a record that `cell` has taken, and that `flush` will make durable.
     pub fn take(&mut self, number: u64, flush: u64, cell: CellNumber, priority: Priority) {
         self.0.push_back(Received { number, flush, cell: Some(cell), priority });
@@ -126,7 +126,7 @@ mod tests {
 
     #[test]
     fn only_records_that_were_taken_flushed_and_not_detached_reach_the_leader() {
-        let (mut leader, mut follower) = (Outgoing::default(), Incoming::default());
+        let (mut leader, mut follower) = (OutgoingStream::default(), IncomingStream::default());
         // The second is refused, the fourth's cell is detached, and the last isn't flushed.
         for (len, (cell, flush)) in (0..).zip([(0, 1), (2, 1), (0, 1), (1, 1), (0, 1), (0, 2)]) {
             let number = leader.push(Awaited { cell: CellNumber(cell), term: 1, len });

@@ -5,9 +5,9 @@ use std::io::ErrorKind;
 use qgate_cell::Supersedes;
 
 use super::{Channel, has_worked, is_on_trial};
-use crate::connection::Connection;
+use crate::connection::DeviceConnection;
 use crate::health::Trouble;
-use crate::queue::Queue;
+use crate::source::RequestSource;
 use crate::step::Step;
 use crate::timing::{ACK_DELAY_USUAL, REACTION_MAX};
 
@@ -20,12 +20,12 @@ pub(super) enum Ending {
     Failed(Trouble),
 }
 
-impl<Q: Queue> Channel<Q> {
+impl<Q: RequestSource> Channel<Q> {
     /// Resets the connection, and prepares for the next.
     pub(super) fn end(
         &mut self,
         step: &mut Step<'_, Q>,
-        connection: Connection<Q>,
+        connection: DeviceConnection<Q>,
         ending: Ending,
     ) {
         let now = step.instant();
@@ -83,9 +83,9 @@ impl<Q: Queue> Channel<Q> {
 }
 
 /// Why the device has ended a connection.
-fn explain_close<Q: Queue>(
+fn explain_close<Q: RequestSource>(
     step: &mut Step<'_, Q>,
-    connection: &Connection<Q>,
+    connection: &DeviceConnection<Q>,
     how: Trouble,
 ) -> Ending {
     let now = step.instant();

@@ -9,20 +9,20 @@ use qgate_cell::{Accepts, Instant, Supersedes};
 
 use self::ending::Ending;
 use self::requests::{keep_alive_at, probe};
-use crate::connection::Connection;
+use crate::connection::DeviceConnection;
 use crate::device::Device;
 use crate::dialer::{Dialer, End, Goal, Handshake};
 use crate::flight::Job;
 use crate::health::Trouble;
-use crate::queue::Queue;
 use crate::sockets::SocketId;
+use crate::source::RequestSource;
 use crate::step::Step;
 use crate::timing::{ACK_DELAY_USUAL, REACTION_MAX};
 
-pub(crate) struct Channel<Q: Queue> {
+pub(crate) struct Channel<Q: RequestSource> {
     pub(crate) dialer: Dialer,
     /// Boxed, since each exchange takes it out and puts it back.
-    pub(crate) connection: Option<Box<Connection<Q>>>,
+    pub(crate) connection: Option<Box<DeviceConnection<Q>>>,
     /// The cell's shared address and port, if the connection comes from there.
     shared_source: Option<SocketAddr>,
     /// Where the last write whose fate was unknown came from. Any earlier one has been waited out.
@@ -34,14 +34,14 @@ pub(crate) struct Channel<Q: Queue> {
 
 /// What a channel is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Duty {
+pub(crate) enum Mode {
     /// Hold a connection, from the cell's shared source if one is given, and send these on it.
     Serve(Accepts, Option<SocketAddr>),
     /// Finish what is in flight, and hold no connection.
     Rest,
 }
 
-impl<Q: Queue> Channel<Q> {
+impl<Q: RequestSource> Channel<Q> {
     pub(crate) fn new(socket: SocketId) -> Self {
         Self {
             dialer: Dialer::new(socket),
@@ -54,11 +54,11 @@ impl<Q: Queue> Channel<Q> {
     }
 
     /// Takes replies, replaces the connection if need be, and sends requests.
-    pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, duty: Duty) {
-        self.serve(step, duty);
+    pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
+        self.serve(step, mode);
         if self.connection.is_none() {
-            self.dial(step, duty);
-            self.serve(step, duty);
+            self.dial(step, mode);
+            self.serve(step, mode);
         }
     }
 
@@ -82,7 +82,7 @@ impl<Q: Queue> Channel<Q> {
 
     /// Since when its connection has had nothing to do, or [`Instant::NEVER`].
     pub(crate) fn idle_since(&self) -> Instant {
-        self.connection.as_deref().map_or(Instant::NEVER, Connection::idle_since)
+        self.connection.as_deref().map_or(Instant::NEVER, DeviceConnection::idle_since)
     }
 
     /// Whether there is a connection that the device means to serve.
@@ -93,9 +93,9 @@ impl<Q: Queue> Channel<Q> {
     }
 
     /// When the channel next needs attention, given that it has had some at `now`.
-    pub(crate) fn wake_at(&self, now: Instant, device: &Device, duty: Duty) -> Instant {
+    pub(crate) fn wake_at(&self, now: Instant, device: &Device, mode: Mode) -> Instant {
         let Some(connection) = &self.connection else {
-            return self.goal(duty).map_or(Instant::NEVER, |_| self.dialer.due_at());
+            return self.goal(mode).map_or(Instant::NEVER, |_| self.dialer.due_at());
         };
         let accepted_at = match self.is_accepted(now, device) {
             true => Instant::NEVER,
@@ -111,15 +111,15 @@ impl<Q: Queue> Channel<Q> {
         self.dialer.socket == SocketId::WRITES
     }
 
-    fn goal(&self, duty: Duty) -> Option<Goal> {
-        match duty {
-            Duty::Serve(_, shared) => Some(Goal::Connect(shared)),
-            Duty::Rest => self.dialer.suspects_half_open().then_some(Goal::Ping),
+    fn goal(&self, mode: Mode) -> Option<Goal> {
+        match mode {
+            Mode::Serve(_, shared) => Some(Goal::Connect(shared)),
+            Mode::Rest => self.dialer.suspects_half_open().then_some(Goal::Ping),
         }
     }
 
-    fn dial(&mut self, step: &mut Step<'_, Q>, duty: Duty) {
-        let Some(goal) = self.goal(duty) else { return self.dialer.reset(step.sockets) };
+    fn dial(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
+        let Some(goal) = self.goal(mode) else { return self.dialer.reset(step.sockets) };
         if self.carries_writes() && std::mem::take(&mut step.device.must_reconnect) {
             self.dialer.reset(step.sockets);
         }
@@ -132,7 +132,7 @@ impl<Q: Queue> Channel<Q> {
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
             let socket = self.dialer.socket;
-            let connection = Connection::new(socket, path, step.instant(), step.device);
+            let connection = DeviceConnection::new(socket, path, step.instant(), step.device);
             self.connection = Some(Box::new(connection));
             self.shared_source = is_shared.then_some(path.source);
             step.device.health.connects += 1;
@@ -148,9 +148,9 @@ impl<Q: Queue> Channel<Q> {
         }
     }
 
-    fn serve(&mut self, step: &mut Step<'_, Q>, duty: Duty) {
+    fn serve(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
         let Some(mut connection) = self.connection.take() else { return };
-        match self.exchange(step, &mut connection, duty) {
+        match self.exchange(step, &mut connection, mode) {
             Ok(None) => self.connection = Some(connection),
             Ok(Some(ending)) => self.end(step, *connection, ending),
             Err(trouble) => self.end(step, *connection, Ending::Failed(trouble)),
@@ -161,8 +161,8 @@ impl<Q: Queue> Channel<Q> {
     fn exchange(
         &mut self,
         step: &mut Step<'_, Q>,
-        connection: &mut Connection<Q>,
-        duty: Duty,
+        connection: &mut DeviceConnection<Q>,
+        mode: Mode,
     ) -> Result<Option<Ending>, Trouble> {
         connection.date_requests(step.sockets);
         connection.receive(step)?;
@@ -172,7 +172,7 @@ impl<Q: Queue> Channel<Q> {
             (self.was_turned_away, self.dialer.failing_since) = (false, None);
         }
         // A write that expires at the last moment leaves its room to the next request.
-        while let Some(accepts) = self.intake(step, connection, duty) {
+        while let Some(accepts) = self.intake(step, connection, mode) {
             if connection.requests == 0 || !step.device.is_single_use() {
                 self.fill_batch(step, connection, accepts);
             } else if connection.is_idle() && is_on_trial(connection, now, step.device) {
@@ -192,10 +192,10 @@ impl<Q: Queue> Channel<Q> {
     fn intake(
         &self,
         step: &mut Step<'_, Q>,
-        connection: &Connection<Q>,
-        duty: Duty,
+        connection: &DeviceConnection<Q>,
+        mode: Mode,
     ) -> Option<Accepts> {
-        let Duty::Serve(accepts, shared) = duty else { return None };
+        let Mode::Serve(accepts, shared) = mode else { return None };
         if self.carries_writes() && step.device.must_reconnect {
             // A handshake from any other port would prove nothing.
             let source = Some(connection.stream.path.source);
@@ -216,12 +216,16 @@ impl<Q: Queue> Channel<Q> {
     }
 }
 
-fn has_worked<Q: Queue>(connection: &Connection<Q>, now: Instant) -> bool {
+fn has_worked<Q: RequestSource>(connection: &DeviceConnection<Q>, now: Instant) -> bool {
     connection.answers > 0 || now >= connection.opened_at + REACTION_MAX
 }
 
 /// Whether to find out if the device serves a second request on this connection after all.
-fn is_on_trial<Q: Queue>(connection: &Connection<Q>, now: Instant, device: &Device) -> bool {
+fn is_on_trial<Q: RequestSource>(
+    connection: &DeviceConnection<Q>,
+    now: Instant,
+    device: &Device,
+) -> bool {
     let settings = &device.settings;
     (connection.requests, connection.answers) == (1, 1)
         && settings.reuse_connections
@@ -231,7 +235,7 @@ fn is_on_trial<Q: Queue>(connection: &Connection<Q>, now: Instant, device: &Devi
 }
 
 /// When to replace a connection that is good for only one request.
-fn spent_at<Q: Queue>(connection: &Connection<Q>, device: &Device) -> Instant {
+fn spent_at<Q: RequestSource>(connection: &DeviceConnection<Q>, device: &Device) -> Instant {
     if !device.is_single_use() || connection.requests == 0 || !connection.is_idle() {
         Instant::NEVER
     } else if device.settings.max_connections == Some(1) {

@@ -4,23 +4,23 @@ use qgate_cell::{Accepts, Dispatch, Instant, WriteResult};
 use qgate_chain::DropReason;
 
 use super::Channel;
-use crate::connection::Connection;
+use crate::connection::DeviceConnection;
 use crate::device::Device;
 use crate::flight::Job;
-use crate::queue::{Queue, Request};
+use crate::source::{RequestSource, Sendable};
 use crate::step::Step;
 
-impl<Q: Queue> Channel<Q> {
+impl<Q: RequestSource> Channel<Q> {
     /// Takes as many requests as the connection has room for.
     pub(super) fn fill_batch(
         &mut self,
         step: &mut Step<'_, Q>,
-        connection: &mut Connection<Q>,
-        duty: Accepts,
+        connection: &mut DeviceConnection<Q>,
+        offered: Accepts,
     ) {
         let room = connection.room(step.instant(), step.device);
         while self.batch.len() < room {
-            let Some(job) = self.next_job(step, connection, duty) else { break };
+            let Some(job) = self.next_job(step, connection, offered) else { break };
             let is_broadcast = step.device.is_broadcast(job.unit());
             let backs_off = step.device.units.backs_off(job.unit(), job.is_write(), step.instant());
             if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
@@ -42,8 +42,8 @@ impl<Q: Queue> Channel<Q> {
     fn next_job(
         &self,
         step: &mut Step<'_, Q>,
-        connection: &mut Connection<Q>,
-        duty: Accepts,
+        connection: &mut DeviceConnection<Q>,
+        offered: Accepts,
     ) -> Option<Job<Q>> {
         loop {
             // A device may accept more connections than it serves, and no poll is risked on that.
@@ -62,7 +62,7 @@ impl<Q: Queue> Channel<Q> {
                 return Some(probe);
             }
             let takes_writes = !step.device.holds_writes() && !self.was_turned_away;
-            let accepts = if takes_writes { duty } else { Accepts::Polls(self.dialer.socket.0) };
+            let accepts = if takes_writes { offered } else { Accepts::Polls(self.dialer.socket.0) };
             match (!holds_polls).then(|| step.queue.next_request(step.now, step.key, accepts))? {
                 Some(Dispatch::Write(permit)) => {
                     let timing = step.queue.timing_of(step.key);
@@ -83,7 +83,7 @@ impl<Q: Queue> Channel<Q> {
     }
 
     /// Whether requests wait for an answer that nothing under way would give.
-    fn needs_read(&self, device: &Device, connection: &Connection<Q>) -> bool {
+    fn needs_read(&self, device: &Device, connection: &DeviceConnection<Q>) -> bool {
         let latest = device.probe.latest_demand();
         self.carries_writes()
             && (device.holds_writes() || device.holds_polls())
@@ -92,12 +92,15 @@ impl<Q: Queue> Channel<Q> {
     }
 }
 
-pub(super) fn probe<Q: Queue>(step: &Step<'_, Q>) -> Option<Job<Q>> {
+pub(super) fn probe<Q: RequestSource>(step: &Step<'_, Q>) -> Option<Job<Q>> {
     let unit = step.device.probe_unit(step.backlog().last_unit)?;
     Some(Job::Probe(unit, step.device.probe.pdu(step.settings())))
 }
 
-pub(super) fn keep_alive_at<Q: Queue>(connection: &Connection<Q>, device: &Device) -> Instant {
+pub(super) fn keep_alive_at<Q: RequestSource>(
+    connection: &DeviceConnection<Q>,
+    device: &Device,
+) -> Instant {
     let interval = device.settings.keep_alive;
     if interval.is_zero() { Instant::NEVER } else { connection.idle_since() + interval }
 }

@@ -16,12 +16,12 @@ use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 use self::timers::Overdue;
 use crate::codec::Codec;
 use crate::device::Device;
-use crate::flight::{Circumstance, Flight, Job};
-use crate::health::Trouble;
-use crate::queue::Queue;
-use crate::sockets::{Path, SocketId, Sockets};
+use crate::flight::{Flight, Job};
+use crate::health::{Circumstance, Trouble};
+use crate::sockets::{SocketId, SocketPath, Sockets};
+use crate::source::RequestSource;
 use crate::step::Step;
-use crate::stream::Stream;
+use crate::stream::SocketStream;
 use crate::timing::{ACK_POLL, TURNAROUND, part};
 
 /// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
@@ -29,8 +29,8 @@ const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
 const BAUD_USUAL: u32 = 9_600;
 
 /// An established connection. After any error it must be given to [`Self::close`].
-pub(crate) struct Connection<Q: Queue> {
-    pub(crate) stream: Stream,
+pub(crate) struct DeviceConnection<Q: RequestSource> {
+    pub(crate) stream: SocketStream,
     pub(crate) opened_at: Instant,
     /// When a request was last sent or answered.
     pub(crate) active_at: Instant,
@@ -76,10 +76,10 @@ pub(crate) struct Closed {
     pub(crate) has_unknown_write: bool,
 }
 
-impl<Q: Queue> Connection<Q> {
-    pub(crate) fn new(socket: SocketId, path: Path, now: Instant, device: &Device) -> Self {
+impl<Q: RequestSource> DeviceConnection<Q> {
+    pub(crate) fn new(socket: SocketId, path: SocketPath, now: Instant, device: &Device) -> Self {
         Self {
-            stream: Stream::new(socket, path),
+            stream: SocketStream::new(socket, path),
             opened_at: now,
             active_at: now + device.settings.settle,
             first_answer_at: None,
@@ -189,7 +189,7 @@ impl<Q: Queue> Connection<Q> {
         let departed =
             if is_shut { self.stream.departed(step.sockets) } else { self.stream.written };
         self.stream.refresh_acknowledged(step.sockets);
-        let Stream { socket, acknowledged, written, .. } = self.stream;
+        let SocketStream { socket, acknowledged, written, .. } = self.stream;
         step.sockets.close(socket);
 
         let mut has_unknown_write = false;

@@ -7,12 +7,12 @@ use std::time::Duration;
 use qgate_cell::Instant;
 use qgate_modbus::{Exception, Frame, may_confirm_itself};
 
-use super::Connection;
+use super::DeviceConnection;
 use crate::codec::{self, Codec, Garbled, Parsed};
 use crate::flight::Flight;
 use crate::health::Trouble;
-use crate::queue::Queue;
 use crate::sockets::SocketId;
+use crate::source::RequestSource;
 use crate::step::Step;
 use crate::timing::{ACK_DELAY_USUAL, HANDSHAKE_WAIT};
 
@@ -21,7 +21,7 @@ const STRAY_BYTES_MAX: usize = 64 << 10;
 /// A gateway that gives up on a unit faster than this holds nobody up.
 const COSTLY: Duration = HANDSHAKE_WAIT;
 
-impl<Q: Queue> Connection<Q> {
+impl<Q: RequestSource> DeviceConnection<Q> {
     pub(crate) fn handle_ready(&mut self, is_ending: bool) {
         self.is_ending |= is_ending;
         self.is_readable = true;

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 
-use super::Connection;
+use super::DeviceConnection;
 use crate::codec::Codec;
 use crate::device::Device;
 use crate::flight::{Flight, Job};
 use crate::health::Trouble;
-use crate::queue::Queue;
 use crate::sockets::Guard;
+use crate::source::RequestSource;
 use crate::step::Step;
 use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL};
 
@@ -39,7 +39,7 @@ pub(super) struct Overdue {
     clear_since: Option<Instant>,
 }
 
-impl<Q: Queue> Connection<Q> {
+impl<Q: RequestSource> DeviceConnection<Q> {
     /// When the connection next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
         let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);

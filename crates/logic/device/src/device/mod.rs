@@ -13,12 +13,12 @@ pub(crate) use self::reuse::Reuse;
 pub(crate) use self::speed::Speed;
 pub(crate) use self::units::Units;
 use crate::codec::Codec;
-use crate::health::Health;
+use crate::health::Diagnostics;
 
 #[derive(Default)]
 pub(crate) struct Device {
     pub(crate) settings: Controller,
-    pub(crate) health: Health,
+    pub(crate) health: Diagnostics,
     pub(crate) probe: Probe,
     pub(crate) reuse: Reuse,
     pub(crate) speed: Speed,

@@ -194,8 +194,8 @@ fn a_holder_that_missed_its_successor_asks_before_it_answers() {
 fn one_stand_in_holds_the_address_and_only_while_no_holder_does() {
     let mut network = Network::new();
     network.claim(0, Claim::Holder { epoch: 0 });
-    network.claim(1, Claim::StandIn { rank: 1 });
-    network.claim(2, Claim::StandIn { rank: 2 });
+    network.claim(1, Claim::Fallback { rank: 1 });
+    network.claim(2, Claim::Fallback { rank: 2 });
     network.run(20_000);
     assert_eq!(network.speakers(), [0]);
     network.claim(0, Claim::None);
@@ -236,12 +236,12 @@ fn a_host_that_comes_later_is_reported_and_stops_no_failover() {
 }
 
 #[test]
-fn a_node_that_hears_nothing_does_not_stand_in() {
+fn a_node_that_hears_nothing_is_no_fallback_holder() {
     let mut network = Network::new();
     network.claim(0, Claim::Holder { epoch: 7 });
     network.run(500);
     network.deaf[1] = true;
-    network.take_over(1, Claim::StandIn { rank: 1 });
+    network.take_over(1, Claim::Fallback { rank: 1 });
     network.run(30_000);
     assert_eq!(network.speakers(), [0]);
 
@@ -323,7 +323,7 @@ fn a_node_with_a_halls_addresses_sends_under_15_packets_a_second_between_moves()
     let addresses = || (1..=168).map(|number| IpAddr::from([10, 0, 1, number]));
     let mut network = Network::with(|node| addresses().map(|it| (it, site(node))).collect());
     let claims =
-        [Claim::Holder { epoch: 1 }, Claim::StandIn { rank: 1 }, Claim::StandIn { rank: 2 }];
+        [Claim::Holder { epoch: 1 }, Claim::Fallback { rank: 1 }, Claim::Fallback { rank: 2 }];
     network.deaf[2] = true;
     for (node, claim) in network.nodes.iter_mut().zip(claims) {
         addresses().for_each(|address| node.set_claim(address, claim, Vec::new()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qgate_cell::{Accepts, Backlog, Dispatch, Instant, Now, Supersedes, Timing, WriteResult};
 use qgate_chain::DropReason;
 use qgate_config::Controller;
-use qgate_device::{Line, Queue, Report, Request, SocketId, Sockets};
+use qgate_device::{Line, Report, RequestSource, Sendable, SocketId, Sockets};
 
 use crate::requests::answer_to;
 
@@ -193,7 +193,7 @@ impl Script {
     }
 }
 
-impl Queue for Script {
+impl RequestSource for Script {
     type Key = ();
     type Permit = Permit;
     type Poll = Order;
@@ -262,7 +262,7 @@ impl Queue for Script {
     }
 }
 
-impl Request for Order {
+impl Sendable for Order {
     fn unit(&self) -> u8 {
         self.unit
     }
@@ -276,7 +276,7 @@ impl Request for Order {
     }
 }
 
-impl Request for Permit {
+impl Sendable for Permit {
     fn unit(&self) -> u8 {
         self.0.unit
     }

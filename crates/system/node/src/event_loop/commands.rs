@@ -13,7 +13,7 @@ use qgate_fence::Fence;
 use qgate_paths::Path;
 
 use super::{EventLoop, Guarded};
-use crate::command::{CellPlan, Command, LoopSnapshot, Plan};
+use crate::command::{CellPlan, Command, LoopPlan, LoopSnapshot};
 use crate::stations::{PortPlan, StationCounts};
 use crate::throttle::Throttle;
 use crate::{clock, placement};
@@ -59,7 +59,7 @@ impl EventLoop {
         Ok(())
     }
 
-    fn apply(&mut self, now: Now, Plan { setup, mut cells }: Plan) -> io::Result<()> {
+    fn apply(&mut self, now: Now, LoopPlan { setup, mut cells }: LoopPlan) -> io::Result<()> {
         let mut removed = std::mem::take(&mut self.cells);
         let mut cells_on = HashMap::<&String, u32>::default();
         for node in setup.plant.cells.iter().flat_map(|cell| &cell.nodes) {

@@ -21,15 +21,15 @@ use qgate_store::{Notice, Store};
 use crate::addresses::CellAddresses;
 use crate::clock;
 use crate::command::{Command, LoopHandle};
-use crate::history::History;
+use crate::history::HistoryServices;
 use crate::journal::MeteredLog;
 use crate::lines::Lines;
 use crate::pace::{Overhead, Pace};
 use crate::peers::Peers;
+use crate::pings::Pings;
 use crate::placement::Lane;
-use crate::probes::Probes;
 use crate::setup::SharedSetup;
-use crate::source::Source;
+use crate::source::EventSource;
 use crate::stations::{StationChange, Stations};
 use crate::throttle::Throttle;
 use crate::{Engine, Error};
@@ -50,7 +50,7 @@ pub(crate) struct Surroundings {
     pub(crate) store: Store,
     pub(crate) addresses: Addresses,
     pub(crate) fence: Fence,
-    pub(crate) history: History,
+    pub(crate) history: HistoryServices,
 }
 
 pub(crate) struct EventLoop {
@@ -70,11 +70,11 @@ pub(crate) struct EventLoop {
     engine: Engine,
     stations: Stations,
     peers: Peers,
-    probes: Probes,
+    pings: Pings,
     lines: Lines,
     addresses: CellAddresses,
     fence: Fence,
-    history: History,
+    history: HistoryServices,
     inbox: Receiver<Command>,
     cells: BTreeMap<CellId, Guarded>,
     /// Set once the node is told to stop, to when it stops even with work in hand.
@@ -100,7 +100,7 @@ impl EventLoop {
     ) -> io::Result<(Self, LoopHandle)> {
         let (poll, now) = (Poll::new()?, clock::now());
         let registry = poll.registry();
-        let (handle, inbox) = LoopHandle::new(Waker::new(registry, Source::Wakeup.into())?);
+        let (handle, inbox) = LoopHandle::new(Waker::new(registry, EventSource::Wakeup.into())?);
         let waker = handle.clone();
         let log = store.log(move || waker.wake());
         let waker = handle.clone();
@@ -119,7 +119,7 @@ impl EventLoop {
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
             stations: Stations::new(registry.try_clone()?, timing.deadline, connections_max),
             peers: Peers::new(lane, registry.try_clone()?, handle.clone(), setup),
-            probes: Probes::new(registry.try_clone()?),
+            pings: Pings::new(registry.try_clone()?),
             lines: Lines::new(registry.try_clone()?, fence.clone()),
             fence,
             addresses,
@@ -219,8 +219,8 @@ impl EventLoop {
     }
 
     fn keep_house(&mut self, now: Instant) {
-        if let Some(stations) = self.stations.poll_probes(now) {
-            self.peers.probe_all(&mut self.probes, now, &stations);
+        if let Some(stations) = self.stations.poll_pings(now) {
+            self.peers.ping_all(&mut self.pings, now, &stations);
         }
         if now >= self.sweep_at {
             self.sweep(now);
@@ -250,9 +250,7 @@ impl EventLoop {
                 Event::Reply { ticket, reply } => self.stations.reply(ticket, &reply),
                 Event::Resent(resend) if self.stations.is_open(resend.connection) => {}
                 Event::Resent(resend) => self.engine.handle_unheard(clock::now(), resend),
-                Event::ProbePeer(peer) => {
-                    self.peers.probe(&mut self.probes, clock::instant(), peer)
-                }
+                Event::PingPeer(peer) => self.peers.ping(&mut self.pings, clock::instant(), peer),
                 Event::Claim { address, claim, stations } => {
                     self.addresses.holder.claim(address, claim, stations);
                 }
@@ -278,7 +276,7 @@ impl EventLoop {
         self.sweep_at = now + SWEEP_GAP;
         self.stations.sweep(now);
         self.pace.handle_round_trip(self.peers.least_round_trip());
-        self.probes.forget_before(now - SWEEP_GAP);
+        self.pings.forget_before(now - SWEEP_GAP);
         // Changes are logged here and not as they happen, when a failover is racing the deadline.
         for (&id, guarded) in self.cells.iter_mut().filter(|(_, guarded)| guarded.changed) {
             if guarded.change_log.admit(now).is_some()

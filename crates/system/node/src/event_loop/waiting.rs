@@ -11,8 +11,8 @@ use rustix::io::Errno;
 use super::{EVENTS_MAX, EventLoop};
 use crate::clock;
 use crate::pace::Overhead;
-use crate::probes::Probe;
-use crate::source::Source;
+use crate::pings::Ping;
+use crate::source::EventSource;
 
 /// A rest is broken this often for a controller with a queue. Most take one request at a time.
 const REST_STEP: Duration = Duration::from_micros(200);
@@ -98,17 +98,19 @@ impl EventLoop {
     fn note_readiness(&mut self) -> usize {
         for event in &self.events {
             match event.token().into() {
-                Source::Wakeup => {}
-                Source::Port(slot) => self.stations.handle_port_event(slot, self.quiet_at),
-                Source::Station(slot) => self.stations.handle_event(slot, event, self.quiet_at),
-                Source::Peer(slot) => self.peers.handle_event(slot, event),
-                Source::Line(slot) => self.lines.handle_event(slot, event),
-                Source::Probe(slot) => {
-                    if let Some(Probe { peer, sent_at }) = self.probes.handle_event(slot) {
+                EventSource::Wakeup => {}
+                EventSource::Port(slot) => self.stations.handle_port_event(slot, self.quiet_at),
+                EventSource::Station(slot) => {
+                    self.stations.handle_event(slot, event, self.quiet_at)
+                }
+                EventSource::Peer(slot) => self.peers.handle_event(slot, event),
+                EventSource::Line(slot) => self.lines.handle_event(slot, event),
+                EventSource::Ping(slot) => {
+                    if let Some(Ping { peer, sent_at }) = self.pings.handle_event(slot) {
                         let now = clock::now();
-                        self.stations.handle_probe_answered(now.instant);
+                        self.stations.handle_ping_answered(now.instant);
                         if let Some(peer) = peer {
-                            self.engine.handle_peer_probed(now, peer, sent_at);
+                            self.engine.handle_peer_pinged(now, peer, sent_at);
                         }
                     }
                 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use crate::command::{Command, LoopHandle};
 use crate::placement::Lane;
 use crate::setup::SharedSetup;
-use crate::transport::Channel;
+use crate::transport::PeerChannel;
 use crate::transport::handshake::{self, HandshakeError, Purpose};
 
 /// The pause between attempts is a twentieth of the outage so far, within these bounds.
@@ -17,12 +17,12 @@ const RETRY_GAP_MAX: Duration = Duration::from_millis(200);
 const CONNECTION_GAP_MIN: Duration = Duration::from_millis(50);
 
 /// The loop's end of the thread, which ends when this is dropped.
-pub(super) struct Dialer {
+pub(super) struct PeerDialer {
     requests: Sender<()>,
     busy: bool,
 }
 
-impl Dialer {
+impl PeerDialer {
     /// `lanes` are this loop's, and that of the peer's loop.
     pub(super) fn spawn(
         setup: SharedSetup,
@@ -82,7 +82,11 @@ fn dial_until_connected(
     }
 }
 
-fn dial(setup: &SharedSetup, peer: &str, purpose: Purpose) -> Result<Box<Channel>, HandshakeError> {
+fn dial(
+    setup: &SharedSetup,
+    peer: &str,
+    purpose: Purpose,
+) -> Result<Box<PeerChannel>, HandshakeError> {
     let stream = handshake::connect(&setup.current(), peer, purpose)?;
-    Ok(Box::new(Channel::new(stream.conn.into(), stream.sock)?))
+    Ok(Box::new(PeerChannel::new(stream.conn.into(), stream.sock)?))
 }

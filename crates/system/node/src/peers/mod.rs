@@ -14,15 +14,15 @@ use mio::event::Event;
 use qgate_admin::PeerSnapshot;
 use qgate_cell::{CellId, Instant, Now, PeerId};
 
-use self::dialer::Dialer;
+use self::dialer::PeerDialer;
 use self::peer::Peer;
 use crate::command::LoopHandle;
 use crate::pace::Pace;
+use crate::pings::{Ping, Pings};
 use crate::placement::Lane;
-use crate::probes::{Probe, Probes};
 use crate::setup::{Setup, SharedSetup};
-use crate::source::Source;
-use crate::transport::Channel;
+use crate::source::EventSource;
+use crate::transport::PeerChannel;
 use crate::{Engine, clock};
 
 const READ_BYTES_MAX: usize = 64 << 10;
@@ -100,12 +100,12 @@ impl Peers {
         engine: &mut Engine,
         peer: &str,
         lane: Lane,
-        mut channel: Box<Channel>,
+        mut channel: Box<PeerChannel>,
     ) -> io::Result<()> {
         self.handle_loops(engine, peer, lane.count)?;
         let found = self.links.iter_mut().find(|(_, link)| link.name == peer && link.lane == lane);
         let Some((id, link)) = found else { return Ok(()) };
-        let registered = channel.register(&self.registry, Source::Peer(id.0).into());
+        let registered = channel.register(&self.registry, EventSource::Peer(id.0).into());
         link.handle_connected(clock::instant(), registered.map(|()| channel));
         link.apply(engine, &self.setup);
         Ok(())
@@ -129,18 +129,18 @@ impl Peers {
         self.links.values_mut().map(read).fold(false, std::ops::BitOr::bitor)
     }
 
-    /// Probes a peer's machine.
-    pub(crate) fn probe(&self, probes: &mut Probes, now: Instant, peer: PeerId) {
+    /// Pings a peer's machine.
+    pub(crate) fn ping(&self, pings: &mut Pings, now: Instant, peer: PeerId) {
         if let Some(address) = self.links.get(&peer).and_then(|link| link.address(&self.setup)) {
-            probes.send(self.setup.node().bind, address, Probe { peer: Some(peer), sent_at: now });
+            pings.send(self.setup.node().bind, address, Ping { peer: Some(peer), sent_at: now });
         }
     }
 
-    /// Probes all the peers' machines, and these `others`.
-    pub(crate) fn probe_all(&self, probes: &mut Probes, now: Instant, others: &[SocketAddr]) {
-        self.links.keys().for_each(|&peer| self.probe(probes, now, peer));
+    /// Pings all the peers' machines, and these `others`.
+    pub(crate) fn ping_all(&self, pings: &mut Pings, now: Instant, others: &[SocketAddr]) {
+        self.links.keys().for_each(|&peer| self.ping(pings, now, peer));
         for &address in others {
-            probes.send(self.setup.node().bind, address, Probe { peer: None, sent_at: now });
+            pings.send(self.setup.node().bind, address, Ping { peer: None, sent_at: now });
         }
     }
 
@@ -175,7 +175,7 @@ impl Peers {
                 let id = self.id_of(engine, peer, lane.index);
                 if self.links.get(&id).is_none_or(|link| link.lane != lane) {
                     let (shared, handle) = (self.shared_setup.clone(), self.handle.clone());
-                    let spawn = || Dialer::spawn(shared, peer.clone(), (own, lane), handle);
+                    let spawn = || PeerDialer::spawn(shared, peer.clone(), (own, lane), handle);
                     let dialer = (setup.name < *peer).then(spawn).transpose()?;
                     self.links.insert(id, Peer::new(peer.clone(), lane, id, dialer));
                 }

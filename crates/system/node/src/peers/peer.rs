@@ -14,13 +14,13 @@ use qgate_admin::PeerSnapshot;
 use qgate_cell::{Instant, Now, PeerId};
 use qgate_config::Fingerprint;
 
-use super::dialer::Dialer;
+use super::dialer::PeerDialer;
 use crate::pace::{Overhead, Pace};
 use crate::placement::Lane;
 use crate::setup::Setup;
 use crate::throttle::Throttle;
-use crate::transport::Channel;
-use crate::transport::wire::{self, Message};
+use crate::transport::PeerChannel;
+use crate::transport::wire::{self, PeerMessage};
 use crate::{Engine, clock};
 
 /// How long a replaced connection is still read. The peer uses it until it has the new one too.
@@ -33,10 +33,10 @@ pub(super) struct Peer {
     /// That of the peer's loop at the far end.
     pub(super) lane: Lane,
     id: PeerId,
-    dialer: Option<Dialer>,
-    current: Option<Box<Channel>>,
+    dialer: Option<PeerDialer>,
+    current: Option<Box<PeerChannel>>,
     /// The connection before `current`, and when to close it.
-    retired: Option<(Box<Channel>, Instant)>,
+    retired: Option<(Box<PeerChannel>, Instant)>,
     heard_at: Instant,
     /// The far end of the latest connection, which spares the loop a name lookup.
     remote: Option<SocketAddr>,
@@ -49,7 +49,7 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(name: String, lane: Lane, id: PeerId, dialer: Option<Dialer>) -> Self {
+    pub(super) fn new(name: String, lane: Lane, id: PeerId, dialer: Option<PeerDialer>) -> Self {
         Self {
             name,
             lane,
@@ -67,8 +67,8 @@ impl Peer {
     }
 
     /// Takes a new connection, or the reason why it can't be used.
-    pub(super) fn handle_connected(&mut self, now: Instant, channel: io::Result<Box<Channel>>) {
-        self.dialer.iter_mut().for_each(Dialer::handle_connected);
+    pub(super) fn handle_connected(&mut self, now: Instant, channel: io::Result<Box<PeerChannel>>) {
+        self.dialer.iter_mut().for_each(PeerDialer::handle_connected);
         let channel = match channel {
             Ok(channel) => channel,
             Err(error) => return self.handle_unreachable(now, error.to_string()),
@@ -128,26 +128,26 @@ impl Peer {
     }
 
     pub(super) fn least_round_trip(&self) -> Option<Duration> {
-        self.current.as_deref().map(Channel::least_round_trip)
+        self.current.as_deref().map(PeerChannel::least_round_trip)
     }
 
     /// Hands the engine what the peer has sent, and says whether there was anything.
     pub(super) fn read(&mut self, engine: &mut Engine, setup: &Setup, scratch: &mut [u8]) -> bool {
         let heard_at = self.heard_at;
-        let mut take = |message: Message<'_>| {
+        let mut take = |message: PeerMessage<'_>| {
             // The peer's stamp is paired with this time, so it mustn't precede the read.
             let now = clock::now();
             self.heard_at = now.instant;
             match message {
-                Message::Packet(packet) => {
+                PeerMessage::Packet(packet) => {
                     engine.handle_packet(now, self.id, packet).map_err(io::Error::other)?;
                 }
-                Message::Plant(plant) => {
+                PeerMessage::Plant(plant) => {
                     if self.plant.replace(plant) != Some(plant) && plant != setup.fingerprint {
                         tracing::warn!(peer = %self.name, "the peer runs on a different plant file");
                     }
                 }
-                Message::Redial => self.dialer.iter_mut().for_each(Dialer::dial),
+                PeerMessage::Redial => self.dialer.iter_mut().for_each(PeerDialer::dial),
             }
             Ok(())
         };
@@ -188,7 +188,7 @@ impl Peer {
     pub(super) fn handle_time(&mut self, now: Instant, patience: Duration) {
         self.retired.take_if(|(_, until)| now >= *until);
         if self.current.is_none() || now.since(self.heard_at) > patience {
-            self.dialer.iter_mut().for_each(Dialer::dial);
+            self.dialer.iter_mut().for_each(PeerDialer::dial);
         }
     }
 

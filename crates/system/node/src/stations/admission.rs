@@ -12,7 +12,7 @@ use qgate_cell::{Instant, Now};
 use qgate_config::Grant;
 
 use super::{Connection, Port, PortPlan, SLOT_BITS, Stations};
-use crate::source::Source;
+use crate::source::EventSource;
 use crate::{clock, crowd};
 
 /// Connections on one port. One more displaces another: see [`crowd::most_expendable`].
@@ -56,7 +56,7 @@ impl Stations {
             if !self.ports[slot].is_listening() {
                 self.ports[slot].serve(None);
             }
-            let token = Source::Port(slot).into();
+            let token = EventSource::Port(slot).into();
             self.registry.register(&mut SourceFd(&socket), token, Interest::READABLE)?;
             self.to_accept.push_back(slot);
         }
@@ -124,7 +124,7 @@ impl Stations {
         let mut socket = TcpStream::from_std(socket);
         let slot = self.connections.vacant_key();
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut socket, Source::Station(slot).into(), interest)?;
+        self.registry.register(&mut socket, EventSource::Station(slot).into(), interest)?;
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
         let mut connection = Connection::new(id, port, (socket, station), empty_at)?;
@@ -167,27 +167,14 @@ mod tests {
     use std::time::Duration;
 
     use qgate_cell::{
-        Ballot, CellConfig, CellId, ControllerConfig, ControllerId, Engine, Identity, Journal,
-        Progress, Restored, Timing,
+        CellConfig, ControllerConfig, ControllerId, Engine, Identity, NoDisk, Restored, Timing,
     };
-    use qgate_chain::{Hash, WriteRef};
 
     use super::super::connection::Arrived;
     use super::super::port::{Listener, listen};
     use super::*;
 
     const DEADLINE: Duration = Duration::from_millis(50);
-
-    struct NoDisk;
-
-    impl Journal for NoDisk {
-        fn append(&mut self, _: CellId, _: u64, _: Hash, _: &[u8]) {}
-        fn truncate(&mut self, _: CellId, _: u64) {}
-        fn commit(&mut self, _: CellId, _: u64) {}
-        fn restart_at(&mut self, _: CellId, _: u64) {}
-        fn ballot(&mut self, _: CellId, _: &Ballot) {}
-        fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
-    }
 
     /// Only an engine can number a controller.
     fn some_controller() -> ControllerId {

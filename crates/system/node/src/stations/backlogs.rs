@@ -8,8 +8,8 @@ use qgate_cell::Instant;
 use super::Stations;
 use super::connection::Connection;
 
-/// How many stations' machines one round of probes goes to.
-const PROBED_HOSTS_MAX: usize = 3;
+/// How many stations' machines one round of pings goes to.
+const PINGED_HOSTS_MAX: usize = 3;
 
 impl Stations {
     /// Notes a packet from a peer.
@@ -20,18 +20,18 @@ impl Stations {
         }
     }
 
-    /// Notes that some machine has answered a probe.
-    pub(crate) fn handle_probe_answered(&mut self, now: Instant) {
+    /// Notes that some machine has answered a ping.
+    pub(crate) fn handle_ping_answered(&mut self, now: Instant) {
         self.reach.handle_heard(now);
     }
 
-    /// If nobody has been heard of late, returns the stations to probe along with the peers.
-    pub(crate) fn poll_probes(&mut self, now: Instant) -> Option<Vec<SocketAddr>> {
-        // A node that is still starting has nobody to probe, and so learns nothing from silence.
+    /// If nobody has been heard of late, returns the stations to ping along with the peers.
+    pub(crate) fn poll_pings(&mut self, now: Instant) -> Option<Vec<SocketAddr>> {
+        // A node that is still starting has nobody to ping, and so learns nothing from silence.
         if self.ports.is_empty() {
             self.reach.handle_heard(now);
         }
-        if !self.reach.poll_probe(now) {
+        if !self.reach.poll_ping(now) {
             return None;
         }
         let remote = self.connections.iter().filter(|(_, each)| !each.is_local);
@@ -39,10 +39,10 @@ impl Stations {
         stations.sort_by_key(|&(active_at, station)| (station.ip(), Reverse(active_at)));
         stations.dedup_by_key(|(_, station)| station.ip());
         stations.sort_by_key(|&(active_at, _)| Reverse(active_at));
-        Some(stations.into_iter().map(|(_, station)| station).take(PROBED_HOSTS_MAX).collect())
+        Some(stations.into_iter().map(|(_, station)| station).take(PINGED_HOSTS_MAX).collect())
     }
 
-    /// When to call [`Self::poll_probes`] next.
+    /// When to call [`Self::poll_pings`] next.
     pub(crate) fn wake_at(&self) -> Instant {
         self.reach.wake_at()
     }

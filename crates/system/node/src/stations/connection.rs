@@ -14,7 +14,7 @@ use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, count_rtu_frames};
 use super::overload::Shedding;
 use super::port::HANDSHAKE_TIME_MAX;
-use super::port::Identity;
+use super::port::StationIdentity;
 use super::presence::Presence;
 use crate::clock;
 
@@ -38,7 +38,7 @@ pub(super) struct Connection {
     pub(super) port: usize,
     pub(super) station: SocketAddr,
     /// Absent if the plant file has changed since it was worked out.
-    pub(super) identity: Option<Identity>,
+    pub(super) identity: Option<StationIdentity>,
     /// The station is on this machine, so no cable lies between the two.
     pub(super) is_local: bool,
     /// When the handshake began.

@@ -20,7 +20,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use mio::Registry;
 use mio::event::Event;
-use qgate_backlog::Reach;
+use qgate_backlog::NetworkContact;
 use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket};
 use qgate_chain::DropReason;
 use qgate_config::OnDrop;
@@ -63,7 +63,7 @@ pub(crate) struct Stations {
     to_write: Vec<u64>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
-    reach: Reach,
+    reach: NetworkContact,
     reader: Reader,
     crowding_log: Throttle,
     reset_log: Throttle,
@@ -100,7 +100,7 @@ impl Stations {
             to_write: Vec::new(),
             unsent_bytes: 0,
             changes: VecDeque::new(),
-            reach: Reach::new(clock::instant()),
+            reach: NetworkContact::new(clock::instant()),
             reader: Reader::default(),
             crowding_log: Throttle::default(),
             reset_log: Throttle::default(),

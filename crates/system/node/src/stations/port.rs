@@ -70,7 +70,7 @@ pub(crate) struct Listener {
 }
 
 /// What a station is called, and what the rules let it do.
-pub(super) struct Identity {
+pub(super) struct StationIdentity {
     pub(super) name: String,
     pub(super) grant: Grant,
     pub(super) mode: RuleMode,
@@ -143,11 +143,11 @@ impl Port {
     }
 
     /// What the plant file says of `station` here.
-    pub(super) fn identify(&self, station: SocketAddr) -> Identity {
+    pub(super) fn identify(&self, station: SocketAddr) -> StationIdentity {
         let PortPlan { plant, cell, settings, .. } = &self.plan;
         let grant = plant.grant(station.ip(), cell, &settings.name);
         let mode = plant.cell(cell).map(|it| it.rules).unwrap_or_default();
-        Identity { name: plant.station_name(station.ip()), grant, mode }
+        StationIdentity { name: plant.station_name(station.ip()), grant, mode }
     }
 
     /// Sorts a request, or counts it as refused and gives the exception that it deserves.
@@ -155,7 +155,7 @@ impl Port {
         &mut self,
         now: Instant,
         station: SocketAddr,
-        Identity { grant, mode, .. }: &Identity,
+        StationIdentity { grant, mode, .. }: &StationIdentity,
         Frame { unit, pdu, .. }: Frame<'_>,
     ) -> Result<RequestKind, Exception> {
         let access = self.plan.settings.classify(pdu).map_err(|why| {
@@ -200,7 +200,7 @@ impl Port {
         &mut self,
         now: Instant,
         host: IpAddr,
-        of: &Identity,
+        of: &StationIdentity,
     ) -> Option<String> {
         let is_news =
             of.mode == RuleMode::Report && of.name.is_empty() && self.readers.is_news(now, host);

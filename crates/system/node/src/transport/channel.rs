@@ -7,13 +7,13 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use qgate_config::Tls;
 
-use super::wire::{self, Message};
+use super::wire::{self, PeerMessage};
 
 /// How often one turn reads one connection.
 const READS_MAX: usize = 4;
 
 /// A connection whose handshake and greetings are over.
-pub(crate) struct Channel {
+pub(crate) struct PeerChannel {
     socket: TcpStream,
     tls: rustls::Connection,
     /// Decrypted bytes that don't yet make a whole message.
@@ -23,7 +23,7 @@ pub(crate) struct Channel {
     hung_up: bool,
 }
 
-impl Channel {
+impl PeerChannel {
     pub(crate) fn new(
         mut tls: rustls::Connection,
         socket: std::net::TcpStream,
@@ -68,7 +68,7 @@ impl Channel {
     pub(crate) fn read(
         &mut self,
         scratch: &mut [u8],
-        mut take: impl FnMut(Message<'_>) -> io::Result<()>,
+        mut take: impl FnMut(PeerMessage<'_>) -> io::Result<()>,
     ) -> io::Result<()> {
         for _ in 0..READS_MAX {
             if !self.readable {

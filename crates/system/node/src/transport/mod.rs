@@ -4,4 +4,4 @@ mod channel;
 pub(crate) mod handshake;
 pub(crate) mod wire;
 
-pub(crate) use self::channel::Channel;
+pub(crate) use self::channel::PeerChannel;

@@ -10,7 +10,7 @@ const REDIAL: u8 = 2;
 
 /// One message from a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Message<'a> {
+pub(crate) enum PeerMessage<'a> {
     /// A packet for the engine.
     Packet(&'a [u8]),
     /// The plant file that the peer runs on. It opens each link, and follows each reload.
@@ -28,7 +28,7 @@ pub(crate) struct WireError {
 }
 
 /// Takes the first message off `stream`, unless more bytes are needed.
-pub(crate) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<Message<'a>>, WireError> {
+pub(crate) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<PeerMessage<'a>>, WireError> {
     let Some((&[len @ .., kind], rest)) = stream.split_first_chunk::<HEADER_LEN>() else {
         return Ok(None);
     };
@@ -40,9 +40,9 @@ pub(crate) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<Message<'a>>, Wir
     let Some((body, rest)) = rest.split_at_checked(len) else { return Ok(None) };
     *stream = rest;
     Ok(Some(match kind {
-        PACKET => Message::Packet(body),
-        PLANT => Message::Plant(Fingerprint(body.try_into().or(Err(error))?)),
-        REDIAL => Message::Redial,
+        PACKET => PeerMessage::Packet(body),
+        PLANT => PeerMessage::Plant(Fingerprint(body.try_into().or(Err(error))?)),
+        REDIAL => PeerMessage::Redial,
         _ => return Err(error),
     }))
 }
@@ -104,7 +104,7 @@ mod tests {
             for piece in sent.chunks(piece_len) {
                 buffer.extend(piece);
                 let mut rest = &buffer[..];
-                while let Some(Message::Packet(packet)) = take(&mut rest).unwrap() {
+                while let Some(PeerMessage::Packet(packet)) = take(&mut rest).unwrap() {
                     received.push(packet.to_vec());
                 }
                 buffer = rest.to_vec();

@@ -22,10 +22,10 @@ use crate::writer::Notice;
 const WORKERS_PER_PEER: usize = 4;
 
 /// The work for each peer.
-pub(super) type Queues = Mutex<HashMap<String, Queue>>;
+pub(super) type Queues = Mutex<HashMap<String, FetchQueue>>;
 
 #[derive(Default)]
-pub(super) struct Queue {
+pub(super) struct FetchQueue {
     /// Each worker's cells. The first is being worked on.
     workers: [VecDeque<FetchJob>; WORKERS_PER_PEER],
     /// Held by the one worker that is receiving blocks, so that workers add to neither the bytes
@@ -41,7 +41,7 @@ pub(super) struct FetchJob {
 }
 
 /// What came of one turn.
-enum Turn {
+enum TurnResult {
     More,
     Done(Arc<StoredCell>, Summary),
     /// The peer can't help, but these might.
@@ -90,19 +90,19 @@ fn work(
         let next = {
             let mut queue = jobs();
             queue.pop_front();
-            queue.extend(matches!(step, Turn::More).then_some(job));
+            queue.extend(matches!(step, TurnResult::More).then_some(job));
             queue.front().copied()
         };
         // Only now, or a request made in answer to this would pass for a repeat.
         match step {
-            Turn::Done(stored, summary) => {
+            TurnResult::Done(stored, summary) => {
                 stored.post(Notice::Installed { cell: job.cell, summary })
             }
-            Turn::Useless(others) if !job.is_second_try => {
+            TurnResult::Useless(others) if !job.is_second_try => {
                 let again = FetchJob { is_second_try: true, ..job };
                 others.iter().for_each(|other| request(context, other, again));
             }
-            Turn::More | Turn::Useless(_) => {}
+            TurnResult::More | TurnResult::Useless(_) => {}
         }
         let Some(next) = next else { break };
         job = next;
@@ -115,18 +115,18 @@ fn take_turn(
     fetcher: &mut Fetcher<'_>,
     peer: &str,
     cell: CellId,
-) -> Result<Turn, PeerError> {
+) -> Result<TurnResult, PeerError> {
     let Some(stored) = context.cell_shared_with(peer, cell) else {
-        return Ok(Turn::Useless(vec![]));
+        return Ok(TurnResult::Useless(vec![]));
     };
     let mut peers = context.network.peers(&stored.name);
     let kind = |peer: &str| FindingKind::Unvouched(peer.to_owned());
     match fetcher.fetch(&stored) {
         Ok(Some(summary)) => {
             peers.iter().for_each(|peer| _ = stored.set_finding(kind(peer), None));
-            return Ok(Turn::Done(stored, summary));
+            return Ok(TurnResult::Done(stored, summary));
         }
-        Ok(None) => return Ok(Turn::More),
+        Ok(None) => return Ok(TurnResult::More),
         Err(error @ PeerError::BadCopy(_)) => {
             tracing::warn!(cell = stored.name, peer, "can't catch up from the peer: {error}");
         }
@@ -137,5 +137,5 @@ fn take_turn(
         Err(error) => return Err(error),
     }
     peers.retain(|other| other != peer);
-    Ok(Turn::Useless(peers))
+    Ok(TurnResult::Useless(peers))
 }

@@ -102,11 +102,11 @@ impl<'a> Evidence<'a> {
         let was_stopped = history
             .faults_in(until_told.clone())
             .any(|(it, _)| it.stops().is_some_and(is_appender));
-        let is_probed =
+        let is_pinged =
             |&(node, at): &_| is_appender(node) && (got.sent..got.arrived).contains(&at);
         // An appender that is heard after the write's deadline tells its peers of the stall.
         let seemed_stopped =
-            history.may_have_silence(until_told) && history.probes.iter().any(is_probed);
+            history.may_have_silence(until_told) && history.pings.iter().any(is_pinged);
         faults.any(|fault| matches!(fault, Fault::StallPath(_))) && (was_stopped || seemed_stopped)
     }
 

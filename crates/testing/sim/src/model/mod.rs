@@ -46,7 +46,7 @@ pub struct Protocol {
 /// A way to get the protocol wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Flaw {
-    /// A peer reports its log as soon as it has taken on the new epoch.
+    /// A peer reports its log as soon as it has taken on the new recovery id.
     OneRoundRecovery,
     /// The boot memo vouches for a disk whose recovery hasn't finished.
     EarlyMemo,

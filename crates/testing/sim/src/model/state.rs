@@ -42,8 +42,8 @@ pub(super) struct Stored {
     pub(super) term: u8,
     pub(super) vote: Vote,
     pub(super) whole: Whole,
-    /// The epoch held for each peer, by node.
-    pub(super) epochs: [Epoch; 3],
+    /// The recovery id held for each peer, by node.
+    pub(super) recovery_ids: [RecoveryId; 3],
     pub(super) log: Log,
 }
 
@@ -75,9 +75,9 @@ pub(super) enum Vote {
     For(u8),
 }
 
-/// All that matters of an epoch's number is whether its node still goes by it.
+/// All that matters of a recovery id's number is whether its node still goes by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) enum Epoch {
+pub(super) enum RecoveryId {
     #[default]
     Current,
     Earlier,
@@ -137,9 +137,9 @@ impl State {
         })
     }
 
-    /// Whether `node` holds the epoch that `peer` goes by.
+    /// Whether `node` holds the recovery id that `peer` goes by.
     pub(super) fn knows(&self, index: NodeIndex, peer: NodeIndex) -> bool {
-        self.nodes[index].memory.epochs[peer] == Epoch::Current
+        self.nodes[index].memory.recovery_ids[peer] == RecoveryId::Current
     }
 
     /// Whether `node` counts `peer` as a full member.

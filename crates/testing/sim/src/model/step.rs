@@ -2,14 +2,16 @@
 
 use std::sync::LazyLock;
 
-use super::state::{Epoch, Fate, Node, RECORDS_MAX, Record, Recovery, Role, State, Stored, Vote};
+use super::state::{
+    Fate, Node, RECORDS_MAX, Record, Recovery, RecoveryId, Role, State, Stored, Vote,
+};
 use super::{Flaw, Protocol};
 use crate::{NODES, NodeIndex, others};
 
 /// Something that a node does or suffers. With two nodes, the first acts on what the second says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Heeds a peer's epochs and term (`handle_status`).
+    /// Heeds a peer's recovery ids and term (`handle_status`).
     Hear(NodeIndex, NodeIndex),
     /// Starts a new term, before its own vote is flushed (`stand`).
     Stand(NodeIndex),
@@ -32,7 +34,7 @@ pub enum Step {
     },
     /// Waits out the hold, and lets a write out (`next_request`).
     Send(NodeIndex),
-    /// Starts recovery again, under the same epoch (`recheck_recovery`).
+    /// Starts recovery again, under the same recovery id (`recheck_recovery`).
     Retry(NodeIndex),
     /// Gets a peer's answer to it (`choose_source`).
     HearReport(NodeIndex, NodeIndex),
@@ -114,20 +116,21 @@ impl State {
     }
 
     fn hear(&mut self, index: NodeIndex, peer: NodeIndex) -> Option<()> {
-        let held = self.nodes[index].memory.epochs[peer];
-        let is_disowned = match self.nodes[peer].memory.epochs[index] {
-            Epoch::Current => false,
-            Epoch::Earlier => {
-                self.knows(index, peer) || held != Epoch::Revoked && self.nodes[peer].is_active()
+        let held = self.nodes[index].memory.recovery_ids[peer];
+        let is_disowned = match self.nodes[peer].memory.recovery_ids[index] {
+            RecoveryId::Current => false,
+            RecoveryId::Earlier => {
+                self.knows(index, peer)
+                    || held != RecoveryId::Revoked && self.nodes[peer].is_active()
             }
-            Epoch::Revoked => true,
+            RecoveryId::Revoked => true,
         };
         if is_disowned && self.nodes[index].is_active() {
             self.begin_recovery(index);
         }
         let is_joining = matches!(self.nodes[peer].role, Role::Recovering(step) if !step.asking);
-        if held != Epoch::Current && is_joining {
-            self.set_epoch(index, peer, Epoch::Current);
+        if held != RecoveryId::Current && is_joining {
+            self.set_recovery_id(index, peer, RecoveryId::Current);
         }
         let (term, counts) = (self.nodes[peer].memory.term, self.counts(index, peer));
         let node = &mut self.nodes[index];
@@ -265,23 +268,29 @@ impl State {
     fn begin_recovery(&mut self, index: NodeIndex) {
         let node = &mut self.nodes[index];
         node.role = Role::Recovering(Recovery::default());
-        // It takes on whatever epochs its peers go by.
-        for epoch in node.memory.epochs.iter_mut().filter(|epoch| **epoch != Epoch::Revoked) {
-            *epoch = Epoch::Current;
+        // It takes on whatever recovery ids its peers go by.
+        for recovery_id in node
+            .memory
+            .recovery_ids
+            .iter_mut()
+            .filter(|recovery_id| **recovery_id != RecoveryId::Revoked)
+        {
+            *recovery_id = RecoveryId::Current;
         }
         node.flush();
         for peer in others(index) {
             let Node { memory, disk, .. } = &mut self.nodes[peer];
-            if memory.epochs[index] == Epoch::Current {
-                (memory.epochs[index], disk.epochs[index]) = (Epoch::Earlier, Epoch::Earlier);
+            if memory.recovery_ids[index] == RecoveryId::Current {
+                (memory.recovery_ids[index], disk.recovery_ids[index]) =
+                    (RecoveryId::Earlier, RecoveryId::Earlier);
             }
         }
     }
 
-    /// Forgets the acknowledgements of the peer's earlier epoch.
-    fn set_epoch(&mut self, index: NodeIndex, peer: NodeIndex, epoch: Epoch) {
+    /// Forgets the acknowledgements of the peer's earlier recovery id.
+    fn set_recovery_id(&mut self, index: NodeIndex, peer: NodeIndex, recovery_id: RecoveryId) {
         let node = &mut self.nodes[index];
-        node.memory.epochs[peer] = epoch;
+        node.memory.recovery_ids[peer] = recovery_id;
         node.flush();
         if let Role::Leader(acked) = &mut node.role {
             acked[peer] = 0;
@@ -296,8 +305,9 @@ impl State {
     fn witnesses(&self, index: NodeIndex) -> impl Iterator<Item = NodeIndex> {
         others(index).into_iter().filter(move |&peer| {
             let third = 3 - index - peer;
-            let is_lost =
-                |holder: NodeIndex| self.nodes[holder].memory.epochs[peer] == Epoch::Revoked;
+            let is_lost = |holder: NodeIndex| {
+                self.nodes[holder].memory.recovery_ids[peer] == RecoveryId::Revoked
+            };
             !(is_lost(index) && is_lost(third) && self.knows(index, third))
         })
     }
@@ -348,7 +358,7 @@ impl State {
         let survivor = 3 - index - lost;
         only_if(self.knows(index, survivor))?;
         only_if(self.nodes[index].memory.whole && self.nodes[survivor].memory.whole)?;
-        self.set_epoch(index, lost, Epoch::Revoked);
+        self.set_recovery_id(index, lost, RecoveryId::Revoked);
         Some(())
     }
 

@@ -9,7 +9,7 @@ use super::cells::rank;
 use crate::address::Shared;
 use crate::env::{Env, trace};
 use crate::name::Name;
-use crate::probe::Purpose;
+use crate::ping::Purpose;
 use crate::settings::controller_name;
 
 /// What a process can be woken by.
@@ -17,7 +17,7 @@ use crate::settings::controller_name;
 pub(crate) enum Input {
     Request { number: usize, arrival: Now },
     Packet { from: Name, bytes: Vec<u8> },
-    ProbeAnswered(Purpose),
+    PingAnswered(Purpose),
     LinkDown { peer: Name },
     Line { controller: usize, socket: SocketId, is_ending: bool },
     Standing { address: Shared, standing: Standing },
@@ -47,12 +47,12 @@ impl Process {
         match input {
             Input::AddCells => self.add_cells(env),
             Input::Request { number, arrival } => self.take_request(env, number, arrival),
-            Input::ProbeAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
-            Input::ProbeAnswered(Purpose::SilentPeer { peer, sent_at }) => {
-                env.history.probes.push((peer.node, env.now));
+            Input::PingAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
+            Input::PingAnswered(Purpose::SilentPeer { peer, sent_at }) => {
+                env.history.pings.push((peer.node, env.now));
                 self.reach.handle_heard(now.instant);
-                let id = self.peers.id_of(peer).expect("the engine asked for the probe");
-                self.engine.handle_peer_probed(now, id, sent_at);
+                let id = self.peers.id_of(peer).expect("the engine asked for the ping");
+                self.engine.handle_peer_pinged(now, id, sent_at);
             }
             Input::Packet { from, bytes } => {
                 let Some(peer) = self.peers.id_of(from) else { return };

@@ -7,7 +7,7 @@ mod input;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use qgate_backlog::Reach;
+use qgate_backlog::NetworkContact;
 use qgate_cell::{CellId, Event, Identity, Now, Phase, Reply, Restored, Ticket};
 use qgate_chain::Members;
 
@@ -22,7 +22,7 @@ use crate::flushes::Flushes;
 use crate::history::{Commit, History};
 use crate::line::{Line, Step};
 use crate::peers::Peers;
-use crate::probe::Purpose;
+use crate::ping::Purpose;
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
 
@@ -54,7 +54,7 @@ pub(crate) struct Process {
     peers: Peers,
     /// Whether it's leaving one cell, rather than shutting down.
     is_leaving_cell: bool,
-    reach: Reach,
+    reach: NetworkContact,
     lines: Vec<Line>,
     /// The epoch in which each controller's floating address is served.
     pub(crate) epochs: Vec<Option<u64>>,
@@ -92,7 +92,7 @@ impl Process {
             epochs: vec![None; settings.controllers()],
             to_attend: Vec::new(),
             committed: vec![0; settings.cells],
-            reach: Reach::new(now.instant),
+            reach: NetworkContact::new(now.instant),
             tickets: HashMap::new(),
             flushes: Flushes::default(),
             leaving: false,
@@ -190,8 +190,8 @@ impl Process {
                         self.to_attend.push(number);
                     }
                 }
-                if self.reach.poll_probe(self.now.instant) {
-                    env.probe_surroundings(self.caller);
+                if self.reach.poll_ping(self.now.instant) {
+                    env.ping_surroundings(self.caller);
                 }
                 self.engine.handle_time(self.now);
                 self.note_commits(env);
@@ -232,10 +232,10 @@ impl Process {
                     self.engine.handle_unheard(self.now, resend);
                 }
             }
-            Some(Event::ProbePeer(id)) => {
+            Some(Event::PingPeer(id)) => {
                 if let Some(peer) = self.peers.name_of(id) {
                     let purpose = Purpose::SilentPeer { peer, sent_at: self.now.instant };
-                    env.probe(self.caller, peer.node, purpose);
+                    env.ping(self.caller, peer.node, purpose);
                 }
             }
             Some(Event::Claim { address, claim, stations }) => {

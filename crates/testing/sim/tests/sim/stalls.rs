@@ -33,12 +33,12 @@ fn no_write_overtakes_one_in_a_stalled_link() {
 }
 
 #[test]
-fn probe_that_was_answered_before_a_stall_proves_nothing() {
+fn ping_that_was_answered_before_a_stall_proves_nothing() {
     on_one_cell(|mut world| {
         world.inject(Fault::Pause(A, Moment::AfterWrite), ms(100));
         write(&mut world, A);
         world.run_for(ms(3_000));
-        assert!(world.leader(0) == Some(A) && !world.history().probes.is_empty());
+        assert!(world.leader(0) == Some(A) && !world.history().pings.is_empty());
         write_into(&mut world, Fault::StallCable(A), 300);
         (0..8).for_each(|_| _ = write(&mut world, C));
         passes(world);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use mio::{Events, Token};
 use qgate_cell::{Accepts, Backlog, Dispatch, Instant, Now, Supersedes, Timing, WriteResult};
 use qgate_config::Controller;
-use qgate_device::{Line, Queue, Request, SocketId};
+use qgate_device::{Line, RequestSource, Sendable, SocketId};
 use qgate_device_io::TcpSockets;
 use qgate_fence::{Fence, Policy, now_ns};
 use qgate_modbus::Exception;
@@ -123,7 +123,7 @@ impl Client {
     }
 }
 
-impl Queue for Reader {
+impl RequestSource for Reader {
     type Key = ();
     type Permit = Read;
     type Poll = Read;
@@ -161,7 +161,7 @@ impl Queue for Reader {
     fn handle_handshake(&mut self, _: Now, (): (), _: Instant, _: Supersedes) {}
 }
 
-impl Request for Read {
+impl Sendable for Read {
     fn unit(&self) -> u8 {
         self.unit
     }

@@ -190,14 +190,14 @@ impl Floating {
         let new_claim = match holder {
             Some(it) if it.node == host.identity.name => Claim::Holder { epoch: it.since },
             // Without a quorum nothing can be committed, but polls should go on.
-            Some(_) if route == Route::Direct => Claim::StandIn { rank: consensus.rank() },
+            Some(_) if route == Route::Direct => Claim::Fallback { rank: consensus.rank() },
             _ => Claim::None,
         };
         let epoch = holder.map_or(UNASSIGNED, |holder| holder.since);
         let serves = match new_claim {
             _ if !matches!(departure, Departure::Staying) => false,
             Claim::Holder { .. } => self.standing.tenure != Tenure::Outranked,
-            Claim::StandIn { .. } => self.standing.tenure == Tenure::Held,
+            Claim::Fallback { .. } => self.standing.tenure == Tenure::Held,
             Claim::None => holder.is_none(),
         };
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_device::{Dial, DialError, Guard, Path, SocketId, Sockets};
+use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
 
 use super::clock::{self, now};
 use crate::rig::Network;
@@ -163,7 +163,7 @@ impl Sockets for Memory {
         self.target = settings.address.resolve().ok();
     }
 
-    fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<Path, DialError> {
+    fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
         let stream = LISTENERS.with_borrow_mut(|listeners| {
             let (accept, stream) = (listeners.get_mut(&self.target?)?, Stream::default());
             if !dial.is_ping {
@@ -173,7 +173,7 @@ impl Sockets for Memory {
         });
         assert!(self.open.insert(socket.0, stream).is_none(), "the socket was open");
         let source = dial.source.unwrap_or_else(unused_address);
-        Ok(Path { source, guard: Guard::Loopback, retransmit_after: None })
+        Ok(SocketPath { source, guard: Guard::Loopback, retransmit_after: None })
     }
 
     fn is_established(&mut self, socket: SocketId) -> io::Result<bool> {

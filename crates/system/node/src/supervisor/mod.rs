@@ -3,6 +3,9 @@
 //! Whatever can fail or wait is done here, before the event loop hears of it, so a reload that is refused
 //! changes nothing.
 
+mod moves;
+mod releases;
+
 use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -11,36 +14,28 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use qgate_address::Addresses;
-use qgate_admin::{BackendError, ReleaseOrder};
 use qgate_cell::CellId;
 use qgate_chain::Topic;
-use qgate_config::keys::{MoveOrder, Placement};
 use qgate_config::{Cell, Controller, FLOATING_PORT};
 use qgate_store::Store;
 
+use self::releases::Releases;
 use crate::backend::AdminBackend;
 use crate::clock::{self, StepWatch};
-use crate::command::{CellPlan, Command, Plan};
+use crate::command::{CellPlan, Command, LoopPlan};
 use crate::event_loop::Surroundings;
-use crate::history::History;
+use crate::history::HistoryServices;
 use crate::loops::Loops;
-use crate::releases::{self, Releases};
+use crate::order::Order;
 use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener};
-use crate::{Error, Options, moves, path_checks, peer_port, roster};
+use crate::{Error, Options, path_checks, peer_port, roster};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
 /// How often the wall clock is checked for steps, and the cells for moves.
 const STEP_CHECK_GAP: Duration = Duration::from_secs(1);
-
-pub(crate) enum Order {
-    Reload,
-    Move(MoveOrder, Sender<Result<Placement, BackendError>>),
-    Release(ReleaseOrder, Sender<Result<(), BackendError>>),
-    Stop,
-}
 
 pub(crate) struct Supervisor {
     options: Options,
@@ -55,7 +50,7 @@ pub(crate) struct Supervisor {
     pub(crate) releases: Releases,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
-    _path_checks: qgate_paths::Watch,
+    _path_checks: qgate_paths::PathWatch,
 }
 
 type Listeners = HashMap<SocketAddr, Arc<Listener>>;
@@ -92,7 +87,7 @@ impl Supervisor {
             cause,
         })?;
         let shared = SharedSetup::new(setup.clone());
-        let history = History::start(&store, shared.clone());
+        let history = HistoryServices::start(&store, shared.clone());
         let surroundings = Surroundings { setup: shared, store, addresses, fence, history };
 
         let (loops, threads) = Loops::start(count, &surroundings, connections_max, fail)?;
@@ -270,7 +265,7 @@ impl Supervisor {
     }
 
     /// Gives the loop a plan, and closes what the plan leaves out.
-    fn run_plan(&mut self, plan: Plan, listeners: Listeners) {
+    fn run_plan(&mut self, plan: LoopPlan, listeners: Listeners) {
         let Surroundings { setup, addresses, store, .. } = &self.surroundings;
         let wanted = plan.setup.cell_ids();
         setup.replace(plan.setup.clone());
@@ -282,8 +277,8 @@ impl Supervisor {
     }
 
     /// Opens the sockets and the cells that are new in `setup`.
-    fn plan(&self, setup: &Arc<Setup>, noted: &NotedRules) -> Result<(Plan, Listeners), Error> {
-        let mut plan = Plan { setup: setup.clone(), cells: Vec::new() };
+    fn plan(&self, setup: &Arc<Setup>, noted: &NotedRules) -> Result<(LoopPlan, Listeners), Error> {
+        let mut plan = LoopPlan { setup: setup.clone(), cells: Vec::new() };
         let mut open = Listeners::new();
         // Opening a cell makes its folder, so every port must be had before the first cell is.
         let mut listening = Vec::new();

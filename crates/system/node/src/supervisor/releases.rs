@@ -16,8 +16,8 @@ use qgate_cell::CellId;
 use qgate_chain::{Record, Topic, WallTime};
 use qgate_durable as durable;
 
+use super::Supervisor;
 use crate::clock;
-use crate::supervisor::Supervisor;
 
 const FILE: &str = "released";
 /// A search of any longer time then shows that the cell was released.

@@ -15,18 +15,18 @@ use slab::Slab;
 use socket2::Socket;
 
 use crate::echo;
-use crate::source::Source;
+use crate::source::EventSource;
 use crate::transport::handshake;
 
-/// The probes that await an answer.
-pub(crate) struct Probes {
+/// The pings that await an answer.
+pub(crate) struct Pings {
     registry: Registry,
-    pending: Slab<Pending>,
+    pending: Slab<OpenPing>,
 }
 
-struct Pending {
+struct OpenPing {
     socket: Socket,
-    probe: Probe,
+    ping: Ping,
     stage: Stage,
 }
 
@@ -36,58 +36,57 @@ enum Stage {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Probe {
+pub(crate) struct Ping {
     /// The peer that it goes to. In an answer, this is set only if that very machine gave it.
     pub(crate) peer: Option<PeerId>,
     /// No later than the moment when it left.
     pub(crate) sent_at: Instant,
 }
 
-impl Probes {
+impl Pings {
     pub(crate) fn new(registry: Registry) -> Self {
         Self { registry, pending: Slab::new() }
     }
 
-    /// Sends a probe from the node's `own` address. One that can't be sent is never answered.
-    pub(crate) fn send(&mut self, own: IpAddr, to: SocketAddr, probe: Probe) {
+    /// Sends a ping from the node's `own` address. One that can't be sent is never answered.
+    pub(crate) fn send(&mut self, own: IpAddr, to: SocketAddr, ping: Ping) {
         if let Ok(socket) = connect(own, to) {
             let stage = Stage::Handshake { own, to: to.ip().to_canonical() };
-            self.watch(Pending { socket, probe, stage }, Interest::WRITABLE);
+            self.watch(OpenPing { socket, ping, stage }, Interest::WRITABLE);
         }
     }
 
-    /// Takes an event of a probe's socket, and returns the probe if some machine has answered it.
-    pub(crate) fn handle_event(&mut self, slot: usize) -> Option<Probe> {
-        let &Pending { ref socket, probe, ref stage } = self.pending.get(slot)?;
+    /// Takes an event of a ping's socket, and returns the ping if some machine has answered it.
+    pub(crate) fn handle_event(&mut self, slot: usize) -> Option<Ping> {
+        let &OpenPing { ref socket, ping, ref stage } = self.pending.get(slot)?;
         let &Stage::Handshake { own, to } = stage else {
-            return echo::has_reply(socket, probe.sent_at.0)
-                .then(|| self.pending.remove(slot).probe);
+            return echo::has_reply(socket, ping.sent_at.0).then(|| self.pending.remove(slot).ping);
         };
         let socket = self.pending.remove(slot).socket;
         match socket.take_error().ok()? {
-            None => return socket.peer_addr().is_ok().then_some(probe),
+            None => return socket.peer_addr().is_ok().then_some(ping),
             Some(error) if error.kind() != io::ErrorKind::ConnectionRefused => return None,
-            Some(_) if probe.peer.is_none() => return Some(probe),
+            Some(_) if ping.peer.is_none() => return Some(ping),
             Some(_) => {}
         }
-        match echo::request(own, to, probe.sent_at.0) {
+        match echo::request(own, to, ping.sent_at.0) {
             Ok(socket) => {
-                self.watch(Pending { socket, probe, stage: Stage::Echo }, Interest::READABLE);
+                self.watch(OpenPing { socket, ping, stage: Stage::Echo }, Interest::READABLE);
             }
             // A node without privileges can't ask, and needn't if the peer shares its kernel.
-            Err(_) if qgate_netlink::stays_on_loopback(to) => return Some(probe),
+            Err(_) if qgate_netlink::stays_on_loopback(to) => return Some(ping),
             Err(_) => {}
         }
-        Some(Probe { peer: None, ..probe })
+        Some(Ping { peer: None, ..ping })
     }
 
-    /// Gives up on the probes that left before `moment`.
+    /// Gives up on the pings that left before `moment`.
     pub(crate) fn forget_before(&mut self, moment: Instant) {
-        self.pending.retain(|_, pending| pending.probe.sent_at >= moment);
+        self.pending.retain(|_, pending| pending.ping.sent_at >= moment);
     }
 
-    fn watch(&mut self, pending: Pending, interest: Interest) {
-        let token = Source::Probe(self.pending.vacant_key()).into();
+    fn watch(&mut self, pending: OpenPing, interest: Interest) {
+        let token = EventSource::Ping(self.pending.vacant_key()).into();
         let source = &mut SourceFd(&pending.socket.as_raw_fd());
         if self.registry.register(source, token, interest).is_ok() {
             self.pending.insert(pending);
@@ -98,7 +97,7 @@ impl Probes {
 fn connect(own: IpAddr, to: SocketAddr) -> io::Result<Socket> {
     let socket = handshake::socket(own, to)?;
     socket.set_nonblocking(true)?;
-    // A reset takes the place of the last ACK, so probes can't fill a paused peer's accept queue.
+    // A reset takes the place of the last ACK, so pings can't fill a paused peer's accept queue.
     socket.set_tcp_quickack(false)?;
     socket.set_linger(Some(Duration::ZERO))?;
     match socket.connect(&to.into()) {
@@ -118,12 +117,12 @@ mod tests {
 
     fn peer_answers(to: SocketAddr) -> bool {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
-        let mut probes = Probes::new(poll.registry().try_clone().unwrap());
-        let probe = Probe { peer: Some(PeerId(1)), sent_at: Instant(7) };
-        probes.send(Ipv4Addr::UNSPECIFIED.into(), to, probe);
+        let mut pings = Pings::new(poll.registry().try_clone().unwrap());
+        let ping = Ping { peer: Some(PeerId(1)), sent_at: Instant(7) };
+        pings.send(Ipv4Addr::UNSPECIFIED.into(), to, ping);
         loop {
             poll.poll(&mut events, Some(Duration::from_secs(2))).unwrap();
-            if events.is_empty() || probes.handle_event(0) == Some(probe) {
+            if events.is_empty() || pings.handle_event(0) == Some(ping) {
                 return !events.is_empty();
             }
         }

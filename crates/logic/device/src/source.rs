@@ -11,13 +11,13 @@ use qgate_cell::{
 ///
 /// Each method means what the engine's method of the same name does.
 #[expect(missing_docs, reason = "the engine documents them")]
-pub trait Queue {
+pub trait RequestSource {
     /// Names a controller.
     type Key: Copy;
     /// The right to send one write.
-    type Permit: Request;
+    type Permit: Sendable;
     /// A read.
-    type Poll: Request;
+    type Poll: Sendable;
 
     fn timing_of(&self, key: Self::Key) -> Timing;
     fn wants_line(&self, key: Self::Key) -> bool;
@@ -39,7 +39,7 @@ pub trait Queue {
 }
 
 /// What is to be sent.
-pub trait Request {
+pub trait Sendable {
     /// The unit id.
     fn unit(&self) -> u8;
     /// The function code and its data.
@@ -48,7 +48,7 @@ pub trait Request {
     fn deadline(&self) -> Instant;
 }
 
-impl<J: Journal> Queue for Engine<J> {
+impl<J: Journal> RequestSource for Engine<J> {
     type Key = ControllerId;
     type Permit = Permit;
     type Poll = Poll;
@@ -104,7 +104,7 @@ impl<J: Journal> Queue for Engine<J> {
     }
 }
 
-impl Request for Permit {
+impl Sendable for Permit {
     fn unit(&self) -> u8 {
         self.unit()
     }
@@ -118,7 +118,7 @@ impl Request for Permit {
     }
 }
 
-impl Request for Poll {
+impl Sendable for Poll {
     fn unit(&self) -> u8 {
         self.unit()
     }

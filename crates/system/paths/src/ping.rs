@@ -1,4 +1,4 @@
-//! One probe to each of many hosts.
+//! One ping to each of many hosts.
 
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
@@ -8,13 +8,13 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 
 /// The discard service: closed on nearly every device, and harmless where it is open.
-pub const PROBE_PORT: u16 = 9;
+pub const PING_PORT: u16 = 9;
 /// Bounds the open files, and the burst of packets.
-const PROBES_AT_ONCE: usize = 128;
+const PINGS_AT_ONCE: usize = 128;
 
-/// What came of a probe.
+/// What came of a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reply {
+pub enum PingResult {
     /// The host's TCP answered.
     Answered,
     /// This machine has no route to it, or its link is down.
@@ -23,20 +23,24 @@ pub enum Reply {
     Nothing,
 }
 
-/// Probes each host once. It fails only if this machine is short of something.
-pub fn probe(hosts: &[IpAddr], timeout: Duration) -> io::Result<Vec<Reply>> {
-    let mut replies = vec![Reply::Nothing; hosts.len()];
-    for (hosts, replies) in hosts.chunks(PROBES_AT_ONCE).zip(replies.chunks_mut(PROBES_AT_ONCE)) {
-        probe_together(hosts, replies, timeout)?;
+/// Pings each host once. It fails only if this machine is short of something.
+pub fn ping(hosts: &[IpAddr], timeout: Duration) -> io::Result<Vec<PingResult>> {
+    let mut replies = vec![PingResult::Nothing; hosts.len()];
+    for (hosts, replies) in hosts.chunks(PINGS_AT_ONCE).zip(replies.chunks_mut(PINGS_AT_ONCE)) {
+        ping_together(hosts, replies, timeout)?;
     }
     Ok(replies)
 }
 
-fn probe_together(hosts: &[IpAddr], replies: &mut [Reply], timeout: Duration) -> io::Result<()> {
+fn ping_together(
+    hosts: &[IpAddr],
+    replies: &mut [PingResult],
+    timeout: Duration,
+) -> io::Result<()> {
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(hosts.len()));
     let mut pending = Vec::new();
     for (position, &host) in hosts.iter().enumerate() {
-        let mut socket = match TcpStream::connect((host, PROBE_PORT).into()) {
+        let mut socket = match TcpStream::connect((host, PING_PORT).into()) {
             Ok(socket) => Some(socket),
             Err(error) => {
                 replies[position] = reply_of_call(error)?;
@@ -59,7 +63,7 @@ fn probe_together(hosts: &[IpAddr], replies: &mut [Reply], timeout: Duration) ->
         for Token(position) in events.iter().map(|event| event.token()) {
             let Some(socket) = pending[position].take() else { continue };
             if socket.take_error()?.is_none_or(|it| it.kind() == ErrorKind::ConnectionRefused) {
-                replies[position] = Reply::Answered;
+                replies[position] = PingResult::Answered;
             }
         }
         if left.is_zero() {
@@ -70,15 +74,15 @@ fn probe_together(hosts: &[IpAddr], replies: &mut [Reply], timeout: Duration) ->
 }
 
 /// What it means that `connect` failed at once.
-fn reply_of_call(error: io::Error) -> io::Result<Reply> {
+fn reply_of_call(error: io::Error) -> io::Result<PingResult> {
     match error.kind() {
-        ErrorKind::ConnectionRefused => Ok(Reply::Answered),
+        ErrorKind::ConnectionRefused => Ok(PingResult::Answered),
         ErrorKind::NetworkUnreachable
         | ErrorKind::HostUnreachable
         | ErrorKind::NetworkDown
         | ErrorKind::PermissionDenied
         | ErrorKind::InvalidInput
-        | ErrorKind::AddrNotAvailable => Ok(Reply::NoRoute),
+        | ErrorKind::AddrNotAvailable => Ok(PingResult::NoRoute),
         _ => Err(error),
     }
 }

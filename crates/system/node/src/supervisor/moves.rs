@@ -11,9 +11,9 @@ use qgate_cell::CellId;
 use qgate_chain::Members;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement};
 
+use super::Supervisor;
 use crate::Error;
 use crate::command::LoopHandle;
-use crate::supervisor::Supervisor;
 
 /// How long a node that leaves a cell waits for the handover and its last answers.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);

@@ -9,16 +9,16 @@ use crate::process::Input;
 use crate::world::World;
 use crate::{NodeIndex, others};
 
-/// A probe of a node's machine, or the answer to one.
+/// A ping of a node's machine, or the answer to one.
 #[derive(Debug)]
-pub(crate) struct Probe {
+pub(crate) struct Ping {
     from: Caller,
     to: NodeIndex,
     purpose: Purpose,
     is_answered: bool,
 }
 
-/// What a probe's sender wants to know.
+/// What a ping's sender wants to know.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Purpose {
     /// Whether it can reach anything at all.
@@ -27,7 +27,7 @@ pub(crate) enum Purpose {
     SilentPeer { peer: Name, sent_at: Instant },
 }
 
-impl Probe {
+impl Ping {
     /// The nodes that it's now passing from and to.
     fn ends(&self) -> (NodeIndex, NodeIndex) {
         if self.is_answered { (self.to, self.from.node) } else { (self.from.node, self.to) }
@@ -35,46 +35,46 @@ impl Probe {
 }
 
 impl Env {
-    pub(crate) fn probe(&mut self, from: Caller, to: NodeIndex, purpose: Purpose) {
-        self.send_probe(Probe { from, to, purpose, is_answered: false });
+    pub(crate) fn ping(&mut self, from: Caller, to: NodeIndex, purpose: Purpose) {
+        self.send_ping(Ping { from, to, purpose, is_answered: false });
     }
 
-    /// Probes the machines of both peers, and a station's.
-    pub(crate) fn probe_surroundings(&mut self, from: Caller) {
-        others(from.node).into_iter().for_each(|peer| self.probe(from, peer, Purpose::OwnCable));
+    /// Pings the machines of both peers, and a station's.
+    pub(crate) fn ping_surroundings(&mut self, from: Caller) {
+        others(from.node).into_iter().for_each(|peer| self.ping(from, peer, Purpose::OwnCable));
         if self.network.stations_reach(from.node, self.now) {
-            let input = Input::ProbeAnswered(Purpose::OwnCable);
+            let input = Input::PingAnswered(Purpose::OwnCable);
             self.after(self.settings.links.latency, Action::Input { process: from.process, input });
         }
     }
 
-    fn send_probe(&mut self, probe: Probe) {
-        let (from, to) = probe.ends();
+    fn send_ping(&mut self, ping: Ping) {
+        let (from, to) = ping.ends();
         if !self.network.is_cut(from, to, self.now) {
             let arrival = self.now + self.about(self.settings.links.latency);
-            self.at(arrival.max(self.network.held_until(from, to)), Action::Probe(probe));
+            self.at(arrival.max(self.network.held_until(from, to)), Action::Ping(ping));
         }
     }
 }
 
 impl World {
     /// A kernel answers for as long as it has power, whatever has become of the node's process.
-    pub(crate) fn deliver_probe(&mut self, probe: Probe) {
-        let (from, to) = probe.ends();
+    pub(crate) fn deliver_ping(&mut self, ping: Ping) {
+        let (from, to) = ping.ends();
         let (now, stall_end) = (self.env.now, self.env.network.cable_stalled_until[to]);
         if self.env.network.is_cut(from, to, now) || now < self.machines[to].off_until {
             return;
         }
-        if matches!(probe.purpose, Purpose::SilentPeer { peer, .. } if peer != self.machines[probe.to].name)
+        if matches!(ping.purpose, Purpose::SilentPeer { peer, .. } if peer != self.machines[ping.to].name)
         {
             return;
         }
         if now < stall_end {
-            self.env.at(stall_end, Action::Probe(probe));
-        } else if probe.is_answered {
-            self.give(probe.from.process, Input::ProbeAnswered(probe.purpose));
+            self.env.at(stall_end, Action::Ping(ping));
+        } else if ping.is_answered {
+            self.give(ping.from.process, Input::PingAnswered(ping.purpose));
         } else {
-            self.env.send_probe(Probe { is_answered: true, ..probe });
+            self.env.send_ping(Ping { is_answered: true, ..ping });
         }
     }
 }
