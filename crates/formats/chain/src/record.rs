@@ -184,6 +184,13 @@ impl Origin {
     pub fn of_write(body: &[u8]) -> Option<Self> {
         (Category::of(body) == Category::Write).then(|| origin(&mut Reader(&body[1..])).ok())?
     }
+
+    /// Puts this id in the valid body of a write, in place of the one that it had.
+    pub fn set_in_write(self, body: &mut [u8]) {
+        assert_eq!(Category::of(body), Category::Write);
+        let bytes = [self.incarnation, self.sequence].map(u64::to_be_bytes);
+        body[1..=size_of_val(&bytes)].copy_from_slice(bytes.as_flattened());
+    }
 }
 
 impl WallTime {

@@ -4,13 +4,20 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use qgate_consensus::wire::{self, Item};
-use qgate_consensus::{CellNumber, Fifo, Instant, Journal, PeerId};
+use qgate_consensus::{CellKey, CellNumber, Fifo, Instant, Journal, PeerId};
 
+use crate::dispatch::Requester;
 use crate::request::Event;
+use crate::slab::{OpenPoll, Pending, Slab};
+use crate::wire::Message;
 
 /// The time, the links and the disk, with what only the gates share.
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) events: Fifo<Event>,
+    pub(crate) polls: Slab<OpenPoll>,
+    pub(crate) records: Slab<Pending>,
+    /// The messages that end requests of this node's own stations, for the cell that is being visited.
+    pub(crate) own_replies: Vec<u8>,
     /// The cells that have replied to a write since the node last said that replies were sent.
     pub(crate) replied: Vec<CellNumber>,
     /// By [`PeerId`], what its next packet reports: each cell once, with the sequence below which
@@ -22,10 +29,23 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) base: qgate_consensus::Host<J>,
 }
 
+/// What an input leaves to be done.
+#[derive(Clone, Copy, PartialEq)]
+#[must_use]
+pub(crate) enum Sequel {
+    /// Nothing before the next sweep.
+    Sweep,
+    /// Requests may be ready to move on, or the peers may have news.
+    Traffic,
+}
+
 impl<J> Host<J> {
     pub(crate) fn new(base: qgate_consensus::Host<J>) -> Self {
         Self {
             events: Fifo::default(),
+            polls: Slab::default(),
+            records: Slab::default(),
+            own_replies: Vec::new(),
             replied: Vec::new(),
             reports: Vec::new(),
             buffers: Default::default(),
@@ -54,6 +74,14 @@ impl Host {
             self.advance_at(now + gap);
         }
         false
+    }
+
+    /// Sends the end of a request to the node where it arrived, which may be this one.
+    pub(crate) fn reply(&mut self, cell: CellKey, requester: Requester, reply: &Message<'_>) {
+        match requester.peer {
+            Some(peer) => self.link_mut(peer).reply(requester.origin.incarnation, cell, reply),
+            None => wire::put(&mut self.own_replies, reply),
+        }
     }
 
     /// Has `peer` told that a cell's writes below `sequence` have had their replies.

@@ -38,6 +38,7 @@ mod placement;
 mod replica;
 mod report;
 mod request;
+mod slab;
 mod wire;
 
 pub use address::{

@@ -1,6 +1,7 @@
 //! What goes in from stations, and what comes back out for them and for the node.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use qgate_chain::DropReason;
 use qgate_consensus::{CellId, CellKey, Instant, Now, PeerId};
@@ -39,6 +40,15 @@ pub struct Request<'a> {
     pub epoch: Option<u64>,
     /// The PDU, which isn't empty.
     pub pdu: &'a [u8],
+}
+
+/// What a request asks for, and whether it may.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Poll,
+    Write,
+    /// A write that is only to be logged, as dropped for this reason.
+    Forbidden(DropReason),
 }
 
 /// A [`Request`] that is kept.
@@ -94,6 +104,8 @@ pub enum Event {
         ticket: Ticket,
         /// What to tell the station.
         reply: Reply,
+        /// How long after its arrival it left for the controller, if it's a forwarded write.
+        waited: Option<Duration>,
     },
     /// A resend is about to get its original's answer. If its connection is no longer open, call
     /// [`Engine::handle_unheard`](crate::Engine::handle_unheard).

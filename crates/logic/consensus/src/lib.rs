@@ -27,7 +27,7 @@ pub mod wire;
 
 pub use consensus::{Change, Consensus, Entry, Log};
 pub use disk::{Disk, Urgency};
-pub use fifo::Fifo;
+pub use fifo::{Fifo, InlineFifo};
 pub use host::{Host, Identity};
 pub use journal::{Ballot, Journal, NoDisk, Progress, Restored};
 pub use link::{Awaited, ClockBound, Link};

@@ -97,6 +97,11 @@ impl Timing {
         (self.beat() * 4).min(PATIENCE / 5)
     }
 
+    /// The same while other nodes' holds may wait for them.
+    pub fn urgent_outcome_gap(&self) -> Duration {
+        self.beat() / 5
+    }
+
     /// How often a cell that isn't steady looks for what is overdue.
     pub fn sweep_gap(&self) -> Duration {
         self.beat() * 2

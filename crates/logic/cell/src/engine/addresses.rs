@@ -12,12 +12,16 @@ use crate::replica::Replica;
 impl<J: Journal> Engine<J> {
     /// Replaces a cell's addresses. Call it straight after giving the cell its controllers.
     pub fn set_addresses(&mut self, now: Now, cell: CellId, config: AddressConfig) {
-        self.control(now, cell, |it, host| it.gate.set_addresses(host, config));
+        self.control(now, cell, |it, host| {
+            it.gate.addresses.configure(host, &it.gate.egress.controllers, config)
+        });
     }
 
     /// Reports a change in how one of a cell's addresses stands on this node.
     pub fn handle_standing(&mut self, now: Now, cell: CellId, address: IpAddr, standing: Standing) {
-        self.control(now, cell, |replica, _| replica.gate.handle_standing(address, standing));
+        self.control(now, cell, |replica, _| {
+            replica.gate.addresses.handle_standing(address, standing)
+        });
     }
 
     /// Reports that a station's connection to a controller's floating address has opened or closed.
@@ -30,7 +34,7 @@ impl<J: Journal> Engine<J> {
         is_open: bool,
     ) {
         self.traffic(now, cell.number, |Replica { consensus, gate, .. }, host| {
-            gate.handle_station(host, consensus, slot, station, is_open);
+            gate.addresses.handle_station(host, consensus, slot, station, is_open);
         });
     }
 
@@ -38,14 +42,16 @@ impl<J: Journal> Engine<J> {
     pub fn addresses(&self, cell: CellId) -> Vec<AddressStatus> {
         self.cells
             .find(cell)
-            .map(|it| it.gate.address_statuses(&self.host, &it.consensus))
+            .map(|it| it.gate.addresses.statuses(&self.host, &it.consensus, it.gate.controllers()))
             .unwrap_or_default()
     }
 
     /// Where a controller's writes must come from. Ask before each turn of its line, since any
     /// commit can change it.
     pub fn write_source(&self, ControllerId { cell, slot }: ControllerId) -> WriteSource {
-        let source = |it: &Replica| it.gate.write_source(&it.consensus, slot);
+        let source = |it: &Replica| {
+            it.gate.addresses.write_source(&it.consensus, it.gate.controllers(), slot)
+        };
         self.cells.get(cell.number).map(source).unwrap_or_default()
     }
 }

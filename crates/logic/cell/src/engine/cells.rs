@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use qgate_consensus::{CellId, CellKey, CellNumber, Instant};
 
-use crate::host::Host;
-use crate::replica::{Replica, Sequel};
+use crate::host::{Host, Sequel};
+use crate::replica::Replica;
 
 #[derive(Default)]
 pub(super) struct Cells {
@@ -167,6 +167,7 @@ impl Cells {
         sweep_at: impl FnOnce(&Replica, &Host) -> Instant,
     ) {
         let slot = self.slots[cell.0 as usize].as_mut().expect("it has just had an input");
+        slot.replica.gate.take_own_replies(host);
         if slot.replica.is_steady() {
             slot.replica.follow_traffic(host);
         }
@@ -180,6 +181,7 @@ impl Cells {
     /// Has the cell swept by `sweep_at`, and reviewed by the alarm that it has just set.
     fn set_timer(&mut self, host: &mut Host, cell: CellNumber, sweep_at: Instant) {
         let slot = self.slots[cell.0 as usize].as_mut().expect("it has just been visited");
+        assert!(host.own_replies.is_empty(), "a reply never reaches another cell");
         slot.sweep_at = slot.sweep_at.min(sweep_at);
         slot.review_at = slot.review_at.min(std::mem::replace(&mut host.alarm, Instant::NEVER));
         let timer = slot.sweep_at.min(slot.review_at);

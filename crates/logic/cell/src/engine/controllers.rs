@@ -20,7 +20,9 @@ impl<J: Journal> Engine<J> {
     /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what
     /// is in flight and close: the device may take only one.
     pub fn wants_line(&self, ControllerId { cell, slot }: ControllerId) -> bool {
-        self.cells.get(cell.number).is_some_and(|replica| replica.gate.wants_line(slot))
+        self.cells.get(cell.number).is_some_and(|replica| {
+            replica.gate.addresses.wants_line(replica.gate.controllers(), slot)
+        })
     }
 
     /// The times that follow from a controller's own deadline.
@@ -54,7 +56,7 @@ impl<J: Journal> Engine<J> {
         accepts: Accepts,
     ) -> Option<Dispatch> {
         self.traffic(now, cell.number, |Replica { consensus, gate, .. }, host| {
-            gate.next_request(host, consensus, slot, accepts)
+            gate.egress.next_request(host, consensus, slot, accepts)
         })?
     }
 
@@ -64,7 +66,7 @@ impl<J: Journal> Engine<J> {
             now,
             permit.controller.cell.number,
             |Replica { consensus, gate, .. }, host| {
-                gate.handle_write_result(host, consensus, permit, result);
+                gate.egress.handle_write_result(host, consensus, permit, result);
             },
         );
     }
@@ -73,13 +75,13 @@ impl<J: Journal> Engine<J> {
     /// told at once, so that they keep its controller held even if this process stops.
     pub fn handle_unacknowledged(&mut self, now: Now, permit: &Permit) {
         let cell = permit.controller.cell.number;
-        self.traffic(now, cell, |it, host| it.gate.handle_unacknowledged(host, permit));
+        self.traffic(now, cell, |it, host| it.gate.egress.handle_unacknowledged(host, permit));
     }
 
     /// Takes back a poll, with the answer's PDU if one came.
     pub fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
         self.traffic(now, poll.controller.cell.number, |replica, host| {
-            replica.gate.handle_poll_result(host, poll, answer);
+            replica.gate.egress.handle_poll_result(host, poll, answer);
         });
     }
 
@@ -104,7 +106,7 @@ impl<J: Journal> Engine<J> {
         proof: Supersedes,
     ) {
         self.control(now, cell.id, |Replica { consensus, gate, .. }, host| {
-            gate.handle_handshake(host, consensus, slot, began_at, proof);
+            gate.egress.handle_handshake(host, consensus, slot, began_at, proof);
         });
     }
 
@@ -142,7 +144,13 @@ impl<J: Journal> Engine<J> {
         reached: bool,
     ) {
         self.control(now, cell.id, |it, host| {
-            it.gate.handle_reach(host, &it.consensus, slot, reached)
+            it.gate.addresses.handle_reach(
+                host,
+                &it.consensus,
+                &mut it.gate.egress.controllers,
+                slot,
+                reached,
+            )
         });
     }
 }

@@ -90,15 +90,14 @@ impl<J: Journal> Engine<J> {
     /// Stops guarding a cell, at once.
     pub fn remove_cell(&mut self, cell: CellId) {
         if let Some(replica) = self.cells.remove(cell) {
-            self.first_sequence = self.first_sequence.max(replica.gate.next_sequence());
-            replica.depart(&mut self.host);
+            self.first_sequence = self.first_sequence.max(replica.depart(&mut self.host));
         }
     }
 
     /// Has a note put in a cell's chain, once, as soon as there is a quorum. The engine itself
     /// notes recoveries and declarations of loss.
     pub fn handle_note(&mut self, now: Now, cell: CellId, topic: Topic, text: &str) {
-        self.traffic_by_id(now, cell, |replica, host| replica.gate.note(host, topic, text));
+        self.traffic_by_id(now, cell, |replica, host| replica.gate.ingress.note(host, topic, text));
     }
 
     /// Says whether to have all that the journal has been given so far flushed, and what waits for

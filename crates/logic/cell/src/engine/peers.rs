@@ -172,7 +172,7 @@ impl<J: Journal> Engine<J> {
             let (theirs, sequence) = wire::take(&mut list)?;
             if let Some((cell, index)) = self.addressee(peer, theirs) {
                 let replica = self.cells.get_mut(cell).expect("the cell is here");
-                replica.gate.handle_reported(index, Origin { incarnation, sequence });
+                replica.gate.ingress.handle_reported(index, Origin { incarnation, sequence });
             }
         }
         Ok(())
@@ -212,7 +212,7 @@ impl<J: Journal> Engine<J> {
     fn lose(&mut self, peer: PeerId, incarnation: u64) {
         self.cells.disturb_all(&mut self.host, |it, host| {
             if let Some(index) = it.index_of(peer) {
-                it.gate.handle_peer_lost(host, &it.consensus, index, incarnation);
+                it.gate.handle_peer_lost(host.instant(), it.consensus.log(), index, incarnation);
             }
         });
     }

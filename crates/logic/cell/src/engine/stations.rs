@@ -5,9 +5,8 @@ use qgate_consensus::{CellId, Journal, Now};
 
 use super::Engine;
 use crate::config::ControllerId;
-use crate::gate::Access;
 use crate::replica::Replica;
-use crate::request::{Event, LoggedResend, Request};
+use crate::request::{Access, Event, LoggedResend, Request};
 
 impl<J: Journal> Engine<J> {
     /// Takes a request that must be logged.
@@ -23,7 +22,7 @@ impl<J: Journal> Engine<J> {
 
     /// Says how many cells the busiest of a cell's nodes guards, which sets that share.
     pub fn share_disk_among(&mut self, cell: CellId, cells: u32) {
-        self.traffic_by_id(self.host.now, cell, |it, _| it.gate.share_disk_among(cells));
+        self.traffic_by_id(self.host.now, cell, |it, _| it.gate.ingress.share_disk_among(cells));
     }
 
     /// Takes a read.
@@ -34,13 +33,13 @@ impl<J: Journal> Engine<J> {
     /// Counts requests for a controller that an overloaded node refused as it read them.
     pub fn handle_overload(&mut self, now: Now, controller: ControllerId, writes: u64, polls: u64) {
         self.traffic(now, controller.cell.number, |it, _| {
-            it.gate.count_refused(now.wall, writes, polls)
+            it.gate.ingress.count_refused(now.wall, writes, polls)
         });
     }
 
     /// Reports that the connection of an [`Event::Resent`] is no longer open.
     pub fn handle_unheard(&mut self, now: Now, resend: LoggedResend) {
-        self.control(now, resend.cell.id, |it, _| it.gate.handle_unheard(resend));
+        self.control(now, resend.cell.id, |it, _| it.gate.ingress.handle_unheard(resend));
     }
 
     /// Reports that every [`Event::Reply`] taken so far has been written to its station's socket.
@@ -51,7 +50,7 @@ impl<J: Journal> Engine<J> {
         }
         for place in 0..self.host.replied.len() {
             if let Some(replica) = self.cells.get_mut(self.host.replied[place]) {
-                replica.gate.handle_replies_sent(&mut self.host, &replica.consensus);
+                replica.gate.ingress.handle_replies_sent(&mut self.host, &replica.consensus);
             }
         }
         self.host.replied.clear();
@@ -64,7 +63,7 @@ impl<J: Journal> Engine<J> {
             |Replica { consensus, gate, .. }, host| {
                 // A node that is leaving would otherwise never be rid of its requests.
                 if !consensus.is_leaving() {
-                    gate.handle_request(host, access, request);
+                    gate.ingress.handle_request(host, &gate.egress.controllers, access, request);
                 }
             },
         );

@@ -4,71 +4,49 @@
 //! After an overload that can be a thousand writes in each of many cells, so they go out a piece at
 //! a time.
 
-use qgate_consensus::{CellKey, Instant, Log, PeerIndex, wire};
+use qgate_consensus::{CellKey, PeerIndex, wire};
 
-use super::Gate;
 use crate::wire::Message;
 
 /// Small, so that during a failover no cell's status waits long behind other cells' lists.
 const PIECE_BYTES: usize = 4 << 10;
+const NOTHING: u64 = u64::MAX;
 
-/// For each list, the log index from which on one peer has yet to be told of it.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Untold {
-    pub(super) unanswered: Option<u64>,
-    pub(super) unreported: Option<u64>,
-}
+/// For each peer, the log index from which on it has yet to be told of one list of writes.
+pub(super) struct Untold([u64; 2]);
 
 impl Untold {
-    pub(super) const NOTHING: Self = Self { unanswered: None, unreported: None };
-    pub(super) const ALL: Self = Self { unanswered: Some(0), unreported: Some(0) };
-}
-
-impl Gate {
-    pub(crate) fn has_untold_trouble(&self, peer: PeerIndex) -> bool {
-        self.untold[peer] != Untold::NOTHING
+    pub(super) fn new() -> Self {
+        Self([NOTHING; 2])
     }
 
-    /// Writes the next piece of each list.
-    pub(crate) fn write_trouble(
+    /// Has `peers` told the whole list again.
+    pub(super) fn restart(&mut self, peers: impl IntoIterator<Item = PeerIndex>) {
+        peers.into_iter().for_each(|peer| self.0[peer] = 0);
+    }
+
+    pub(super) fn has_any(&self, peer: PeerIndex) -> bool {
+        self.0[peer] != NOTHING
+    }
+
+    /// Writes the next piece. `list_from` gives the list from an index on, in the order of the log.
+    pub(super) fn write<'a, L: Iterator<Item = (u64, Message<'a>)>>(
         &mut self,
-        now: Instant,
-        log: &Log,
+        cell: CellKey,
         peer: PeerIndex,
         out: &mut Vec<u8>,
+        list_from: impl FnOnce(u64) -> L,
     ) {
-        let Untold { unanswered, unreported } = &mut self.untold[peer];
-        *unanswered = unanswered.and_then(|from| {
-            let all = self.controllers.unanswered(now, log);
-            let mut rest = Vec::from_iter(all.filter(|it| it.write.index >= from));
-            rest.sort_by_key(|it| it.write);
-            let rest = rest.into_iter().map(|it| (it.write.index, Message::Unanswered(it)));
-            write_piece(self.cell, rest, out)
-        });
-        *unreported = unreported.and_then(|from| {
-            let rest = self.resends.unreported_from(now, log, from);
-            write_piece(self.cell, rest.map(|it| (it.write.index, Message::Unreported(it))), out)
-        });
-    }
-
-    /// Has both peers told of the unanswered writes again.
-    pub(super) fn announce_unanswered(&mut self) {
-        self.untold.iter_mut().for_each(|it| it.unanswered = Some(0));
-    }
-}
-
-/// Returns the index of the first message that didn't fit.
-fn write_piece<'a>(
-    cell: CellKey,
-    messages: impl Iterator<Item = (u64, Message<'a>)>,
-    out: &mut Vec<u8>,
-) -> Option<u64> {
-    let limit = out.len() + PIECE_BYTES;
-    for (index, message) in messages {
-        if out.len() >= limit {
-            return Some(index);
+        if !self.has_any(peer) {
+            return;
         }
-        wire::put_message(out, cell, &message);
+        let limit = out.len() + PIECE_BYTES;
+        for (index, message) in list_from(std::mem::replace(&mut self.0[peer], NOTHING)) {
+            if out.len() >= limit {
+                self.0[peer] = index;
+                return;
+            }
+            wire::put_message(out, cell, &message);
+        }
     }
-    None
 }

@@ -15,7 +15,7 @@ use qgate_consensus::{
 
 use crate::config::CellConfig;
 use crate::gate::{Gate, Route};
-use crate::host::Host;
+use crate::host::{Host, Sequel};
 use crate::placement::{self, Follower, Load, Situation};
 use crate::request::Event;
 use crate::wire::Message;
@@ -47,16 +47,6 @@ pub(crate) struct Replica {
     handovers: u64,
 }
 
-/// What an input leaves to be done.
-#[derive(Clone, Copy, PartialEq)]
-#[must_use]
-pub(crate) enum Sequel {
-    /// Nothing before the next sweep.
-    Sweep,
-    /// Requests may be ready to move on, or the peers may have news.
-    Traffic,
-}
-
 impl Replica {
     pub(crate) fn new(
         host: &mut Host,
@@ -69,7 +59,7 @@ impl Replica {
         let deadline_max = gate.controllers().deadline_max(host);
         let consensus = Consensus::new(host, key, name, members, restored, deadline_max);
         gate.follow_log(host, consensus.log());
-        gate.recall(host, consensus.log(), &restored.notes);
+        gate.egress.recall(host, consensus.log(), &restored.notes);
         for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
             host.link_mut(peer).introduce(key);
             host.report(peer, key.number, first_sequence);
@@ -106,14 +96,14 @@ impl Replica {
 
     /// Does what follows from an input to a steady cell.
     pub(crate) fn follow_traffic(&mut self, host: &mut Host) {
-        if self.gate.is_screening() {
+        if self.gate.ingress.is_screening() {
             self.apply_committed(host);
         }
         self.gate.serve_stations(host, &mut self.consensus);
         self.gate.controllers_mut().announce_work(host);
         self.tell_news(host);
         // What is still being screened waits for records, and must see each as it comes.
-        self.is_steady &= !self.gate.is_screening();
+        self.is_steady &= !self.gate.ingress.is_screening();
     }
 
     /// Has the peers told what they lack: at once if that is only traffic, and else in their turn.
@@ -130,7 +120,7 @@ impl Replica {
     /// Works out all that follows from the current state.
     pub(crate) fn advance(&mut self, host: &mut Host) {
         if self.consensus.accepts_loss() {
-            self.gate.handle_possible_loss(self.consensus.log());
+            self.gate.handle_possible_loss(host, self.consensus.log());
         }
         self.consensus.advance(host);
         self.follow_consensus(host);
@@ -140,10 +130,15 @@ impl Replica {
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
         if self.consensus.must_note_loss() && self.consensus.is_open_in(self.consensus.term()) {
-            self.gate.note(host, Topic::LossAccepted, "heard that an operator accepted a loss");
+            self.gate.ingress.note(
+                host,
+                Topic::LossAccepted,
+                "heard that an operator accepted a loss",
+            );
             self.gate.serve_stations(host, &mut self.consensus);
         }
-        self.gate.advance_addresses(host, &mut self.consensus);
+        let Gate { ingress, egress, addresses, .. } = &mut self.gate;
+        addresses.advance(host, &mut self.consensus, ingress, &egress.controllers);
         let route = self.gate.route();
         self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
         self.is_steady =
@@ -160,7 +155,7 @@ impl Replica {
     /// write may be sent on the strength of a commit that replaced its record.
     pub(crate) fn follow_consensus(&mut self, host: &mut Host) {
         if self.is_steady && !self.consensus.log().has_unapplied_event() {
-            self.gate.handle_commit(host, self.consensus.log().commit_len());
+            self.gate.egress.handle_commit(host, self.consensus.log().commit_len());
         } else {
             self.apply_committed(host);
         }
@@ -184,7 +179,7 @@ impl Replica {
                 }
                 Change::Elected => {
                     self.terms_led += 1;
-                    self.gate.handle_elected(host, &self.consensus);
+                    self.gate.egress.handle_elected(host, &self.consensus);
                 }
                 Change::NeedsHistory { from } => {
                     host.events.push_back(Event::FetchHistory { cell: self.key.id, from });
@@ -192,7 +187,7 @@ impl Replica {
                 Change::Halted { peer, index } => {
                     host.events.push_back(Event::Halted { cell: self.key.id, peer, index });
                 }
-                Change::Note(topic, text) => self.gate.note(host, topic, &text),
+                Change::Note(topic, text) => self.gate.ingress.note(host, topic, &text),
             }
         }
         self.gate.follow_log(host, self.consensus.log());
@@ -217,14 +212,14 @@ impl Replica {
             true => host.instant() + host.timing.outcome_gap(),
             false => self.outcomes_due_at(host).min(host.instant() + host.timing.sweep_gap()),
         }
-        .min(self.gate.release_due_at())
+        .min(self.gate.ingress.release_due_at())
     }
 
     /// When to sweep again, after a sweep.
     pub(crate) fn sweep_again_at(&self, host: &Host) -> Instant {
-        match self.is_steady && self.gate.is_idle() {
+        match self.is_steady && self.gate.is_idle(host) {
             true => Instant::NEVER,
-            false => self.sweep_soon_at(host).min(self.gate.next_expiry(host.instant())),
+            false => self.sweep_soon_at(host).min(self.gate.next_expiry(host)),
         }
         .min(self.outcomes_due_at(host))
     }
@@ -232,19 +227,21 @@ impl Replica {
     fn log_due_outcomes(&mut self, host: &mut Host) {
         if host.instant() >= self.outcomes_due_at(host) {
             self.outcomes_logged_at = host.instant();
-            self.gate.log_outcomes(host, &mut self.consensus);
+            self.gate.egress.log_outcomes(host, &mut self.consensus);
         }
     }
 
     /// When this node must log the outcomes that its log lacks. While it has holds it logs them
     /// sooner, since other nodes' holds may wait for them.
     fn outcomes_due_at(&self, host: &Host) -> Instant {
-        if !self.gate.has_untold_outcomes() || !self.consensus.is_open_in(self.consensus.term()) {
+        if !self.gate.egress.has_untold_outcomes()
+            || !self.consensus.is_open_in(self.consensus.term())
+        {
             return Instant::NEVER;
         }
         let is_calm = self.gate.controllers().are_steady(true);
         self.outcomes_logged_at
-            + if is_calm { host.timing.outcome_gap() } else { host.timing.beat() / 5 }
+            + if is_calm { host.timing.outcome_gap() } else { host.timing.urgent_outcome_gap() }
     }
 
     pub(crate) fn index_of(&self, peer: PeerId) -> Option<PeerIndex> {
@@ -297,7 +294,7 @@ impl Replica {
                 self.disturb(host);
                 self.told[peer].take_if(|_| !status.has_yours);
                 if status.accepts_loss {
-                    self.gate.handle_possible_loss(self.consensus.log());
+                    self.gate.handle_possible_loss(host, self.consensus.log());
                 }
                 self.consensus.handle_status(host, peer, status);
             }
@@ -339,14 +336,16 @@ impl Replica {
         }
     }
 
-    /// Tells the peers that this node no longer guards the cell.
-    pub(crate) fn depart(&self, host: &mut Host) {
+    /// Tells the peers that this node no longer guards the cell. Returns a sequence above every one
+    /// that it has used.
+    pub(crate) fn depart(self, host: &mut Host) -> u64 {
         for peer in PEERS {
             let link = host.link_mut(self.consensus.peer_id(peer));
             link.listed.retain(|&cell| cell != self.key.number);
             link.incoming.detach(self.key.number);
             link.post(self.key, &Message::Gone);
         }
+        self.gate.ingress.close(host)
     }
 
     /// Writes the next of what a peer hasn't been told, and changes no log. The cell has been taken
@@ -374,8 +373,7 @@ impl Replica {
             wire::put_message(out, self.key, &Message::Status(status));
         }
         self.consensus.write_upstream(now, peer, out);
-        let clock = host.link(self.consensus.peer_id(peer)).clock();
-        self.gate.write_to(now, clock, peer, out, limit);
+        self.gate.write_to(host, (peer, self.consensus.peer_id(peer)), out, limit);
         self.consensus.write_downstream(now, peer, out, limit.saturating_sub(out.len()));
     }
 
@@ -401,7 +399,7 @@ impl Replica {
     /// Starts afresh with `peer`, which consensus no longer reaches over `old`.
     fn follow_link(&mut self, host: &mut Host, peer: PeerIndex, old: PeerId) {
         if let Some(incarnation) = host.link(old).incarnation() {
-            self.gate.handle_peer_lost(host, &self.consensus, peer, incarnation);
+            self.gate.handle_peer_lost(host.instant(), self.consensus.log(), peer, incarnation);
         }
         host.link_mut(old).listed.retain(|&cell| cell != self.key.number);
         self.is_listed[peer] = false;
@@ -424,13 +422,13 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             is_leaving: host.is_leaving || self.consensus.is_leaving(),
-            holds_an_address: self.gate.holds_floating_address(),
+            holds_an_address: self.gate.addresses.holds_floating_address(),
             followers: PEERS.map(follower),
             load: self.load,
         };
         if let Some(successor) = placement::preferred_leader(&situation) {
             // The successor would otherwise hold the controllers for writes that are over.
-            self.gate.log_outcomes(host, &mut self.consensus);
+            self.gate.egress.log_outcomes(host, &mut self.consensus);
             self.consensus.hand_over(host, successor);
             self.handovers += 1;
         }
@@ -489,7 +487,7 @@ impl Replica {
             bridges: third_is_stranded
                 && route.term_at(peer).is_some()
                 && controllers.could_bridge(host, &self.consensus),
-            lacks_source: self.gate.lacks_source(),
+            lacks_source: self.gate.addresses.lacks_source(),
             unreached: controllers.unreached(now),
             reached: controllers.reached(),
         }

@@ -247,7 +247,7 @@ impl EventLoop {
     fn handle_events(&mut self) {
         while let Some(event) = self.engine.poll_event() {
             match event {
-                Event::Reply { ticket, reply } => self.stations.reply(ticket, &reply),
+                Event::Reply { ticket, reply, .. } => self.stations.reply(ticket, &reply),
                 Event::Resent(resend) if self.stations.is_open(resend.connection) => {}
                 Event::Resent(resend) => self.engine.handle_unheard(clock::now(), resend),
                 Event::PingPeer(peer) => self.peers.ping(&mut self.pings, clock::instant(), peer),

@@ -226,7 +226,7 @@ impl Process {
 
     fn next_event(&mut self, env: &mut Env) -> Stage {
         match self.engine.poll_event() {
-            Some(Event::Reply { ticket, reply }) => self.reply(env, ticket, reply),
+            Some(Event::Reply { ticket, reply, .. }) => self.reply(env, ticket, reply),
             Some(Event::Resent(resend)) => {
                 if !env.connections[resend.connection as usize].is_open() {
                     self.engine.handle_unheard(self.now, resend);

@@ -17,7 +17,7 @@ use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerIndex, RETRY
 use super::{Assignment, Peers, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure};
 use crate::config::ControllerId;
-use crate::gate::controllers::Controller;
+use crate::gate::egress::Controller;
 use crate::gate::{Controllers, Route};
 use crate::host::Host;
 use crate::request::Event;

@@ -10,12 +10,13 @@ mod source;
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::Record;
-use qgate_consensus::{CellKey, Consensus, PEERS};
+use qgate_consensus::{CellKey, Consensus, Link, PEERS, PeerId, PeerIndex};
 
 use self::floating::Departure;
-pub(super) use self::floating::Floating;
+use self::floating::Floating;
 pub(super) use self::source::Source;
-use super::Gate;
+use super::egress::Controllers;
+use super::ingress::Ingress;
 use crate::address::{AddressConfig, AddressStatus, Claim, Standing, WriteSource};
 use crate::host::Host;
 use crate::request::Event;
@@ -27,14 +28,29 @@ struct Assignment {
     holder: String,
 }
 
-impl Gate {
-    pub(crate) fn set_addresses(&mut self, host: &mut Host, config: AddressConfig) {
+pub(crate) struct Addresses {
+    cell: CellKey,
+    source: Source,
+    floating: Vec<Floating>,
+}
+
+impl Addresses {
+    pub(super) fn new(cell: CellKey) -> Self {
+        Self { cell, source: Source::default(), floating: Vec::new() }
+    }
+
+    pub(crate) fn configure(
+        &mut self,
+        host: &mut Host,
+        controllers: &Controllers,
+        config: AddressConfig,
+    ) {
         self.source.configure(host, config.source);
-        let exempt = config.exempt.iter().filter_map(|name| self.controllers.slot_of(name));
+        let exempt = config.exempt.iter().filter_map(|name| controllers.slot_of(name));
         self.source.exemptions.wanted = exempt.collect();
         let mut former = std::mem::take(&mut self.floating);
         for (address, controller) in config.floating {
-            let Some(slot) = self.controllers.slot_of(&controller) else { continue };
+            let Some(slot) = controllers.slot_of(&controller) else { continue };
             let known = former.iter().position(|it| (it.address, it.slot) == (address, slot));
             let new = || Floating::new(host.instant(), address, slot);
             self.floating.push(known.map_or_else(new, |place| former.swap_remove(place)));
@@ -49,15 +65,16 @@ impl Gate {
 
     /// Notes that a controller's line has connected, or has failed to.
     pub(crate) fn handle_reach(
-        &mut self,
+        &self,
         host: &Host,
         consensus: &Consensus,
+        controllers: &mut Controllers,
         slot: usize,
         is_reached: bool,
     ) {
-        let is_for_writes =
-            consensus.is_leader() && self.write_source(consensus, slot) != WriteSource::Pending;
-        self.controllers[slot].reach.report(host.instant(), is_reached, is_for_writes);
+        let is_for_writes = consensus.is_leader()
+            && self.write_source(consensus, controllers, slot) != WriteSource::Pending;
+        controllers[slot].reach.report(host.instant(), is_reached, is_for_writes);
     }
 
     /// Notes that a station's connection to a controller's floating address has opened or closed.
@@ -76,55 +93,63 @@ impl Gate {
     }
 
     /// Appends the moves that are due, and brings this node's claims up to date. It follows
-    /// [`Self::serve_stations`], so a leader's log has all of its own earlier records.
-    pub(crate) fn advance_addresses(&mut self, host: &mut Host, consensus: &mut Consensus) {
+    /// [`Gate::serve_stations`](super::Gate::serve_stations), so a leader's log has all of its own earlier records.
+    pub(crate) fn advance(
+        &mut self,
+        host: &mut Host,
+        consensus: &mut Consensus,
+        ingress: &mut Ingress,
+        controllers: &Controllers,
+    ) {
         let decides = consensus.is_open_in(consensus.term());
         if decides {
-            let moves = self
-                .floating
-                .iter_mut()
-                .filter_map(|it| it.decide(host, consensus, &self.controllers));
+            let moves =
+                self.floating.iter_mut().filter_map(|it| it.decide(host, consensus, controllers));
             let mut due = Vec::from_iter(moves);
             due.extend(self.source.decide(consensus));
             for Assignment { address, holder } in due {
-                let (origin, time) = (host.origin(self.relay.take_sequence()), host.now.wall);
+                let (origin, time) = (host.origin(ingress.relay.take_sequence()), host.now.wall);
                 let record = Record::Address { origin, time, address, holder: &holder };
                 consensus.propose_record(host, &record);
             }
-            for (device, is_exempt) in self.source.exemptions.decide(consensus, &self.controllers) {
-                let (origin, time) = (host.origin(self.relay.take_sequence()), host.now.wall);
+            for (device, is_exempt) in self.source.exemptions.decide(consensus, controllers) {
+                let (origin, time) = (host.origin(ingress.relay.take_sequence()), host.now.wall);
                 consensus
                     .propose_record(host, &Record::Exemption { origin, time, is_exempt, device });
             }
         }
-        if self.source.advance(host, consensus, &self.controllers) {
-            self.controllers.attend_all(host);
+        if self.source.advance(host, consensus, controllers) {
+            controllers.attend_all(host);
         }
         if !self.floating.is_empty() {
             let departure = match host.is_leaving || consensus.is_leaving() {
                 false => Departure::Staying,
-                true if self.order.is_idle() && self.relay.is_idle() => Departure::Done,
+                true if ingress.is_idle(host) => Departure::Done,
                 true => Departure::Answering,
             };
-            let route = self.route();
+            let route = ingress.route();
             let peers = &mut Peers { host, consensus, cell: self.cell };
             for floating in &mut self.floating {
-                let has_failed = self.controllers[floating.slot]
-                    .reach
-                    .has_just_led_in_vain(peers.host.instant());
+                let has_failed =
+                    controllers[floating.slot].reach.has_just_led_in_vain(peers.host.instant());
                 floating.advance(peers, route, departure, has_failed || self.source.is_lacking());
             }
         }
     }
 
-    pub(crate) fn write_source(&self, consensus: &Consensus, slot: usize) -> WriteSource {
-        self.source.write_source(consensus, &self.controllers, slot)
+    pub(crate) fn write_source(
+        &self,
+        consensus: &Consensus,
+        controllers: &Controllers,
+        slot: usize,
+    ) -> WriteSource {
+        self.source.write_source(consensus, controllers, slot)
     }
 
     /// Whether this node should hold a connection to a controller.
-    pub(crate) fn wants_line(&self, slot: usize) -> bool {
+    pub(crate) fn wants_line(&self, controllers: &Controllers, slot: usize) -> bool {
         // One from the node's own address would be closed again at once.
-        self.controllers.wants_line(slot) && !self.source.is_being_taken()
+        controllers.wants_line(slot) && !self.source.is_being_taken()
     }
 
     /// Whether this node lacks something that it needs to write from the cell's source address.
@@ -141,30 +166,61 @@ impl Gate {
         self.floating.iter().any(|it| it.could_be_handed_over(host, consensus))
     }
 
-    pub(crate) fn address_statuses(
+    pub(crate) fn statuses(
         &self,
         host: &Host,
         consensus: &Consensus,
+        controllers: &Controllers,
     ) -> Vec<AddressStatus> {
-        let name = |slot: usize| self.controllers[slot].config.name.clone();
+        let name = |slot: usize| controllers[slot].config.name.clone();
         let floating = self.floating.iter().map(|it| it.status(name(it.slot)));
-        self.source.status(host, consensus, &self.controllers).into_iter().chain(floating).collect()
+        self.source.status(host, consensus, controllers).into_iter().chain(floating).collect()
     }
 
     /// On the leader, whether `controller`'s floating address has left `node` since `epoch`.
     pub(super) fn has_moved(
         &self,
         consensus: &Consensus,
+        controllers: &Controllers,
         controller: &str,
         node: &str,
         epoch: u64,
     ) -> bool {
         let Some(tip) = consensus.tip() else { return false };
-        let is_its = |it: &&Floating| self.controllers[it.slot].config.name == controller;
+        let is_its = |it: &&Floating| controllers[it.slot].config.name == controller;
         self.floating.iter().find(is_its).is_some_and(|it| it.has_moved(tip, node, epoch))
     }
 
-    pub(super) fn floating_mut(&mut self, address: IpAddr) -> Option<&mut Floating> {
+    /// Takes a peer's message about a floating address, which came over `link`.
+    pub(super) fn handle_message(
+        &mut self,
+        host: &mut Host,
+        (peer, link): (PeerIndex, PeerId),
+        message: Message<'_>,
+    ) {
+        let cell = self.cell;
+        match message {
+            Message::Candidacy { address, candidacy }
+                if let Some(it) = self.floating_mut(address) =>
+            {
+                it.handle_candidacy((host.link_mut(link), cell), peer, candidacy);
+                host.advance_soon();
+            }
+            Message::Station { address, station, is_open }
+                if let Some(it) = self.floating_mut(address) =>
+            {
+                it.handle_station(peer, station, is_open);
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts a new session with a peer.
+    pub(super) fn resynchronise(&mut self, link: &mut Link, peer: PeerIndex) {
+        self.floating.iter_mut().for_each(|it| it.resynchronise(link, self.cell, peer));
+    }
+
+    fn floating_mut(&mut self, address: IpAddr) -> Option<&mut Floating> {
         self.floating.iter_mut().find(|floating| floating.address == address)
     }
 }

@@ -21,7 +21,7 @@ use crate::dispatch::Dispatch;
 use crate::host::Host;
 
 #[derive(Default)]
-pub(super) struct Holds {
+pub(in crate::gate) struct Holds {
     holds: Vec<Hold>,
     /// The newest write that may lie unread in the device, with its unit id.
     unanswered: Option<(WriteRef, u8)>,
@@ -112,7 +112,7 @@ impl Holds {
         now < self.contested_until(config)
     }
 
-    pub(super) fn contested_until(&self, config: &ControllerConfig) -> Instant {
+    pub(in crate::gate) fn contested_until(&self, config: &ControllerConfig) -> Instant {
         let ends = self.holds.iter().map(|hold| hold.expires + config.timing().wire_margin());
         ends.max().unwrap_or_default()
     }
@@ -167,7 +167,7 @@ impl Holds {
         }
     }
 
-    pub(super) fn handle_truncated(&mut self, len: u64) {
+    pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
         self.holds.retain(|hold| hold.write.index < len || hold.is_stalled());
     }
 

@@ -8,7 +8,7 @@
 use qgate_consensus::{Instant, MEMORY, PATIENCE, RETRY_GAP};
 
 #[derive(Default)]
-pub(super) struct Reach {
+pub(in crate::gate) struct Reach {
     /// What the connection last reported, for as long as it's wanted.
     is_connected: Option<bool>,
     /// When this node last led without reaching the controller.
@@ -37,7 +37,12 @@ enum Trial {
 }
 
 impl Reach {
-    pub(super) fn report(&mut self, now: Instant, is_connected: bool, is_for_writes: bool) {
+    pub(in crate::gate) fn report(
+        &mut self,
+        now: Instant,
+        is_connected: bool,
+        is_for_writes: bool,
+    ) {
         self.is_connected = Some(is_connected);
         if is_connected && is_for_writes {
             self.failed_leads = 0;
@@ -57,7 +62,7 @@ impl Reach {
         self.is_connected = None;
     }
 
-    pub(super) fn is_up(&self) -> bool {
+    pub(in crate::gate) fn is_up(&self) -> bool {
         self.is_connected == Some(true)
     }
 
@@ -83,7 +88,7 @@ impl Reach {
         self.is_path_cut || self.has_just_led_in_vain(now)
     }
 
-    pub(super) fn has_just_led_in_vain(&self, now: Instant) -> bool {
+    pub(in crate::gate) fn has_just_led_in_vain(&self, now: Instant) -> bool {
         self.failed_at.is_some_and(|at| now.since(at) <= 3 * RETRY_GAP)
     }
 

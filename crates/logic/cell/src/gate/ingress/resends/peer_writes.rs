@@ -35,7 +35,7 @@ impl PeerWrites {
         while self.writes.pop_front_if(|it| it.sequence < first.sequence).is_some() {}
     }
 
-    pub(super) fn handle_truncated(&mut self, len: u64) {
+    pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
         self.searched = self.searched.min(len);
         while self.writes.pop_back_if(|it| it.index >= len).is_some() {}
     }

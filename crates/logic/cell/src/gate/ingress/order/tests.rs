@@ -4,6 +4,7 @@ use qgate_consensus::Now;
 
 use super::*;
 use crate::config::ControllerId;
+use crate::slab::Body;
 
 const MS: Duration = Duration::from_millis(1);
 const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];
@@ -14,6 +15,8 @@ const WRITE: [u8; 5] = [6, 0, 3, 0, 1];
 /// One connection, whose requests are numbered from 1. A write's sequence is 100 and up.
 struct Rig {
     order: ConnectionOrder,
+    polls: Slab<OpenPoll>,
+    records: Slab<Pending>,
     now: Instant,
     has_leader: bool,
     turn: u16,
@@ -24,6 +27,8 @@ impl Rig {
     fn with(pdus: &[[u8; 5]]) -> Self {
         let mut rig = Self {
             order: ConnectionOrder::new(),
+            polls: Slab::default(),
+            records: Slab::default(),
             now: Instant(0),
             has_leader: true,
             turn: 0,
@@ -50,29 +55,32 @@ impl Rig {
             pdu,
         };
         let controller = ControllerConfig::example();
-        match pdu[0] {
-            3 => assert!(self.order.push_poll(self.turn.into(), &request, &controller)),
-            _ => self.order.push_write(
-                self.turn.into(),
-                Access::Write,
-                &request,
-                self.now,
-                &controller,
-            ),
+        let turn = self.turn.into();
+        if pdu[0] == 3 {
+            return assert!(self.order.push_poll(&mut self.polls, turn, &request, &controller));
         }
+        let write = Pending { ticket: Some(request.ticket), ..Pending::note(Body::new()) };
+        let write = (turn, self.records.insert(write));
+        self.order.push_write(write, Access::Write, &request, self.now, &controller);
+    }
+
+    fn end_poll(&mut self, turn: Turn, answered_at: Option<Instant>) -> bool {
+        self.order.end_poll(&mut self.polls, (7, turn), answered_at).is_some()
     }
 
     /// The numbers of the requests that are released, with those given up negated.
     fn released(&mut self) -> Vec<i32> {
         let next = || {
-            Some(match self.order.next(self.now, self.has_leader, self.sequence)? {
-                Release::Poll(poll) => poll.ticket.transaction.into(),
-                Release::GivenUp(ticket) => -i32::from(ticket.transaction),
-                Release::Write(write) => {
-                    self.sequence += 1;
-                    write.request.get().ticket.transaction.into()
-                }
-            })
+            Some(
+                match self.order.next(&mut self.polls, self.now, self.has_leader, self.sequence)? {
+                    Release::Poll(_, poll) => self.polls[poll].ticket.transaction.into(),
+                    Release::GivenUp(ticket) => -i32::from(ticket.transaction),
+                    Release::Write(write) => {
+                        self.sequence += 1;
+                        self.records.remove(write.handle).ticket.unwrap().transaction.into()
+                    }
+                },
+            )
         };
         std::iter::from_fn(next).collect()
     }
@@ -108,7 +116,7 @@ fn behind_a_held_write_only_polls_of_its_registers_wait_until_it_has_timed_out()
 fn a_write_waits_only_for_polls_of_its_registers_and_no_write_passes_it() {
     let mut rig = Rig::with(&[OTHER_BLOCK, BLOCK, WRITE, [6, 0, 99, 0, 1]]);
     assert_eq!(rig.released(), [1, 2]);
-    assert!(rig.order.end_poll(7, 2, None).is_some());
+    assert!(rig.end_poll(2, None));
     assert_eq!(rig.released(), [3, 4]);
 }
 
@@ -117,7 +125,7 @@ fn a_write_short_of_time_gives_up_the_polls_of_its_registers_and_their_answers()
     let mut rig = Rig::with(&[BLOCK, OTHER_BLOCK, WRITE]);
     assert_eq!(rig.released(), [1, 2]);
     assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![-1, 3]));
-    assert!(rig.order.end_poll(7, 1, None).is_none() && rig.order.end_poll(7, 2, None).is_some());
+    assert!(!rig.end_poll(1, None) && rig.end_poll(2, None));
     assert!(rig.order.is_idle());
 }
 
@@ -134,4 +142,23 @@ fn without_a_leader_a_write_runs_out_of_time_and_costs_no_poll() {
     let mut rig = Rig { has_leader: false, ..Rig::with(&[BLOCK, WRITE]) };
     assert_eq!(rig.released(), [1]);
     assert_eq!((rig.wait(), rig.released()), (45 * MS, vec![2]));
+}
+
+#[test]
+fn a_connection_is_forgotten_once_it_has_nothing_under_way() {
+    let mut rig = Rig::with(&[OTHER_BLOCK, WRITE]);
+    assert_eq!(rig.released(), [1, 2]);
+    assert!(rig.end_poll(1, Some(rig.now + MS)) && rig.order.ids.len() == 1);
+    rig.order.end_write(7, 100);
+    assert_eq!((rig.order.ids.len(), rig.polls.len()), (0, 0));
+}
+
+#[test]
+fn a_poll_that_lay_unread_behind_a_moving_pipeline_is_not_given_up() {
+    let mut rig = Rig::with(&[BLOCK]);
+    assert_eq!(rig.released(), [1]);
+    assert!(rig.end_poll(1, Some(Instant(0) + 1000 * MS)));
+    rig.push(&BLOCK);
+    rig.now = Instant(0) + 1100 * MS;
+    assert_eq!(rig.released(), [2]);
 }

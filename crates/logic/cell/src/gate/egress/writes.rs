@@ -4,28 +4,20 @@
 //! committed, whoever leads by then. [`unresolved`](super::unresolved) has the writes that leave
 //! this path.
 
-use qgate_chain::{Answer, DropReason, Origin, Outcome, Outcomes, Record, Write, WriteRef};
-use qgate_consensus::wire::{self, PacketError};
-use qgate_consensus::{Consensus, Instant, Log, PEERS, PeerId, Priority, Progress, micros};
+use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
+use qgate_consensus::wire;
+use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros};
 
-use super::Gate;
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
+use super::{DeferredReply, Egress};
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
 use crate::host::Host;
 use crate::request::Pdu;
-use crate::wire::{Condition, Message, Proposal};
+use crate::wire::Message;
 
-/// The end of a write whose record isn't committed yet. If the record is replaced, another leader
-/// may yet forward the write.
-pub(super) struct DeferredReply {
-    write: WriteRef,
-    requester: Requester,
-    outcome: Outcome,
-}
-
-impl Gate {
+impl Egress {
     /// Takes the next thing to send to a controller. This is where a [`Permit`] is made.
     pub(crate) fn next_request(
         &mut self,
@@ -78,7 +70,7 @@ impl Gate {
             WriteResult::NotSent(reason) => Outcome::Dropped(reason),
             WriteResult::Delivered { sent_at } => {
                 holds.note_unanswered(write, unit);
-                self.announce_unanswered();
+                self.untold.restart(PEERS);
                 forwarded(sent_at, Answer::Unknown)
             }
             // It's called in doubt only when its hold ends, since that outcome ends others' holds.
@@ -93,7 +85,7 @@ impl Gate {
     /// Drops the queued writes whose records were truncated. Their stations hear nothing, since
     /// the writes are proposed to the new leader. The outcome is kept in case a still later leader
     /// brings the records back.
-    pub(crate) fn handle_truncated(&mut self, host: &mut Host, log: &Log, len: u64) {
+    pub(in crate::gate) fn handle_truncated(&mut self, host: &mut Host, log: &Log, len: u64) {
         let outcome = Outcome::Dropped(DropReason::LeaderLost);
         for Controller { queue, holds, .. } in self.controllers.iter_mut() {
             holds.handle_truncated(len);
@@ -104,7 +96,6 @@ impl Gate {
         }
         self.controllers.handle_truncated(len);
         self.deferred.retain(|deferred| deferred.write.index < len);
-        self.resends.handle_truncated(len);
     }
 
     /// Appends the outcomes that the leader knows and its log lacks.
@@ -126,55 +117,8 @@ impl Gate {
         }
     }
 
-    /// Logs a record that `peer` or this node proposed, unless it's in the log already.
-    pub(super) fn log_proposal(
-        &mut self,
-        host: &mut Host,
-        consensus: &mut Consensus,
-        peer: Option<PeerId>,
-        proposal: Proposal<'_>,
-    ) -> Result<(), PacketError> {
-        let Proposal { term, condition, deadline, arrival, body } = proposal;
-        let record = Record::decode(body)?;
-        let origin = record.origin();
-        let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
-        match record {
-            _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
-            Record::Write(Write { time, station, .. })
-                if let Condition::Resend { of } = condition
-                    && self.has_answer_to_give(host, consensus, of) =>
-            {
-                consensus.propose_record(host, &Record::Resend { origin, time, station, of });
-            }
-            Record::Write(_) if let Condition::InDoubt = condition => {
-                let write = consensus.propose(host, &record, body, Instant::default());
-                self.learn(consensus.log(), write, Outcome::InDoubt, true);
-            }
-            Record::Write(write) => {
-                let requester = Requester { peer, origin };
-                let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
-                let deadline = match condition {
-                    Condition::Floating { epoch }
-                        if self.has_moved(consensus, write.controller, node, epoch) =>
-                    {
-                        deadline.and(Err(DropReason::AddressMoved))
-                    }
-                    _ => deadline,
-                };
-                self.log_write(host, consensus, (write, body), requester, deadline, arrival);
-            }
-            Record::Late { time, of, late_us, .. } => {
-                let overtaken = self.was_overtaken(consensus.log(), of);
-                let record = Record::Late { origin, time, of, late_us, overtaken };
-                consensus.propose_record(host, &record);
-            }
-            _ => consensus.propose_record(host, &record),
-        }
-        Ok(())
-    }
-
     /// Takes an outcome that is true. `tell` says whether the leader may not know it.
-    pub(super) fn learn(
+    pub(in crate::gate) fn learn(
         &mut self,
         log: &Log,
         write: WriteRef,
@@ -190,9 +134,8 @@ impl Gate {
     }
 
     /// Takes the committed outcome of the write at `index`.
-    pub(super) fn apply_outcome(
+    pub(in crate::gate) fn apply_outcome(
         &mut self,
-        host: &mut Host,
         log: &Log,
         index: u64,
         outcome: Outcome<&[u8]>,
@@ -200,11 +143,12 @@ impl Gate {
         self.controllers.resolve(log, index, &outcome);
         if outcome.is_final() {
             self.outcomes.handle_committed(index);
-            self.relay.handle_committed_outcome(host, index, outcome);
         }
     }
 
-    pub(super) fn send_deferred(&mut self, host: &mut Host, committed: u64) {
+    /// Lets the writes among the first `committed` records go, and the replies that waited for them.
+    pub(crate) fn handle_commit(&mut self, host: &mut Host, committed: u64) {
+        self.controllers.handle_committed(committed);
         while let Some(it) = self.deferred.pop_front_if(|it| it.write.index < committed) {
             self.reply_to_write(host, it.requester, Some(it.write), it.outcome.borrowed());
         }
@@ -247,13 +191,8 @@ impl Gate {
         }
     }
 
-    /// Whether a resend may have the answer of the write at index `of`.
-    fn has_answer_to_give(&mut self, host: &Host, consensus: &Consensus, of: u64) -> bool {
-        consensus.tip().is_some_and(|tip| !tip.is_resent(of))
-            || self.resends.is_still_owed(host.instant(), consensus.log(), of)
-    }
-
-    fn log_write(
+    /// Appends a write, and queues it unless it's to be dropped.
+    pub(in crate::gate) fn log_write(
         &mut self,
         host: &mut Host,
         consensus: &mut Consensus,
@@ -311,7 +250,7 @@ impl Gate {
     ) {
         assert!(outcome.is_final(), "the appender knows what became of its write");
         host.journal.note(self.cell.id, write, Progress::Settled(outcome));
-        self.counters.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
+        self.counts.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
         let log = consensus.log();
         self.learn(log, write, outcome, true);
         let is_committed = write.index < log.commit_len();
@@ -329,30 +268,18 @@ impl Gate {
         }
         let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);
         self.deferred.insert(place, DeferredReply { write, requester, outcome: outcome.owned() });
-        let Origin { incarnation, sequence } = requester.origin;
-        match requester.peer {
-            None => self.relay.withdraw(sequence),
-            Some(peer) => {
-                host.link_mut(peer).reply(incarnation, self.cell, &Message::Withdrawn { sequence });
-            }
-        }
+        let sequence = requester.origin.sequence;
+        host.reply(self.cell, requester, &Message::Withdrawn { sequence });
     }
 
     fn reply_to_write(
-        &mut self,
+        &self,
         host: &mut Host,
         requester: Requester,
         write: Option<WriteRef>,
         outcome: Outcome<&[u8]>,
     ) {
         let sequence = requester.origin.sequence;
-        match requester.peer {
-            None => self.relay.end_write(host, sequence, outcome),
-            Some(peer) => {
-                let link = host.link_mut(peer);
-                let reply = Message::WriteReply { sequence, write, outcome };
-                link.reply(requester.origin.incarnation, self.cell, &reply);
-            }
-        }
+        host.reply(self.cell, requester, &Message::WriteReply { sequence, write, outcome });
     }
 }

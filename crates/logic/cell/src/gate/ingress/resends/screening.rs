@@ -5,9 +5,8 @@ use qgate_consensus::{Instant, Log};
 
 use super::{Resends, is_idempotent};
 use crate::config::ControllerConfig;
-use crate::gate::stations::Access;
 use crate::host::Host;
-use crate::request::{OwnedRequest, Request};
+use crate::request::{Access, OwnedRequest, Request};
 
 /// Past this many waiting requests, a frame that may be a resend is a new attempt.
 const WAITING_MAX: usize = 1024;

@@ -16,7 +16,7 @@ const KNOWN_MAX: usize = 1 << 15;
 const TOLD_AT_ONCE: usize = 16;
 
 #[derive(Default)]
-pub(super) struct KnownOutcomes {
+pub(in crate::gate) struct KnownOutcomes {
     /// In the order of the writes.
     known: Fifo<(WriteRef, Outcome)>,
     /// Those that the current leader hasn't been told, or, on the leader, hasn't logged.
@@ -28,7 +28,7 @@ pub(super) struct KnownOutcomes {
 impl KnownOutcomes {
     /// Remembers an outcome, unless as good a one is known or the chain has no use for it. `tell`
     /// says whether the leader may not know it.
-    pub(super) fn learn(
+    pub(in crate::gate) fn learn(
         &mut self,
         log: &Log,
         write: WriteRef,
@@ -62,7 +62,7 @@ impl KnownOutcomes {
     }
 
     /// Tells the leader some of the outcomes that it may lack.
-    pub(super) fn write_untold(&mut self, cell: CellKey, out: &mut Vec<u8>) {
+    pub(in crate::gate) fn write_untold(&mut self, cell: CellKey, out: &mut Vec<u8>) {
         self.untold.sort_unstable();
         let count = TOLD_AT_ONCE.min(self.untold.len());
         for &write in &self.untold[..count] {

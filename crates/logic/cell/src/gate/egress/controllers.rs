@@ -11,9 +11,9 @@ use qgate_consensus::{
 use super::holds::{Cause, Hold, Holds, is_unanswered};
 use super::queue::{Queue, QueuedWrite};
 use super::reach::Reach;
-use super::relay::Route;
 use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::Backlog;
+use crate::gate::route::Route;
 use crate::host::Host;
 use crate::request::Event;
 use crate::wire::UnansweredWrite;
@@ -35,12 +35,12 @@ pub(crate) struct Controllers {
 }
 
 pub(crate) struct Controller {
-    pub(super) config: ControllerConfig,
+    pub(in crate::gate) config: ControllerConfig,
     pub(super) queue: Queue,
-    pub(super) holds: Holds,
+    pub(in crate::gate) holds: Holds,
     /// When it was last seen to have a hold that is [to blame](Holds::is_to_blame) for drops.
     pub(super) held_at: Instant,
-    pub(super) reach: Reach,
+    pub(in crate::gate) reach: Reach,
     pub(super) permits_out: u32,
     /// The writes before this index may have come from another source port than the present one.
     pub(super) same_port_from: u64,
@@ -208,12 +208,12 @@ impl Controllers {
         }
     }
 
-    pub(super) fn handle_truncated(&mut self, len: u64) {
+    pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
         self.uncommitted.retain(|&(index, _)| index < len);
     }
 
     /// Whether such an outcome could change any controller's holds.
-    pub(super) fn may_resolve(&self, outcome: &Outcome<&[u8]>) -> bool {
+    pub(in crate::gate) fn may_resolve(&self, outcome: &Outcome<&[u8]>) -> bool {
         let mut suspects = slots_in(self.touched | self.troubled, self.slots.len());
         is_unanswered(outcome) || suspects.any(|slot| self.slots[slot].holds.has_trouble())
     }
@@ -270,7 +270,7 @@ impl Controllers {
     }
 
     /// A controller that this node connects to as a follower, though it couldn't as the leader.
-    pub(super) fn refusing_leaders(&self) -> Option<&str> {
+    pub(in crate::gate) fn refusing_leaders(&self) -> Option<&str> {
         self.slots.iter().find(|it| it.reach.refuses_leaders()).map(|it| it.config.name.as_str())
     }
 
@@ -283,7 +283,7 @@ impl Controllers {
             .collect()
     }
 
-    pub(super) fn slots(&self) -> Range<usize> {
+    pub(in crate::gate) fn slots(&self) -> Range<usize> {
         0..self.slots.len()
     }
 
@@ -301,11 +301,11 @@ impl Controllers {
         self.slots.iter_mut()
     }
 
-    pub(super) fn are_idle(&self) -> bool {
+    pub(in crate::gate) fn are_idle(&self) -> bool {
         self.busy().all(|it| !it.queue.has_writes() && !it.queue.has_polls())
     }
 
-    pub(super) fn are_drained(&self) -> bool {
+    pub(in crate::gate) fn are_drained(&self) -> bool {
         self.slots.iter().all(|it| !it.queue.has_writes() && it.permits_out == 0)
     }
 
@@ -315,16 +315,16 @@ impl Controllers {
     }
 
     /// The longest that a packet to any of them can lie in the network.
-    pub(super) fn transit_max(&self) -> Duration {
+    pub(in crate::gate) fn transit_max(&self) -> Duration {
         self.slots.iter().map(|it| it.config.transit_max).max().unwrap_or_default()
     }
 
     /// Whether another node may still send a write to any of them.
-    pub(super) fn are_contested(&self, now: Instant) -> bool {
+    pub(in crate::gate) fn are_contested(&self, now: Instant) -> bool {
         self.slots.iter().any(|it| it.holds.is_contested(now, &it.config))
     }
 
-    pub(super) fn attend_all(&self, host: &mut Host) {
+    pub(in crate::gate) fn attend_all(&self, host: &mut Host) {
         let ids = self.slots().map(|slot| ControllerId { cell: self.cell, slot });
         host.events.extend(ids.map(Event::Attend));
     }
@@ -361,7 +361,11 @@ impl Controllers {
         }
     }
 
-    pub(super) fn handle_unanswered(&mut self, host: &mut Host, told: UnansweredWrite<'_>) {
+    pub(in crate::gate) fn handle_unanswered(
+        &mut self,
+        host: &mut Host,
+        told: UnansweredWrite<'_>,
+    ) {
         let Some(slot) = self.slot_of_device(told.device) else { return };
         let Controller { config, holds, .. } = &mut self[slot];
         if told.in_transit_us == 0 {

@@ -3,19 +3,18 @@
 //! Such a write is never sent again. It [holds](super::holds) its controller until it's known to
 //! be over, and is called in doubt if no outcome turns up.
 
-use std::time::Duration;
-
 use qgate_chain::{DropReason, Outcome, Record, WriteRef};
-use qgate_consensus::{Consensus, Instant, Log, Progress, micros};
+use qgate_consensus::{Consensus, Instant, Log, PEERS, Progress};
 
-use super::Gate;
-use super::addresses::Source;
+use super::Egress;
 use super::controllers::Controller;
 use super::holds::{Cause, Hold};
 use crate::dispatch::{Permit, Supersedes};
+use crate::gate::addresses::Source;
 use crate::host::Host;
+use crate::wire::UnansweredWrite;
 
-impl Gate {
+impl Egress {
     /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
     pub(crate) fn handle_unacknowledged(&mut self, host: &mut Host, permit: &Permit) {
         let Permit { controller, write, deadline, unit, .. } = *permit;
@@ -23,7 +22,7 @@ impl Gate {
         holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
         host.journal.note(self.cell.id, write, Progress::Settled(Outcome::InDoubt));
         host.advance_soon();
-        self.announce_unanswered();
+        self.untold.restart(PEERS);
     }
 
     pub(crate) fn handle_handshake(
@@ -49,13 +48,18 @@ impl Gate {
         self.doubt_ended_holds(host, log, slot, ended);
     }
 
-    /// Has the chain say that a write reached its controller after its deadline.
-    pub(crate) fn handle_late(&mut self, host: &Host, write: WriteRef, late_by: Duration) {
-        self.counters.late += 1;
-        let (time, of, late_us) = (host.now.wall, write.index, micros(late_by));
-        // Only the leader can tell whether it was overtaken.
-        let late = |origin| Record::Late { origin, time, of, late_us, overtaken: false };
-        self.relay.push_record(host, late);
+    /// Takes a peer's word, which can be older than the write's outcome. Nothing would end that hold.
+    pub(in crate::gate) fn handle_unanswered(
+        &mut self,
+        host: &mut Host,
+        log: &Log,
+        told: UnansweredWrite<'_>,
+    ) {
+        let is_settled = log.has_final_outcome(told.write)
+            || self.outcomes.get(told.write).is_some_and(|outcome| outcome.is_final());
+        if !is_settled || told.in_transit_us == 0 {
+            self.controllers.handle_unanswered(host, told);
+        }
     }
 
     /// Learns what an earlier process of this node knew when it died.
@@ -81,8 +85,7 @@ impl Gate {
 
     /// Notes that committed records may be lost. A write that this node's chain lacks may then have
     /// been forwarded under such a record, whatever became of it here.
-    pub(crate) fn handle_possible_loss(&mut self, log: &Log) {
-        self.relay.doubt_proposed();
+    pub(in crate::gate) fn handle_possible_loss(&mut self, log: &Log) {
         self.outcomes.doubt_drops_from(log.commit_len());
         self.deferred.clear();
     }
@@ -141,7 +144,7 @@ impl Gate {
     }
 
     /// Whether a later leader has forwarded a write to the controller of the one at `index`.
-    pub(super) fn was_overtaken(&self, log: &Log, index: u64) -> bool {
+    pub(in crate::gate) fn was_overtaken(&self, log: &Log, index: u64) -> bool {
         let slot_at = |at| self.controllers.slot_of_logged(at, log.write_at(at)?.1.controller);
         let Some(slot) = slot_at(index) else { return true };
         let is_rival =

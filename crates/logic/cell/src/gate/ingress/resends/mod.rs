@@ -30,7 +30,7 @@ use crate::wire::UnreportedWrite;
 const UNREPORTED_MAX: usize = 1024;
 
 #[derive(Default)]
-pub(super) struct Resends {
+pub(in crate::gate) struct Resends {
     peers: [PeerWrites; 2],
     /// Each lost node's first unreported write, and when its writes can no longer be resent.
     losses: Vec<(Origin, Instant)>,
@@ -62,7 +62,13 @@ impl Resends {
     }
 
     /// Finds the unreported writes of a peer's process that has been lost.
-    pub(super) fn handle_lost(&mut self, now: Instant, log: &Log, peer: PeerIndex, process: u64) {
+    pub(in crate::gate) fn handle_lost(
+        &mut self,
+        now: Instant,
+        log: &Log,
+        peer: PeerIndex,
+        process: u64,
+    ) {
         let peer = &mut self.peers[peer];
         if let Some(first) = peer.first_unreported.filter(|it| it.incarnation == process)
             && !std::mem::replace(&mut peer.is_lost, true)
@@ -74,7 +80,7 @@ impl Resends {
     }
 
     /// Takes a peer's word of an unreported write, which this node's log may lack.
-    pub(super) fn handle_unreported(
+    pub(in crate::gate) fn handle_unreported(
         &mut self,
         now: Instant,
         told: UnreportedWrite<'_>,
@@ -98,7 +104,7 @@ impl Resends {
     }
 
     /// Whether the log's resends of the write at `index` all went unheard.
-    pub(super) fn is_still_owed(&mut self, now: Instant, log: &Log, index: u64) -> bool {
+    pub(in crate::gate) fn is_still_owed(&mut self, now: Instant, log: &Log, index: u64) -> bool {
         self.follow_log(now, log);
         self.unreported.range(at_index(index)).any(|(_, it)| it.went_unheard())
     }
@@ -124,7 +130,7 @@ impl Resends {
     }
 
     /// Looks through the log's new records, while there is anything to look for.
-    pub(super) fn follow_log(&mut self, now: Instant, log: &Log) {
+    pub(in crate::gate) fn follow_log(&mut self, now: Instant, log: &Log) {
         let from = std::mem::replace(&mut self.searched, log.len()).max(log.base());
         if self.losses.is_empty() && self.unreported.is_empty() {
             return;
@@ -149,7 +155,7 @@ impl Resends {
         }
     }
 
-    pub(super) fn handle_truncated(&mut self, len: u64) {
+    pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
         self.searched = self.searched.min(len);
         self.peers.iter_mut().for_each(|it| it.handle_truncated(len));
         self.unreported.retain(|write, it| write.index < len || it.answer.is_some());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use qgate_chain::WallTime;
 use qgate_consensus::Instant;
 
-use super::admission::Refusals;
+use super::refusals::Refusals;
 
 /// What forbidden writes may add to one node's disk.
 const NODE_BYTES_PER_DAY: u64 = 500_000_000;

@@ -4,13 +4,13 @@
 
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Origin, Outcome, Record, Summary};
+use qgate_chain::{DropReason, Origin, Outcome, Summary};
 use qgate_consensus::MEMORY;
 
-use super::pending::{Awaits, Pending};
-use super::{EXPIRED_MAX, Relay};
+use super::{EXPIRED_MAX, Listed, Relay};
 use crate::host::Host;
 use crate::request::{Event, LoggedResend, Reply, Ticket};
+use crate::slab::{Awaits, Pending};
 
 /// A long backlog is swept less often, so that sweeping takes little of a core.
 const SWEEP_GAP_PER_REQUEST: Duration = Duration::from_micros(10);
@@ -29,38 +29,35 @@ impl Relay {
             return;
         }
         let Some(place) = self.place_of(sequence) else { return };
-        match self.pending[place].awaits {
-            Awaits::Outcome { .. } => self.committed.push_back((index, sequence)),
-            Awaits::Resend { .. } | Awaits::Commit => {
-                if let Some(Pending {
-                    ticket, awaits: Awaits::Resend { connection, answer }, ..
-                }) = self.pending.remove(place)
-                {
-                    let reply = if let Some(of) = repeats {
-                        let resend = LoggedResend { connection, cell: self.cell, index, of };
-                        host.events.push_back(Event::Resent(resend));
-                        self.counters.resends += 1;
-                        Reply::Answer(answer[..].into())
-                    } else {
-                        self.counters.dropped[DropReason::Duplicate as usize] += 1;
-                        Reply::Dropped(DropReason::Duplicate)
-                    };
-                    if let Some(ticket) = ticket {
-                        self.reply_to_write(host, sequence, ticket, reply);
-                    }
-                }
-            }
+        if host.records[self.pending[place].handle].awaits_outcome() {
+            return self.committed.push_back((index, sequence));
+        }
+        let Pending { ticket, awaits, .. } = host.records.remove(self.pending.remove(place).handle);
+        let Awaits::Resend { connection, answer } = awaits else { return };
+        let reply = if let Some(of) = repeats {
+            let resend = LoggedResend { connection, cell: self.cell, index, of };
+            host.events.push_back(Event::Resent(resend));
+            self.counters.resends += 1;
+            Reply::Answer(answer[..].into())
+        } else {
+            self.counters.dropped[DropReason::Duplicate as usize] += 1;
+            Reply::Dropped(DropReason::Duplicate)
+        };
+        if let Some(ticket) = ticket {
+            self.reply_to_write(host, sequence, ticket, reply, None);
         }
     }
 
-    /// Takes a write's final outcome from the chain. The leader's reply may have been lost.
+    /// Takes a write's outcome from the chain, if it's final. The leader's reply may have been lost.
     pub(in crate::gate) fn handle_committed_outcome(
         &mut self,
         host: &mut Host,
         index: u64,
         outcome: Outcome<&[u8]>,
     ) {
-        if let Ok(place) = self.committed.binary_search_by_key(&index, |&(index, _)| index) {
+        if outcome.is_final()
+            && let Ok(place) = self.committed.binary_search_by_key(&index, |&(index, _)| index)
+        {
             let (_, sequence) = self.committed.remove(place).expect("it was just found");
             self.end_write(host, sequence, outcome);
         }
@@ -73,25 +70,22 @@ impl Relay {
         sequence: u64,
         outcome: Outcome<&[u8]>,
     ) {
-        let Some(Pending { ticket, awaits: Awaits::Outcome { slot, .. }, record, .. }) =
-            self.take_if(sequence, |it| matches!(it.awaits, Awaits::Outcome { .. }))
-        else {
-            return;
-        };
-        let (reply, waited) = match (outcome, Record::decode(&record.body)) {
-            (Outcome::Forwarded { answer, waited_us }, Ok(Record::Write(write))) => {
-                let answer = answer.pdu(write.pdu).map(|pdu| Reply::Answer(pdu.into()));
+        let awaits_it = |&place: &usize| host.records[self.pending[place].handle].awaits_outcome();
+        let Some(place) = self.place_of(sequence).filter(awaits_it) else { return };
+        let write = host.records.remove(self.pending.remove(place).handle);
+        let (reply, waited) = match outcome {
+            Outcome::Forwarded { answer, waited_us } => {
+                let answer = answer.pdu(write.pdu()).map(|pdu| Reply::Answer(pdu.into()));
                 (answer.unwrap_or(Reply::Silence), Some(Duration::from_micros(waited_us.into())))
             }
-            (Outcome::Dropped(reason), _) => {
+            Outcome::Dropped(reason) => {
                 self.counters.dropped[reason as usize] += 1;
                 (Reply::Dropped(reason), None)
             }
-            _ => (Reply::Silence, None),
+            Outcome::InDoubt => (Reply::Silence, None),
         };
-        if let Some(ticket) = ticket {
-            self.shedder(slot).ended(host.instant(), sequence, waited);
-            self.reply_to_write(host, sequence, ticket, reply);
+        if let Some(ticket) = write.ticket {
+            self.reply_to_write(host, sequence, ticket, reply, waited);
         }
     }
 
@@ -113,27 +107,28 @@ impl Relay {
         self.sweep_at = now + SWEEP_GAP_PER_REQUEST * self.pending.len() as u32;
         let (counters, mut replies) = (&mut self.counters, Vec::new());
         self.expired = 0;
-        self.pending.retain_mut(|pending| {
-            let sequence = pending.sequence;
-            let is_overdue = pending.reply_by <= now;
-            let deadline = pending.record.deadline;
-            let awaits_outcome = matches!(pending.awaits, Awaits::Outcome { .. });
-            if let (true, 0, Err(reason)) = (awaits_outcome, pending.proposals, deadline.at(now)) {
+        self.pending.retain(|Listed { sequence, handle, proposals, is_awaited }| {
+            let (origin, pending) = (host.origin(*sequence), &mut host.records[*handle]);
+            let (deadline, awaits_outcome) = (pending.record.deadline, pending.awaits_outcome());
+            let mut reply = (pending.reply_by <= now).then_some(Reply::Silence);
+            if let (true, 0, Err(reason)) = (awaits_outcome, proposals, deadline.at(now)) {
                 counters.dropped[reason as usize] += 1;
-                pending.awaits = Awaits::Commit;
-                replies
-                    .extend(pending.ticket.take().map(|it| (sequence, it, Reply::Dropped(reason))));
-            } else if is_overdue {
-                replies.extend(pending.ticket.take().map(|it| (sequence, it, Reply::Silence)));
+                (pending.awaits, reply) = (Awaits::Commit, Some(Reply::Dropped(reason)));
             }
-            let is_logged = chain.has_reached(host.origin(sequence));
+            replies.extend(reply.and_then(|it| Some((*sequence, pending.ticket.take()?, it))));
+            *is_awaited = pending.ticket.is_some();
+            let is_logged = chain.has_reached(origin);
             self.expired += usize::from(deadline.cutoff <= now && !is_logged);
             // A write whose station has given up is kept a while, so that its end is still counted.
             let may_end = awaits_outcome && now < pending.reply_by + MEMORY;
-            pending.ticket.is_some() || !is_logged || may_end
+            let is_kept = *is_awaited || !is_logged || may_end;
+            if !is_kept {
+                host.records.remove(*handle);
+            }
+            is_kept
         });
         for (sequence, ticket, reply) in replies {
-            self.reply_to_write(host, sequence, ticket, reply);
+            self.reply_to_write(host, sequence, ticket, reply, None);
         }
         let is_pending =
             |sequence| self.pending.binary_search_by_key(&sequence, |it| it.sequence).is_ok();
@@ -152,22 +147,23 @@ impl Relay {
 
     /// Notes that all replies so far have been handed over, and says whether that is news.
     pub(in crate::gate) fn advance_reported(&mut self) -> bool {
-        let mut rest = self.pending.range(self.place_from(self.reported)..);
-        let first =
-            rest.find(|it| it.ticket.is_some()).map_or(self.next_sequence, |it| it.sequence);
+        let mut rest = self.pending[self.place_from(self.reported)..].iter();
+        let first = rest.find(|it| it.is_awaited).map_or(self.next_sequence, |it| it.sequence);
         std::mem::replace(&mut self.reported, first) < first
     }
 
-    fn reply_to_write(&mut self, host: &mut Host, sequence: u64, ticket: Ticket, reply: Reply) {
+    fn reply_to_write(
+        &mut self,
+        host: &mut Host,
+        sequence: u64,
+        ticket: Ticket,
+        reply: Reply,
+        waited: Option<Duration>,
+    ) {
         if reply != Reply::Silence {
             self.ended.push((ticket.connection, sequence));
         }
-        host.events.push_back(Event::Reply { ticket, reply });
+        host.events.push_back(Event::Reply { ticket, reply, waited });
         host.replied.push(self.cell.number);
-    }
-
-    fn take_if(&mut self, sequence: u64, is_it: impl FnOnce(&Pending) -> bool) -> Option<Pending> {
-        let place = self.place_of(sequence).filter(|&place| is_it(&self.pending[place]))?;
-        self.pending.remove(place)
     }
 }

@@ -1,0 +1,363 @@
+//! The gate's side on the node where a request arrives.
+//!
+//! A request is first [screened](resends) if it may be a resend, and then waits its turn in
+//! its connection's [order](order). A write goes on to the leader through the [`Relay`], and
+//! a poll goes by itself.
+
+mod order;
+mod relay;
+mod resends;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use qgate_chain::{Origin, Record, Topic, WallTime, WriteRef};
+use qgate_consensus::wire::{self};
+use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, Log, PEERS, PeerIndex, micros};
+
+use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
+use self::relay::Relay;
+use self::resends::{Resends, Screening};
+use super::egress::Controllers;
+use super::route::Route;
+use super::untold::Untold;
+use crate::dispatch::{Asker, Requester};
+use crate::host::Host;
+use crate::report::Counters;
+use crate::request::{Access, Event, LoggedResend, Pdu, Reply, Request, Ticket};
+use crate::slab::{Handle, OpenPoll, Outgoing};
+use crate::wire::{Message, Proposal, RelayedPoll};
+
+/// A note's text is cut to this length.
+const NOTE_BYTES_MAX: usize = 1024;
+
+pub(crate) struct Ingress {
+    cell: CellKey,
+    order: ConnectionOrder,
+    polls: u64,
+    polls_unanswered: u64,
+    pub(in crate::gate) relay: Relay,
+    /// Of the unreported writes.
+    pub(in crate::gate) untold: Untold,
+    pub(in crate::gate) resends: Resends,
+}
+
+/// A request whose route ends on this very node.
+pub(in crate::gate) enum Local {
+    Poll { slot: usize, unit: u8, pdu: Pdu, asker: Asker },
+    Record { term: u64, record: Outgoing },
+}
+
+impl Ingress {
+    pub(in crate::gate) fn new(cell: CellKey, now: Instant, first_sequence: u64) -> Self {
+        Self {
+            cell,
+            order: ConnectionOrder::new(),
+            polls: 0,
+            polls_unanswered: 0,
+            relay: Relay::new(cell, now, first_sequence),
+            untold: Untold::new(),
+            resends: Resends::default(),
+        }
+    }
+
+    pub(crate) fn route(&self) -> Route {
+        self.relay.route()
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        let Self { polls, polls_unanswered, .. } = *self;
+        Counters { polls, polls_unanswered, ..self.relay.counters() }
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        host: &mut Host,
+        controllers: &Controllers,
+        access: Access,
+        request: &Request<'_>,
+    ) {
+        let now = host.instant();
+        if self.resends.must_screen(access, request) {
+            self.resends.wait(now, access, request);
+        } else {
+            self.admit(host, controllers, access, request, now);
+        }
+    }
+
+    /// Has a note put in the chain, once, as soon as there is a quorum.
+    pub(crate) fn note(&mut self, host: &mut Host, topic: Topic, text: &str) {
+        let (node, time) = (&host.identity.name.clone(), host.now.wall);
+        let text = &text[..text.floor_char_boundary(NOTE_BYTES_MAX)];
+        self.relay.push_record(host, |origin| Record::Note { origin, time, topic, node, text });
+    }
+
+    /// Has the chain say that a write reached its controller after its deadline.
+    pub(in crate::gate) fn note_late(
+        &mut self,
+        host: &mut Host,
+        write: WriteRef,
+        late_by: Duration,
+    ) {
+        let (time, of, late_us) = (host.now.wall, write.index, micros(late_by));
+        // Only the leader can tell whether it was overtaken.
+        let late = |origin| Record::Late { origin, time, of, late_us, overtaken: false };
+        self.relay.push_record(host, late);
+    }
+
+    pub(crate) fn share_disk_among(&mut self, cells: u32) {
+        self.relay.share_disk_among(cells);
+    }
+
+    pub(crate) fn count_refused(&mut self, time: WallTime, writes: u64, polls: u64) {
+        self.relay.count_refused(time, writes);
+        self.polls += polls;
+        self.polls_unanswered += polls;
+    }
+
+    /// Takes the end of a request from the node that it went to.
+    pub(in crate::gate) fn handle_reply(&mut self, host: &mut Host, reply: Message<'_>) {
+        match reply {
+            Message::WriteReply { sequence, outcome, .. } => {
+                self.relay.end_write(host, sequence, outcome);
+            }
+            Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
+            // A poll that has gone another way since `term` waits for that way's answer.
+            Message::PollReply { term, connection, turn, answer } => {
+                let answered_at = answer.map(|_| host.instant());
+                if self.route().term() == Some(term)
+                    && let Some(ticket) =
+                        self.order.end_poll(&mut host.polls, (connection, turn), answered_at)
+                {
+                    self.answer_poll(host, ticket, answer);
+                }
+            }
+            _ => unreachable!("it's no reply"),
+        }
+    }
+
+    /// Notes that the stations have been handed all replies so far, and has the peers told.
+    pub(crate) fn handle_replies_sent(&mut self, host: &mut Host, consensus: &Consensus) {
+        if self.relay.advance_reported() {
+            for peer in PEERS {
+                host.report(consensus.peer_id(peer), self.cell.number, self.relay.reported());
+            }
+        }
+    }
+
+    /// Takes a peer's word that it has replied to all its writes before `first_unreported`.
+    pub(crate) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
+        self.resends.handle_reported(peer, first_unreported);
+    }
+
+    /// Keeps an answer for the next resend, on whichever node that arrives.
+    pub(crate) fn handle_unheard(&mut self, resend: LoggedResend) {
+        self.resends.handle_unheard(resend);
+        self.untold.restart(PEERS);
+    }
+
+    /// Tells `peer` of some more of the unreported writes.
+    pub(in crate::gate) fn write_unreported(
+        &mut self,
+        now: Instant,
+        log: &Log,
+        peer: PeerIndex,
+        out: &mut Vec<u8>,
+    ) {
+        self.untold.write(self.cell, peer, out, |from| {
+            let rest = self.resends.unreported_from(now, log, from);
+            rest.map(|it| (it.write.index, Message::Unreported(it)))
+        });
+    }
+
+    /// Whether a request waits until it's known not to be a resend.
+    pub(crate) fn is_screening(&self) -> bool {
+        self.resends.has_waiting()
+    }
+
+    /// Passes on the requests that wait no longer, up to the next that stays on this node.
+    pub(in crate::gate) fn next(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        controllers: &Controllers,
+    ) -> Option<Local> {
+        loop {
+            while let Some((connection, sequence)) = self.relay.poll_ended() {
+                self.order.end_write(connection, sequence);
+            }
+            let (now, route, sequence) = (host.instant(), self.route(), self.relay.next_sequence());
+            match self.order.next(&mut host.polls, now, route.has_leader(), sequence) {
+                Some(Release::Poll(turn, poll)) => {
+                    if let Some(local) = self.pass_on(host, consensus, controllers, turn, poll) {
+                        return Some(local);
+                    }
+                }
+                Some(Release::GivenUp(ticket)) => self.answer_poll(host, ticket, None),
+                Some(Release::Write(WaitingWrite { handle, access, since, .. })) => match access {
+                    Access::Forbidden(reason) => self.relay.push_forbidden(host, handle, reason),
+                    _ => self.relay.push_write(host, handle, since),
+                },
+                None => {
+                    let Route::Leader { peer: None, term } = route else { return None };
+                    let record = host.records[self.relay.next_outgoing()?].record.clone();
+                    return Some(Local::Record { term, record });
+                }
+            }
+        }
+    }
+
+    /// Sends the leader of `term` new records, until `out` has grown to `limit`.
+    pub(in crate::gate) fn write_proposals(
+        &mut self,
+        host: &Host,
+        leader: ClockBound,
+        term: u64,
+        out: &mut Vec<u8>,
+        limit: usize,
+    ) {
+        while out.len() < limit
+            && let Some(handle) = self.relay.next_outgoing()
+        {
+            let Outgoing { deadline, ref body, condition } = host.records[handle].record;
+            let arrival = leader.convert(deadline.arrival);
+            let deadline = deadline.at(host.instant()).map(|at| leader.convert(at));
+            let proposal = Proposal { term, condition, deadline, arrival, body };
+            wire::put_message(out, self.cell, &Message::Propose(proposal));
+        }
+    }
+
+    /// Finds out which of the requests that are being screened are resends.
+    pub(in crate::gate) fn screen(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        controllers: &Controllers,
+    ) {
+        // A leader that has this node's status has told it of all unreported writes.
+        let is_informed = match self.route() {
+            Route::Leader { peer: Some(peer), .. } => {
+                consensus.member(peer).is_some_and(|status| status.has_yours)
+            }
+            route => route.has_leader(),
+        };
+        let mut blocked = BTreeSet::new();
+        for mut waiting in self.resends.take_waiting() {
+            let Request { ticket, controller, .. } = waiting.request();
+            let controller = &controllers[controller.slot].config;
+            let screening = if blocked.contains(&ticket.connection) {
+                Screening::Wait
+            } else {
+                self.resends.screen(host, consensus.log(), is_informed, controller, &mut waiting)
+            };
+            let (access, request) = (waiting.access, waiting.request());
+            match screening {
+                Screening::New => self.admit(host, controllers, access, &request, waiting.since),
+                Screening::Resend { of, answer } => {
+                    let handle = relay::keep_write(host, &request, controller);
+                    self.relay.push_resend(host, handle, of, answer);
+                }
+                Screening::Wait => {
+                    blocked.insert(ticket.connection);
+                    self.resends.wait_again(waiting);
+                }
+            }
+        }
+    }
+
+    /// Has all that is under way sent again, since the old route may have lost it.
+    pub(in crate::gate) fn reroute(&mut self, route: Route) {
+        self.order.reroute();
+        self.relay.reroute(route);
+    }
+
+    /// Deals with all that has run out of time.
+    pub(in crate::gate) fn sweep(&mut self, host: &mut Host, consensus: &Consensus) {
+        let is_leaving = host.is_leaving || consensus.is_leaving();
+        self.order.sweep(host.instant());
+        self.relay.sweep(host, consensus.log().applied(), is_leaving);
+        let is_running = |incarnation| {
+            let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));
+            links.any(|link| link.liveness.is_alive() && link.incarnation() == Some(incarnation))
+        };
+        self.resends.sweep(host.instant(), is_running);
+    }
+
+    /// Gives back the room that a flood took.
+    pub(in crate::gate) fn tidy(&mut self, now: Instant) {
+        self.order.tidy(now);
+        self.relay.shrink();
+        self.resends.shrink();
+    }
+
+    /// When time alone may release a request.
+    pub(crate) fn release_due_at(&self) -> Instant {
+        self.order.due_at()
+    }
+
+    /// Whether no station waits, and the chain has all that this node proposed.
+    pub(in crate::gate) fn is_idle(&self, host: &Host) -> bool {
+        self.order.is_idle() && !self.resends.has_waiting() && self.relay.is_idle(host)
+    }
+
+    /// Frees all its requests, and returns a sequence above every one that it has used.
+    pub(crate) fn close(self, host: &mut Host) -> u64 {
+        let next_sequence = self.relay.next_sequence();
+        self.order.close(&mut host.polls, &mut host.records);
+        self.relay.close(&mut host.records);
+        next_sequence
+    }
+
+    fn admit(
+        &mut self,
+        host: &mut Host,
+        controllers: &Controllers,
+        access: Access,
+        request: &Request<'_>,
+        since: Instant,
+    ) {
+        let (turn, controller) = (host.next_turn(), &controllers[request.controller.slot].config);
+        if access != Access::Poll {
+            let write = (turn, relay::keep_write(host, request, controller));
+            return self.order.push_write(write, access, request, since, controller);
+        }
+        self.polls += 1;
+        if !self.order.push_poll(&mut host.polls, turn, request, controller) {
+            self.answer_poll(host, request.ticket, None);
+        }
+    }
+
+    /// Sends a poll down the route. If that leads nowhere, it's released again when the route changes.
+    fn pass_on(
+        &self,
+        host: &mut Host,
+        consensus: &Consensus,
+        controllers: &Controllers,
+        turn: Turn,
+        handle: Handle<OpenPoll>,
+    ) -> Option<Local> {
+        let OpenPoll { ticket, slot, host: station, ref pdu, .. } = host.polls[handle];
+        let (Ticket { connection, unit, .. }, config) = (ticket, &controllers[slot].config);
+        let term = match self.route() {
+            Route::Leader { peer: Some(leader), term } => {
+                let controller = &config.name;
+                let poll =
+                    RelayedPoll { term, turn, host: station, connection, controller, unit, pdu };
+                host.base.link_mut(consensus.peer_id(leader)).post(self.cell, &Message::Poll(poll));
+                return None;
+            }
+            Route::Leader { peer: None, term } if consensus.is_open_in(term) => term,
+            Route::Direct if config.polls_without_leader => 0,
+            _ => return None,
+        };
+        let requester = Requester { peer: None, origin: host.origin(turn) };
+        let asker = Asker { requester, host: station, connection, term };
+        Some(Local::Poll { slot, unit, pdu: Pdu::from_slice(pdu), asker })
+    }
+
+    fn answer_poll(&mut self, host: &mut Host, ticket: Ticket, answer: Option<&[u8]>) {
+        self.polls_unanswered += u64::from(answer.is_none());
+        let reply = answer.map_or(Reply::Silence, |pdu| Reply::Answer(pdu.into()));
+        host.events.push_back(Event::Reply { ticket, reply, waited: None });
+    }
+}

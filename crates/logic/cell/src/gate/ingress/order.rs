@@ -1,0 +1,345 @@
+//! Keeps each station connection's requests in order, on the node where they arrive.
+//!
+//! - A poll waits until its connection's earlier writes have ended. Once such a write is past its
+//!   deadline with no answer, only polls of its registers go on waiting, until it has timed out.
+//! - A write waits briefly for its connection's earlier polls of its registers. It then gives them
+//!   up, since their answers might show its effect. One that can't be forwarded gives up none.
+//! - Writes never pass each other, and neither do polls.
+//!
+//! A request that is *released* can then go to any leader, which needs to know nothing of this.
+
+#[cfg(test)]
+mod tests;
+
+use qgate_consensus::{InlineFifo, Instant};
+use qgate_modbus::Span;
+use smallvec::SmallVec;
+
+use crate::config::ControllerConfig;
+use crate::request::{Access, Pdu, Request, Ticket};
+use crate::slab::{Handle, OpenPoll, Pending, Slab};
+
+/// Requests of one cell that are kept here at a time.
+const REQUESTS_MAX: usize = 1 << 13;
+
+pub(super) struct ConnectionOrder {
+    /// The ids of the connections that have something under way. They are seldom more than a few.
+    ids: SmallVec<[u64; 4]>,
+    /// In the same order.
+    connections: Vec<Connection>,
+    /// The ids of those that may have a request to release, each at most once.
+    ready: InlineFifo<u64, 2>,
+    /// How many polls and waiting writes there are.
+    len: usize,
+    /// Time alone releases or ends nothing before this.
+    due_at: Instant,
+}
+
+/// What may now happen to a request.
+pub(super) enum Release {
+    /// It goes to the relay, and its end must be reported under the sequence that was offered.
+    Write(WaitingWrite),
+    Poll(Turn, Handle<OpenPoll>),
+    /// A poll gets no answer.
+    GivenUp(Ticket),
+}
+
+/// Numbers a process's requests in the order of their coming.
+pub(super) type Turn = u64;
+
+#[derive(Default)]
+struct Connection {
+    polls: InlineFifo<(Turn, Handle<OpenPoll>), 2>,
+    /// How many of `polls` have gone down the current route.
+    polls_released: usize,
+    waiting: InlineFifo<WaitingWrite, 1>,
+    released: InlineFifo<ReleasedWrite, 1>,
+    is_ready: bool,
+    /// No poll times out before this. One that waits in a pipeline which moves isn't abandoned.
+    patient_until: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct WaitingWrite {
+    pub(super) handle: Handle<Pending>,
+    pub(super) access: Access,
+    /// When the gate took it.
+    pub(super) since: Instant,
+    patient_until: Instant,
+    cutoff: Instant,
+    effect: Effect,
+}
+
+#[derive(Clone, Copy)]
+struct ReleasedWrite {
+    sequence: u64,
+    effect: Effect,
+}
+
+/// What a write may change, and until when.
+#[derive(Clone, Copy)]
+struct Effect {
+    turn: Turn,
+    unit: u8,
+    /// None if its function's effect is unknown.
+    span: Option<Span>,
+    /// After this it can't leave any node, but it may still lie in a stalled link.
+    deadline: Instant,
+    times_out_at: Instant,
+}
+
+impl ConnectionOrder {
+    pub(super) fn new() -> Self {
+        let (ids, connections, ready) = Default::default();
+        Self { ids, connections, ready, len: 0, due_at: Instant::NEVER }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.len == 0
+    }
+
+    /// When [`Self::sweep`] next has work.
+    pub(super) fn due_at(&self) -> Instant {
+        self.due_at
+    }
+
+    /// Takes a poll, and says whether there was room.
+    pub(super) fn push_poll(
+        &mut self,
+        polls: &mut Slab<OpenPoll>,
+        turn: Turn,
+        request: &Request<'_>,
+        controller: &ControllerConfig,
+    ) -> bool {
+        if self.len >= REQUESTS_MAX {
+            return false;
+        }
+        let (Request { ticket, station, pdu, .. }, reply_by) =
+            (*request, request.reply_by(controller));
+        let handle = polls.insert(OpenPoll {
+            ticket,
+            slot: request.controller.slot,
+            host: station.ip(),
+            pdu: Pdu::from_slice(pdu),
+            span: Span::read_by(pdu),
+            reply_by,
+            timeout: controller.timeout,
+        });
+        self.due_at = self.due_at.min(reply_by);
+        self.add_to(ticket.connection).polls.push_back((turn, handle));
+        true
+    }
+
+    /// Takes a write. It stays for so short a time that it needs no limit.
+    pub(super) fn push_write(
+        &mut self,
+        (turn, handle): (Turn, Handle<Pending>),
+        access: Access,
+        request: &Request<'_>,
+        since: Instant,
+        controller: &ControllerConfig,
+    ) {
+        let (arrival, ticket) = (request.arrival.instant, request.ticket);
+        let effect = Effect {
+            turn,
+            unit: ticket.unit,
+            span: Span::changed_by(request.pdu),
+            deadline: arrival + controller.deadline,
+            times_out_at: request.reply_by(controller),
+        };
+        let patient_until = arrival + controller.timing().wait_for_polls();
+        let cutoff = arrival + controller.timing().cutoff();
+        let write = WaitingWrite { handle, access, since, patient_until, cutoff, effect };
+        self.add_to(ticket.connection).waiting.push_back(write);
+    }
+
+    /// Notes that a released write has been answered, or will never reach its controller.
+    pub(super) fn end_write(&mut self, id: u64, sequence: u64) {
+        let Some(at) = self.place_of(id) else { return };
+        let released = &mut self.connections[at].released;
+        if let Ok(place) = released.binary_search_by_key(&sequence, |it| it.sequence) {
+            released.remove(place);
+            self.follow_ending(at);
+        }
+    }
+
+    /// Ends a released poll, unless it has been given up.
+    pub(super) fn end_poll(
+        &mut self,
+        polls: &mut Slab<OpenPoll>,
+        (id, turn): (u64, Turn),
+        answered_at: Option<Instant>,
+    ) -> Option<Ticket> {
+        let at = self.place_of(id)?;
+        let connection = &mut self.connections[at];
+        let released = &connection.polls[..connection.polls_released];
+        let place = released.binary_search_by_key(&turn, |&(turn, _)| turn).ok()?;
+        let poll = connection.remove_poll(polls, place);
+        if let Some(now) = answered_at {
+            // The polls behind one that was prompt have that long anyway.
+            connection.patient_until = Some(now + poll.timeout).filter(|&it| it > poll.reply_by);
+        }
+        self.len -= 1;
+        self.follow_ending(at);
+        Some(poll.ticket)
+    }
+
+    /// Has every open poll released again, since it must go another way.
+    pub(super) fn reroute(&mut self) {
+        for at in 0..self.connections.len() {
+            self.connections[at].polls_released = 0;
+            self.list(at);
+        }
+    }
+
+    /// The next request that waits no longer. A write will have this `sequence`.
+    pub(super) fn next(
+        &mut self,
+        polls: &mut Slab<OpenPoll>,
+        now: Instant,
+        has_leader: bool,
+        sequence: u64,
+    ) -> Option<Release> {
+        while let Some(&id) = self.ready.first() {
+            let at = self.place_of(id).expect("a listed connection is kept");
+            let connection = &mut self.connections[at];
+            let release = connection.next(polls, now, has_leader, sequence, &mut self.due_at);
+            if let Some(release) = release {
+                self.len -= usize::from(!matches!(release, Release::Poll(..)));
+                return Some(release);
+            }
+            connection.is_ready = false;
+            self.ready.remove(0);
+            self.forget_if_idle(at);
+        }
+        None
+    }
+
+    /// Has [`Self::next`] look at all that may have run out of time.
+    pub(super) fn sweep(&mut self, now: Instant) {
+        if self.due_at <= now {
+            self.due_at = Instant::NEVER;
+            self.tidy(now);
+            (0..self.connections.len()).for_each(|at| self.list(at));
+        }
+    }
+
+    /// Forgets the writes that have timed out, and gives back the room that a flood took.
+    pub(super) fn tidy(&mut self, now: Instant) {
+        for at in (0..self.connections.len()).rev() {
+            let connection = &mut self.connections[at];
+            connection.released.retain(|write| now < write.effect.times_out_at);
+            connection.patient_until.take_if(|until| *until <= now);
+            self.forget_if_idle(at);
+        }
+        self.ids.shrink_to_fit();
+        self.connections.shrink_to(16);
+    }
+
+    /// Frees all its requests, since their cell is being removed.
+    pub(super) fn close(self, polls: &mut Slab<OpenPoll>, records: &mut Slab<Pending>) {
+        for connection in self.connections {
+            connection.polls.iter().for_each(|&(_, handle)| drop(polls.remove(handle)));
+            connection.waiting.iter().for_each(|write| drop(records.remove(write.handle)));
+        }
+    }
+
+    fn place_of(&self, id: u64) -> Option<usize> {
+        self.ids.iter().position(|&it| it == id)
+    }
+
+    fn add_to(&mut self, id: u64) -> &mut Connection {
+        self.len += 1;
+        let at = self.place_of(id).unwrap_or_else(|| {
+            self.ids.push(id);
+            self.connections.push(Connection::default());
+            self.ids.len() - 1
+        });
+        self.list(at);
+        &mut self.connections[at]
+    }
+
+    /// Has [`Self::next`] look at the connection at this place.
+    fn list(&mut self, at: usize) {
+        if !std::mem::replace(&mut self.connections[at].is_ready, true) {
+            self.ready.push_back(self.ids[at]);
+        }
+    }
+
+    fn follow_ending(&mut self, at: usize) {
+        let Connection { polls, polls_released, waiting, .. } = &self.connections[at];
+        if *polls_released < polls.len() || !waiting.is_empty() {
+            self.list(at);
+        } else {
+            self.forget_if_idle(at);
+        }
+    }
+
+    fn forget_if_idle(&mut self, at: usize) {
+        let it = &self.connections[at];
+        let is_empty = it.polls.is_empty() && it.waiting.is_empty() && it.released.is_empty();
+        if is_empty && !it.is_ready && it.patient_until.is_none() {
+            self.ids.swap_remove(at);
+            self.connections.swap_remove(at);
+        }
+    }
+}
+
+impl Connection {
+    /// Brings `due_at` forward to when time alone would change the answer.
+    fn next(
+        &mut self,
+        polls: &mut Slab<OpenPoll>,
+        now: Instant,
+        has_leader: bool,
+        sequence: u64,
+        due_at: &mut Instant,
+    ) -> Option<Release> {
+        let mut has_come = |time: Instant| {
+            *due_at = if now < time { time.min(*due_at) } else { *due_at };
+            time <= now
+        };
+        if let Some(&(_, first)) = self.polls.first()
+            && has_come(polls[first].reply_by.max(self.patient_until.unwrap_or_default()))
+        {
+            return Some(Release::GivenUp(self.remove_poll(polls, 0).ticket));
+        }
+        if let Some(&(turn, handle)) = self.polls.get(self.polls_released)
+            && self.waiting.first().is_none_or(|write| write.effect.turn > turn)
+            && (self.released.iter().take_while(|write| write.effect.turn < turn))
+                .all(|write| has_come(write.effect.keeps_back_until(&polls[handle])))
+        {
+            self.polls_released += 1;
+            return Some(Release::Poll(turn, handle));
+        }
+        let write = *self.waiting.first()?;
+        let mut earlier = self.polls.iter().take_while(|&&(turn, _)| turn < write.effect.turn);
+        if write.access == Access::Write
+            && let Some(place) = earlier.position(|&(_, it)| write.effect.shows_in(&polls[it]))
+            && !has_come(write.cutoff)
+        {
+            return (has_leader && has_come(write.patient_until))
+                .then(|| Release::GivenUp(self.remove_poll(polls, place).ticket));
+        }
+        self.released.push_back(ReleasedWrite { sequence, effect: write.effect });
+        Some(Release::Write(self.waiting.remove(0)))
+    }
+
+    fn remove_poll(&mut self, polls: &mut Slab<OpenPoll>, place: usize) -> OpenPoll {
+        self.polls_released -= usize::from(place < self.polls_released);
+        polls.remove(self.polls.remove(place).1)
+    }
+}
+
+impl Effect {
+    fn shows_in(&self, poll: &OpenPoll) -> bool {
+        let overlaps = |changed| poll.span.is_some_and(|read| read.overlaps(&changed));
+        // Unit 0 may be a broadcast.
+        (self.unit == poll.ticket.unit || self.unit == 0) && self.span.is_none_or(overlaps)
+    }
+
+    /// Until when it keeps back a later poll.
+    fn keeps_back_until(&self, poll: &OpenPoll) -> Instant {
+        if self.shows_in(poll) { self.times_out_at } else { self.deadline }
+    }
+}

@@ -1,0 +1,323 @@
+//! The writes of this node's own stations, from their release to their reply.
+//!
+//! A write is kept until it's known to be in the committed chain, and is proposed again, in order
+//! and under the same id, to each new leader. That holds after its deadline too, which is how
+//! writes refused for lack of a quorum come to be logged as dropped.
+
+mod endings;
+mod forbidden;
+mod refusals;
+
+use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
+use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
+use smallvec::SmallVec;
+
+use self::forbidden::ForbiddenBudget;
+use self::refusals::Refusals;
+use crate::config::ControllerConfig;
+use crate::gate::route::Route;
+use crate::host::Host;
+use crate::report::Counters;
+use crate::request::{Event, Reply, Request, Ticket};
+use crate::slab::{Awaits, Body, Deadline, Handle, Outgoing, Pending, Slab};
+use crate::wire::Condition;
+
+/// Writes of one cell that a node keeps at a time.
+const PENDING_MAX: usize = 1 << 14;
+/// Expired writes of one cell that a node keeps for a quorum to return. It only counts the rest.
+const EXPIRED_MAX: usize = 1024;
+
+pub(in crate::gate) struct Relay {
+    cell: CellKey,
+    route: Route,
+    /// In the order of their sequences.
+    pending: InlineFifo<Listed, 4>,
+    next_sequence: u64,
+    /// Everything below this sequence has gone down the current route.
+    cursor: u64,
+    /// The connection and sequence of each write that has been answered or dropped.
+    ended: SmallVec<[(u64, u64); 1]>,
+    /// The index and sequence of each committed write that is still pending.
+    committed: Fifo<(u64, u64)>,
+    /// How many pending writes were past their deadline and uncommitted at the last sweep.
+    expired: usize,
+    sweep_at: Instant,
+    forbidden: ForbiddenBudget,
+    refusals: Option<Refusals>,
+    /// The stations have been handed the replies to all writes below this sequence.
+    reported: u64,
+    counters: Counters,
+}
+
+#[derive(Clone, Copy)]
+struct Listed {
+    sequence: u64,
+    handle: Handle<Pending>,
+    /// How many times it has gone to a leader that may yet forward it.
+    proposals: u16,
+    /// Whether its station has yet to get its reply.
+    is_awaited: bool,
+}
+
+impl Relay {
+    pub(super) fn new(cell: CellKey, now: Instant, first_sequence: u64) -> Self {
+        Self {
+            cell,
+            route: Route::Waiting { since: now },
+            pending: InlineFifo::default(),
+            next_sequence: first_sequence,
+            cursor: 0,
+            ended: SmallVec::new(),
+            committed: Fifo::default(),
+            expired: 0,
+            sweep_at: now,
+            forbidden: ForbiddenBudget::new(),
+            refusals: None,
+            reported: first_sequence,
+            counters: Counters::default(),
+        }
+    }
+
+    pub(super) fn route(&self) -> Route {
+        self.route
+    }
+
+    pub(super) fn reroute(&mut self, route: Route) {
+        self.route = route;
+        self.cursor = 0;
+    }
+
+    pub(super) fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    /// The sequence for a record that this node appends itself, after all that it has proposed.
+    pub(in crate::gate) fn take_sequence(&mut self) -> u64 {
+        assert!(!self.has_outgoing(), "a process's records are logged in the order of their ids");
+        self.next_sequence += 1;
+        self.next_sequence - 1
+    }
+
+    pub(super) fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Whether no station waits, and the chain has all that this node proposed.
+    pub(super) fn is_idle(&self, host: &Host) -> bool {
+        let is_over = |it: &Listed| !it.is_awaited && host.records[it.handle].awaits_outcome();
+        self.pending.iter().all(is_over)
+            && self.expired == 0
+            && self.refusals.is_none()
+            && !self.forbidden.has_count()
+    }
+
+    /// Takes a write that the gate took at `taken_at`, or only counts it if there is no room.
+    pub(super) fn push_write(
+        &mut self,
+        host: &mut Host,
+        handle: Handle<Pending>,
+        taken_at: Instant,
+    ) {
+        let (now, has_leader) = (host.instant(), self.route.has_leader());
+        if !self.has_room_for_write() {
+            let reason = if has_leader { DropReason::Overload } else { DropReason::NoQuorum };
+            self.drop_at_once(host, handle, reason);
+            return self.count_refused(host.records.remove(handle).time, 1);
+        }
+        self.counters.writes += 1;
+        let deadline = &mut host.records[handle].record.deadline;
+        // A write that may be a resend waits for a leader after the gate has taken it.
+        if deadline.cutoff <= if has_leader { now } else { taken_at } {
+            deadline.reason = DropReason::Late;
+        }
+        self.list_write(host, handle);
+    }
+
+    /// Drops a station's write for `reason`. It's logged if the budget allows, and else counted.
+    pub(super) fn push_forbidden(
+        &mut self,
+        host: &mut Host,
+        handle: Handle<Pending>,
+        reason: DropReason,
+    ) {
+        self.counters.writes += 1;
+        self.counters.dropped[reason as usize] += 1;
+        self.drop_at_once(host, handle, reason);
+        let (now, write) = (host.instant(), &mut host.records[handle]);
+        if !self.has_room_for_write() || !self.forbidden.admit(now, write.record.body.len()) {
+            return self.forbidden.count(host.records.remove(handle).time);
+        }
+        (write.record.deadline, write.record.condition) =
+            (Deadline::passed(reason), Condition::None);
+        write.awaits = Awaits::Commit;
+        self.list_write(host, handle);
+    }
+
+    pub(super) fn share_disk_among(&mut self, cells: u32) {
+        self.forbidden.share_among(cells);
+    }
+
+    /// Counts writes that there was no room for.
+    pub(super) fn count_refused(&mut self, time: WallTime, writes: u64) {
+        self.counters.writes += writes;
+        self.counters.refused += writes;
+        if writes > 0 {
+            self.refusals = Some(Refusals::and(self.refusals, time, writes));
+        }
+    }
+
+    /// Keeps a station's resend of the write at index `of`, until the chain shows it.
+    pub(super) fn push_resend(
+        &mut self,
+        host: &mut Host,
+        handle: Handle<Pending>,
+        of: u64,
+        answer: Box<[u8]>,
+    ) {
+        self.counters.writes += 1;
+        let write = &mut host.records[handle];
+        let connection = write.ticket.expect("its station waits").connection;
+        write.awaits = Awaits::Resend { connection, answer };
+        write.record.deadline = Deadline::passed(DropReason::Duplicate);
+        write.record.condition = Condition::Resend { of };
+        self.list_write(host, handle);
+    }
+
+    /// Keeps a record of the node's own, which `make` builds around its id.
+    pub(super) fn push_record<'a>(
+        &mut self,
+        host: &mut Host,
+        make: impl FnOnce(Origin) -> Record<'a>,
+    ) {
+        if self.pending.len() < 2 * PENDING_MAX {
+            let record = make(host.origin(self.next_sequence));
+            let body = encode(host, &record);
+            self.list(host.records.insert(Pending::note(body)), false);
+        }
+    }
+
+    /// Has the writes that went to some leader logged as in doubt, if they are logged again.
+    pub(in crate::gate) fn doubt_proposed(&self, host: &mut Host) {
+        for listed in self.pending.iter().filter(|it| it.proposals > 0) {
+            let pending = &mut host.records[listed.handle];
+            if pending.awaits_outcome() {
+                pending.record.condition = Condition::InDoubt;
+            }
+        }
+    }
+
+    pub(in crate::gate) fn has_outgoing(&self) -> bool {
+        self.cursor < self.next_sequence
+            && self.pending.last().is_some_and(|last| last.sequence >= self.cursor)
+    }
+
+    /// The next record that hasn't gone down the current route, which leads to a leader.
+    pub(super) fn next_outgoing(&mut self) -> Option<Handle<Pending>> {
+        if self.cursor == self.next_sequence {
+            return None;
+        }
+        let place = self.place_from(self.cursor);
+        let pending = self.pending.get_mut(place)?;
+        self.cursor = pending.sequence + 1;
+        pending.proposals = pending.proposals.saturating_add(1);
+        Some(pending.handle)
+    }
+
+    /// The connection and sequence of a write that can have no further effect.
+    pub(super) fn poll_ended(&mut self) -> Option<(u64, u64)> {
+        self.ended.pop()
+    }
+
+    /// The first cutoff still to come among the oldest writes.
+    pub(in crate::gate) fn next_cutoff(&self, host: &Host) -> Option<Instant> {
+        let oldest = self.pending.iter().take(16).map(|it| &host.records[it.handle]);
+        oldest.map(|it| it.record.deadline.cutoff).find(|&at| at > host.instant())
+    }
+
+    /// Gives back the room that a flood took.
+    pub(super) fn shrink(&mut self) {
+        self.committed.shrink();
+    }
+
+    /// Frees all its records, since their cell is being removed.
+    pub(super) fn close(self, records: &mut Slab<Pending>) {
+        self.pending.iter().for_each(|listed| drop(records.remove(listed.handle)));
+    }
+
+    /// The place of the first pending record that has this sequence or a later one.
+    fn place_from(&self, sequence: u64) -> usize {
+        self.pending.partition_point(|it| it.sequence < sequence)
+    }
+
+    fn place_of(&self, sequence: u64) -> Option<usize> {
+        self.pending.binary_search_by_key(&sequence, |it| it.sequence).ok()
+    }
+
+    fn has_room_for_write(&self) -> bool {
+        // The backlog of an outage must not crowd out the first writes after it.
+        let expired_max = if self.route.has_leader() { 2 * EXPIRED_MAX } else { EXPIRED_MAX };
+        self.pending.len() < PENDING_MAX && self.expired < expired_max
+    }
+
+    fn drop_at_once(&mut self, host: &mut Host, handle: Handle<Pending>, reason: DropReason) {
+        let ticket = host.records[handle].ticket.take().expect("its station waits");
+        self.ended.push((ticket.connection, self.next_sequence));
+        host.events.push_back(Event::Reply { ticket, reply: Reply::Dropped(reason), waited: None });
+    }
+
+    /// Gives a write the next sequence.
+    fn list_write(&mut self, host: &mut Host, handle: Handle<Pending>) {
+        let (origin, write) = (host.origin(self.next_sequence), &mut host.records[handle]);
+        origin.set_in_write(&mut write.record.body);
+        self.list(handle, write.ticket.is_some());
+    }
+
+    fn list(&mut self, handle: Handle<Pending>, is_awaited: bool) {
+        let sequence = self.next_sequence;
+        self.pending.push_back(Listed { sequence, handle, proposals: 0, is_awaited });
+        self.next_sequence += 1;
+    }
+}
+
+/// Encodes a station's write and keeps it. It gets its id only when the relay takes it.
+pub(super) fn keep_write(
+    host: &mut Host,
+    request: &Request<'_>,
+    controller: &ControllerConfig,
+) -> Handle<Pending> {
+    let Request { ticket, station, station_name, denied, arrival, early_ms, pdu, .. } = *request;
+    let (Ticket { unit, transaction, .. }, time) = (ticket, arrival.wall);
+    let resendable = transaction != request.first_transaction;
+    let write = Write {
+        origin: host.origin(0),
+        time,
+        version: WriteVersion::V2 { resendable, early_ms, denied },
+        station,
+        station_name,
+        controller: &controller.name,
+        unit,
+        transaction,
+        pdu,
+    };
+    let cutoff = arrival.instant + controller.timing().cutoff();
+    let record = Outgoing {
+        deadline: Deadline { cutoff, arrival: request.came_at, reason: DropReason::NoQuorum },
+        body: encode(host, &Record::Write(write)),
+        condition: request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
+    };
+    host.records.insert(Pending {
+        ticket: Some(ticket),
+        reply_by: request.reply_by(controller),
+        awaits: Awaits::Outcome,
+        record,
+        time,
+        pdu_len: pdu.len() as u16,
+    })
+}
+
+fn encode(host: &mut Host, record: &Record<'_>) -> Body {
+    let [buffer, _] = &mut host.buffers;
+    buffer.clear();
+    record.encode(buffer);
+    Body::from_slice(buffer)
+}

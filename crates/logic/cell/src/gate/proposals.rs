@@ -1,0 +1,71 @@
+//! What the leader makes of a record that a node proposes.
+
+use qgate_chain::{DropReason, Outcome, Record, Write};
+use qgate_consensus::wire::PacketError;
+use qgate_consensus::{Consensus, Instant, PeerId};
+
+use super::Gate;
+use crate::dispatch::Requester;
+use crate::host::Host;
+use crate::wire::{Condition, Proposal};
+
+impl Gate {
+    /// Logs a record that `peer` or this node proposed, unless it's in the log already.
+    pub(super) fn log_proposal(
+        &mut self,
+        host: &mut Host,
+        consensus: &mut Consensus,
+        peer: Option<PeerId>,
+        proposal: Proposal<'_>,
+    ) -> Result<(), PacketError> {
+        let Proposal { term, condition, deadline, arrival, body } = proposal;
+        let record = Record::decode(body)?;
+        let origin = record.origin();
+        let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
+        match record {
+            _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
+            Record::Write(Write { time, station, .. })
+                if let Condition::Resend { of } = condition
+                    && self.has_answer_to_give(host, consensus, of) =>
+            {
+                consensus.propose_record(host, &Record::Resend { origin, time, station, of });
+            }
+            Record::Write(_) if let Condition::InDoubt = condition => {
+                let write = consensus.propose(host, &record, body, Instant::default());
+                self.egress.learn(consensus.log(), write, Outcome::InDoubt, true);
+            }
+            Record::Write(write) => {
+                let requester = Requester { peer, origin };
+                let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
+                let deadline = match condition {
+                    Condition::Floating { epoch }
+                        if self.addresses.has_moved(
+                            consensus,
+                            &self.egress.controllers,
+                            write.controller,
+                            node,
+                            epoch,
+                        ) =>
+                    {
+                        deadline.and(Err(DropReason::AddressMoved))
+                    }
+                    _ => deadline,
+                };
+                self.egress.log_write(host, consensus, (write, body), requester, deadline, arrival);
+            }
+            Record::Late { time, of, late_us, .. } => {
+                let overtaken = self.egress.was_overtaken(consensus.log(), of);
+                let record = Record::Late { origin, time, of, late_us, overtaken };
+                consensus.propose_record(host, &record);
+            }
+            _ => consensus.propose_record(host, &record),
+        }
+        Ok(())
+    }
+
+    /// Whether a resend may have the answer of the write at index `of`.
+    fn has_answer_to_give(&mut self, host: &Host, consensus: &Consensus, of: u64) -> bool {
+        consensus.tip().is_some_and(|tip| !tip.is_resent(of))
+            || self.ingress.resends.is_still_owed(host.instant(), consensus.log(), of)
+    }
+}

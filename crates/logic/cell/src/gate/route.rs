@@ -1,0 +1,59 @@
+//! The way from this node to a cell's controllers.
+
+use qgate_consensus::{Consensus, Instant, PEERS, PeerIndex};
+
+use crate::host::Host;
+
+/// Where requests go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// To the leader of `term`, which is `peer` or this node.
+    Leader { peer: Option<PeerIndex>, term: u64 },
+    /// Nowhere for now, since an election should end soon.
+    Waiting { since: Instant },
+    /// Polls go straight to the controllers, and writes nowhere.
+    Direct,
+}
+
+impl Route {
+    /// The route that should follow this one now.
+    pub(super) fn next(self, host: &Host, consensus: &Consensus) -> Self {
+        let has_lost = |peer| {
+            let link = host.link(consensus.peer_id(peer));
+            link.incarnation().is_some() && !link.liveness.is_alive()
+        };
+        match (consensus.leading_peer(host), self) {
+            _ if consensus.is_leader() => Self::Leader { peer: None, term: consensus.term() },
+            (Some((peer, term)), _) => Self::Leader { peer: Some(peer), term },
+            // No election can come, and its polls would wait in vain.
+            (None, _) if PEERS.into_iter().all(has_lost) => Self::Direct,
+            (None, Self::Leader { .. }) => Self::Waiting { since: host.instant() },
+            // No sooner, since a second connection can cost a device its first.
+            (None, Self::Waiting { since }) if since + host.timing.deadline > host.instant() => {
+                self
+            }
+            (None, _) => Self::Direct,
+        }
+    }
+
+    pub(crate) fn has_leader(self) -> bool {
+        matches!(self, Self::Leader { .. })
+    }
+
+    /// The term in which polls are served, which is 0 without a leader.
+    pub(super) fn term(self) -> Option<u64> {
+        match self {
+            Self::Leader { term, .. } => Some(term),
+            Self::Waiting { .. } => None,
+            Self::Direct => Some(0),
+        }
+    }
+
+    /// The term in which requests go to `peer`, if they do.
+    pub(crate) fn term_at(self, peer: PeerIndex) -> Option<u64> {
+        match self {
+            Self::Leader { peer: leader, term } if leader == Some(peer) => Some(term),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The requests of this node's own stations, from their arrival to their end.
+//!
+//! Each lies in one place with its frame inline, and every queue holds only its handle. All cells
+//! share the places, and the last one freed is the next one used, so they are mostly in the cache.
+
+use std::marker::PhantomData;
+use std::net::IpAddr;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use qgate_chain::{DropReason, WallTime};
+use qgate_consensus::Instant;
+use qgate_modbus::Span;
+use smallvec::SmallVec;
+
+use crate::request::{Pdu, Ticket};
+use crate::wire::Condition;
+
+/// Less room than this isn't worth giving back.
+const PLACES_KEPT: usize = 1024;
+
+/// An encoded record, which needs no allocation unless it has more than about twenty registers.
+pub(crate) type Body = SmallVec<[u8; 112]>;
+
+pub(crate) struct Slab<T>(slab::Slab<T>);
+
+/// The place of one `T` in its [`Slab`].
+pub(crate) struct Handle<T>(u32, PhantomData<T>);
+
+pub(crate) struct OpenPoll {
+    pub(crate) ticket: Ticket,
+    pub(crate) slot: usize,
+    pub(crate) host: IpAddr,
+    pub(crate) pdu: Pdu,
+    pub(crate) span: Option<Span>,
+    pub(crate) reply_by: Instant,
+    pub(crate) timeout: Duration,
+}
+
+/// A write, or one of the node's own records.
+pub(crate) struct Pending {
+    /// Taken when the station gets its reply. The node's own records have none.
+    pub(crate) ticket: Option<Ticket>,
+    pub(crate) reply_by: Instant,
+    pub(crate) awaits: Awaits,
+    pub(crate) record: Outgoing,
+    /// When a write arrived.
+    pub(crate) time: WallTime,
+    /// The length of a write's PDU, with which its body ends.
+    pub(crate) pdu_len: u16,
+}
+
+/// What ends a pending record.
+pub(crate) enum Awaits {
+    /// The outcome of a write.
+    Outcome,
+    /// The commit of a resend. If the leader logged it as one, the station gets this answer.
+    Resend { connection: u64, answer: Box<[u8]> },
+    /// The commit of a record that no station waits for.
+    Commit,
+}
+
+/// A record to propose.
+#[derive(Clone)]
+pub(crate) struct Outgoing {
+    pub(crate) deadline: Deadline,
+    pub(crate) body: Body,
+    pub(crate) condition: Condition,
+}
+
+/// When a write may last be sent, and why it's dropped if that passes on this node.
+#[derive(Clone, Copy)]
+pub(crate) struct Deadline {
+    pub(crate) cutoff: Instant,
+    /// When it most likely arrived. The cutoff counts from the earliest that it can have.
+    pub(crate) arrival: Instant,
+    pub(crate) reason: DropReason,
+}
+
+impl Pending {
+    /// A record that is only to be logged.
+    pub(crate) fn note(body: Body) -> Self {
+        let deadline = Deadline::passed(DropReason::Late);
+        Self {
+            ticket: None,
+            reply_by: Instant(0),
+            awaits: Awaits::Commit,
+            record: Outgoing { deadline, body, condition: Condition::None },
+            time: WallTime(0),
+            pdu_len: 0,
+        }
+    }
+
+    pub(crate) fn pdu(&self) -> &[u8] {
+        &self.record.body[self.record.body.len() - usize::from(self.pdu_len)..]
+    }
+
+    pub(crate) fn awaits_outcome(&self) -> bool {
+        matches!(self.awaits, Awaits::Outcome)
+    }
+}
+
+impl Deadline {
+    /// For a record that is never sent to a controller.
+    pub(crate) fn passed(reason: DropReason) -> Self {
+        Self { cutoff: Instant(0), arrival: Instant(0), reason }
+    }
+
+    pub(crate) fn at(self, now: Instant) -> Result<Instant, DropReason> {
+        if self.cutoff > now { Ok(self.cutoff) } else { Err(self.reason) }
+    }
+}
+
+impl<T> Slab<T> {
+    pub(crate) fn insert(&mut self, item: T) -> Handle<T> {
+        Handle(self.0.insert(item) as u32, PhantomData)
+    }
+
+    pub(crate) fn remove(&mut self, handle: Handle<T>) -> T {
+        self.0.remove(handle.0 as usize)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Gives back the room that a flood took.
+    pub(crate) fn shrink(&mut self) {
+        if self.0.capacity() > PLACES_KEPT.max(4 * self.len()) {
+            self.0.shrink_to_fit();
+        }
+    }
+}
+
+impl<T> Default for Slab<T> {
+    fn default() -> Self {
+        Self(slab::Slab::new())
+    }
+}
+
+impl<T> Index<Handle<T>> for Slab<T> {
+    type Output = T;
+
+    fn index(&self, handle: Handle<T>) -> &T {
+        &self.0[handle.0 as usize]
+    }
+}
+
+impl<T> IndexMut<Handle<T>> for Slab<T> {
+    fn index_mut(&mut self, handle: Handle<T>) -> &mut T {
+        &mut self.0[handle.0 as usize]
+    }
+}
+
+impl<T> Clone for Handle<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Handle<T> {}
