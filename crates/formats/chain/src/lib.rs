@@ -9,6 +9,8 @@
 
 mod assignments;
 mod bytes;
+mod fields;
+mod kind;
 mod link;
 mod outcome;
 mod record;
@@ -18,12 +20,10 @@ mod write;
 
 pub use assignments::{Exemption, Holder, Members};
 pub use bytes::DecodeError;
+pub use fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime};
 pub use link::{Hash, WriteRef};
 pub use outcome::{Answer, DropReason, Outcome, Outcomes};
-pub use record::{
-    BODY_BYTES_MAX, Category, FORMAT_VERSION, LONG_PDU_BYTES_MAX, NAME_BYTES_MAX, Origin,
-    PDU_BYTES_MAX, Record, WallTime,
-};
+pub use record::{BODY_BYTES_MAX, Category, FORMAT_VERSION, NAME_BYTES_MAX, Record};
 pub use summary::Summary;
 pub use topic::Topic;
 pub use write::{Write, WriteVersion};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{DecodeError, Reader, put_counted};
-use crate::record::LONG_PDU_BYTES_MAX;
+use crate::fields::LONG_PDU_BYTES_MAX;
 
 /// What became of a logged write.
 ///

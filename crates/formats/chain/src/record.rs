@@ -3,9 +3,9 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::bytes::{DecodeError, Reader, put_address, put_counted, put_host};
+use crate::fields::{Origin, WallTime, origin, put_head, time};
+use crate::kind::*;
 use crate::outcome::Outcomes;
 use crate::topic::Topic;
 use crate::write::{Write, WriteVersion};
@@ -16,26 +16,6 @@ pub const FORMAT_VERSION: u16 = 3;
 pub const BODY_BYTES_MAX: usize = 4096;
 /// No name of a cell, node or controller is longer.
 pub const NAME_BYTES_MAX: usize = 64;
-/// No PDU of standard Modbus is longer.
-pub const PDU_BYTES_MAX: usize = 253;
-/// No PDU in record format 2 is longer. Some makers' own functions exceed the standard.
-pub const LONG_PDU_BYTES_MAX: usize = 2000;
-
-/// Microseconds since 1970 (UTC) on some node's wall clock. It labels records and orders nothing.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct WallTime(pub i64);
-
-/// Identifies something that a node asked to have logged, so that it's logged only once however
-/// often it's offered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Origin {
-    /// Drawn at random each time the node's process starts.
-    pub incarnation: u64,
-    /// Rises, with gaps, within one incarnation and cell.
-    pub sequence: u64,
-}
 
 /// A record's body, taken apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,20 +131,6 @@ pub enum Category {
     /// One of the rare kinds.
     Event,
 }
-
-const GENESIS: u8 = 0;
-const TERM: u8 = 1;
-pub(crate) const WRITE_V1: u8 = 2;
-const OUTCOMES: u8 = 3;
-const RESEND: u8 = 4;
-const REFUSED: u8 = 5;
-const NOTE: u8 = 6;
-pub(crate) const WRITE_V2: u8 = 7;
-const LATE: u8 = 8;
-const ADDRESS: u8 = 9;
-const MEMBERS: u8 = 10;
-const EXEMPTION: u8 = 11;
-pub(crate) const WRITE_V3: u8 = 12;
 
 impl Category {
     /// The category of a valid body.
@@ -393,19 +359,4 @@ impl<'a> Record<'a> {
             Self::Genesis { .. } | Self::Outcomes(_) => None,
         }
     }
-}
-
-pub(crate) fn origin(reader: &mut Reader<'_>) -> Result<Origin, DecodeError> {
-    Ok(Origin { incarnation: reader.u64()?, sequence: reader.u64()? })
-}
-
-pub(crate) fn time(reader: &mut Reader<'_>) -> Result<WallTime, DecodeError> {
-    reader.array().map(|bytes| WallTime(i64::from_be_bytes(bytes)))
-}
-
-pub(crate) fn put_head(out: &mut Vec<u8>, kind: u8, origin: Origin, time: WallTime) {
-    out.push(kind);
-    out.extend(origin.incarnation.to_be_bytes());
-    out.extend(origin.sequence.to_be_bytes());
-    out.extend(time.0.to_be_bytes());
 }

@@ -6,8 +6,9 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Members};
+use crate::fields::Origin;
 use crate::link::{Hash, WriteRef};
-use crate::record::{Origin, Record};
+use crate::record::Record;
 
 /// Incarnations whose highest sequence is remembered. Three are alive at a time, so this allows
 /// for dozens of restarts while one node is cut off with offers in hand.

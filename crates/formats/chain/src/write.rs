@@ -4,10 +4,8 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
 
 use crate::bytes::{DecodeError, Reader, put_address, put_counted};
-use crate::record::{
-    LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WRITE_V1, WRITE_V2, WRITE_V3, WallTime, origin,
-    put_head, time,
-};
+use crate::fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime, origin, put_head, time};
+use crate::kind::{WRITE_V1, WRITE_V2, WRITE_V3};
 
 /// A station's command to a controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use qgate_chain::{FORMAT_VERSION, Hash, Record, WallTime};
 
-use crate::columns::Packer;
+use crate::columns::{Packer, Scope};
 use crate::error::{Damage, Flaw};
 use crate::frame::{self, Fields, Kind, PREFIX_BYTES};
 use crate::records::Records;
@@ -32,17 +32,6 @@ pub(crate) struct BlockBuilder<'a> {
     version: u16,
     checks: Vec<u8>,
     packer: Packer<'a>,
-}
-
-/// What a search must know to pass over some records unread.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Scope {
-    /// No record has an earlier time. Wall clocks step, so any of them may be the earliest.
-    pub earliest: WallTime,
-    /// No record has a later time.
-    pub latest: WallTime,
-    /// No outcome or late mark is about a write with a lower index.
-    pub settles_from: u64,
 }
 
 impl Block {

@@ -13,9 +13,19 @@ use qgate_chain::{
 };
 use zstd::zstd_safe::{CCtx, CParameter, DCtx};
 
-use crate::block::Scope;
 use crate::frame::{FRAME_BYTES_MAX, Fields};
 use crate::records::Records;
+
+/// What a search must know to pass over some records unread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scope {
+    /// No record has an earlier time. Wall clocks step, so any of them may be the earliest.
+    pub earliest: WallTime,
+    /// No record has a later time.
+    pub latest: WallTime,
+    /// No outcome or late mark is about a write with a lower index.
+    pub settles_from: u64,
+}
 
 /// Compresses what `packer` has taken.
 pub(crate) fn compress(packer: &Packer<'_>, out: &mut Vec<u8>) {

@@ -31,8 +31,9 @@ pub mod synthetic;
 mod tail;
 mod writer;
 
-pub use block::{Block, Checked, Scope};
+pub use block::{Block, Checked};
 pub use busy::{BusySeconds, UNSIGNED_SECONDS_MAX};
+pub use columns::Scope;
 pub use error::{Damage, Error, Flaw};
 pub use frame::FRAME_BYTES_MAX;
 pub use head::SignedHead;

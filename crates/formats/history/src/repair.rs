@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qgate_chain::{Hash, Summary};
+use qgate_chain::Summary;
 
 use crate::block::Block;
 use crate::error::{Damage, Error, Flaw};
@@ -10,7 +10,7 @@ use crate::frame::{Fields, Kind};
 use crate::heads_file::HeadsFile;
 use crate::part::Parts;
 use crate::segment::{Index, read_frame, read_start};
-use crate::snapshot::{Snapshot, segments_on};
+use crate::snapshot::{Snapshot, follows};
 use crate::storage::{Blob, FileName, Folder, Storage};
 use crate::tail::Tail;
 use crate::writer::History;
@@ -155,15 +155,4 @@ impl History {
             self.folder.put(FileName::Segment(start.len()), &file)
         }
     }
-}
-
-/// Whether the folder's segments hold more than `tail` accounts for.
-pub(crate) fn segments_reach_beyond(folder: &Folder, tail: &Tail) -> Result<bool, Error> {
-    let Some(&last) = segments_on(folder)?.last() else { return Ok(false) };
-    let size = folder.open(FileName::Segment(last))?.map_or(0, |blob| blob.size());
-    Ok((last, size) > (segment_of(tail.start.len()), tail.index.end()))
-}
-
-pub(crate) fn follows(prev: Hash, head: Hash, index: u64) -> Result<(), Damage> {
-    if prev == head { Ok(()) } else { Err(Flaw::Unlinked.at(index)) }
 }

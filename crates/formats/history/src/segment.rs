@@ -7,7 +7,8 @@ use std::ops::Range;
 use qgate_chain::Summary;
 use qgate_durable::SECTOR_BYTES;
 
-use crate::block::{Block, Scope};
+use crate::block::Block;
+use crate::columns::Scope;
 use crate::error::{Error, Flaw};
 use crate::frame::{self, FRAME_BYTES_MAX, Fields, Kind, PREFIX_BYTES};
 use crate::records::Records;

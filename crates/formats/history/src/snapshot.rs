@@ -13,7 +13,6 @@ use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
 use crate::part::Parts;
 use crate::records::Records;
-use crate::repair::follows;
 use crate::segment::{Segment, read_start};
 use crate::storage::{Blob, FileName, Folder, Storage};
 use crate::tail::Tail;
@@ -264,4 +263,8 @@ fn segments_in(names: &[FileName]) -> BTreeSet<u64> {
         _ => None,
     });
     firsts.collect()
+}
+
+pub(crate) fn follows(prev: Hash, head: Hash, index: u64) -> Result<(), Damage> {
+    if prev == head { Ok(()) } else { Err(Flaw::Unlinked.at(index)) }
 }

@@ -14,7 +14,7 @@ use crate::frame;
 use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
 use crate::records::Records;
-use crate::repair::segments_reach_beyond;
+use crate::snapshot::segments_on;
 use crate::storage::{FileName, Folder, Storage};
 use crate::tail::{Tail, synced_mark};
 use crate::{BLOCK_RECORDS, block_of, segment_of};
@@ -336,4 +336,11 @@ impl History {
         self.folder_unsynced |= offset == 0;
         Ok(())
     }
+}
+
+/// Whether the folder's segments hold more than `tail` accounts for.
+fn segments_reach_beyond(folder: &Folder, tail: &Tail) -> Result<bool, Error> {
+    let Some(&last) = segments_on(folder)?.last() else { return Ok(false) };
+    let size = folder.open(FileName::Segment(last))?.map_or(0, |blob| blob.size());
+    Ok((last, size) > (segment_of(tail.start.len()), tail.index.end()))
 }

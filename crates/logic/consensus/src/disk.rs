@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::fifo::Fifo;
 use crate::names::CellNumber;
 use crate::time::Instant;
-use crate::timing::{PATIENCE, RETRY_GAP, Timing};
+use crate::timing::{LAZY_FLUSH_WAIT, RETRY_GAP, Timing};
 
 /// A node whose disk has fallen this far behind stops taking records until it has caught up.
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
@@ -67,7 +67,7 @@ impl Disk {
     }
 
     pub(crate) fn wrote(&mut self, now: Instant, bytes: usize, urgency: Urgency) {
-        let due_at = if urgency == Urgency::LAZY { now + PATIENCE / 10 } else { now };
+        let due_at = if urgency == Urgency::LAZY { now + LAZY_FLUSH_WAIT } else { now };
         let open = self.open.get_or_insert(Batch { due_at, bytes: 0, urgency: Urgency::LAZY });
         open.due_at = open.due_at.min(due_at);
         open.urgency = open.urgency.and(urgency);

@@ -15,6 +15,11 @@ pub const RETRY_GAP: Duration = PATIENCE.saturating_mul(4);
 /// How long a failure is held against a node.
 pub const MEMORY: Duration = RETRY_GAP.saturating_mul(60);
 
+/// The longest that a record which nothing waits for stays unflushed.
+pub(crate) const LAZY_FLUSH_WAIT: Duration = PATIENCE.checked_div(10).expect("not by zero");
+/// How long a link that broke soon after coming up must last before it's trusted again.
+pub(crate) const FLAPPING_PROBATION: Duration = RETRY_GAP.saturating_mul(2);
+
 /// A deadline, and the times that follow from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
@@ -67,6 +72,21 @@ impl Timing {
     /// The longest that a link stays silent. Outcomes wait for a packet too, hence the cap.
     pub fn beat(&self) -> Duration {
         (self.deadline / 10).min(PATIENCE / 5)
+    }
+
+    /// From this long after a beat, the next goes early if that puts it in step with a peer's.
+    pub(crate) fn early_beat(&self) -> Duration {
+        self.beat() * 2 / 3
+    }
+
+    /// The silence after which another connection to a peer is tried.
+    pub fn redial_after(&self) -> Duration {
+        self.deadline * 2
+    }
+
+    /// How long sealed records stay in memory.
+    pub(crate) fn sealed_retention(&self) -> Duration {
+        self.deadline.max(PATIENCE) * 2
     }
 
     /// The silence after which a peer is taken for lost. It leaves half the deadline for an

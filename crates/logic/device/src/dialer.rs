@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use qgate_cell::Instant;
 
 use crate::sockets::{Dial, DialError, SocketId, SocketPath, Sockets};
-use crate::timing::{ACK_POLL, HANDSHAKE_WAIT, REACTION_MAX};
+use crate::timing::{HANDSHAKE_WAIT, PORT_RELEASE, REACTION_MAX, REDIAL_GAP_MIN};
 
 /// An old port is given up once this many pings from other ports have fared better.
 const MISSES_MAX: u8 = 2;
@@ -92,9 +92,8 @@ impl Dialer {
             self.restart(sockets);
             self.back_off(now);
         }
-        // A port may stay taken for a moment after its socket has been closed.
         if matches!(result, Err(DialError::SourceUnavailable(..))) {
-            self.due_at = self.due_at.max(now + 4 * ACK_POLL);
+            self.due_at = self.due_at.max(now + PORT_RELEASE);
         }
         result
     }
@@ -104,7 +103,7 @@ impl Dialer {
     /// The pause is a sixteenth of the outage so far, which is then all that it adds to it.
     pub(crate) fn back_off(&mut self, now: Instant) {
         let outage = now.since(*self.failing_since.get_or_insert(now));
-        self.due_at = now + (outage / 16).clamp(ACK_POLL / 2, REACTION_MAX);
+        self.due_at = now + (outage / 16).clamp(REDIAL_GAP_MIN, REACTION_MAX);
     }
 
     /// Forgets past failures, and any attempt under way.

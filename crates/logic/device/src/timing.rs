@@ -13,6 +13,12 @@ pub(crate) const TURNAROUND: Duration = Duration::from_millis(100);
 pub(crate) const ACK_POLL: Duration = part(ACK_DELAY_USUAL, 25);
 /// The first wait for a handshake. TCP would repeat a lost SYN only after a second.
 pub(crate) const HANDSHAKE_WAIT: Duration = part(ACK_DELAY_USUAL, 2);
+/// The least pause between two attempts to connect.
+pub(crate) const REDIAL_GAP_MIN: Duration = part(ACK_POLL, 2);
+/// A port may stay taken for this long after its socket has been closed.
+pub(crate) const PORT_RELEASE: Duration = ACK_POLL.saturating_mul(4);
+/// How long a device that serves one request on each connection gets to close that itself.
+pub(crate) const CLOSE_WAIT: Duration = part(ACK_DELAY_USUAL, 2);
 /// A device that closes a connection this soon after opening it, or after answering on it, does so
 /// because of that.
 pub(crate) const REACTION_MAX: Duration = part(ACK_DELAY_MAX, 2);

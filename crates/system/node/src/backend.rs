@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qgate_admin::{Backend, BackendError, Declaration, Disk, FenceMode, ReleaseOrder, Snapshot};
 use qgate_audit::Source;
+use qgate_cell::CellId;
 use qgate_config::keys::{MoveOrder, Placement};
 use qgate_fence::Mode;
 
@@ -116,16 +117,27 @@ impl Backend for AdminBackend {
     }
 
     fn declare_lost(&self, declaration: &Declaration) -> Result<(), BackendError> {
-        answer(
-            &self
-                .loops
-                .of(&declaration.cell)
-                .ask(|answer| Command::DeclareLost(declaration.clone(), answer)),
-        )?
+        let Declaration { cell, node, accept_loss, rehearsal } = declaration.clone();
+        answer(&self.loops.of(&declaration.cell).with_engine(move |engine, now| {
+            let id = CellId::of(&cell);
+            if engine.members(id).is_none() {
+                return Err(refused(format!("this node doesn't guard a cell {cell}")));
+            } else if rehearsal {
+                return engine.check_lost(id, &node, accept_loss).map_err(refused);
+            }
+            engine.declare_lost(now, id, &node, accept_loss).map_err(refused)?;
+            tracing::warn!(%cell, %node, accept_loss, "an operator declared a node lost");
+            Ok(())
+        }))?
     }
 
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
-        answer(&self.loops.of(cell).ask(|answer| Command::AcceptLoss(cell.to_owned(), answer)))?
+        let (handle, cell) = (self.loops.of(cell), cell.to_owned());
+        answer(&handle.with_engine(move |engine, now| {
+            engine.accept_loss(now, CellId::of(&cell)).map_err(refused)?;
+            tracing::warn!(%cell, "an operator accepted that committed records may be lost");
+            Ok(())
+        }))?
     }
 
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
@@ -142,7 +154,7 @@ impl Backend for AdminBackend {
         let setup = self.surroundings.setup.current();
         let serve = |source| qgate_audit::serve(source, &setup.plant, route, query, out);
         Source::of_store(&self.surroundings.store).and_then(serve).map_err(|error| match error {
-            Refused(_) | UnknownCell { .. } => BackendError::Refused(error.to_string()),
+            Refused(_) | UnknownCell { .. } => refused(error),
             _ => BackendError::Failed(error.to_string()),
         })
     }
@@ -150,4 +162,8 @@ impl Backend for AdminBackend {
 
 fn answer<T>(answered: &Receiver<T>) -> Result<T, BackendError> {
     answered.recv_timeout(ANSWER_TIME_MAX).or(Err(BackendError::Unavailable))
+}
+
+fn refused(why: impl ToString) -> BackendError {
+    BackendError::Refused(why.to_string())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use mio::Waker;
-use qgate_admin::{BackendError, CellSnapshot, Declaration, Histogram, PeerSnapshot};
+use qgate_admin::{CellSnapshot, Histogram, PeerSnapshot};
 use qgate_cell::{Now, Restored};
 use qgate_chain::Topic;
 use qgate_config::Cell;
@@ -40,8 +40,6 @@ pub(crate) enum Command {
     /// What the checks of the paths to the controllers now say.
     Paths(Arc<Paths>),
     Snapshot(Sender<LoopSnapshot>),
-    DeclareLost(Declaration, Sender<Result<(), BackendError>>),
-    AcceptLoss(String, Sender<Result<(), BackendError>>),
     /// Run this between two turns.
     WithEngine(EngineCall),
     /// Hand over every cell, then stop.

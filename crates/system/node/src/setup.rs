@@ -92,7 +92,7 @@ impl Setup {
 
     /// How long a peer may stay silent before another connection to it is tried.
     pub(crate) fn patience(&self) -> Duration {
-        2 * self.plant.deadline
+        self.timing().redial_after()
     }
 
     /// Checks that a running node can change over to `new`.

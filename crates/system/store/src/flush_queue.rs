@@ -3,8 +3,8 @@
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use crate::notice::Inbox;
 use crate::schedule::{Demand, Schedule};
-use crate::writer::Inbox;
 
 /// Its lock is never held across a system call.
 pub(crate) struct FlushQueue {

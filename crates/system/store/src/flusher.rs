@@ -13,8 +13,8 @@ use crate::flushed_log::FlushedBatch;
 use crate::format::{Alignment, LogPosition};
 use crate::log_file::LogFile;
 use crate::memo::Memo;
+use crate::notice::Notice;
 use crate::shared::Shared;
-use crate::writer::Notice;
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;

@@ -21,6 +21,7 @@ mod folder;
 mod live_tail;
 mod log_file;
 mod memo;
+mod notice;
 mod parallel;
 mod schedule;
 mod sealer;
@@ -38,12 +39,13 @@ pub use error::Error;
 pub use folder::history_of;
 pub use format::{LogDamage, Owner};
 pub use live_tail::LiveTail;
+pub use notice::Notice;
 pub use schedule::Demand;
 pub use services::{Network, Services, Stream};
 pub use stats::{CellStats, Scrubs, Stats};
 pub use store::{MEMO_DIR_VARIABLE, Options, Store};
 pub use tail::{Tail, read_tail};
-pub use writer::{LogWriter, Notice};
+pub use writer::LogWriter;
 
 /// Puts the calling thread behind the event loop and the flush thread when a core is contended.
 fn lower_priority(niceness: i32) {

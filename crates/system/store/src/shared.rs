@@ -14,9 +14,9 @@ use crate::flush_queue::FlushQueue;
 use crate::flushed_log::FlushedLog;
 use crate::folder::DataFolder;
 use crate::memo::MemoPlace;
+use crate::notice::{Notice, Notifier};
 use crate::stats::{DiskUsage, Scrubs};
 use crate::stored_cell::StoredCell;
-use crate::writer::{Notice, Notifier};
 
 pub(crate) struct Shared {
     pub(crate) folder: DataFolder,

@@ -13,9 +13,9 @@ use qgate_history::{Folder, History, Snapshot};
 use crate::error::Error;
 use crate::folder;
 use crate::format::RecordBuffer;
+use crate::notice::{Notice, Notifier};
 use crate::shared::Shared;
 use crate::turns::Place;
-use crate::writer::{Notice, Notifier};
 
 pub(crate) struct StoredCell {
     pub(crate) cell: CellId,

@@ -2,25 +2,9 @@
 
 use toml::{Table, Value};
 
-use super::entry::{set, whole_number};
+use super::entry::{OWN_COLUMNS, set, whole_number};
 use crate::Controller;
 use crate::sheet::{Sheet, SheetError, title_words};
-
-/// The columns that are not simply a controller's setting of the same name.
-pub(super) const OWN_COLUMNS: [&str; 12] = [
-    "hall",
-    "cell",
-    "controller",
-    "address",
-    "port",
-    "device_port",
-    "station_port",
-    "source_address",
-    "nodes",
-    "node_1",
-    "node_2",
-    "node_3",
-];
 
 /// How a word in a title starts, and the titles that its author may have meant.
 const HINTS: [(&str, &str); 16] = [

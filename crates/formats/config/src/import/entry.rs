@@ -5,11 +5,26 @@ use std::net::IpAddr;
 
 use toml::Value;
 
-use super::columns::OWN_COLUMNS;
 use crate::check::is_name_char;
 use crate::file::explain;
 use crate::sheet::{Row, title_words};
 use crate::{Address, Controller, FLOATING_PORT as MODBUS_PORT};
+
+/// The columns that are not simply a controller's setting of the same name.
+pub(super) const OWN_COLUMNS: [&str; 12] = [
+    "hall",
+    "cell",
+    "controller",
+    "address",
+    "port",
+    "device_port",
+    "station_port",
+    "source_address",
+    "nodes",
+    "node_1",
+    "node_2",
+    "node_3",
+];
 
 /// A row's filled fields, by column.
 pub(super) struct Entry<'a>(BTreeMap<&'a str, &'a str>);

@@ -16,7 +16,7 @@ use crate::names::{PEERS, PeerIndex};
 use crate::priority::Priority;
 use crate::status::Role;
 use crate::time::{Instant, drift, micros};
-use crate::timing::{MEMORY, PATIENCE, RETRY_GAP};
+use crate::timing::{MEMORY, RETRY_GAP, Timing};
 use crate::wire::{self, Append, AppendedRecord, LogMessage, PacketError};
 
 /// The peer that this node copies from.
@@ -99,7 +99,8 @@ impl Consensus {
     /// Sealed records stay in memory until their writes have expired, and for long enough that a
     /// peer which has just fetched the history finds the records that follow it.
     pub fn handle_sealed(&mut self, host: &Host, len: u64, deadline_max: Duration) {
-        self.storage.note_sealed(len, host.instant() + 2 * PATIENCE.max(deadline_max));
+        self.storage
+            .note_sealed(len, host.instant() + Timing::new(deadline_max).sealed_retention());
     }
 
     /// Frees the records that have been sealed for long enough.
@@ -454,7 +455,6 @@ mod tests {
     use crate::journal::{Ballot, NoDisk, Restored};
     use crate::names::{CellId, CellKey, CellNumber};
     use crate::time::Now;
-    use crate::timing::Timing;
     use crate::wire::StreamedRecord;
 
     /// Streams the third record of term 2's leader to a follower whose second is of `own_term`.

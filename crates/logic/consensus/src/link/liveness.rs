@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::time::Instant;
-use crate::timing::{MEMORY, PATIENCE, RETRY_GAP, Timing};
+use crate::timing::{FLAPPING_PROBATION, MEMORY, PATIENCE, RETRY_GAP, Timing};
 
 #[derive(Default)]
 pub struct Liveness {
@@ -44,7 +44,7 @@ impl Liveness {
 
     /// Whether the link is likely to stay up, so that the lead may be trusted to it.
     pub fn is_steady(&self, now: Instant) -> bool {
-        self.alive_for(now) >= if self.is_flapping { 2 * RETRY_GAP } else { PATIENCE }
+        self.alive_for(now) >= if self.is_flapping { FLAPPING_PROBATION } else { PATIENCE }
     }
 
     pub fn heard(&mut self, now: Instant, timing: &Timing, hears_us: bool) {

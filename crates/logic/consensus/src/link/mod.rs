@@ -243,7 +243,7 @@ impl Link {
     /// Brings a beat that is nearly due forward to a peer's. Waking is most of what an idle node
     /// does, and nodes that beat in step can share a wake-up.
     pub fn join_beat(&mut self, now: Instant, timing: &Timing) {
-        self.urgent |= now >= self.sent_at + timing.beat() * 2 / 3;
+        self.urgent |= now >= self.sent_at + timing.early_beat();
     }
 
     /// Whether something waits that can't wait for the beat.

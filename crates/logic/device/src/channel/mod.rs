@@ -17,7 +17,7 @@ use crate::health::Trouble;
 use crate::sockets::SocketId;
 use crate::source::RequestSource;
 use crate::step::Step;
-use crate::timing::{ACK_DELAY_USUAL, REACTION_MAX};
+use crate::timing::{CLOSE_WAIT, REACTION_MAX};
 
 pub(crate) struct Channel<Q: RequestSource> {
     pub(crate) dialer: Dialer,
@@ -240,7 +240,7 @@ fn spent_at<Q: RequestSource>(connection: &DeviceConnection<Q>, device: &Device)
         Instant::NEVER
     } else if device.settings.max_connections == Some(1) {
         // Until the device closes it, it may turn the next one away.
-        connection.active_at + ACK_DELAY_USUAL / 2
+        connection.active_at + CLOSE_WAIT
     } else {
         Instant::default()
     }

@@ -4,8 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use qgate_admin::{BackendError, CellSnapshot, ControllerSnapshot, Declaration, LineState};
-use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeclareError, Now};
+use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
+use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, Now};
 use qgate_chain::{Members, Topic};
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
@@ -48,8 +48,6 @@ impl EventLoop {
                 self.report_paths(now);
             }
             Command::Snapshot(answer) => drop(answer.send(self.snapshot(now))),
-            Command::DeclareLost(word, answer) => drop(answer.send(self.declare_lost(now, &word))),
-            Command::AcceptLoss(cell, answer) => drop(answer.send(self.accept_loss(now, &cell))),
             Command::WithEngine(act) => act(&mut self.engine, now),
             Command::Leave => {
                 self.engine.begin_leaving(now);
@@ -190,27 +188,6 @@ impl EventLoop {
             polls_denied: stations.polls_denied,
             reported: stations.reported,
         }
-    }
-
-    fn declare_lost(&mut self, now: Now, word: &Declaration) -> Result<(), BackendError> {
-        let (id, Declaration { cell, node, accept_loss, .. }) = (CellId::of(&word.cell), word);
-        if !self.cells.contains_key(&id) {
-            return Err(BackendError::Refused(format!("this node doesn't guard a cell {cell}")));
-        }
-        let refused = |error: DeclareError| BackendError::Refused(error.to_string());
-        if word.rehearsal {
-            return self.engine.check_lost(id, node, *accept_loss).map_err(refused);
-        }
-        self.engine.declare_lost(now, id, node, *accept_loss).map_err(refused)?;
-        tracing::warn!(%cell, %node, accept_loss, "an operator declared a node lost");
-        Ok(())
-    }
-
-    fn accept_loss(&mut self, now: Now, cell: &str) -> Result<(), BackendError> {
-        let accepted = self.engine.accept_loss(now, CellId::of(cell));
-        accepted.map_err(|error| BackendError::Refused(error.to_string()))?;
-        tracing::warn!(%cell, "an operator accepted that committed records may be lost");
-        Ok(())
     }
 
     fn controller_id(&self, cell: &Cell, controller: &Controller) -> ControllerId {

@@ -15,8 +15,8 @@ use super::ServiceState;
 use super::fetcher::Fetcher;
 use super::wire::PeerError;
 use crate::error::Error;
+use crate::notice::Notice;
 use crate::stored_cell::{FindingKind, StoredCell};
-use crate::writer::Notice;
 
 /// A short history is mostly waiting, for flushes and for the third node. So many wait at once.
 const WORKERS_PER_PEER: usize = 4;

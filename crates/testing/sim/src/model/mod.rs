@@ -5,6 +5,7 @@
 //! reads a peer's state in one step and acts on it in a later one, which stands for a message
 //! that is late. Every record is a write to one controller.
 
+mod node;
 mod state;
 mod step;
 pub mod stream;
@@ -24,7 +25,7 @@ pub struct Protocol {
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=6))]
     pub elections: u8,
     /// How many records are appended in all.
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=state::RECORDS_MAX as i64))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=node::RECORDS_MAX as i64))]
     pub records: u8,
     /// How many kills and power cuts there are in all.
     #[arg(long, default_value_t = 1)]

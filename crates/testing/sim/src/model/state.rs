@@ -1,8 +1,9 @@
 //! The model's state. Its names follow the engine's.
 
+use super::node::{Log, Position, RECORDS_MAX};
 use crate::{NODES, NodeIndex};
 
-pub(super) const RECORDS_MAX: usize = 4;
+pub(super) type Node = super::node::Node<Role, Stored>;
 
 /// The three nodes, and what an onlooker has seen of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -28,13 +29,6 @@ pub struct State {
 
 /// Whether a disk looks complete from inside. A wiped one doesn't, and a rolled-back one does.
 pub(super) type Whole = bool;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Node {
-    pub(super) role: Role,
-    pub(super) memory: Stored,
-    pub(super) disk: Stored,
-}
 
 /// The ballot and the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -101,16 +95,6 @@ pub(super) enum Fate {
     Over,
 }
 
-/// The ids of some records. An id is never reused, so it stands for a hash.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Log {
-    len: u8,
-    ids: [u8; RECORDS_MAX],
-}
-
-/// The term of a log's last record, and its length.
-pub(super) type Position = (u8, u8);
-
 impl State {
     /// A plant that has started, and elected node 0.
     pub(super) fn initial() -> Self {
@@ -124,7 +108,7 @@ impl State {
 
     pub(super) fn position(&self, index: NodeIndex) -> Position {
         let log = &self.nodes[index].memory.log;
-        (log.ids().last().map_or(0, |&id| self.records[usize::from(id)].term), log.len)
+        (log.ids().last().map_or(0, |&id| self.records[usize::from(id)].term), log.len())
     }
 
     /// Whether a leader lacks a record that was committed in an earlier term, and so will replace it.
@@ -155,35 +139,5 @@ impl State {
 impl Node {
     pub(super) fn is_active(&self) -> bool {
         !matches!(self.role, Role::Recovering(_))
-    }
-
-    pub(super) fn flush(&mut self) {
-        self.disk = self.memory;
-    }
-}
-
-impl Log {
-    pub(super) fn len(&self) -> u8 {
-        self.len
-    }
-
-    pub(super) fn ids(&self) -> &[u8] {
-        &self.ids[..usize::from(self.len)]
-    }
-
-    pub(super) fn push(&mut self, id: u8) {
-        self.ids[usize::from(self.len)] = id;
-        self.len += 1;
-    }
-
-    pub(super) fn prefix(mut self, len: u8) -> Self {
-        self.len = self.len.min(len);
-        self.ids[usize::from(self.len)..].fill(0);
-        self
-    }
-
-    /// How many records the two logs start with in common.
-    pub(super) fn matched(&self, other: &Self) -> u8 {
-        self.ids().iter().zip(other.ids()).take_while(|(ours, theirs)| ours == theirs).count() as u8
     }
 }

@@ -2,9 +2,8 @@
 
 use std::sync::LazyLock;
 
-use super::state::{
-    Fate, Node, RECORDS_MAX, Record, Recovery, RecoveryId, Role, State, Stored, Vote,
-};
+use super::node::RECORDS_MAX;
+use super::state::{Fate, Node, Record, Recovery, RecoveryId, Role, State, Stored, Vote};
 use super::{Flaw, Protocol};
 use crate::{NODES, NodeIndex, others};
 

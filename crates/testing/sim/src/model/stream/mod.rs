@@ -26,7 +26,7 @@ pub struct Stream {
     #[arg(long, default_value_t = 1)]
     pub elections: u8,
     /// How many records the cell appends.
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=super::state::RECORDS_MAX as i64))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=super::node::RECORDS_MAX as i64))]
     pub records: u8,
     /// How many entries other cells put in the streams.
     #[arg(long, default_value_t = 0)]

@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 
-use crate::model::state::{Log, Position};
+use crate::model::node::{Log, Position};
 use crate::{NODES, NodeIndex, others};
+
+pub(super) type Node = crate::model::node::Node<Role, Stored>;
 
 /// The three nodes, the links between them, and what an onlooker has seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -20,13 +22,6 @@ pub struct State {
     pub(super) committed: Log,
     pub(super) forked: bool,
     pub(super) failed_over: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Node {
-    pub(super) role: Role,
-    pub(super) memory: Stored,
-    pub(super) disk: Stored,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

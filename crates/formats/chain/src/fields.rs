@@ -1,0 +1,41 @@
+//! The fields that several kinds of record share.
+
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::{DecodeError, Reader};
+
+/// No PDU of standard Modbus is longer.
+pub const PDU_BYTES_MAX: usize = 253;
+/// No PDU in record format 2 is longer. Some makers' own functions exceed the standard.
+pub const LONG_PDU_BYTES_MAX: usize = 2000;
+
+/// Microseconds since 1970 (UTC) on some node's wall clock. It labels records and orders nothing.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct WallTime(pub i64);
+
+/// Identifies something that a node asked to have logged, so that it's logged only once however
+/// often it's offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// Drawn at random each time the node's process starts.
+    pub incarnation: u64,
+    /// Rises, with gaps, within one incarnation and cell.
+    pub sequence: u64,
+}
+
+pub(crate) fn origin(reader: &mut Reader<'_>) -> Result<Origin, DecodeError> {
+    Ok(Origin { incarnation: reader.u64()?, sequence: reader.u64()? })
+}
+
+pub(crate) fn time(reader: &mut Reader<'_>) -> Result<WallTime, DecodeError> {
+    reader.array().map(|bytes| WallTime(i64::from_be_bytes(bytes)))
+}
+
+pub(crate) fn put_head(out: &mut Vec<u8>, kind: u8, origin: Origin, time: WallTime) {
+    out.push(kind);
+    out.extend(origin.incarnation.to_be_bytes());
+    out.extend(origin.sequence.to_be_bytes());
+    out.extend(time.0.to_be_bytes());
+}

@@ -1,0 +1,15 @@
+//! The first byte of each kind of record.
+
+pub(crate) const GENESIS: u8 = 0;
+pub(crate) const TERM: u8 = 1;
+pub(crate) const WRITE_V1: u8 = 2;
+pub(crate) const OUTCOMES: u8 = 3;
+pub(crate) const RESEND: u8 = 4;
+pub(crate) const REFUSED: u8 = 5;
+pub(crate) const NOTE: u8 = 6;
+pub(crate) const WRITE_V2: u8 = 7;
+pub(crate) const LATE: u8 = 8;
+pub(crate) const ADDRESS: u8 = 9;
+pub(crate) const MEMBERS: u8 = 10;
+pub(crate) const EXEMPTION: u8 = 11;
+pub(crate) const WRITE_V3: u8 = 12;
