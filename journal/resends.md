@@ -104,6 +104,11 @@ What a write's four states said now follows from the chain. A peer's lists are e
 A packet carries one list of the cells whose replies have moved on, and its receiver only stores the numbers. That replaces two messages for each write, each of which visited the cell at both ends.
 One number for a whole link would need sequences that run across cells, and so gaps in each cell's own.
 
+Two of 300,000 seeds then failed `OnlyResendsAbsorbed`, and the check was wrong in both.
+
+- **20160719.** It took a node's writes in the order of their arrival. A write that waits for its connection's polls now gets its sequence later, so the check also counts those logged before it.
+- **20164186.** It counted an answer as given to a resend that had timed out. The system did the same if the connection was still open, and ran the next resend again. Both now keep that answer.
+
 ## What it can't know
 If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
 on disk would cost a flush for each batch of replies, so the manual states it as an assumption.

@@ -86,8 +86,8 @@ pub enum Reply {
 /// A committed resend of one of this node's stations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LoggedResend {
-    /// The connection that its answer is for.
-    pub connection: u64,
+    /// The connection that its answer is for, unless the resend has timed out.
+    pub connection: Option<u64>,
     pub(crate) cell: CellKey,
     /// Where its record is.
     pub(crate) index: u64,
@@ -107,7 +107,7 @@ pub enum Event {
         /// How long after its arrival it left for the controller, if it's a forwarded write.
         waited: Option<Duration>,
     },
-    /// A resend is about to get its original's answer. If its connection is no longer open, call
+    /// A resend is about to get its original's answer. If it has no open connection, call
     /// [`Engine::handle_unheard`](crate::Engine::handle_unheard).
     Resent(LoggedResend),
     /// [`Engine::wants_line`](crate::Engine::wants_line) may have changed for this controller, or

@@ -55,7 +55,7 @@ pub(crate) enum Awaits {
     /// The outcome of a write.
     Outcome,
     /// The commit of a resend. If the leader logged it as one, the station gets this answer.
-    Resend { connection: u64, answer: Box<[u8]> },
+    Resend { answer: Box<[u8]> },
     /// The commit of a record that no station waits for.
     Commit,
 }

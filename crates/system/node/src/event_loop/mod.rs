@@ -248,7 +248,8 @@ impl EventLoop {
         while let Some(event) = self.engine.poll_event() {
             match event {
                 Event::Reply { ticket, reply, .. } => self.stations.reply(ticket, &reply),
-                Event::Resent(resend) if self.stations.is_open(resend.connection) => {}
+                Event::Resent(resend)
+                    if resend.connection.is_some_and(|it| self.stations.is_open(it)) => {}
                 Event::Resent(resend) => self.engine.handle_unheard(clock::now(), resend),
                 Event::PingPeer(peer) => self.peers.ping(&mut self.pings, clock::instant(), peer),
                 Event::Claim { address, claim, stations } => {

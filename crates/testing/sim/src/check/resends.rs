@@ -37,9 +37,9 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             "which is too old"
         } else if !follows_only_repeats(history, number) {
             "though its connection had carried a new request"
-        } else if was_reported(history, original) {
+        } else if was_reported(evidence, original) {
             "whose answer its node had reported"
-        } else if answered_by.insert(original, number).is_some_and(|it| was_given(history, it)) {
+        } else if answered_by.insert(original, number).is_some_and(|it| was_given(evidence, it)) {
             "whose answer a resend had been given already"
         } else {
             continue;
@@ -111,18 +111,21 @@ fn was_answered_before(first: &Logged<'_>, again: &Logged<'_>) -> bool {
 }
 
 /// Whether a resend's answer went to an open connection, and its node's peers were sure of that.
-fn was_given(history: &History, resend: usize) -> bool {
-    let request = &history.requests[resend];
-    !request.found_closed && was_reported(history, resend)
+fn was_given(evidence: &Evidence<'_>, resend: usize) -> bool {
+    let request = &evidence.history.requests[resend];
+    request.answer().is_some() && !request.found_closed && was_reported(evidence, resend)
 }
 
 /// Whether a node replied to a write and to all before it, and its peers were sure to hear so.
-fn was_reported(history: &History, number: usize) -> bool {
+fn was_reported(evidence: &Evidence<'_>, number: usize) -> bool {
+    let (history, place) = (evidence.history, |it: usize| evidence.places[it].first());
+    // A write that waits for its connection's polls is passed by other connections' writes.
+    let is_logged_earlier = |other| place(other).is_some() && place(other) < place(number);
     let (write, cell) = (&history.requests[number], history.cell_of(number));
     let earlier = history.requests.iter().enumerate().filter(|&(other, request)| {
         request.taken
             && (request.process, history.cell_of(other)) == (write.process, cell)
-            && request.arrived <= write.arrived
+            && (request.arrived <= write.arrived || is_logged_earlier(other))
     });
     let replies = earlier.map(|(_, request)| request.replies.first().map_or(Time::MAX, |it| it.0));
     let reported = replies.max().unwrap_or(Time::MAX).saturating_add(NOTICE);

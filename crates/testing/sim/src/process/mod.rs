@@ -228,7 +228,7 @@ impl Process {
         match self.engine.poll_event() {
             Some(Event::Reply { ticket, reply, .. }) => self.reply(env, ticket, reply),
             Some(Event::Resent(resend)) => {
-                if !env.connections[resend.connection as usize].is_open() {
+                if !resend.connection.is_some_and(|it| env.connections[it as usize].is_open()) {
                     self.engine.handle_unheard(self.now, resend);
                 }
             }

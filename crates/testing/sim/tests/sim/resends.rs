@@ -150,6 +150,20 @@ fn answer_that_finds_its_connection_closed_is_kept_for_the_next_resend() {
 }
 
 #[test]
+fn answer_that_comes_after_its_resend_has_timed_out_is_kept_for_the_next() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(60));
+        world.inject(Fault::Isolate(C), ms(2_000));
+        let timed_out = world.resend_through(A, first).unwrap();
+        world.run_for(ms(3_000));
+        assert!(!world.history().requests[timed_out].heard);
+        assert_eq!(runs_after_resend(world, first), 1);
+    });
+}
+
+#[test]
 fn repeat_of_a_reported_write_is_a_new_command() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);

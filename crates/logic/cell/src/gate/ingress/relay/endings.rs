@@ -33,8 +33,9 @@ impl Relay {
             return self.committed.push_back((index, sequence));
         }
         let Pending { ticket, awaits, .. } = host.records.remove(self.pending.remove(place).handle);
-        let Awaits::Resend { connection, answer } = awaits else { return };
+        let Awaits::Resend { answer } = awaits else { return };
         let reply = if let Some(of) = repeats {
+            let connection = ticket.map(|it| it.connection);
             let resend = LoggedResend { connection, cell: self.cell, index, of };
             host.events.push_back(Event::Resent(resend));
             self.counters.resends += 1;

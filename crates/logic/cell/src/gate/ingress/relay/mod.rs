@@ -176,8 +176,7 @@ impl Relay {
     ) {
         self.counters.writes += 1;
         let write = &mut host.records[handle];
-        let connection = write.ticket.expect("its station waits").connection;
-        write.awaits = Awaits::Resend { connection, answer };
+        write.awaits = Awaits::Resend { answer };
         write.record.deadline = Deadline::passed(DropReason::Duplicate);
         write.record.condition = Condition::Resend { of };
         self.list_write(host, handle);
