@@ -78,7 +78,9 @@ fn bodies(args: &Args, cell: &str) -> impl Iterator<Item = Vec<u8>> {
             _ => (write.station, "line"),
         };
         writes += 1;
-        let pdu = if u64::from(writes) == args.writes { &[6, 0xff, 0, 0, 1] } else { write.pdu };
+        // A real station writes a few blocks over and over.
+        let usual = [&[16, 0, write.pdu[2] & 0x30], &write.pdu[3..]].concat();
+        let pdu = if u64::from(writes) == args.writes { &[6, 0xff, 0, 0, 1] } else { &usual[..] };
         let version = WriteVersion::V2 { resendable: true, early_ms: 0, denied: false };
         Record::Write(Write { time, station, station_name, version, pdu, ..write }).to_body()
     })
