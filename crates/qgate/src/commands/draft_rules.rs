@@ -6,16 +6,16 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use qgate_audit::log::{Note, Time};
-use qgate_audit::search::{Bounds, Entry, Gap, Item, Kinds, Request, Searcher};
-use qgate_chain::{DropReason, Outcome, Record, Topic, WallTime};
+use qgate_audit::search::{Bounds, Entry, Filter, Gap, Item, Kinds, Request, Searcher};
+use qgate_chain::{Record, Topic, WallTime};
 use qgate_config::{Draft, Plant, READER_NOTE_INTERVAL, RuleMode};
 
 const HEADING: &str = "\
 # Drafted from the log. These rules allow whatever happened, rightly or not, so read them first.
 ";
 const READERS_UNKNOWN: &str = "\
-# Hosts that only read are learned where a cell has rules = \"report\". Add those of the other cells,
-# or they will get nothing through.
+# Some cells lack rules = \"report\", and will enforce these rules at once. Hosts that only read there
+# are not learned, and will get nothing through.
 ";
 
 /// Print the narrowest station rules to add, so that the writes and readers in the log are allowed
@@ -23,6 +23,9 @@ const READERS_UNKNOWN: &str = "\
 pub(crate) struct Args {
     /// The plant file
     plant: PathBuf,
+    /// Only this cell's requests. Repeat it for several
+    #[arg(long, value_name = "NAME")]
+    cell: Vec<String>,
     /// Only requests from this time on: 2027-01-05T02:00:00Z, or in local time "2027-01-05 02:00"
     #[arg(long, value_name = "TIME")]
     from: Option<Time>,
@@ -31,15 +34,18 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     let (mut searcher, mut draft) = (super::log::remote(&plant, None)?, Draft::new(&plant));
+    let named = args.cell.iter().map(|name| searcher.named_cell(name));
+    let named = named.collect::<Result<Vec<_>, _>>()?;
+    let cells = if named.is_empty() { searcher.cells() } else { named };
     let from = args.from.map(|from| from.0.as_microsecond());
     // A host that has read since then may last have been noted this much earlier.
     let noted_from = from.map(|from| from - READER_NOTE_INTERVAL.as_micros() as i64);
     for (kinds, from) in [(Kinds::Writes, from), (Kinds::Events, noted_from)] {
         let request = Request {
-            cells: plant.cells.iter().map(|cell| (cell.name.clone(), Bounds::default())).collect(),
+            cells: cells.iter().map(|cell| (cell.clone(), Bounds::default())).collect(),
             times: from.map(|from| WallTime(from)..WallTime(i64::MAX)),
             kinds,
-            settled: kinds == Kinds::Writes,
+            filter: Filter { first_of_shape: true, ..Filter::default() },
             ..Request::default()
         };
         for item in searcher.search(&request)? {
@@ -59,6 +65,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         eprintln!("The rules already allow all that was let through.");
         return Ok(ExitCode::SUCCESS);
     }
+    // The first station shuts every other host out of each cell that enforces.
     let is_open_unseen =
         plant.stations.is_empty() && plant.cells.iter().any(|it| it.rules == RuleMode::Enforce);
     let warning = if is_open_unseen { READERS_UNKNOWN } else { "" };
@@ -68,7 +75,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn learn(draft: &mut Draft<'_>, entry: &Entry) {
     match entry.record() {
-        _ if entry.resolution.outcome == Some(Outcome::Dropped(DropReason::Denied)) => {}
         Record::Write(write) => {
             let place = [&*entry.cell, write.controller];
             draft.add_write(write.station.ip(), place, write.unit, write.pdu);

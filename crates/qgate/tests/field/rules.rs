@@ -55,7 +55,7 @@ fn rules_drafted_from_the_log_allow_what_it_has_seen() {
     }
     let draft = eventually("the draft covers the last write", || {
         // It fails until the first outcome is in the log.
-        let output = rig.qgate(&["draft-rules", PLANT_FILE]);
+        let output = rig.qgate(&["draft-rules", PLANT_FILE, "--cell", "Paint"]);
         let draft = String::from_utf8(output.stdout).unwrap();
         (output.status.success() && draft.contains("holding 50")).then_some(draft)
     });

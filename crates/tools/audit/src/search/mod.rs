@@ -17,6 +17,7 @@ mod request;
 mod retries;
 mod running;
 mod scan;
+mod shapes;
 mod slices;
 mod tally;
 mod values;

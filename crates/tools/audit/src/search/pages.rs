@@ -12,6 +12,7 @@ use super::item::{Entry, Gap, is_about_release};
 use super::outcomes::{Resolved, Resolver};
 use super::request::{Fate, Kinds, Request};
 use super::retries;
+use super::shapes::Shapes;
 use super::tally::Tallies;
 use crate::chain::Chain;
 use crate::error::Error;
@@ -33,6 +34,7 @@ pub(super) struct Pages {
     pub(super) batch_len: usize,
     /// The last two runs that begin before the request's times, once there is a plan.
     lead_in: Vec<u64>,
+    shapes: Option<Shapes>,
 }
 
 /// The matches in one run.
@@ -55,7 +57,17 @@ impl Pages {
     ) -> Self {
         // A page reads the run on either side of its own, and a proof of signatures one more.
         let (cell, resolver) = (chain.cell().into(), Resolver::new(chain, batch_len + 3));
-        Self { cell, resolver, request, signers, controllers: None, batch_len, lead_in: Vec::new() }
+        let shapes = request.filter.first_of_shape.then(Shapes::default);
+        Self {
+            cell,
+            resolver,
+            request,
+            signers,
+            controllers: None,
+            batch_len,
+            lead_in: Vec::new(),
+            shapes,
+        }
     }
 
     /// Reads the segments' indexes, and returns the runs in `records` that may hold a match.
@@ -129,6 +141,9 @@ impl Pages {
                 .iter_mut()
                 .for_each(|entry| entry.resolution = resolved.of(entry.index).clone());
             entries.retain(|entry| filter.admits_outcome(entry.resolution.outcome.as_ref()));
+            if let Some(shapes) = &self.shapes {
+                entries.retain(|entry| shapes.admit(entry));
+            }
             retries::label(&self.resolver, &run, &mut entries)?;
         }
         if kinds.has_events() && self.request.times.is_none() {
@@ -190,7 +205,9 @@ impl Pages {
     /// Whether a write is known to match. One that only might is counted.
     fn admits(&self, write: &Write<'_>, undecided: &mut Undecided) -> bool {
         let filter = &self.request.filter;
-        if filter.reported && !write.version.is_denied() {
+        if filter.reported && !write.version.is_denied()
+            || self.shapes.as_ref().is_some_and(|shapes| !shapes.is_new(write))
+        {
             return false;
         }
         let is_former = |names: &Vec<String>| !names.iter().any(|name| name == write.controller);

@@ -93,6 +93,8 @@ pub struct Filter {
     pub reported: bool,
     /// It doesn't just repeat the last forwarded values.
     pub changes: bool,
+    /// It was let through, and is the first of its host with this function and these addresses.
+    pub first_of_shape: bool,
 }
 
 /// How a write ended, as far as the chain says.
