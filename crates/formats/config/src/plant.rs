@@ -281,10 +281,14 @@ pub struct Controller {
 }
 
 impl Controller {
+    /// The forms of request that the device understands.
+    pub fn dialect(&self) -> Dialect {
+        if self.enron { Dialect::Enron } else { Dialect::Standard }
+    }
+
     /// Like [`qgate_modbus::classify`], but a read of [`Self::logged_reads`] counts as a write.
     pub fn classify(&self, pdu: &[u8]) -> Result<Access, Malformed> {
-        let dialect = if self.enron { Dialect::Enron } else { Dialect::Standard };
-        let access = dialect.classify(pdu)?;
+        let access = self.dialect().classify(pdu)?;
         let logged = |logged| Span::read_by(pdu).is_some_and(|read| read.overlaps(logged));
         Ok(if self.logged_reads.iter().any(logged) { Access::Write } else { access })
     }

@@ -35,6 +35,21 @@ impl Dialect {
             _ => classify(pdu),
         }
     }
+
+    /// Whether `request` may read an event log or an archive, whose answer can have any length.
+    /// Makers put those anywhere outside the numbered variables.
+    pub fn may_read_records(self, request: &[u8]) -> bool {
+        self == Self::Enron
+            && matches!(request, [READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS, _, _, _, _])
+            && !matches!(word(request, 1), 0 | 1001..=7999)
+    }
+
+    /// Whether the PDU that begins with `start` sets one register of 32 bits.
+    pub fn is_wide_write(self, start: &[u8]) -> bool {
+        self == Self::Enron
+            && matches!(start, [WRITE_REGISTER, _, _, ..])
+            && matches!(word(start, 1), 5001..=5999 | 7001..=7999)
+    }
 }
 
 /// Why a request must not reach a controller.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crc::{CRC_16_MODBUS, Crc};
 
 use crate::function::*;
-use crate::{Length, PDU_LEN_MAX, word};
+use crate::{Dialect, Length, PDU_LEN_MAX, word};
 
 /// The bytes around the PDU: the unit id and the CRC.
 pub const OVERHEAD: usize = 3;
@@ -45,7 +45,14 @@ impl<'a> Frame<'a> {
 
     /// Like [`Self::parse_reply`], for the server's side of the stream.
     pub fn parse_request(stream: &'a [u8]) -> Result<Option<Self>, Error> {
-        Self::parse(stream, Length::of_request)
+        Self::parse_request_in(Dialect::Standard, stream)
+    }
+
+    /// Like [`Self::parse_request`], for a device of any dialect.
+    pub fn parse_request_in(dialect: Dialect, stream: &'a [u8]) -> Result<Option<Self>, Error> {
+        Self::parse(stream, |pdu| {
+            if dialect.is_wide_write(pdu) { Length::Known(7) } else { Length::of_request(pdu) }
+        })
     }
 
     /// The frame's size on the wire.
@@ -62,7 +69,7 @@ impl<'a> Frame<'a> {
         out.extend_from_slice(&crc.to_le_bytes());
     }
 
-    fn parse(stream: &'a [u8], length: fn(&[u8]) -> Length) -> Result<Option<Self>, Error> {
+    fn parse(stream: &'a [u8], length: impl Fn(&[u8]) -> Length) -> Result<Option<Self>, Error> {
         if stream.len() <= OVERHEAD {
             return Ok(None);
         }

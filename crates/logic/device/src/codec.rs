@@ -3,8 +3,8 @@
 use qgate_config::{Controller, MatchReplies, Protocol};
 use qgate_modbus::function::*;
 use qgate_modbus::{
-    Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, Length, PDU_LEN_MAX, may_confirm_itself,
-    reply_length_fits, rtu,
+    Dialect, Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, Length, PDU_LEN_MAX,
+    may_confirm_itself, reply_length_fits, rtu,
 };
 
 /// How requests and replies look on one connection.
@@ -72,9 +72,12 @@ impl Codec {
     }
 
     /// Whether `reply` belongs to `request`. The unit id is no help: devices fill it in at whim.
-    pub(crate) fn answers(self, request: Frame<'_>, reply: Frame<'_>) -> bool {
+    pub(crate) fn answers(self, dialect: Dialect, request: Frame<'_>, reply: Frame<'_>) -> bool {
         match self {
             Self::Ids => reply.transaction == request.transaction,
+            _ if dialect.may_read_records(request.pdu) => {
+                reply.pdu[0] & !EXCEPTION_BIT == request.pdu[0]
+            }
             Self::Order(_) | Self::Rtu => has_the_shape(request.pdu, reply.pdu),
         }
     }

@@ -3,7 +3,8 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
-use std::thread;
+use std::sync::mpsc;
+use std::{iter, thread};
 
 use qgate_config::Protocol;
 use qgate_modbus::rtu;
@@ -76,6 +77,48 @@ fn an_rtu_station_is_served_once_the_advice_is_followed() {
         serial.socket.read_exact(&mut got).unwrap();
         assert_eq!(got, rtu_frame(&answer));
         assert_eq!(modern.ask(&request), answer);
+    }
+}
+
+#[test]
+fn a_flow_computer_behind_a_serial_gateway_gives_its_history_and_takes_wide_writes() {
+    let (wide_write, archive_read) = ([6, 0x1b, 0x59, 0x43, 0xc8, 0, 0], [3, 0x02, 0xbd, 0, 5]);
+    let record = [&[3, 48][..], &[7; 48]].concat();
+    let (mut rig, gateway) = (Rig::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let controller = &mut rig.plant.cells[0].controllers[0];
+    (controller.protocol, controller.enron) = (Protocol::RtuOverTcp, true);
+    controller.address = gateway.local_addr().unwrap().into();
+    let (sent_record, (connected, has_connected)) = (record.clone(), mpsc::channel());
+    let serve = move |mut socket: TcpStream| {
+        let mut bytes = [0; 10];
+        while let Ok(len @ 1..) = socket.read(&mut bytes) {
+            let reply = match &bytes[1..len - 2] {
+                pdu if pdu == archive_read => &sent_record,
+                [3, ..] => &[3, 2, 0, 7][..],
+                pdu => pdu,
+            };
+            _ = socket.write_all(&rtu_frame(reply));
+        }
+    };
+    thread::spawn(move || {
+        for (socket, serve) in gateway.incoming().flatten().zip(iter::repeat(serve)) {
+            _ = (connected.send(()), thread::spawn(move || serve(socket)));
+        }
+    });
+    rig.save();
+    rig.signal_reload();
+    has_connected.recv().unwrap();
+    for node in 0..3 {
+        rig.await_snapshot(node, |it| it.plant_digest == rig.plant.fingerprint().to_string());
+    }
+
+    let (mut serial, mut modern) = (rig.station(rig.follower(), 0), rig.station(rig.follower(), 0));
+    for (request, answer) in [(&wide_write[..], &wide_write[..]), (&archive_read, &record)] {
+        serial.socket.write_all(&rtu_frame(request)).unwrap();
+        let mut got = vec![0; rtu::OVERHEAD + answer.len()];
+        serial.socket.read_exact(&mut got).unwrap();
+        assert_eq!(got, rtu_frame(answer));
+        assert_eq!(modern.ask(request), answer);
     }
 }
 

@@ -154,9 +154,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// Removes the request that `reply` belongs to.
     fn take_owner(&mut self, step: &Step<'_, Q>, reply: Frame<'_>) -> Option<Flight<Q>> {
-        let by_id = self.codec == Codec::Ids;
+        let (by_id, dialect) = (self.codec == Codec::Ids, step.device.settings.dialect());
         let owns = |flight: &Flight<Q>| {
-            (by_id || !flight.is_broadcast) && self.codec.answers(flight.request(), reply)
+            (by_id || !flight.is_broadcast) && self.codec.answers(dialect, flight.request(), reply)
         };
         let position = self.flights.iter().position(owns)?;
         let end = self.flights[position].bytes.end;

@@ -8,7 +8,7 @@ use mio::net::TcpStream;
 use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
 use qgate_device_io::tcp_info;
-use qgate_modbus::{FRAME_LEN_MAX, Frame};
+use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, count_rtu_frames};
@@ -65,6 +65,7 @@ pub(super) struct Connection {
     framing: Option<Framing>,
     /// Whether its controller speaks RTU, and so the station may too.
     pub(super) takes_rtu: bool,
+    pub(super) dialect: Dialect,
     /// How many frames have come, and the transaction id of the first.
     frames: u32,
     first_transaction: u16,
@@ -156,6 +157,7 @@ impl Connection {
             partial_since: Instant::NEVER,
             framing: None,
             takes_rtu: false,
+            dialect: Dialect::Standard,
             frames: 0,
             first_transaction: 0,
             unsent: Vec::new(),
@@ -305,7 +307,7 @@ impl Connection {
 
         let stream = &scratch[..self.partial.len() + receipt.len];
         if self.framing.is_none() {
-            self.framing = Framing::choose(stream, self.takes_rtu)?;
+            self.framing = Framing::choose_in(self.dialect, stream, self.takes_rtu)?;
         }
         let rest = match self.framing {
             Some(framing) => self.take_frames(framing, stream, empty_at, receipt, take)?,
@@ -330,7 +332,7 @@ impl Connection {
         mut take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<&'a [u8], BadFraming> {
         let mut is_first = true;
-        while let Some((frame, length)) = framing.parse(stream)? {
+        while let Some((frame, length)) = framing.parse(self.dialect, stream)? {
             stream = &stream[length..];
             let is_dated = stream.is_empty() && last_byte > empty_at.instant;
             // The frames before it lay unacknowledged, which may have held it up in the station.

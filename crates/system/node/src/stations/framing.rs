@@ -8,7 +8,7 @@
 use qgate_modbus::function::{
     MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
 };
-use qgate_modbus::{Access, Frame, FramingError, classify, function, rtu};
+use qgate_modbus::{Access, Dialect, Frame, FramingError, classify, function, rtu};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Framing {
@@ -33,7 +33,19 @@ pub(super) enum BadFraming {
 impl Framing {
     /// The framing in which to serve a stream that starts with these bytes, or `None` if more are
     /// needed. RTU is served where a direct connection would have taken it.
-    pub(super) fn choose(start: &[u8], takes_rtu: bool) -> Result<Option<Self>, BadFraming> {
+    pub(super) fn choose_in(
+        dialect: Dialect,
+        start: &[u8],
+        takes_rtu: bool,
+    ) -> Result<Option<Self>, BadFraming> {
+        // Its address stands where Modbus TCP has zeros, so it can be nothing else.
+        if takes_rtu && start.get(1..).is_some_and(|pdu| dialect.is_wide_write(pdu)) {
+            return Ok(Some(Self::Rtu));
+        }
+        Self::choose(start, takes_rtu)
+    }
+
+    fn choose(start: &[u8], takes_rtu: bool) -> Result<Option<Self>, BadFraming> {
         let is_write = |it: rtu::Frame<'_>| classify(it.pdu) != Ok(Access::Read);
         if !takes_rtu {
             return Self::choose_without_rtu(start);
@@ -65,10 +77,14 @@ impl Framing {
     }
 
     /// The request at the start of `stream`, and its size there. RTU has no ids, so each gets 0.
-    pub(super) fn parse(self, stream: &[u8]) -> Result<Option<(Frame<'_>, usize)>, BadFraming> {
+    pub(super) fn parse(
+        self,
+        dialect: Dialect,
+        stream: &[u8],
+    ) -> Result<Option<(Frame<'_>, usize)>, BadFraming> {
         Ok(match self {
             Self::Mbap => Frame::parse(stream)?.map(|frame| (frame, frame.wire_len())),
-            Self::Rtu => rtu::Frame::parse_request(stream)?
+            Self::Rtu => rtu::Frame::parse_request_in(dialect, stream)?
                 .map(|it| (Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len())),
         })
     }

@@ -129,6 +129,7 @@ impl Stations {
         let (controller, epoch) = (port.plan.controller, port.epoch);
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
         connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
+        connection.dialect = port.plan.settings.dialect();
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
         let (was_outstanding, mut admitted, mut has_backlog) = (connection.outstanding, 0, false);
         let (mut refusals, mut shed_writes, mut shed_polls) = (Vec::new(), 0, 0);
