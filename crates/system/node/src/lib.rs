@@ -27,7 +27,6 @@ mod lines;
 mod loops;
 mod open_files;
 mod order;
-mod pace;
 mod path_checks;
 mod peer_port;
 mod peers;

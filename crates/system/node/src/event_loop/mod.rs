@@ -15,6 +15,7 @@ use qgate_address::Addresses;
 use qgate_cell::{CellId, Event, Identity, Instant, Now};
 use qgate_config::Cell;
 use qgate_fence::Fence;
+use qgate_load::{Overhead, Pace};
 use qgate_paths::Paths;
 use qgate_store::{Notice, Store};
 
@@ -24,7 +25,6 @@ use crate::command::{Command, LoopHandle};
 use crate::history::HistoryServices;
 use crate::journal::MeteredLog;
 use crate::lines::Lines;
-use crate::pace::{Overhead, Pace};
 use crate::peers::Peers;
 use crate::pings::Pings;
 use crate::placement::Lane;
@@ -36,9 +36,7 @@ use crate::{Engine, Error};
 
 /// Readiness events fetched by one call.
 const EVENTS_MAX: usize = 1024;
-/// How long one turn may read stations. It bounds what heartbeats and commits wait for.
-const READING_TIME_MAX: Duration = Duration::from_micros(500);
-/// The same for serving controllers. It's longer, so that a loop finishes what it has taken on.
+/// How long one turn may serve controllers. It bounds what heartbeats and commits wait for.
 const SERVING_TIME_MAX: Duration = Duration::from_millis(2);
 /// How often the loop looks for what has no timer of its own.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
@@ -204,7 +202,7 @@ impl EventLoop {
         }
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
-            self.stations.read(&mut self.engine, READING_TIME_MAX);
+            self.stations.read(&mut self.engine);
         }
         let now = clock::now();
         if self.stations.has_overlap() {
@@ -247,7 +245,9 @@ impl EventLoop {
     fn handle_events(&mut self) {
         while let Some(event) = self.engine.poll_event() {
             match event {
-                Event::Reply { ticket, reply, .. } => self.stations.reply(ticket, &reply),
+                Event::Reply { ticket, reply, waited } => {
+                    self.stations.reply(ticket, &reply, waited)
+                }
                 Event::Resent(resend)
                     if resend.connection.is_some_and(|it| self.stations.is_open(it)) => {}
                 Event::Resent(resend) => self.engine.handle_unheard(clock::now(), resend),

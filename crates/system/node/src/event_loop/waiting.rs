@@ -5,12 +5,12 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use qgate_cell::Instant;
+use qgate_load::Overhead;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use super::{EVENTS_MAX, EventLoop};
 use crate::clock;
-use crate::pace::Overhead;
 use crate::pings::Ping;
 use crate::source::EventSource;
 
@@ -20,10 +20,6 @@ const REST_STEP: Duration = Duration::from_micros(200);
 impl EventLoop {
     /// Returns once there is something to do, having told each ready socket's owner.
     pub(super) fn wait(&mut self) -> io::Result<()> {
-        if self.stations.is_overloaded() || self.stations.is_behind() || self.lines.is_behind() {
-            // On a shared core, the cell's other nodes and the flush need their turns soon.
-            std::thread::yield_now();
-        }
         let reads = self.leave_by.is_none();
         if !(self.lines.is_behind() || reads && self.stations.is_behind()) {
             self.rest()?;

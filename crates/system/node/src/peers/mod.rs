@@ -13,11 +13,11 @@ use mio::Registry;
 use mio::event::Event;
 use qgate_admin::PeerSnapshot;
 use qgate_cell::{CellId, Instant, Now, PeerId};
+use qgate_load::Pace;
 
 use self::dialer::PeerDialer;
 use self::peer::Peer;
 use crate::command::LoopHandle;
-use crate::pace::Pace;
 use crate::pings::{Ping, Pings};
 use crate::placement::Lane;
 use crate::setup::{Setup, SharedSetup};

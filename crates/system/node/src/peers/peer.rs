@@ -13,9 +13,9 @@ use mio::event::Event;
 use qgate_admin::PeerSnapshot;
 use qgate_cell::{Instant, Now, PeerId};
 use qgate_config::Fingerprint;
+use qgate_load::{Overhead, Pace};
 
 use super::dialer::PeerDialer;
-use crate::pace::{Overhead, Pace};
 use crate::placement::Lane;
 use crate::setup::Setup;
 use crate::throttle::Throttle;

@@ -8,18 +8,18 @@ use mio::net::TcpStream;
 use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
 use qgate_device_io::tcp_info;
+use qgate_load::Admission;
 use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, count_rtu_frames};
-use super::overload::Shedding;
 use super::port::HANDSHAKE_TIME_MAX;
 use super::port::StationIdentity;
 use super::presence::Presence;
 use crate::clock;
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
-/// So where several share a controller that is full, the port's limit must refuse polls first.
+/// So where several share a controller that is full, its queue must refuse polls first.
 const OUTSTANDING_MAX: usize = 768;
 /// What one connection may hand in before the next has its turn.
 const READ_BYTES_MAX: usize = 2048;
@@ -52,7 +52,7 @@ pub(super) struct Connection {
     pub(super) queued_to_read: bool,
     /// It has a place in the queue of sockets to write.
     pub(super) queued_to_write: bool,
-    pub(super) shedding: Shedding,
+    pub(super) admission: Admission,
     stream: TcpStream,
     input: Input,
     /// The station has sent a FIN or a reset, perhaps behind bytes that are still to be read.
@@ -148,7 +148,7 @@ impl Connection {
             outstanding: 0,
             queued_to_read: false,
             queued_to_write: false,
-            shedding: Shedding::default(),
+            admission: Admission::default(),
             stream: socket,
             input: Input::Readable,
             hung_up: false,
@@ -171,11 +171,6 @@ impl Connection {
             self.input = Input::Readable;
             self.empty_at = clock::later(self.empty_at, quiet_at);
         }
-    }
-
-    /// The longest that its input can have waited.
-    pub(super) fn waited(&self, now: Instant) -> Duration {
-        now.since(self.empty_at.instant)
     }
 
     /// Has the kernel send the acknowledgement that it's delaying.
@@ -277,7 +272,7 @@ impl Connection {
         let Reader { stamps, scratch } = reader;
         let (kept, room) = scratch.split_at_mut(self.partial.len());
         kept.copy_from_slice(&self.partial);
-        // More could take a lone station past its port's limit, which would refuse its polls.
+        // More could take a lone station past the room in its controller's queue.
         let room = &mut room[..READ_BYTES_MAX];
         let empty_at = self.empty_at;
         let receipt = match arrival::receive(stamps, &self.stream, room, empty_at, now) {

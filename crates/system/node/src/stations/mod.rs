@@ -4,17 +4,14 @@ mod admission;
 mod arrival;
 mod backlogs;
 mod connection;
-mod fair_queue;
 mod floating;
 mod framing;
-mod overload;
 mod port;
 mod presence;
 mod readers;
 mod requests;
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -24,13 +21,12 @@ use qgate_backlog::NetworkContact;
 use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket};
 use qgate_chain::DropReason;
 use qgate_config::OnDrop;
+use qgate_load::Intake;
 use qgate_modbus::{Exception, Frame};
 use slab::Slab;
 
 use self::connection::{Connection, Reader};
-use self::fair_queue::{Queue, RoundRobin};
 pub(crate) use self::floating::StationChange;
-use self::overload::{Streak, Unread};
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
 use crate::clock;
@@ -50,16 +46,9 @@ pub(crate) struct Stations {
     accepted: u64,
     /// The slots of the ports where stations wait to be accepted.
     to_accept: VecDeque<usize>,
-    /// The ids of the connections with input, by host and then by port.
-    to_read: ReadQueue,
-    /// Those that an overloaded node has set aside.
-    to_discard: ReadQueue,
+    intake: Intake,
     /// How many requests await their end.
     outstanding: usize,
-    /// Turns that have left connections unread.
-    behind: Streak,
-    unread: Unread,
-    deadline: Duration,
     to_write: Vec<u64>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
@@ -68,8 +57,6 @@ pub(crate) struct Stations {
     crowding_log: Throttle,
     reset_log: Throttle,
 }
-
-type ReadQueue = RoundRobin<IpAddr, RoundRobin<usize, VecDeque<u64>>>;
 
 /// What the stations of one controller have done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,12 +78,8 @@ impl Stations {
             connections_max,
             accepted: 0,
             to_accept: VecDeque::new(),
-            to_read: RoundRobin::default(),
+            intake: Intake::new(clock::instant(), deadline),
             outstanding: 0,
-            to_discard: ReadQueue::default(),
-            behind: Streak::default(),
-            unread: Unread::default(),
-            deadline,
             to_write: Vec::new(),
             unsent_bytes: 0,
             changes: VecDeque::new(),
@@ -122,12 +105,13 @@ impl Stations {
     }
 
     /// Takes the end of a request. What the station gets leaves with the next [`Self::write`].
-    pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply) {
+    pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply, waited: Option<Duration>) {
         let Some(slot) = self.slot_of(ticket.connection) else { return };
         let connection = &mut self.connections[slot];
         connection.outstanding -= 1;
-        self.ports[connection.port].outstanding -= 1;
         self.outstanding -= 1;
+        let timing = self.ports[connection.port].timing();
+        connection.admission.handle_reply(&mut self.intake, &timing, ticket, reply, waited);
         let refusal = match reply {
             Reply::Dropped(DropReason::Denied) => Exception::ILLEGAL_FUNCTION,
             _ => Exception::GATEWAY_NO_PATH,
@@ -184,8 +168,7 @@ impl Stations {
             }
         }
         ended.into_iter().for_each(|slot| self.schedule(slot));
-        self.to_read.shrink();
-        self.to_discard.shrink();
+        self.intake.shrink();
         let waiting = self.ports.iter().filter(|(_, port)| port.waiting_since.is_some());
         self.to_accept = waiting.map(|(slot, _)| slot).collect();
     }
@@ -216,14 +199,18 @@ impl Stations {
     fn schedule_read(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         if connection.wants_read() && !std::mem::replace(&mut connection.queued_to_read, true) {
-            self.to_read.push((connection.station.ip(), (connection.port, connection.id)));
+            self.intake.push(
+                clock::instant(),
+                connection.station.ip(),
+                connection.port,
+                connection.id,
+            );
         }
     }
 
     fn close(&mut self, slot: usize) {
         let connection = self.connections.remove(slot);
         self.ports[connection.port].connections -= 1;
-        self.ports[connection.port].outstanding -= connection.outstanding;
         self.outstanding -= connection.outstanding;
         self.note_change(connection.port, connection.station, false);
         self.unsent_bytes -= connection.unsent_bytes();

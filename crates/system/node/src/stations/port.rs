@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
-use qgate_cell::{ControllerId, Instant, Now};
+use qgate_cell::{ControllerId, Instant, Now, Timing};
 use qgate_config::{Controller, Grant, Plant, Protocol, RuleMode};
 use qgate_modbus::{Access, Exception, Frame, Malformed};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -108,8 +108,6 @@ pub(super) struct Port {
     /// No handshake began before this.
     pub(super) listening_since: Instant,
     pub(super) connections: usize,
-    /// Its connections' requests that await their end.
-    pub(super) outstanding: usize,
     pub(super) malformed: u64,
     malformed_log: Throttle,
     /// The latest advice, and when it was last called for.
@@ -131,7 +129,6 @@ impl Port {
             waiting_since,
             epoch: None,
             connections: 0,
-            outstanding: 0,
             malformed: 0,
             malformed_log,
             advice: None,
@@ -148,6 +145,11 @@ impl Port {
         let grant = plant.grant(station.ip(), cell, &settings.name);
         let mode = plant.cell(cell).map(|it| it.rules).unwrap_or_default();
         StationIdentity { name: plant.station_name(station.ip()), grant, mode }
+    }
+
+    /// The times that follow from its controller's deadline.
+    pub(super) fn timing(&self) -> Timing {
+        Timing::new(self.plan.plant.deadline_of(&self.plan.settings))
     }
 
     /// Sorts a request, or counts it as refused and gives the exception that it deserves.

@@ -25,10 +25,12 @@ const TURNS_PER_DEADLINE: u32 = 50;
 
 /// Something whose cost a batch shares.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Overhead {
+pub enum Overhead {
     /// Its cost is how late a sleep ends, which includes any wait for a core.
     WakeUp,
+    /// A packet to a peer.
     Packet,
+    /// A flush of the log.
     Flush,
 }
 
@@ -44,8 +46,9 @@ impl Overhead {
     }
 }
 
+/// What each overhead costs on this machine, and the gaps that follow.
 #[derive(Debug)]
-pub(crate) struct Pace {
+pub struct Pace {
     deadline: Duration,
     /// A moving average for each [`Overhead`].
     costs: [Duration; 3],
@@ -54,24 +57,25 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    pub(crate) fn new(deadline: Duration) -> Self {
+    /// The pace for a plant with this deadline.
+    pub fn new(deadline: Duration) -> Self {
         // Waking is timed only after a gap, so the first guess mustn't be zero.
         let costs = [Duration::from_micros(50); 3];
         Self { deadline, costs, round_trip: Duration::ZERO, batches_until: Instant::default() }
     }
 
     /// Notes that several requests are under way at once.
-    pub(crate) fn handle_overlap(&mut self, now: Instant) {
+    pub fn handle_overlap(&mut self, now: Instant) {
         self.batches_until = now + self.deadline;
     }
 
     /// Whether anything might join a batch that waits.
-    pub(crate) fn is_batching(&self, now: Instant) -> bool {
+    pub fn is_batching(&self, now: Instant) -> bool {
         now < self.batches_until
     }
 
     /// Notes how long one wake-up, packet or flush took.
-    pub(crate) fn handle_cost(&mut self, overhead: Overhead, took: Duration) {
+    pub fn handle_cost(&mut self, overhead: Overhead, took: Duration) {
         // One stall says little about the next call.
         let took = took.min(self.gap_max(overhead));
         let cost = &mut self.costs[overhead as usize];
@@ -79,12 +83,12 @@ impl Pace {
     }
 
     /// Notes the shortest round trip to a peer.
-    pub(crate) fn handle_round_trip(&mut self, round_trip: Duration) {
+    pub fn handle_round_trip(&mut self, round_trip: Duration) {
         self.round_trip = round_trip;
     }
 
     /// The least time from one wake-up, packet or flush to the next.
-    pub(crate) fn gap(&self, now: Instant, overhead: Overhead) -> Duration {
+    pub fn gap(&self, now: Instant, overhead: Overhead) -> Duration {
         if !self.is_batching(now) {
             return Duration::ZERO;
         }

@@ -1,0 +1,160 @@
+//! The one rule for overload: admit a request only if its age, plus the time that writes now take,
+//! fits the deadline.
+//!
+//! A write that is logged and then dropped costs nearly as much as one that is forwarded. Without
+//! this rule every write would wait out its deadline in some queue, and none would get through.
+//!
+//! - Polls must fit a far smaller part of the deadline than writes, so they give way first.
+//! - The rule is in force only under a lasting overload, of the [loop](crate::Intake) or of the
+//!   connection's controller. At other times a late write is logged in full.
+//! - A fresh write with none ahead of it always fits, so the estimate can recover.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use qgate_cell::{Instant, Reply, Ticket, Timing};
+use qgate_chain::DropReason;
+
+use crate::intake::{Intake, Reading};
+
+/// The percent of the deadline that a write must fit. The rest allows for the estimate's error.
+const WRITE_PERCENT: u32 = 76;
+/// The same for a poll.
+const POLL_PERCENT: u32 = 25;
+/// The most that a write with none ahead of it is expected to take.
+const LONE_WRITE_PERCENT: u32 = 25;
+/// Fewer lost writes than this cost too little to be worth refusing.
+const LOSSES_MIN: u32 = 256;
+/// Losses are over after this many deadlines without one.
+const LOSS_GAP_DEADLINES: u32 = 3;
+/// A connection keeps this many of the polls that it sent while the node was paused. A station
+/// that has sent more hasn't waited for their answers.
+const STALE_POLLS_KEPT: u32 = 4;
+
+/// What one station's connection has under way, and how its writes have fared.
+#[derive(Default)]
+pub struct Admission {
+    under_way: VecDeque<AdmittedWrite>,
+    /// A moving average of a write's time, divided by its place among those under way.
+    time_per_write: Duration,
+    losses: Losses,
+    stale_polls: u32,
+    /// Until then, its next input may have been waiting in the station.
+    held_back_until: Instant,
+}
+
+struct AdmittedWrite {
+    ticket: Ticket,
+    at: Instant,
+    age: Duration,
+    /// It's 1 if no other was under way.
+    place: u32,
+}
+
+/// A run of writes that ran out of time in a queue, or that were refused for that.
+#[derive(Default)]
+struct Losses {
+    first: Instant,
+    last: Instant,
+    count: u32,
+}
+
+impl Admission {
+    /// Starts a read of the connection, and returns the terms on which its requests are judged.
+    pub fn begin_read(&mut self, now: Instant, timing: &Timing, reading: Reading) -> Reading {
+        // Its station may have held requests back for want of an acknowledgement. Emptying the
+        // connection sets those free, and they look fresh.
+        let may_be_held_back = now < std::mem::take(&mut self.held_back_until);
+        if reading.was_set_aside {
+            self.held_back_until = now + timing.deadline;
+        }
+        Reading { was_set_aside: reading.was_set_aside || may_be_held_back, ..reading }
+    }
+
+    /// Says whether to take on a poll that reached the machine at `arrival` or later.
+    pub fn admit_poll(&mut self, reading: Reading, timing: &Timing, arrival: Instant) -> bool {
+        let is_stale = arrival + timing.stall() < reading.woke_at;
+        self.stale_polls = if is_stale { self.stale_polls.saturating_add(1) } else { 0 };
+        self.stale_polls <= STALE_POLLS_KEPT && !is_slowed(reading, timing)
+    }
+
+    /// The same for a write. If so, it's under way until its [reply](Self::handle_reply).
+    pub fn admit_write(
+        &mut self,
+        now: Instant,
+        reading: Reading,
+        timing: &Timing,
+        ticket: Ticket,
+        arrival: Instant,
+    ) -> bool {
+        if reading.was_set_aside {
+            return false;
+        }
+        let (age, place) = (now.since(arrival), self.under_way.len() as u32 + 1);
+        let takes = match place {
+            1 => self.time_per_write.min(timing.deadline * LONE_WRITE_PERCENT / 100),
+            _ => self.time_per_write * place,
+        };
+        if age + takes > timing.deadline * WRITE_PERCENT / 100 {
+            if self.losses.are_lasting(now, timing) {
+                self.losses.last = now;
+                return false;
+            } else if is_slowed(reading, timing) {
+                return false;
+            }
+        }
+        self.under_way.push_back(AdmittedWrite { ticket, at: now, age, place });
+        true
+    }
+
+    /// Takes the end of a request, with how long it `waited` if it was a forwarded write.
+    pub fn handle_reply(
+        &mut self,
+        intake: &mut Intake,
+        timing: &Timing,
+        ticket: Ticket,
+        reply: &Reply,
+        waited: Option<Duration>,
+    ) {
+        // This spares most polls the search.
+        if (1..=4).contains(&ticket.function) {
+            return;
+        }
+        let place = self.under_way.iter().position(|it| it.ticket == ticket);
+        let Some(write) = place.and_then(|place| self.under_way.remove(place)) else { return };
+        let waited = match (waited, reply) {
+            (Some(waited), _) => waited,
+            (_, Reply::Dropped(DropReason::ControllerBusy | DropReason::Late)) => {
+                self.losses.add(write.at, timing);
+                timing.deadline.max(write.age + intake.now().since(write.at))
+            }
+            // A failover, a hold or a dead controller is no overload.
+            _ => return,
+        };
+        let took = waited.saturating_sub(write.age) / write.place;
+        self.time_per_write = (self.time_per_write * 3 + took) / 4;
+        if write.place == 1 {
+            intake.handle_write_time(took);
+        }
+    }
+}
+
+/// Whether the loop's overload has reached this connection.
+fn is_slowed(reading: Reading, timing: &Timing) -> bool {
+    reading.was_set_aside || reading.delay > timing.deadline * POLL_PERCENT / 100
+}
+
+impl Losses {
+    fn add(&mut self, at: Instant, timing: &Timing) {
+        if at.since(self.last) > timing.deadline * LOSS_GAP_DEADLINES {
+            *self = Self { first: at, last: at, count: 0 };
+        }
+        (self.last, self.count) = (self.last.max(at), self.count.saturating_add(1));
+    }
+
+    fn are_lasting(&self, now: Instant, timing: &Timing) -> bool {
+        self.count >= LOSSES_MIN
+            && self.last.since(self.first) >= timing.deadline
+            && now.since(self.last) <= timing.deadline * LOSS_GAP_DEADLINES
+    }
+}

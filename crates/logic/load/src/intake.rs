@@ -1,0 +1,170 @@
+//! Which connection is read next, how many in one turn, and whether the loop is overloaded.
+//!
+//! A turn takes in no more than it can finish, so a loop that falls behind does so in its stations'
+//! sockets, where waiting costs nothing. Hosts take turns, and so do each host's ports, so a flood
+//! delays others by one read at a time.
+//!
+//! A burst, a pause or a failover makes requests wait too, but not for long. The loop is *overloaded*
+//! only once they have been waiting for a deadline.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use qgate_cell::{Instant, Timing};
+
+use crate::fair_queue::{Queue, RoundRobin};
+
+/// What one turn admits.
+const ADMITTED_PER_TURN: usize = 32;
+/// One read counts as no more than this, since its requests share their system calls.
+const COUNTED_PER_READ: usize = 8;
+/// How long one turn may read. It bounds what heartbeats and commits wait for.
+const READING_TIME_MAX: Duration = Duration::from_micros(500);
+/// A request that is read this many percent of the deadline after it came has waited for CPU.
+const LATE_PERCENT: u32 = 5;
+/// After this many, the writes of a connection aren't worth hurrying for.
+const HOPELESS_PERCENT: u32 = 33;
+
+/// The connections of one loop that wait to be read.
+pub struct Intake {
+    timing: Timing,
+    /// Each one's id and when it joined, by host and then by port.
+    waiting: RoundRobin<IpAddr, RoundRobin<usize, VecDeque<(u64, Instant)>>>,
+    /// Those that are hopeless. They are emptied one in each turn, since reading all of them often
+    /// would itself take all the time there is.
+    set_aside: RoundRobin<IpAddr, VecDeque<u64>>,
+    turn: Turn,
+    /// Rises while requests wait, and falls while they don't.
+    pressure: Duration,
+    /// A moving average of the time from a write's admission to its sending, where it had no other
+    /// of its connection to wait for.
+    write_time: Duration,
+    write_timed_at: Instant,
+    /// When the last pause of the whole process ended.
+    woke_at: Instant,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Turn {
+    began: Instant,
+    admitted: usize,
+    has_read_late: bool,
+    has_left_unread: bool,
+}
+
+/// A connection's turn to be read.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// The connection.
+    pub connection: u64,
+    /// In an overload, its wait for this turn plus the time that writes now take. Otherwise zero.
+    pub(crate) delay: Duration,
+    pub(crate) was_set_aside: bool,
+    pub(crate) woke_at: Instant,
+}
+
+impl Intake {
+    /// An empty queue, for a plant with this deadline.
+    pub fn new(now: Instant, deadline: Duration) -> Self {
+        Self {
+            timing: Timing::new(deadline),
+            waiting: RoundRobin::default(),
+            set_aside: RoundRobin::default(),
+            turn: Turn { began: now, ..Turn::default() },
+            pressure: Duration::ZERO,
+            write_time: Duration::ZERO,
+            write_timed_at: now,
+            woke_at: Instant::default(),
+        }
+    }
+
+    /// Has a connection with input wait for its turn. It must not be waiting already.
+    pub fn push(&mut self, now: Instant, host: IpAddr, port: usize, connection: u64) {
+        self.waiting.push((host, (port, (connection, now))));
+    }
+
+    /// Starts a turn's reading.
+    pub fn begin_turn(&mut self, now: Instant) {
+        let last = std::mem::replace(&mut self.turn, Turn { began: now, ..Turn::default() });
+        let (passed, deadline) = (now.since(last.began), self.timing.deadline);
+        self.pressure = if last.has_read_late || last.has_left_unread || !self.set_aside.is_empty()
+        {
+            // A stall of the machine counts for no more than a slow turn.
+            (self.pressure + passed.min(deadline / 5)).min(deadline * 2)
+        } else {
+            self.pressure.saturating_sub(passed)
+        };
+        if passed > self.timing.stall() {
+            self.woke_at = now;
+        }
+        if now.since(self.write_timed_at) > deadline * 2 {
+            self.write_time = Duration::ZERO;
+        }
+    }
+
+    /// The next connection to read once, unless the turn has had enough.
+    pub fn next(&mut self, now: Instant) -> Option<Reading> {
+        let (Turn { began, admitted, .. }, deadline) = (self.turn, self.timing.deadline);
+        if admitted >= ADMITTED_PER_TURN || now.since(began) >= READING_TIME_MAX {
+            self.turn.has_left_unread = !self.waiting.is_empty();
+            return None;
+        }
+        loop {
+            let (host, (_, (connection, joined_at))) = self.waiting.pop()?;
+            let delay = match now.since(joined_at) {
+                _ if self.pressure < deadline => Duration::ZERO,
+                waited if waited <= deadline * HOPELESS_PERCENT / 100 => waited + self.write_time,
+                _ => {
+                    self.set_aside.push((host, connection));
+                    continue;
+                }
+            };
+            return Some(Reading {
+                connection,
+                delay,
+                was_set_aside: false,
+                woke_at: self.woke_at,
+            });
+        }
+    }
+
+    /// A connection to read until it's empty, at the end of the turn's reading.
+    pub fn next_set_aside(&mut self) -> Option<Reading> {
+        let (_, connection) = self.set_aside.pop()?;
+        let (delay, woke_at) = (Duration::MAX, self.woke_at);
+        Some(Reading { connection, delay, was_set_aside: true, woke_at })
+    }
+
+    /// Notes how many requests a read has handed to the engine, and the age of its newest.
+    pub fn handle_read(&mut self, admitted: usize, age: Duration) {
+        self.turn.admitted += admitted.min(COUNTED_PER_READ);
+        self.turn.has_read_late |= age > self.timing.deadline * LATE_PERCENT / 100;
+    }
+
+    /// The time, to within a turn.
+    pub(crate) fn now(&self) -> Instant {
+        self.turn.began
+    }
+
+    pub(crate) fn handle_write_time(&mut self, took: Duration) {
+        self.write_time = (self.write_time * 15 + took.min(self.timing.deadline)) / 16;
+        self.write_timed_at = self.turn.began;
+    }
+
+    /// Whether any connection waits.
+    pub fn has_input(&self) -> bool {
+        !(self.waiting.is_empty() && self.set_aside.is_empty())
+    }
+
+    /// Whether the last turn left connections unread, so that the next should follow at once.
+    pub fn is_behind(&self) -> bool {
+        self.turn.has_left_unread
+    }
+
+    /// Frees the room of hosts that have nothing waiting.
+    pub fn shrink(&mut self) {
+        self.waiting.shrink();
+        self.set_aside.shrink();
+    }
+}

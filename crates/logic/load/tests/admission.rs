@@ -1,0 +1,170 @@
+//! One loop's intake and admission, in front of a model of what comes after.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr};
+use std::time::Duration;
+
+use qgate_cell::{Instant, Reply, Ticket, Timing};
+use qgate_chain::DropReason;
+use qgate_load::{Admission, Intake, Reading};
+
+const DEADLINE: Duration = Duration::from_millis(50);
+
+fn at_us(us: u64) -> Instant {
+    Instant(1_000_000_000 + us * 1000)
+}
+
+fn ticket(transaction: u16) -> Ticket {
+    Ticket { connection: 0, transaction, unit: 1, function: 6 }
+}
+
+fn host(number: u32) -> IpAddr {
+    Ipv4Addr::from_bits(number).into()
+}
+
+struct Loop {
+    intake: Intake,
+    admission: Admission,
+    timing: Timing,
+}
+
+impl Loop {
+    fn new() -> Self {
+        let intake = Intake::new(at_us(0), DEADLINE);
+        Self { intake, admission: Admission::default(), timing: Timing::new(DEADLINE) }
+    }
+
+    /// A turn that reads the one connection, whose input has this age.
+    fn read(&mut self, now: Instant, age: Duration) -> Reading {
+        self.intake.push(now, host(1), 0, 0);
+        self.intake.begin_turn(now);
+        let reading = self.intake.next(now).expect("it has just joined");
+        self.intake.handle_read(1, age);
+        self.admission.begin_read(now, &self.timing, reading)
+    }
+
+    fn end(&mut self, ticket: Ticket, end: Result<Duration, DropReason>) {
+        let reply = end.map_or_else(Reply::Dropped, |_| Reply::Answer([6][..].into()));
+        self.admission.handle_reply(&mut self.intake, &self.timing, ticket, &reply, end.ok());
+    }
+
+    /// Each millisecond brings a write and a poll, which are read `age_ms` late. Returns how many of
+    /// each were refused.
+    fn run(
+        &mut self,
+        during_ms: std::ops::Range<u64>,
+        age_ms: u64,
+        end: Result<Duration, DropReason>,
+    ) -> (u32, u32) {
+        let (mut writes, mut polls, age) = (0, 0, Duration::from_millis(age_ms));
+        for now in during_ms.map(|ms| at_us(ms * 1000)) {
+            let reading = self.read(now, age);
+            polls += u32::from(!self.admission.admit_poll(reading, &self.timing, now - age));
+            match self.admission.admit_write(now, reading, &self.timing, ticket(0), now - age) {
+                true => self.end(ticket(0), end),
+                false => writes += 1,
+            }
+        }
+        (writes, polls)
+    }
+}
+
+/// Offers a write at each of these microseconds to a queue that spends 100 µs on each that it
+/// takes, in time or not. Returns how many were forwarded, and how many refused.
+fn offer(times_us: impl Iterator<Item = u64>) -> (u32, u32) {
+    let (mut node, mut queue) = (Loop::new(), VecDeque::<(Ticket, Instant, Instant)>::new());
+    let (mut free_at, mut forwarded, mut refused) = (Instant(0), 0, 0);
+    for (number, now) in times_us.map(at_us).enumerate() {
+        while let Some((ticket, arrival, at)) = queue.pop_front_if(|(.., at)| *at <= now) {
+            let waited = Some(at.since(arrival)).filter(|&waited| waited < node.timing.cutoff());
+            forwarded += u32::from(waited.is_some());
+            node.end(ticket, waited.ok_or(DropReason::ControllerBusy));
+        }
+        let (reading, ticket) = (node.read(now, Duration::ZERO), ticket(number as u16));
+        if node.admission.admit_write(now, reading, &node.timing, ticket, now) {
+            free_at = free_at.max(now) + Duration::from_micros(100);
+            queue.push_back((ticket, now, free_at));
+        } else {
+            refused += 1;
+        }
+    }
+    (forwarded, refused)
+}
+
+#[test]
+fn twice_a_controllers_capacity_still_gets_nearly_the_capacity_through() {
+    let (forwarded, _) = offer((0..10_000_000).step_by(50));
+    assert!(forwarded > 95_000, "{forwarded} of 100,000");
+}
+
+#[test]
+fn bursts_that_overrun_the_deadline_are_not_refused() {
+    let bursts = (0..20).flat_map(|burst| (0..800).map(move |write| burst * 200_000 + write));
+    assert_eq!(offer(bursts).1, 0);
+}
+
+#[test]
+fn an_outage_is_no_overload() {
+    for reason in [DropReason::NoQuorum, DropReason::Held, DropReason::ControllerDown] {
+        assert_eq!(Loop::new().run(0..2000, 4, Err(reason)), (0, 0));
+    }
+}
+
+#[test]
+fn slow_writes_cost_no_poll_while_the_loop_has_time() {
+    assert_eq!(Loop::new().run(0..2000, 1, Ok(Duration::from_millis(30))), (0, 0));
+}
+
+#[test]
+fn a_late_loop_costs_no_poll_while_writes_are_quick() {
+    assert_eq!(Loop::new().run(0..2000, 4, Ok(Duration::from_millis(12))), (0, 0));
+}
+
+#[test]
+fn polls_give_way_before_writes_and_no_refusal_outlasts_its_cause() {
+    let (mut node, ms) = (Loop::new(), Duration::from_millis);
+    assert_eq!(node.run(0..50, 5, Ok(ms(25))), (0, 0));
+    assert_eq!(node.run(50..150, 5, Ok(ms(25))), (0, 100));
+    assert_eq!(node.run(150..250, 30, Ok(ms(44))), (100, 100));
+    node.run(250..300, 0, Ok(ms(1)));
+    assert_eq!(node.run(300..400, 0, Ok(ms(1))), (0, 0));
+}
+
+#[test]
+fn a_flood_is_set_aside_while_another_host_is_served_through_stalls() {
+    let (Loop { mut intake, timing, .. }, mut set_aside) = (Loop::new(), 0);
+    let mut to_queue = Vec::from_iter(1..=1000);
+    for now in (0..500).map(|turn| at_us(turn * 1000 + turn / 50 * 30_000)) {
+        intake.push(now, host(0), 0, 0);
+        to_queue.drain(..).for_each(|connection| intake.push(now, host(1), 0, connection));
+        intake.begin_turn(now);
+        let mut is_served = false;
+        while let Some(reading) = intake.next(now) {
+            intake.handle_read(1, Duration::ZERO);
+            match reading.connection {
+                0 => is_served = Admission::default().admit_poll(reading, &timing, now),
+                flooding => to_queue.push(flooding),
+            }
+        }
+        assert!(is_served);
+        if let Some(reading) = intake.next_set_aside() {
+            assert!(!Admission::default().admit_write(now, reading, &timing, ticket(0), now));
+            to_queue.push(reading.connection);
+            set_aside += 1;
+        }
+    }
+    assert!(set_aside > 400, "{set_aside}");
+}
+
+#[test]
+fn a_node_that_wakes_keeps_its_stale_writes_and_only_a_few_stale_polls() {
+    for (pause_ms, kept) in [(100, 40), (300, 4)] {
+        let (mut node, now) = (Loop::new(), at_us(pause_ms * 1000));
+        let reading = node.read(now, Duration::ZERO);
+        let Loop { admission, timing, .. } = &mut node;
+        let polls = (0..40).filter(|_| admission.admit_poll(reading, timing, at_us(0)));
+        assert_eq!(polls.count(), kept);
+        assert!((0..40).all(|n| admission.admit_write(now, reading, timing, ticket(n), at_us(0))));
+        assert!(admission.admit_poll(reading, timing, now));
+    }
+}
