@@ -43,6 +43,26 @@ fn commit_b841f23_opens_whole_and_takes_more_writes() {
 }
 
 #[test]
+fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
+    for (commit, fingerprint) in [("36dc325", "bff5d4aeec07"), ("b841f23", "e759cd6fe524")] {
+        let copy = copy_of(commit);
+        fs::remove_dir_all(copy.path().join("keys")).unwrap();
+        assert!(output(copy.path(), "init every-setting.toml").contains(fingerprint));
+    }
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn the_independent_verifier_accepts_the_exports_of_each_release() {
+    for commit in ["36dc325", "b841f23"] {
+        let (copy, mut python) = (copy_of(commit), Command::new("python3"));
+        python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py"));
+        python.args(["export.jsonl", "--keys", "keys"]).current_dir(copy.path());
+        assert!(python.status().unwrap().success(), "{commit}");
+    }
+}
+
+#[test]
 fn a_released_segment_grows_without_a_write_to_its_last_sector() {
     let copy = copy_of("b841f23");
     let folder = copy.path().join("c/history/paint");
