@@ -45,7 +45,7 @@ pub struct Exemption {
 /// The part of a [`Summary`](crate::Summary) that came with record format 2.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Assignments {
-    pub(crate) members: Option<Members>,
+    pub(crate) members: Option<Box<Members>>,
     /// In chain order.
     pub(crate) holders: Vec<Holder>,
 }
@@ -55,7 +55,8 @@ impl Assignments {
     pub(crate) fn apply(&mut self, record: &Record<'_>, index: u64) {
         match *record {
             Record::Members { nodes, .. } => {
-                self.members = Some(Members { nodes: nodes.map(str::to_owned), since: index });
+                self.members =
+                    Some(Box::new(Members { nodes: nodes.map(str::to_owned), since: index }));
             }
             Record::Address { address, holder, .. } => {
                 self.holders.retain(|earlier| earlier.address != address);

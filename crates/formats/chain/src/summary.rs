@@ -35,7 +35,7 @@ pub struct Summary {
     doubts: VecDeque<WriteRef>,
     /// Present from the chain's first record of format 2 on.
     #[serde(skip)]
-    assignments: Option<Box<Assignments>>,
+    assignments: Option<Assignments>,
     /// The indexes of the newest writes that have a resend record, in chain order. Format 2 only.
     #[serde(skip)]
     resent: VecDeque<u64>,
@@ -113,7 +113,7 @@ impl Summary {
 
     /// The cell's nodes, if any record has named them.
     pub fn members(&self) -> Option<&Members> {
-        self.assignments.as_ref()?.members.as_ref()
+        self.assignments.as_ref()?.members.as_deref()
     }
 
     /// The holder of each floating address that any record has named.
@@ -169,6 +169,11 @@ impl Summary {
     pub fn has_reached(&self, origin: Origin) -> bool {
         let newest = self.origins.iter().rfind(|seen| seen.incarnation == origin.incarnation);
         newest.is_some_and(|newest| newest.sequence >= origin.sequence)
+    }
+
+    /// The newest record of each process that is remembered, least recently seen first.
+    pub fn origins(&self) -> &[Origin] {
+        &self.origins
     }
 
     /// The writes that have no outcome yet, in chain order.

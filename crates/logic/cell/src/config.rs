@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use compact_str::CompactString;
 use qgate_consensus::{CellId, CellKey, Timing};
 
 /// One controller, as numbered by [`Engine::controller`](crate::Engine::controller). The number
@@ -28,7 +29,7 @@ pub struct CellConfig {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ControllerConfig {
     /// The controller's name.
-    pub name: String,
+    pub name: CompactString,
     /// What tells its device from the cell's others, under any name and on every node. Its holds
     /// and its source port go by this.
     pub device: String,

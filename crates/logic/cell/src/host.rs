@@ -29,6 +29,19 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) base: qgate_consensus::Host<J>,
 }
 
+/// A kind of traffic, by the parts of a cell that it uses.
+#[derive(Clone, Copy)]
+pub(crate) enum Input {
+    /// A record of the log, or word of a copy of one.
+    Record,
+    /// The leader's word of a write's outcome.
+    Outcome,
+    /// A peer's word of how far it has replied.
+    Report,
+    /// A request or its end, which uses them all.
+    Request,
+}
+
 /// What an input leaves to be done.
 #[derive(Clone, Copy, PartialEq)]
 #[must_use]

@@ -66,6 +66,8 @@ pub(crate) struct Outgoing {
     pub(crate) deadline: Deadline,
     pub(crate) body: Body,
     pub(crate) condition: Condition,
+    /// That of a write's controller.
+    pub(crate) slot: usize,
 }
 
 /// When a write may last be sent, and why it's dropped if that passes on this node.
@@ -85,7 +87,7 @@ impl Pending {
             ticket: None,
             reply_by: Instant(0),
             awaits: Awaits::Commit,
-            record: Outgoing { deadline, body, condition: Condition::None },
+            record: Outgoing { deadline, body, condition: Condition::None, slot: 0 },
             time: WallTime(0),
             pdu_len: 0,
         }
@@ -118,6 +120,10 @@ impl<T> Slab<T> {
 
     pub(crate) fn remove(&mut self, handle: Handle<T>) -> T {
         self.0.remove(handle.0 as usize)
+    }
+
+    pub(crate) fn prefetch(&self, handle: Handle<T>) {
+        qgate_prefetch::prefetch(&self[handle]);
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -84,6 +84,8 @@ pub(crate) struct Proposal<'a> {
     pub(crate) deadline: Result<Instant, DropReason>,
     /// The best estimate of a write's arrival, on the receiver's clock.
     pub(crate) arrival: Instant,
+    /// The sender's slot for a write's controller. It's most likely the receiver's too.
+    pub(crate) slot: usize,
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
 }
@@ -111,6 +113,8 @@ pub(crate) struct RelayedPoll<'a> {
     pub(crate) host: IpAddr,
     pub(crate) connection: u64,
     pub(crate) controller: &'a str,
+    /// The sender's slot for it, which is most likely the receiver's too.
+    pub(crate) slot: usize,
     pub(crate) unit: u8,
     #[serde(with = "serde_bytes")]
     pub(crate) pdu: &'a [u8],

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
+use qgate_prefetch::{prefetch, prefetch_end};
 use smallvec::SmallVec;
 
 /// A [`VecDeque`] that starts again at its first place whenever it's empty. Otherwise a queue that
@@ -22,6 +23,18 @@ impl<T> Fifo<T> {
             self.0.clear();
         }
         if place == self.len() { self.0.push_back(item) } else { self.0.insert(place, item) }
+    }
+
+    /// Starts loading its first item, or the place for one.
+    pub fn prefetch(&self) {
+        let (front, _) = self.as_slices();
+        front.first().map_or_else(|| prefetch_end(front), prefetch);
+    }
+
+    /// Starts loading its last item, and the place for the next.
+    pub fn prefetch_end(&self) {
+        let (front, back) = self.as_slices();
+        prefetch_end(if back.is_empty() { front } else { back });
     }
 
     /// Frees most of the spare room, but leaves enough that ordinary traffic allocates nothing.

@@ -33,7 +33,7 @@ struct Connections<Q: RequestSource> {
     ping: Dialer,
     source: WriteSource,
     /// Settings that apply as soon as the present connections have finished their work.
-    new_settings: Option<Controller>,
+    new_settings: Option<Box<Controller>>,
     is_wanted: bool,
     /// The connection was closed for being idle, and the next request will open another.
     is_released: bool,
@@ -68,6 +68,17 @@ impl<Q: RequestSource> Line<Q> {
         found.into_iter().for_each(|connection| connection.handle_ready(is_ending));
     }
 
+    /// Starts loading the connections that the line points to.
+    pub fn prefetch(&self) {
+        self.connections.open().for_each(qgate_prefetch::prefetch);
+    }
+
+    /// Starts loading what they point to.
+    pub fn prefetch_buffers(&self) {
+        self.connections.writes.prefetch_batch();
+        self.connections.open().for_each(DeviceConnection::prefetch_buffers);
+    }
+
     /// Does all that can be done now: reads, reports results, connects, pulls and sends.
     pub fn drive(&mut self, now: Now, sockets: &mut impl Sockets, queue: &mut Q) {
         let step = &mut Step { now, key: self.key, queue, sockets, device: &mut self.device };
@@ -81,7 +92,8 @@ impl<Q: RequestSource> Line<Q> {
 
     /// Changes the settings. If they differ, the line finishes its requests and connects anew.
     pub fn reconfigure(&mut self, settings: Controller) {
-        self.connections.new_settings = (settings != self.device.settings).then_some(settings);
+        self.connections.new_settings =
+            (settings != self.device.settings).then(|| Box::new(settings));
         self.wake_at = Instant::default();
     }
 
@@ -190,7 +202,7 @@ impl<Q: RequestSource> Connections<Q> {
             return false;
         }
         self.close(step);
-        step.device.settings = self.new_settings.take().expect("there are new settings");
+        step.device.settings = *self.new_settings.take().expect("there are new settings");
         step.sockets.configure(&step.device.settings);
         step.device.health.forget_advice();
         step.device.units = Units::default();

@@ -48,7 +48,7 @@ impl Resolver {
     }
 
     pub(crate) fn leads_by(&self, route: &Route) -> bool {
-        self.target.as_ref().is_some_and(|(_, cover)| cover.route() == *route)
+        self.target.as_ref().is_some_and(|(_, cover)| cover.is(route))
     }
 
     /// Notes a failure to connect. The name may stand for another address by now.

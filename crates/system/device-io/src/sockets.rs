@@ -75,6 +75,11 @@ impl TcpSockets {
         Self { interface, ..self }
     }
 
+    /// Starts loading what a request on the connection for writes will use.
+    pub fn prefetch(&self) {
+        self.open.first().inspect(|&open| qgate_prefetch::prefetch(open));
+    }
+
     fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
         let (address, route) = self.resolver.target()?;
         let guard = match &route {

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -68,7 +69,7 @@ pub struct Fence {
 
 /// The current [`Route`] to one address.
 #[derive(Clone, Debug)]
-pub struct Cover(Arc<Mutex<Route>>);
+pub struct Cover(Arc<(AtomicU64, Mutex<Route>)>);
 
 impl Fence {
     /// Raises the fence on the way to each of `controllers`, and keeps it there.
@@ -97,7 +98,7 @@ impl Fence {
             if route == Route::Unknown && !address.is_loopback() {
                 filter::load()?; // A missing privilege should stop the start, not a later write.
             }
-            lock(&fence.routes).insert(address, Cover(Arc::new(route.into())));
+            lock(&fence.routes).insert(address, Cover::new(route));
         }
         let thread = thread::Builder::new().name("fence".to_owned());
         thread.spawn(move || keeper.run(&woken)).map_err(Error::of("start the fence's thread"))?;
@@ -115,7 +116,7 @@ impl Fence {
                 (Policy::Off, false) => Route::Unfenced,
                 _ => Route::Unknown,
             };
-            Cover(Arc::new(route.into()))
+            Cover::new(route)
         });
         cover.clone()
     }
@@ -146,7 +147,35 @@ impl Fence {
 impl Cover {
     /// The route as last surveyed.
     pub fn route(&self) -> Route {
-        lock(&self.0).clone()
+        lock(&self.0.1).clone()
+    }
+
+    /// Whether that is `route`, whatever the reason for a broken one. It takes no lock.
+    pub fn is(&self, route: &Route) -> bool {
+        self.0.0.load(Ordering::Relaxed) == route.code()
+    }
+
+    fn new(route: Route) -> Self {
+        Self(Arc::new((route.code().into(), route.into())))
+    }
+
+    fn set(&self, route: Route) {
+        let code = route.code();
+        *lock(&self.0.1) = route;
+        self.0.0.store(code, Ordering::Relaxed);
+    }
+}
+
+impl Route {
+    fn code(&self) -> u64 {
+        match self {
+            Self::FencedLoopback => 0,
+            Self::Loopback => 1,
+            Self::Unfenced => 2,
+            Self::Unknown => 3,
+            Self::Broken(_) => 4,
+            Self::Fenced(interface) => 4 + u64::from(interface.get()),
+        }
     }
 }
 
@@ -200,7 +229,7 @@ impl Keeper {
                     }
                     _ => {}
                 }
-                *lock(&cover.0) = new;
+                cover.set(new);
             }
         }
     }

@@ -17,6 +17,7 @@ use qgate_config::Controller;
 use qgate_device::{Line, Report, SocketId};
 use qgate_device_io::TcpSockets;
 use qgate_fence::Fence;
+use qgate_prefetch::prefetch;
 use slab::Slab;
 
 use crate::source::EventSource;
@@ -29,7 +30,7 @@ const BUSY_BACKLOG: usize = 2;
 pub(crate) struct Lines {
     registry: Arc<Registry>,
     fence: Fence,
-    lines: Slab<DrivenLine>,
+    lines: Slab<Box<DrivenLine>>,
     /// The slot of each controller's line, by its [position](ControllerId::position).
     slots: Vec<Vec<Option<usize>>>,
     /// When each line is next due, by slot. Kept apart, so that looking through them is quick.
@@ -66,7 +67,7 @@ impl Lines {
     ) {
         let removed = self.lines.iter().filter(|(_, it)| !controllers.contains_key(&it.controller));
         for slot in Vec::from_iter(removed.map(|(slot, _)| slot)) {
-            let DrivenLine { controller, mut line, mut sockets, .. } = self.lines.remove(slot);
+            let DrivenLine { controller, mut line, mut sockets, .. } = *self.lines.remove(slot);
             self.set_slot(controller, None);
             self.timers[slot] = Instant::NEVER;
             line.close(clock::now(), &mut sockets, engine);
@@ -84,12 +85,22 @@ impl Lines {
                 let line = Line::new(id, settings.clone(), &mut sockets);
                 let entry =
                     DrivenLine { controller: id, line, sockets, queued: false, has_input: false };
-                let slot = self.lines.insert(entry);
+                let slot = self.lines.insert(Box::new(entry));
                 self.set_slot(id, Some(slot));
                 self.timers.resize(self.timers.len().max(slot + 1), Instant::NEVER);
             }
             self.attend(id);
         }
+    }
+
+    /// Starts loading the line that has the socket with this number.
+    pub(crate) fn prefetch_socket(&self, number: usize) {
+        self.lines.get(number / SocketId::COUNT_MAX).inspect(|line| prefetch(&***line));
+    }
+
+    /// Starts loading a controller's line.
+    pub(crate) fn prefetch(&self, controller: ControllerId) {
+        self.slot_of(controller).inspect(|&slot| prefetch(&*self.lines[slot]));
     }
 
     pub(crate) fn handle_event(&mut self, number: usize, event: &Event) {
@@ -127,6 +138,7 @@ impl Lines {
     /// Says whether any controller that has just answered has a queue left.
     pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> bool {
         let (mut now, mut any_is_busy) = (clock::now(), false);
+        self.prefetch_ready(engine);
         for slot in self.ready.drain(..) {
             let due_at = engine.serve_by(now, self.lines[slot].controller);
             self.to_drive.push(Reverse((due_at, slot)));
@@ -161,6 +173,21 @@ impl Lines {
     pub(crate) fn report(&self, controller: ControllerId) -> Report {
         let report = |slot: usize| self.lines[slot].line.report(clock::instant());
         self.slot_of(controller).map(report).unwrap_or_default()
+    }
+
+    /// Each pass follows one more pointer than the last.
+    fn prefetch_ready(&self, engine: &Engine) {
+        let ready = || self.ready.iter().map(|&slot| &self.lines[slot]);
+        for DrivenLine { controller, line, sockets, .. } in ready().map(AsRef::as_ref) {
+            engine.prefetch_cell(*controller);
+            line.prefetch();
+            sockets.prefetch();
+        }
+        for it in ready() {
+            engine.prefetch_for_line(it.controller);
+            it.line.prefetch_buffers();
+        }
+        ready().for_each(|it| engine.prefetch_queue(it.controller));
     }
 
     fn slot_of(&self, controller: ControllerId) -> Option<usize> {

@@ -221,7 +221,7 @@ impl Settings {
     pub(crate) fn controller_configs(&self, cell: usize) -> Vec<ControllerConfig> {
         self.controllers_of(cell)
             .map(|number| ControllerConfig {
-                name: controller_name(number),
+                name: controller_name(number).into(),
                 device: format!("device{number}"),
                 deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
                 transit_max: self.transit_max,

@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use qgate_consensus::{CellId, CellKey, CellNumber, Instant};
+use qgate_prefetch::{prefetch, prefetch_all};
 
-use crate::host::{Host, Sequel};
+use crate::host::{Host, Input, Sequel};
 use crate::replica::Replica;
 
 #[derive(Default)]
@@ -71,6 +72,14 @@ impl Cells {
     /// Gives out a cell for an input. Call [`Self::follow`] next, if anything can follow from it.
     pub(super) fn get_mut(&mut self, cell: CellNumber) -> Option<&mut Replica> {
         self.slot_mut(cell).map(|slot| &mut slot.replica)
+    }
+
+    /// Starts loading what `input` will use of a cell, without following a pointer.
+    pub(super) fn prefetch(&self, cell: CellNumber, input: Input) {
+        if let Some(Some(slot)) = self.slots.get(cell.0 as usize) {
+            prefetch_all!(slot.sweep_at, slot.review_at, slot.timer);
+            slot.replica.prefetch(input);
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Replica> {
@@ -142,6 +151,7 @@ impl Cells {
         let mut due = std::mem::take(&mut self.due);
         while let Some(Reverse(timer)) = self.timers.peek().copied().filter(|it| it.0.0 <= now) {
             self.timers.pop();
+            self.slots[timer.1.0 as usize].as_deref().inspect(|&slot| prefetch(slot));
             due.push(timer);
         }
         for (at, cell) in due.drain(..) {

@@ -6,6 +6,7 @@ mod controllers;
 mod membership;
 mod operator;
 mod peers;
+mod prefetch;
 mod stations;
 
 use std::time::Duration;
@@ -113,6 +114,7 @@ impl<J: Journal> Engine<J> {
         self.set_time(now);
         let flushed = self.host.base.disk.finish(now.instant);
         self.host.base.links.iter_mut().for_each(|link| link.handle_flushed(flushed));
+        self.prefetch_for_copies(|| self.host.base.disk.flushed_cells());
         while let Some(cell) = self.host.base.disk.poll_flushed_cell() {
             if let Some(replica) = self.cells.get_mut(cell) {
                 let sequel =
@@ -161,6 +163,11 @@ impl<J: Journal> Engine<J> {
             self.cells.advance(&mut self.host);
         }
         self.host.events.pop_front()
+    }
+
+    /// The events that [`Self::poll_event`] will give next.
+    pub fn peek_events(&self) -> impl Iterator<Item = &Event> {
+        self.host.events.iter()
     }
 
     /// When to call [`Self::handle_time`] and [`Self::poll_flush`] next; it may be in the past.

@@ -6,10 +6,14 @@ use std::time::Duration;
 use qgate_chain::Origin;
 use qgate_consensus::wire::{self, Item, PACKET_BYTES_MAX, PacketError};
 use qgate_consensus::{Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId, PeerIndex};
+use smallvec::SmallVec;
 
 use super::Engine;
-use crate::host::Host;
-use crate::wire::take_item;
+use crate::host::{Host, Input};
+use crate::wire::{Message, take_item};
+
+/// So many items of a packet are read ahead, while their cells are being loaded.
+const ITEMS_AT_ONCE: usize = 16;
 
 impl<J: Journal> Engine<J> {
     /// Takes one whole packet from an authenticated peer. Packets may be lost, repeated or
@@ -124,26 +128,39 @@ impl<J: Journal> Engine<J> {
     }
 
     fn handle_messages(&mut self, peer: PeerId, mut bytes: &[u8]) -> Result<(), PacketError> {
+        let mut items = SmallVec::<[_; ITEMS_AT_ONCE]>::new();
         while !bytes.is_empty() {
-            match take_item(&mut bytes)? {
-                Item::Log(theirs, message) => self.handle_log_message(peer, theirs, message)?,
-                Item::User(theirs, message) => {
-                    if let Some((cell, index)) = self.addressee(peer, theirs) {
-                        let replica = self.cells.get_mut(cell).expect("the cell is here");
-                        let sequel = replica.handle_message(&mut self.host, index, message)?;
-                        self.cells.follow(&mut self.host, cell, sequel);
-                    }
-                }
-                Item::Name(theirs, id) => {
-                    self.host.base.links[peer.0].names.define(
-                        theirs,
-                        id,
-                        self.cells.number_of(id),
-                    )?;
-                }
-                Item::Flushed { from, until } => self.handle_stream_flushed(peer, from..until),
-                Item::Reported(list) => self.handle_reports(peer, list)?,
+            while !bytes.is_empty() && items.len() < ITEMS_AT_ONCE {
+                let item = take_item(&mut bytes)?;
+                self.prefetch_item(peer, &item);
+                items.push(item);
             }
+            items.iter().for_each(|item| self.prefetch_item_buffers(peer, item));
+            items.drain(..).try_for_each(|item| self.handle_item(peer, item))?;
+        }
+        Ok(())
+    }
+
+    fn handle_item(
+        &mut self,
+        peer: PeerId,
+        item: Item<'_, Message<'_>>,
+    ) -> Result<(), PacketError> {
+        match item {
+            Item::Log(theirs, message) => self.handle_log_message(peer, theirs, message)?,
+            Item::User(theirs, message) => {
+                if let Some((cell, index)) = self.addressee(peer, theirs) {
+                    let replica = self.cells.get_mut(cell).expect("the cell is here");
+                    let sequel = replica.handle_message(&mut self.host, index, message)?;
+                    self.cells.follow(&mut self.host, cell, sequel);
+                }
+            }
+            Item::Name(theirs, id) => {
+                let ours = self.cells.number_of(id);
+                self.host.link_mut(peer).names.define(theirs, id, ours)?;
+            }
+            Item::Flushed { from, until } => self.handle_stream_flushed(peer, from..until),
+            Item::Reported(list) => self.handle_reports(peer, list)?,
         }
         Ok(())
     }
@@ -168,6 +185,11 @@ impl<J: Journal> Engine<J> {
 
     fn handle_reports(&mut self, peer: PeerId, mut list: &[u8]) -> Result<(), PacketError> {
         let incarnation = self.host.link(peer).incarnation().expect("it has been heard");
+        let mut ahead = list;
+        while let Ok((theirs, _)) = wire::take::<(_, u64)>(&mut ahead) {
+            let cell = self.host.link(peer).names.ours(theirs);
+            cell.inspect(|&cell| self.cells.prefetch(cell, Input::Report));
+        }
         while !list.is_empty() {
             let (theirs, sequence) = wire::take(&mut list)?;
             if let Some((cell, index)) = self.addressee(peer, theirs) {
@@ -186,6 +208,7 @@ impl<J: Journal> Engine<J> {
     }
 
     fn handle_stream_flushed(&mut self, peer: PeerId, flushed: Range<u64>) {
+        self.prefetch_for_copies(|| self.host.link(peer).outgoing.cells(&flushed));
         while let Some(Awaited { cell, term, len }) =
             self.host.base.links[peer.0].outgoing.pop(&flushed)
         {

@@ -20,6 +20,7 @@ use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
 use qgate_consensus::{
     CellKey, Consensus, Instant, Link, Log, PEERS, PeerId, PeerIndex, Priority, third,
 };
+use qgate_prefetch::prefetch;
 
 use self::addresses::Addresses;
 pub(crate) use self::egress::Controllers;
@@ -27,7 +28,7 @@ use self::egress::Egress;
 use self::ingress::{Ingress, Local};
 pub(crate) use self::route::Route;
 use crate::config::ControllerConfig;
-use crate::host::{Host, Sequel};
+use crate::host::{Host, Input, Sequel};
 use crate::report::Counters;
 use crate::slab::Outgoing;
 use crate::wire::{Message, Proposal};
@@ -67,6 +68,14 @@ impl Gate {
 
     pub(crate) fn route(&self) -> Route {
         self.ingress.route()
+    }
+
+    /// Starts loading what `input` will use, without following a pointer.
+    pub(crate) fn prefetch(&self, input: Input) {
+        self.ingress.prefetch(input);
+        if let Input::Outcome | Input::Request = input {
+            prefetch(&self.egress);
+        }
     }
 
     pub(crate) fn counters(&self) -> Counters {
@@ -122,10 +131,10 @@ impl Gate {
                 }
                 Some(Local::Record {
                     term,
-                    record: Outgoing { deadline, ref body, condition },
+                    record: Outgoing { deadline, ref body, condition, slot },
                 }) => {
                     let (arrival, deadline) = (deadline.arrival, deadline.at(host.instant()));
-                    let proposal = Proposal { term, condition, deadline, arrival, body };
+                    let proposal = Proposal { term, condition, deadline, arrival, slot, body };
                     let logged = self.log_proposal(host, consensus, None, proposal);
                     logged.expect("this node made the record");
                 }

@@ -18,7 +18,7 @@ impl Gate {
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
-        let Proposal { term, condition, deadline, arrival, body } = proposal;
+        let Proposal { term, condition, deadline, arrival, slot, body } = proposal;
         let record = Record::decode(body)?;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
@@ -51,7 +51,14 @@ impl Gate {
                     }
                     _ => deadline,
                 };
-                self.egress.log_write(host, consensus, (write, body), requester, deadline, arrival);
+                self.egress.log_write(
+                    host,
+                    consensus,
+                    (write, body, slot),
+                    requester,
+                    deadline,
+                    arrival,
+                );
             }
             Record::Late { time, of, late_us, .. } => {
                 let overtaken = self.egress.was_overtaken(consensus.log(), of);

@@ -12,10 +12,11 @@ use qgate_consensus::{
     CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PATIENCE, PEERS, PeerId,
     PeerIndex, Phase, Priority, RETRY_GAP, Restored, Status, third,
 };
+use qgate_prefetch::prefetch_all;
 
 use crate::config::CellConfig;
 use crate::gate::{Gate, Route};
-use crate::host::{Host, Sequel};
+use crate::host::{Host, Input, Sequel};
 use crate::placement::{self, Follower, Load, Situation};
 use crate::request::Event;
 use crate::wire::Message;
@@ -92,6 +93,17 @@ impl Replica {
 
     pub(crate) fn is_steady(&self) -> bool {
         self.is_steady
+    }
+
+    /// Starts loading what `input` will use, without following a pointer.
+    pub(crate) fn prefetch(&self, input: Input) {
+        prefetch_all!(self.is_steady, self.is_listed, self.owes_status);
+        self.gate.prefetch(input);
+        match input {
+            Input::Report => self.consensus.prefetch_links(),
+            Input::Outcome => self.consensus.prefetch_lengths(),
+            Input::Record | Input::Request => self.consensus.prefetch(),
+        }
     }
 
     /// Does what follows from an input to a steady cell.

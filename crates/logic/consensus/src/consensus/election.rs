@@ -229,7 +229,7 @@ impl Consensus {
         let (tip, now) = (self.log().tip(), host.now);
         let first = tip.len().max(1);
         let lead = Lead { tip, first, quorum_at: now.instant, successor: None, loss_note: None };
-        self.state = State::Leader(Box::new(lead));
+        self.state = State::Leader(lead);
         if self.log().len() == 0 {
             let (version, cell) = (FORMAT_VERSION, &self.name.clone());
             self.propose_record(host, &Record::Genesis { version, cell });

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use qgate_chain::{Hash, Record};
+use qgate_prefetch::{prefetch, prefetch_end};
 
 use crate::time::Instant;
 
@@ -60,6 +61,18 @@ impl Entries {
         let chunk = if number == self.full.len() { &self.last } else { self.full.get(number)? };
         let &PackedEntry { hash, expires, start, end } = chunk.slots.get(place % CHUNK_LEN)?;
         Some(Entry { hash, expires, body: &chunk.bodies[start as usize..end as usize] })
+    }
+
+    /// Starts loading the records from `place` on, as far as they are in the last chunk.
+    pub(crate) fn prefetch(&self, place: usize) {
+        let slots = &self.last.slots[place.saturating_sub(self.full.len() * CHUNK_LEN)..];
+        prefetch(slots);
+        slots.first().inspect(|first| prefetch(&self.last.bodies[first.start as usize..]));
+    }
+
+    pub(crate) fn prefetch_end(&self) {
+        prefetch_end(&self.last.slots);
+        prefetch_end(&self.last.bodies);
     }
 
     pub(crate) fn push(&mut self, Entry { hash, expires, body }: Entry<'_>) {

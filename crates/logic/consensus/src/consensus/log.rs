@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use qgate_chain::{Hash, Outcome, Record, Summary, Write, WriteRef};
+use qgate_prefetch::{prefetch_all, prefetch_end};
 
 use super::entries::{CHUNK_LEN, Entries, Entry};
 use crate::priority::Priority;
@@ -23,6 +24,8 @@ pub struct Log {
     /// The last entry's hash, which would otherwise be three steps away in memory.
     head: Hash,
     commit_len: u64,
+    /// The length of `applied`, beside the other lengths.
+    applied_len: u64,
     applied: Summary,
     /// The terms that have records in memory, each with the index from which on it's known to hold.
     terms: Vec<(u64, u64)>,
@@ -49,6 +52,7 @@ impl Log {
             urgent_len: base.len(),
             event_len: base.len(),
             commit_len: base.len(),
+            applied_len: base.len(),
             applied: base,
             sealed: VecDeque::new(),
         }
@@ -106,7 +110,7 @@ impl Log {
 
     /// Whether a record that is neither a write nor outcomes has yet to be applied.
     pub fn has_unapplied_event(&self) -> bool {
-        self.applied.len() < self.event_len
+        self.applied_len < self.event_len
     }
 
     /// The last record's hash.
@@ -162,7 +166,7 @@ impl Log {
 
     /// Whether the committed chain may yet need this outcome of `write`.
     pub fn lacks<B: AsRef<[u8]>>(&self, write: WriteRef, outcome: &Outcome<B>) -> bool {
-        write.index >= self.applied.len()
+        write.index >= self.applied_len
             || self.applied.is_open(write)
             || outcome.is_final() && self.applied.is_in_doubt(write)
     }
@@ -172,6 +176,15 @@ impl Log {
         let mut tip = self.applied.clone();
         self.since(tip.len()).for_each(|entry| tip.apply_valid(entry.body, entry.hash));
         tip
+    }
+
+    pub(super) fn prefetch(&self) {
+        prefetch_all!(self.base, self.entries, self.head, self.commit_len, self.applied_len);
+        prefetch_all!(self.urgent_len, self.event_len);
+    }
+
+    pub(super) fn prefetch_end(&self) {
+        self.entries.prefetch_end();
     }
 
     pub(super) fn push(&mut self, record: &Record<'_>, entry: Entry<'_>) {
@@ -204,11 +217,14 @@ impl Log {
 
     /// Applies all that is committed.
     pub(super) fn apply(&mut self) {
+        prefetch_end(self.applied.origins());
+        self.entries.prefetch((self.applied_len - self.base) as usize);
         while self.applied.len() < self.commit_len {
             let place = (self.applied.len() - self.base) as usize;
             let entry = self.entries.get(place).expect("it's freed only once it's applied");
             self.applied.apply_valid(entry.body, entry.hash);
         }
+        self.applied_len = self.commit_len;
     }
 
     pub(super) fn note_sealed(&mut self, len: u64, free_at: Instant) {

@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use qgate_chain::{Members, Origin, Summary, Topic};
+use qgate_prefetch::{prefetch, prefetch_all, prefetch_end};
 
 pub use self::entries::Entry;
 pub use self::log::Log;
@@ -42,6 +43,8 @@ pub struct Consensus {
     /// This node's place in the order of succession.
     rank: u8,
     members: Members,
+    /// The link to each peer.
+    links: [PeerId; 2],
     peers: [PeerState; 2],
     state: State,
     storage: Storage,
@@ -77,12 +80,13 @@ pub enum Change {
     Note(Topic, String),
 }
 
+#[expect(clippy::large_enum_variant, reason = "a leader's state is on every write's path")]
 enum State {
     Recovering(Recovery),
     Follower,
     PreCandidate { since: Instant },
     Candidate { until: Instant },
-    Leader(Box<Lead>),
+    Leader(Lead),
     Halted,
 }
 
@@ -100,8 +104,8 @@ struct Lead {
 }
 
 /// What this node knows of one peer in the current session.
+#[derive(Default)]
 struct PeerState {
-    id: PeerId,
     status: Option<Status>,
     /// The answer to its second round of recovery.
     report: Option<RecoveryReport>,
@@ -124,13 +128,14 @@ impl Consensus {
         let rank = succession.iter().position(|member| *member == host.identity.name);
         let rank = rank.expect("a node guards only its own cells") as u8;
         let logged = storage.log().applied().members();
-        let (members, peers) = membership::first_members(host, logged, succession);
+        let (members, links) = membership::first_members(host, logged, succession);
         let mut consensus = Self {
             cell,
             name,
             rank,
             members,
-            peers: peers.map(PeerState::new),
+            links,
+            peers: Default::default(),
             state: State::Follower,
             storage,
             upstream: None,
@@ -178,14 +183,14 @@ impl Consensus {
 
     /// Forgets all that was said to and by a peer, at the start of a session.
     pub fn resynchronise(&mut self, peer: PeerIndex) {
-        self.peers[peer] = PeerState::new(self.peers[peer].id);
+        self.peers[peer] = PeerState::default();
         self.forget_upstream(peer);
         self.recheck_recovery(peer);
     }
 
     /// Reaches `peer` over another link from now on. A new session must follow.
     pub fn set_link(&mut self, peer: PeerIndex, link: PeerId) {
-        self.peers[peer].id = link;
+        self.links[peer] = link;
     }
 
     /// What to tell `peer` of this node.
@@ -207,6 +212,33 @@ impl Consensus {
             loss_note: self.loss_note(),
             report: self.peers[peer].report,
             health,
+        }
+    }
+
+    /// Starts loading the numbers of its links.
+    pub fn prefetch_links(&self) {
+        prefetch(&self.links);
+    }
+
+    /// The same, and the lengths of its log.
+    pub fn prefetch_lengths(&self) {
+        self.prefetch_links();
+        self.log().prefetch();
+    }
+
+    /// Starts loading what a steady cell's traffic uses, without following a pointer.
+    pub fn prefetch(&self) {
+        self.storage.prefetch();
+        prefetch_all!(self.cell, self.links, self.upstream, self.state);
+        self.peers.iter().for_each(|peer| prefetch_all!(peer.downstream, peer.acked));
+    }
+
+    /// Starts loading what an append or a commit uses beyond that.
+    pub fn prefetch_buffers(&self) {
+        self.storage.prefetch_buffers();
+        if let Some(tip) = self.tip() {
+            prefetch_end(tip.origins());
+            prefetch(&self.peers);
         }
     }
 
@@ -285,7 +317,7 @@ impl Consensus {
 
     /// The link that leads to `peer`.
     pub fn peer_id(&self, peer: PeerIndex) -> PeerId {
-        self.peers[peer].id
+        self.links[peer]
     }
 
     /// The name of the node at `peer`.
@@ -345,11 +377,5 @@ impl State {
     /// Whether the node takes records from a leader, or would if there were one.
     fn follows(&self) -> bool {
         matches!(self, Self::Follower | Self::PreCandidate { .. })
-    }
-}
-
-impl PeerState {
-    fn new(id: PeerId) -> Self {
-        Self { id, status: None, report: None, downstream: None, acked: 0 }
     }
 }

@@ -2,6 +2,7 @@
 //! flushed is tracked apart from what has been written, and only the first is ever promised.
 
 use qgate_chain::{Record, Summary};
+use qgate_prefetch::prefetch_all;
 
 use super::entries::Entry;
 use super::log::Log;
@@ -52,6 +53,16 @@ impl Storage {
 
     pub(super) fn log(&self) -> &Log {
         &self.log
+    }
+
+    pub(super) fn prefetch(&self) {
+        self.log.prefetch();
+        prefetch_all!(self.cell, self.ballot, self.flushed, self.flushing, self.streamed_len);
+    }
+
+    pub(super) fn prefetch_buffers(&self) {
+        self.log.prefetch_end();
+        self.flushing.prefetch();
     }
 
     pub(super) fn ballot(&self) -> &Ballot {

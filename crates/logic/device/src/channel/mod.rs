@@ -53,6 +53,10 @@ impl<Q: RequestSource> Channel<Q> {
         }
     }
 
+    pub(crate) fn prefetch_batch(&self) {
+        qgate_prefetch::prefetch_end(&self.batch);
+    }
+
     /// Takes replies, replaces the connection if need be, and sends requests.
     pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
         self.serve(step, mode);

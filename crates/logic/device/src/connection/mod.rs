@@ -9,9 +9,10 @@ mod timers;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use qgate_cell::{Instant, WriteResult};
+use qgate_cell::{Fifo, Instant, WriteResult};
 use qgate_chain::DropReason;
 use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
+use qgate_prefetch::prefetch_end;
 
 use self::timers::Overdue;
 use crate::codec::Codec;
@@ -40,7 +41,7 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     pub(crate) answers: u64,
     codec: Codec,
     /// Oldest first.
-    flights: VecDeque<Flight<Q>>,
+    flights: Fifo<Flight<Q>>,
     /// The end in the stream of the requests whose time of sending is final.
     dated: u64,
     /// What was last sent.
@@ -86,7 +87,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             requests: 0,
             answers: 0,
             codec: device.codec(),
-            flights: VecDeque::new(),
+            flights: Fifo::default(),
             dated: 0,
             output: Vec::new(),
             input: Vec::with_capacity(2 * FRAME_LEN_MAX),
@@ -102,6 +103,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             abandoned: VecDeque::new(),
             unanswered_write: None,
         }
+    }
+
+    pub(crate) fn prefetch_buffers(&self) {
+        self.flights.prefetch();
+        prefetch_end(&self.output[..0]);
+        prefetch_end(&self.input);
     }
 
     /// How many more requests may be sent now.
@@ -195,7 +202,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let mut has_unknown_write = false;
         let mut unanswered_unit = self.unanswered_write.map(|(unit, _)| unit);
         let mut reason = DropReason::ControllerDown;
-        for flight in self.flights {
+        for flight in self.flights.drain(..) {
             let job = &flight.job;
             if flight.bytes.start >= departed {
                 reason = if flight.has_missed_fence { DropReason::Late } else { reason };

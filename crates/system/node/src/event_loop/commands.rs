@@ -206,7 +206,7 @@ fn engine_controller(
         .zip(controller.address.host.parse().ok())
         .is_some_and(|(it, ip)| it.is_fenced_loopback(ip));
     ControllerConfig {
-        name: controller.name.clone(),
+        name: controller.name.as_str().into(),
         device: device_of(cell, controller),
         deadline: plant.deadline_of(controller),
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },

@@ -243,6 +243,13 @@ impl EventLoop {
     }
 
     fn handle_events(&mut self) {
+        for event in self.engine.peek_events() {
+            match *event {
+                Event::Reply { ticket, .. } => self.stations.prefetch(ticket.connection),
+                Event::Attend(controller) => self.lines.prefetch(controller),
+                _ => {}
+            }
+        }
         while let Some(event) = self.engine.poll_event() {
             match event {
                 Event::Reply { ticket, reply, waited } => {

@@ -94,6 +94,13 @@ impl EventLoop {
     fn note_readiness(&mut self) -> usize {
         for event in &self.events {
             match event.token().into() {
+                EventSource::Station(slot) => self.stations.prefetch_slot(slot),
+                EventSource::Line(number) => self.lines.prefetch_socket(number),
+                _ => {}
+            }
+        }
+        for event in &self.events {
+            match event.token().into() {
                 EventSource::Wakeup => {}
                 EventSource::Port(slot) => self.stations.handle_port_event(slot, self.quiet_at),
                 EventSource::Station(slot) => {

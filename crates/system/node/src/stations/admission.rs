@@ -181,7 +181,7 @@ mod tests {
         let identity = Identity { name: "a".to_owned(), incarnation: 1, boot: 1 };
         let mut engine = Engine::new(clock::now(), identity, Timing::new(DEADLINE), NoDisk);
         let controllers = vec![ControllerConfig {
-            name: "oven".to_owned(),
+            name: "oven".into(),
             device: "oven".to_owned(),
             deadline: DEADLINE,
             transit_max: DEADLINE,

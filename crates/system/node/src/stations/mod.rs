@@ -90,6 +90,16 @@ impl Stations {
         }
     }
 
+    /// Starts loading a connection.
+    pub(crate) fn prefetch(&self, id: u64) {
+        self.prefetch_slot((id % (1 << SLOT_BITS)) as usize);
+    }
+
+    /// The same for the one in `slot`.
+    pub(crate) fn prefetch_slot(&self, slot: usize) {
+        self.connections.get(slot).inspect(|&connection| qgate_prefetch::prefetch(connection));
+    }
+
     /// Notes what has happened to a connection since `quiet_at`.
     pub(crate) fn handle_event(&mut self, slot: usize, event: &Event, quiet_at: Now) {
         let Some(connection) = self.connections.get_mut(slot) else { return };

@@ -70,6 +70,7 @@ impl Stations {
         let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
+        engine.prefetch_cell(controller);
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
         connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
         connection.dialect = port.plan.settings.dialect();
@@ -81,6 +82,7 @@ impl Stations {
 
         let take = |arrived: Arrived<'_>| {
             let Arrived { frame, at, came_at, early_ms, earlier, first_transaction } = arrived;
+            engine.prefetch_for_station(controller);
             let Frame { transaction, unit, pdu } = frame;
             let ticket =
                 Ticket { connection: reading.connection, transaction, unit, function: pdu[0] };

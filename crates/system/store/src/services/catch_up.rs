@@ -43,7 +43,7 @@ pub(super) struct FetchJob {
 /// What came of one turn.
 enum TurnResult {
     More,
-    Done(Arc<StoredCell>, Summary),
+    Done(Arc<StoredCell>, Box<Summary>),
     /// The peer can't help, but these might.
     Useless(Vec<String>),
 }
@@ -96,7 +96,7 @@ fn work(
         // Only now, or a request made in answer to this would pass for a repeat.
         match step {
             TurnResult::Done(stored, summary) => {
-                stored.post(Notice::Installed { cell: job.cell, summary })
+                stored.post(Notice::Installed { cell: job.cell, summary: *summary })
             }
             TurnResult::Useless(others) if !job.is_second_try => {
                 let again = FetchJob { is_second_try: true, ..job };
@@ -124,7 +124,7 @@ fn take_turn(
     match fetcher.fetch(&stored) {
         Ok(Some(summary)) => {
             peers.iter().for_each(|peer| _ = stored.set_finding(kind(peer), None));
-            return Ok(TurnResult::Done(stored, summary));
+            return Ok(TurnResult::Done(stored, summary.into()));
         }
         Ok(None) => return Ok(TurnResult::More),
         Err(error @ PeerError::BadCopy(_)) => {

@@ -127,7 +127,7 @@ impl Process {
             Input::Reload { without } => {
                 for (number, &cell) in env.cell_ids.iter().enumerate() {
                     let mut listed = env.settings.controller_configs(number);
-                    listed.retain(|plc| without.map(controller_name).as_ref() != Some(&plc.name));
+                    listed.retain(|plc| without.map(controller_name).as_deref() != Some(&plc.name));
                     self.engine.set_controllers(cell, listed);
                     if without.is_none() {
                         self.engine.set_addresses(now, cell, env.settings.address_config(number));

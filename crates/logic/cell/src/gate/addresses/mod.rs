@@ -172,7 +172,7 @@ impl Addresses {
         consensus: &Consensus,
         controllers: &Controllers,
     ) -> Vec<AddressStatus> {
-        let name = |slot: usize| controllers[slot].config.name.clone();
+        let name = |slot: usize| controllers[slot].config.name.to_string();
         let floating = self.floating.iter().map(|it| it.status(name(it.slot)));
         self.source.status(host, consensus, controllers).into_iter().chain(floating).collect()
     }

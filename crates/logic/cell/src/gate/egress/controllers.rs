@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, WriteRef};
 use qgate_consensus::{
-    CellKey, Consensus, ControllerSet, Fifo, Instant, Log, PEERS, Phase, Timing, drift, micros,
+    CellKey, Consensus, ControllerSet, InlineFifo, Instant, Log, PEERS, Phase, Timing, drift,
+    micros,
 };
+use qgate_prefetch::prefetch;
 
 use super::holds::{Cause, Hold, Holds, is_unanswered};
 use super::queue::{Queue, QueuedWrite};
@@ -24,7 +26,7 @@ pub(crate) struct Controllers {
     slots: Vec<Controller>,
     former_names: Vec<FormerName>,
     /// The index and slot of each queued write whose record isn't committed.
-    uncommitted: Fifo<(u64, usize)>,
+    uncommitted: InlineFifo<(u64, usize), 3>,
     /// The slots that have been given out for a change, by bit, since their work was announced.
     /// All from 63 on share the last bit.
     touched: u64,
@@ -73,6 +75,10 @@ impl Controller {
         }
     }
 
+    fn is_called(&self, name: &str) -> bool {
+        self.place.is_some() && self.config.name == name
+    }
+
     fn is_occupied(&self) -> bool {
         self.queue.has_writes() || self.queue.has_polls() || !self.holds.is_empty()
     }
@@ -84,7 +90,7 @@ impl Controllers {
             cell,
             slots: Vec::new(),
             former_names: Vec::new(),
-            uncommitted: Fifo::default(),
+            uncommitted: InlineFifo::default(),
             touched: 0,
             troubled: 0,
             occupied: 0,
@@ -99,7 +105,7 @@ impl Controllers {
         for (slot, known) in self.slots.iter_mut().enumerate() {
             let new = kept.iter().position(|&it| it == Some(slot)).map(|place| &configs[place]);
             if known.place.take().is_some() && new.is_none_or(|it| it.name != known.config.name) {
-                let name = known.config.name.clone();
+                let name = known.config.name.to_string();
                 self.former_names.push(FormerName { name, slot, until: log_len });
             }
         }
@@ -142,7 +148,25 @@ impl Controllers {
     }
 
     pub(crate) fn slot_of(&self, name: &str) -> Option<usize> {
-        self.slots.iter().position(|known| known.place.is_some() && known.config.name == name)
+        self.slots.iter().position(|known| known.is_called(name))
+    }
+
+    /// The same, but it looks at slot `likely` first.
+    pub(super) fn find(&self, name: &str, likely: usize) -> Option<usize> {
+        let is_it = self.slots.get(likely).is_some_and(|it| it.is_called(name));
+        if is_it { Some(likely) } else { self.slot_of(name) }
+    }
+
+    pub(crate) fn prefetch(&self, slot: usize) {
+        self.slots.get(slot).inspect(|&it| prefetch(it));
+    }
+
+    pub(crate) fn prefetch_config(&self, slot: usize) {
+        self.slots.get(slot).inspect(|&it| prefetch(&it.config));
+    }
+
+    pub(crate) fn prefetch_queue(&self, slot: usize) {
+        self.slots.get(slot).inspect(|it| it.queue.prefetch());
     }
 
     /// The longest deadline that any write of the cell has.
@@ -209,7 +233,7 @@ impl Controllers {
     }
 
     pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
-        self.uncommitted.retain(|&(index, _)| index < len);
+        self.uncommitted.retain(|&mut (index, _)| index < len);
     }
 
     /// Whether such an outcome could change any controller's holds.
@@ -266,7 +290,7 @@ impl Controllers {
 
     pub(crate) fn unreached_names(&self, now: Instant) -> Vec<String> {
         let unreached = self.slots.iter().filter(|it| it.reach.has_failed(now));
-        unreached.map(|controller| controller.config.name.clone()).collect()
+        unreached.map(|controller| controller.config.name.to_string()).collect()
     }
 
     /// A controller that this node connects to as a follower, though it couldn't as the leader.
@@ -334,7 +358,6 @@ impl Controllers {
     }
 
     pub(super) fn shrink(&mut self) {
-        self.uncommitted.shrink();
         for controller in &mut self.slots {
             controller.queue.shrink();
             controller.holds.shrink();

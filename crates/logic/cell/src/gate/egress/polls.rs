@@ -37,7 +37,7 @@ impl Egress {
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
         let asker = Asker { requester, host: poll.host, connection, term };
-        match self.controllers.slot_of(controller) {
+        match self.controllers.find(controller, poll.slot) {
             _ if !consensus.is_open_in(term) => {}
             None => self.reply_to_poll(host, asker, None),
             Some(slot) => self.queue_poll(host, slot, unit, Pdu::from_slice(pdu), asker),

@@ -196,13 +196,14 @@ impl Egress {
         &mut self,
         host: &mut Host,
         consensus: &mut Consensus,
-        (record, body): (Write<'_>, &[u8]),
+        (record, body, likely_slot): (Write<'_>, &[u8], usize),
         requester: Requester,
         deadline: Result<Instant, DropReason>,
         arrival: Instant,
     ) {
         let now = host.instant();
-        let slot = self.controllers.slot_of(record.controller).ok_or(DropReason::ControllerDown);
+        let slot =
+            self.controllers.find(record.controller, likely_slot).ok_or(DropReason::ControllerDown);
         let admitted = deadline.and_then(|deadline| {
             let latest = now + self.controllers[slot?].config.timing().cutoff();
             if deadline > now { Ok((slot?, deadline.min(latest))) } else { Err(DropReason::Late) }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use qgate_chain::{Origin, Record, Topic, WallTime, WriteRef};
 use qgate_consensus::wire::{self};
 use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, Log, PEERS, PeerIndex, micros};
+use qgate_prefetch::prefetch_all;
 
 use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
 use self::relay::Relay;
@@ -22,7 +23,7 @@ use super::egress::Controllers;
 use super::route::Route;
 use super::untold::Untold;
 use crate::dispatch::{Asker, Requester};
-use crate::host::Host;
+use crate::host::{Host, Input};
 use crate::report::Counters;
 use crate::request::{Access, Event, LoggedResend, Pdu, Reply, Request, Ticket};
 use crate::slab::{Handle, OpenPoll, Outgoing};
@@ -63,6 +64,24 @@ impl Ingress {
 
     pub(crate) fn route(&self) -> Route {
         self.relay.route()
+    }
+
+    pub(in crate::gate) fn prefetch(&self, input: Input) {
+        match input {
+            Input::Record => {}
+            Input::Outcome => self.relay.prefetch_route(),
+            Input::Report => self.resends.prefetch_reports(),
+            Input::Request => {
+                prefetch_all!(self.cell, self.order, self.polls, self.untold);
+                self.relay.prefetch();
+                self.resends.prefetch();
+            }
+        }
+    }
+
+    pub(crate) fn prefetch_buffers(&self, host: &Host) {
+        self.order.prefetch_buffers();
+        self.relay.prefetch_buffers(host);
     }
 
     pub(crate) fn counters(&self) -> Counters {
@@ -219,10 +238,10 @@ impl Ingress {
         while out.len() < limit
             && let Some(handle) = self.relay.next_outgoing()
         {
-            let Outgoing { deadline, ref body, condition } = host.records[handle].record;
+            let Outgoing { deadline, ref body, condition, slot } = host.records[handle].record;
             let arrival = leader.convert(deadline.arrival);
             let deadline = deadline.at(host.instant()).map(|at| leader.convert(at));
-            let proposal = Proposal { term, condition, deadline, arrival, body };
+            let proposal = Proposal { term, condition, deadline, arrival, slot, body };
             wire::put_message(out, self.cell, &Message::Propose(proposal));
         }
     }
@@ -341,8 +360,16 @@ impl Ingress {
         let term = match self.route() {
             Route::Leader { peer: Some(leader), term } => {
                 let controller = &config.name;
-                let poll =
-                    RelayedPoll { term, turn, host: station, connection, controller, unit, pdu };
+                let poll = RelayedPoll {
+                    term,
+                    turn,
+                    host: station,
+                    connection,
+                    controller,
+                    slot,
+                    unit,
+                    pdu,
+                };
                 host.base.link_mut(consensus.peer_id(leader)).post(self.cell, &Message::Poll(poll));
                 return None;
             }

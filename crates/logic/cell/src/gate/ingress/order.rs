@@ -13,6 +13,7 @@ mod tests;
 
 use qgate_consensus::{InlineFifo, Instant};
 use qgate_modbus::Span;
+use qgate_prefetch::{prefetch, prefetch_end};
 use smallvec::SmallVec;
 
 use crate::config::ControllerConfig;
@@ -96,6 +97,11 @@ impl ConnectionOrder {
 
     pub(super) fn is_idle(&self) -> bool {
         self.len == 0
+    }
+
+    pub(super) fn prefetch_buffers(&self) {
+        self.connections.iter().take(2).for_each(prefetch);
+        prefetch_end(&self.connections);
     }
 
     /// When [`Self::sweep`] next has work.

@@ -1,14 +1,14 @@
 //! The requests that a controller has been given and has yet to end.
 
 use qgate_chain::WriteRef;
-use qgate_consensus::{Fifo, Instant};
+use qgate_consensus::{Fifo, InlineFifo, Instant};
 
 use crate::dispatch::{Asker, Poll};
 use crate::request::Pdu;
 
 #[derive(Default)]
 pub(super) struct InFlight {
-    writes: Fifo<WriteRef>,
+    writes: InlineFifo<WriteRef, 2>,
     polls: Fifo<SentPoll>,
 }
 
@@ -25,12 +25,16 @@ pub(super) struct SentPoll {
 }
 
 impl InFlight {
+    pub(super) fn prefetch(&self) {
+        self.polls.prefetch();
+    }
+
     pub(super) fn push_write(&mut self, write: WriteRef) {
         self.writes.push_back(write);
     }
 
     pub(super) fn has_write(&self, write: WriteRef) -> bool {
-        self.writes.iter().any(|&sent| sent == write)
+        self.writes.contains(&write)
     }
 
     pub(super) fn remove_write(&mut self, write: WriteRef) {

@@ -77,6 +77,12 @@ pub(super) struct Readiness {
 }
 
 impl Queue {
+    pub(super) fn prefetch(&self) {
+        self.writes.prefetch();
+        self.polls.prefetch();
+        self.in_flight.prefetch();
+    }
+
     pub(super) fn has_writes(&self) -> bool {
         !self.writes.is_empty()
     }

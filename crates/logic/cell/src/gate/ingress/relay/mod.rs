@@ -10,6 +10,7 @@ mod refusals;
 
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
+use qgate_prefetch::{prefetch, prefetch_all};
 use smallvec::SmallVec;
 
 use self::forbidden::ForbiddenBudget;
@@ -80,6 +81,19 @@ impl Relay {
 
     pub(super) fn route(&self) -> Route {
         self.route
+    }
+
+    pub(super) fn prefetch_route(&self) {
+        prefetch(&self.route);
+    }
+
+    pub(super) fn prefetch(&self) {
+        prefetch_all!(self.route, self.pending, self.next_sequence, self.cursor, self.ended);
+        prefetch_all!(self.expired, self.reported, self.counters.writes);
+    }
+
+    pub(super) fn prefetch_buffers(&self, host: &Host) {
+        self.pending.first().inspect(|oldest| host.records.prefetch(oldest.handle));
     }
 
     pub(super) fn reroute(&mut self, route: Route) {
@@ -301,6 +315,7 @@ pub(super) fn keep_write(
     let cutoff = arrival.instant + controller.timing().cutoff();
     let record = Outgoing {
         deadline: Deadline { cutoff, arrival: request.came_at, reason: DropReason::NoQuorum },
+        slot: request.controller.slot,
         body: encode(host, &Record::Write(write)),
         condition: request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
     };

@@ -19,6 +19,7 @@ use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros};
 use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
+use qgate_prefetch::{prefetch, prefetch_all};
 
 use self::peer_writes::{PeerWrites, index_before, is_from};
 pub(super) use self::screening::Screening;
@@ -57,6 +58,14 @@ struct Unreported {
 }
 
 impl Resends {
+    pub(super) fn prefetch(&self) {
+        prefetch_all!(self.waiting, self.resent_on);
+    }
+
+    pub(super) fn prefetch_reports(&self) {
+        prefetch(&self.peers);
+    }
+
     pub(super) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
         self.peers[peer].handle_reported(first_unreported);
     }
