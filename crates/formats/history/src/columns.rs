@@ -167,7 +167,7 @@ pub(crate) struct Packer<'a> {
 }
 
 /// All of a write that a flow doesn't store again.
-type FlowKey<'a> = (u64, WriteVersion, std::net::SocketAddr, &'a str, &'a str, u8);
+type FlowKey<'a> = (u64, WriteVersion, std::net::SocketAddr, Option<&'a str>, &'a str, u8);
 
 impl<'a> Packer<'a> {
     pub(crate) fn record(&mut self, record: Record<'a>, body: &[u8]) {
@@ -175,6 +175,8 @@ impl<'a> Packer<'a> {
             Record::Outcomes(outcomes) => return self.outcomes(outcomes),
             Record::Write(write) => {
                 let Write { origin, version, station, station_name, controller, unit, .. } = write;
+                // `memcmp` takes a slow path for the dangling pointer of an empty string.
+                let station_name = Some(station_name).filter(|name| !name.is_empty());
                 let key = (origin.incarnation, version, station, station_name, controller, unit);
                 let unused = self.context.flows.len();
                 let flow = *self.flow_numbers.entry(key).or_insert(unused);

@@ -83,9 +83,10 @@ impl FlushQueue {
             } else if state.is_closed {
                 return Wake::Closed;
             }
-            // Under load, this spares a wake-up that would only set the timer for the first write.
-            let likely = state.last.map(|last| state.schedule.due_at(Demand { writes: 1, ..last }));
-            let wakes_at = due_at.or(likely.filter(|&at| at > now)).unwrap_or(idle_at);
+            // Under load, this spares the wake-ups that would only set the timer.
+            let likely = state.last.map(|last| state.schedule.likely_due_at(last.wait_max));
+            let wakes_at =
+                likely.filter(|&at| at > now).into_iter().chain(due_at).fold(idle_at, Instant::min);
             state.wakes_at = Some(wakes_at);
             state = self.alarm.wait_timeout(state, wakes_at - now).expect("no holder panics").0;
         }

@@ -1,7 +1,7 @@
 //! When the node flushes. All its loops share this one schedule.
 //!
 //! A flush wears a whole sector and costs the same CPU however few writes it carries. So once
-//! writes come quickly, it waits until a few have gathered. Counting writes costs them a third less
+//! writes come quickly, it waits until a few have gathered. Counting writes costs them a fifth less
 //! time than a fixed gap with as many flushes, and the wait shrinks as the load grows.
 
 use std::time::{Duration, Instant};
@@ -52,6 +52,12 @@ impl Schedule {
     pub(crate) fn due_at(&self, Demand { writes, wait_max }: Demand) -> Instant {
         let rest = self.flush_time * SPACING;
         self.began + if writes < self.wanted { wait_max } else { rest.min(wait_max) }
+    }
+
+    /// When a flush with this `wait_max` will probably be due, unless enough writes come sooner.
+    pub(crate) fn likely_due_at(&self, wait_max: Duration) -> Instant {
+        let rest = (self.flush_time * SPACING).div_duration_f32(RATE_SPAN);
+        self.due_at(Demand { writes: ((self.recent_writes * rest) as u32).max(1), wait_max })
     }
 
     /// Notes a flush of `writes`.

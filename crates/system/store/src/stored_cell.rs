@@ -117,7 +117,7 @@ impl StoredCell {
                 // The log could only grow. A restart keeps the evidence, and recovers the cell.
                 return Err(Error::Unsealable { cell: self.name.clone(), index: start });
             }
-            history.append_linked((start..committed).map_while(|index| records.get(index)))?;
+            history.append_linked(records.range(start..committed))?;
         }
         history.sync()?;
         *self.sealing.lock() = None;

@@ -7,10 +7,12 @@
 mod batch;
 mod checkpoint;
 mod entry;
+mod records;
 mod state;
 
 pub use batch::{Alignment, LogPosition};
 pub use checkpoint::{Checkpoint, CheckpointError, FORMAT_VERSION, LogDamage, Owner};
 pub use entry::{LogEntries, LogEntry};
 pub use qgate_durable::SECTOR_BYTES;
-pub use state::{CellLog, RecordBuffer};
+pub use records::RecordBuffer;
+pub use state::CellLog;
