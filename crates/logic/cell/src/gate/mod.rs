@@ -205,8 +205,10 @@ impl Gate {
     }
 
     /// Finds where requests go now.
-    pub(crate) fn choose_route(&mut self, host: &Host, consensus: &Consensus) {
+    pub(crate) fn choose_route(&mut self, host: &mut Host, consensus: &Consensus) {
         let new = self.route().next(host, consensus);
+        let is_stranded = new == Route::Direct || route::has_lost_both_peers(host, consensus);
+        self.ingress.set_stranded(host, is_stranded);
         if new != self.route() {
             self.reroute(new);
             self.retell(PEERS);

@@ -18,15 +18,11 @@ pub(crate) enum Route {
 impl Route {
     /// The route that should follow this one now.
     pub(super) fn next(self, host: &Host, consensus: &Consensus) -> Self {
-        let has_lost = |peer| {
-            let link = host.link(consensus.peer_id(peer));
-            link.incarnation().is_some() && !link.liveness.is_alive()
-        };
         match (consensus.leading_peer(host), self) {
             _ if consensus.is_leader() => Self::Leader { peer: None, term: consensus.term() },
             (Some((peer, term)), _) => Self::Leader { peer: Some(peer), term },
             // No election can come, and its polls would wait in vain.
-            (None, _) if PEERS.into_iter().all(has_lost) => Self::Direct,
+            (None, _) if has_lost_both_peers(host, consensus) => Self::Direct,
             (None, Self::Leader { .. }) => Self::Waiting { since: host.instant() },
             // No sooner, since a second connection can cost a device its first.
             (None, Self::Waiting { since }) if since + host.timing.deadline > host.instant() => {
@@ -56,4 +52,9 @@ impl Route {
             _ => None,
         }
     }
+}
+
+pub(super) fn has_lost_both_peers(host: &Host, consensus: &Consensus) -> bool {
+    let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));
+    links.all(|link| link.incarnation().is_some() && !link.liveness.is_alive())
 }

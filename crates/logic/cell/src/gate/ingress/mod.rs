@@ -290,6 +290,11 @@ impl Ingress {
         self.relay.reroute(route);
     }
 
+    /// Notes whether the node is without a quorum, as far as it can tell.
+    pub(in crate::gate) fn set_stranded(&mut self, host: &mut Host, is_stranded: bool) {
+        self.order.set_stranded(is_stranded, host.next_turn());
+    }
+
     /// Deals with all that has run out of time.
     pub(in crate::gate) fn sweep(&mut self, host: &mut Host, consensus: &Consensus) {
         let is_leaving = host.is_leaving || consensus.is_leaving();

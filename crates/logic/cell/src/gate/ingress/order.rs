@@ -3,7 +3,8 @@
 //! - A poll waits until its connection's earlier writes have ended. Once such a write is past its
 //!   deadline with no answer, only polls of its registers go on waiting, until it has timed out.
 //! - A write waits briefly for its connection's earlier polls of its registers. It then gives them
-//!   up, since their answers might show its effect. One that can't be forwarded gives up none.
+//!   up, since their answers might show its effect. One that can't be forwarded gives up none,
+//!   and no poll that came while the node had no quorum is given up.
 //! - Writes never pass each other, and neither do polls.
 //!
 //! A request that is *released* can then go to any leader, which needs to know nothing of this.
@@ -34,6 +35,8 @@ pub(super) struct ConnectionOrder {
     len: usize,
     /// Time alone releases or ends nothing before this.
     due_at: Instant,
+    /// No write gives up a poll with this turn or an earlier one.
+    spared: Turn,
 }
 
 /// What may now happen to a request.
@@ -92,7 +95,7 @@ struct Effect {
 impl ConnectionOrder {
     pub(super) fn new() -> Self {
         let (ids, connections, ready) = Default::default();
-        Self { ids, connections, ready, len: 0, due_at: Instant::NEVER }
+        Self { ids, connections, ready, len: 0, due_at: Instant::NEVER, spared: 0 }
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -107,6 +110,11 @@ impl ConnectionOrder {
     /// When [`Self::sweep`] next has work.
     pub(super) fn due_at(&self) -> Instant {
         self.due_at
+    }
+
+    /// Notes whether the node is without a quorum, now that requests have come up to this `turn`.
+    pub(super) fn set_stranded(&mut self, is_stranded: bool, turn: Turn) {
+        self.spared = if is_stranded { Turn::MAX } else { self.spared.min(turn) };
     }
 
     /// Takes a poll, and says whether there was room.
@@ -209,7 +217,8 @@ impl ConnectionOrder {
         while let Some(&id) = self.ready.first() {
             let at = self.place_of(id).expect("a listed connection is kept");
             let connection = &mut self.connections[at];
-            let release = connection.next(polls, now, has_leader, sequence, &mut self.due_at);
+            let spared = if has_leader { self.spared } else { Turn::MAX };
+            let release = connection.next(polls, now, spared, sequence, &mut self.due_at);
             if let Some(release) = release {
                 self.len -= usize::from(!matches!(release, Release::Poll(..)));
                 return Some(release);
@@ -297,7 +306,7 @@ impl Connection {
         &mut self,
         polls: &mut Slab<OpenPoll>,
         now: Instant,
-        has_leader: bool,
+        spared: Turn,
         sequence: u64,
         due_at: &mut Instant,
     ) -> Option<Release> {
@@ -324,7 +333,7 @@ impl Connection {
             && let Some(place) = earlier.position(|&(_, it)| write.effect.shows_in(&polls[it]))
             && !has_come(write.cutoff)
         {
-            return (has_leader && has_come(write.patient_until))
+            return (self.polls[place].0 > spared && has_come(write.patient_until))
                 .then(|| Release::GivenUp(self.remove_poll(polls, place).ticket));
         }
         self.released.push_back(ReleasedWrite { sequence, effect: write.effect });

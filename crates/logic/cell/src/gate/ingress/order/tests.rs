@@ -145,6 +145,18 @@ fn without_a_leader_a_write_runs_out_of_time_and_costs_no_poll() {
 }
 
 #[test]
+fn a_poll_that_came_without_a_quorum_is_not_given_up_even_once_that_is_back() {
+    let mut rig = Rig::with(&[]);
+    rig.order.set_stranded(true, 0);
+    [BLOCK, WRITE].iter().for_each(|pdu| rig.push(pdu));
+    assert_eq!(rig.released(), [1]);
+    rig.order.set_stranded(false, 2);
+    rig.order.reroute();
+    assert_eq!(rig.released(), [1]);
+    assert_eq!((rig.wait(), rig.released()), (45 * MS, vec![2]));
+}
+
+#[test]
 fn a_connection_is_forgotten_once_it_has_nothing_under_way() {
     let mut rig = Rig::with(&[OTHER_BLOCK, WRITE]);
     assert_eq!(rig.released(), [1, 2]);
