@@ -8,7 +8,7 @@ use std::sync::mpsc::Receiver;
 use crate::format::{Checkpoint, LogPosition};
 
 /// A batch's payload, and where the batch ends.
-pub(crate) type FlushedBatch = (Vec<u8>, Option<LogPosition>);
+pub(crate) type FlushedBatch = (Vec<u8>, LogPosition);
 
 pub(crate) struct FlushedLog {
     pub(crate) state: Checkpoint,
@@ -20,7 +20,7 @@ impl FlushedLog {
     pub(crate) fn catch_up(&mut self) {
         for (payload, end) in self.batches.try_iter() {
             self.state.apply(&payload).expect("this process encoded the entries");
-            self.state.position = end.unwrap_or(self.state.position);
+            self.state.position = end;
         }
     }
 }

@@ -26,8 +26,6 @@ pub(crate) const KEPT_BYTES: usize = 256 << 10;
 const MEMO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Flusher {
-    /// Only log 0 is replayed. The others go round in one file each.
-    pub(crate) log: usize,
     pub(crate) shared: Arc<Shared>,
     pub(crate) memo: Arc<Memo>,
     pub(crate) file: LogFile,
@@ -42,12 +40,10 @@ impl Flusher {
     pub(crate) fn run(mut self) -> Result<(), Error> {
         let (mut flush, mut check_at) = (Flush::default(), Instant::now() + MEMO_CHECK_INTERVAL);
         loop {
-            match self.shared.queues[self.log].wait(&mut flush, check_at) {
+            match self.shared.queue.wait(&mut flush, check_at) {
                 Wake::Due => self.flush(&mut flush)?,
                 Wake::Idle => {
-                    if self.log == 0 {
-                        self.check_memo();
-                    }
+                    self.check_memo();
                     check_at = Instant::now() + MEMO_CHECK_INTERVAL;
                 }
                 Wake::Closed => return Ok(()),
@@ -95,10 +91,6 @@ impl Flusher {
             (self.file, self.position) = (spare, self.position.next_file());
             self.sealer.unpark();
         }
-        if self.log > 0 && end > FILE_BYTES {
-            self.position.offset = 0;
-            self.file.rewind();
-        }
         let began = Instant::now();
         let frame = |out: &mut Vec<u8>| self.position.frame(&payload, out);
         if let Err(cause) = self.file.append(len, &mut self.scratch, frame) {
@@ -107,12 +99,11 @@ impl Flusher {
         let took = began.elapsed();
         self.scratch.clear();
         self.scratch.shrink_to(KEPT_BYTES);
-        self.shared.queues[self.log].handle_flushed(began, took);
+        self.shared.queue.handle_flushed(began, took);
         let weight = payload.len().max(len / PADDED_PER_BACKLOG_BYTE);
         self.shared.backlog_bytes.fetch_add(weight as u64, Relaxed);
-        let end = (self.log == 0).then_some(self.position);
-        end.into_iter().for_each(|end| self.memo.flushed(end));
-        let _ = self.flushed.send((payload, end));
+        self.memo.flushed(self.position);
+        let _ = self.flushed.send((payload, self.position));
         Ok(took)
     }
 

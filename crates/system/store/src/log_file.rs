@@ -27,10 +27,6 @@ impl LogFile {
         Ok(Self { file, offset: 0 })
     }
 
-    pub(crate) fn rewind(&mut self) {
-        self.offset = 0;
-    }
-
     /// Adds durably the whole sectors that `fill` appends, which come to `len` bytes. `scratch` only
     /// saves an allocation.
     ///

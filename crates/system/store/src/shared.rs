@@ -21,7 +21,7 @@ use crate::stored_cell::StoredCell;
 pub(crate) struct Shared {
     pub(crate) folder: DataFolder,
     pub(crate) memo: MemoPlace,
-    pub(crate) queues: Vec<FlushQueue>,
+    pub(crate) queue: FlushQueue,
     /// How much of the log follows the checkpoint, with padding at a discount.
     pub(crate) backlog_bytes: AtomicU64,
     pub(crate) usage: Mutex<DiskUsage>,
@@ -39,8 +39,8 @@ impl Shared {
     pub(crate) fn new(folder: DataFolder, lock: File, memo: MemoPlace, log: FlushedLog) -> Self {
         Self {
             folder,
-            queues: Vec::from_iter((0..memo.current().rings()).map(|_| FlushQueue::new())),
             memo,
+            queue: FlushQueue::new(),
             backlog_bytes: AtomicU64::new(0),
             usage: Mutex::default(),
             scrubs: Mutex::default(),
@@ -78,7 +78,7 @@ impl Shared {
     /// Stops trusting the disk, for good, and tells the event loop to stop the node.
     fn fail(&self, error: Error) {
         self.memo.erase();
-        self.queues.iter().for_each(FlushQueue::close);
+        self.queue.close();
         let error = Arc::new(error);
         if self.failure.set(Arc::clone(&error)).is_ok() {
             self.notifier.post(Notice::Failed(error));

@@ -94,26 +94,7 @@ impl Store {
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
         let sealer = Sealer::new(Arc::clone(&shared), spares, position, Arc::clone(&sealer_order));
         let sealer = shared.spawn("seal", move || sealer.run());
-        for log in 1..writers {
-            let folder = DataFolder(shared.folder.0.join(format!("loop{log}")));
-            crate::folder::create_dir(&folder.log())?;
-            let (mut pool, spares) = FilePool::new(folder, 0);
-            pool.fill_up_to(0)?;
-            let flusher = Flusher {
-                log,
-                shared: Arc::clone(&shared),
-                memo: shared.memo.current(),
-                file: spares.recv().expect("it was just made"),
-                scratch: Vec::new(),
-                spares,
-                position,
-                flushed: flushed.clone(),
-                sealer: sealer.thread().clone(),
-            };
-            shared.spawn("flush", move || flusher.run());
-        }
         let flusher = Flusher {
-            log: 0,
             shared: Arc::clone(&shared),
             memo: shared.memo.current(),
             file,
@@ -229,7 +210,7 @@ impl Store {
 impl Inner {
     fn stop(&self, sealer_order: u8) {
         let Some([flusher, sealer]) = self.threads.lock().take() else { return };
-        self.shared.queues.iter().for_each(|queue| queue.close());
+        self.shared.queue.close();
         flusher.join().expect("the flush thread doesn't panic");
         self.sealer_order.store(sealer_order, Ordering::Release);
         sealer.thread().unpark();

@@ -35,7 +35,7 @@ impl LogWriter {
 
     /// Has all the entries so far flushed. One [`Notice::Flushed`] follows each call, in order.
     pub fn flush(&mut self, demand: Demand) {
-        self.shared.queues[self.ring].push(&self.payload, demand, &self.inbox);
+        self.shared.queue.push(&self.payload, demand, &self.inbox);
         self.payload.clear();
         self.payload.shrink_to(KEPT_BYTES);
     }
