@@ -65,3 +65,36 @@ waiting for each other, but didn't separate that from the faults' own cost.
 On one connection a write still waits out the poll in flight. With the default deadline that loses about
 a tenth of the writes at a scan of 50 ms, and half at 100 ms. Nothing but a second connection or a
 longer deadline can help, and `status` names both.
+
+## The figures of 0.2.0
+These come from `python3 -m bench scans --seconds 10 --repeats 1`, on a shared machine with 32 cores and
+a flush of 0.24 ms. Eight simulated controllers are each polled by screens in a closed loop, and get
+three writes a second, which makes about 240 writes in a run. Every answer is checked. "Polls" counts
+the answers that the screens got, and "requests served" the work that the controllers did. Both are
+given as a share of the same count over direct connections.
+
+With `max_connections` at one more than the number of screens:
+
+| scan | screens | writes lost | slowest write, less the slowest over direct connections | polls, different blocks | polls, same blocks | requests served, same blocks |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 ms | 3 | 0 | 9 ms | 100% | 99% | 34% |
+| 10 ms | 8 | 0 | 12 ms | 98% | 96% | 13% |
+| 20 ms | 3 | 0 | 12 ms | 100% | 100% | 35% |
+| 20 ms | 8 | 0 | 17 ms | 99% | 99% | 13% |
+| 50 ms | 3 | 0 | -1 ms | 99% | 100% | 37% |
+| 50 ms | 8 | 0 | 13 ms | 98% | 100% | 14% |
+| 100 ms | 3 | 0 | 4 ms | 97% | 99% | 40% |
+| 100 ms | 8 | 0 | 13 ms | 93% | 99% | 16% |
+
+On one connection, with the default deadline and screens that read the same block:
+
+| scan | screens | writes lost | polls | requests served |
+| --- | --- | --- | --- | --- |
+| 10 ms | 3 | 0% | 95% | 33% |
+| 10 ms | 8 | 0% | 91% | 12% |
+| 20 ms | 3 | 0% | 94% | 33% |
+| 20 ms | 8 | 0% | 93% | 12% |
+| 50 ms | 3 | 10% | 86% | 32% |
+| 50 ms | 8 | 11% | 86% | 12% |
+| 100 ms | 3 | 56% | 86% | 30% |
+| 100 ms | 8 | 56% | 84% | 12% |
