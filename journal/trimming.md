@@ -40,4 +40,4 @@ A *stand-in* is a *fallback holder*, a channel's *duty* is its *mode*, and a *br
 
 ## The target is missed
 We looked through `node`, `device` and placement for more, and found no unused code and no mechanism without a promise or a finding behind it.
-Moving the supervisor and the plant file's handling into another crate would take about 1,400 lines off the count, and simplify nothing.
+Moving the supervisor and the plant file's handling into another crate would take about 1,150 lines off the count, and simplify nothing.

@@ -80,7 +80,7 @@ impl Host {
             return true;
         }
         // The gaps grow, since a machine that doesn't answer at once is probably cut off.
-        let gap = Duration::max(self.timing.beat() / 2, now.since(since) / 4);
+        let gap = Duration::max(self.timing.ping_gap(), now.since(since) / 4);
         if self.has_come(pings.asked_at + gap) {
             self.link_mut(peer).pings.asked_at = now;
             self.events.push_back(Event::PingPeer(peer));

@@ -74,15 +74,15 @@ pub mod drop_counts {
     use qgate_chain::DropReason;
     use serde::{Deserialize, Deserializer, Serializer};
 
-    type Counts = [u64; DropReason::ALL.len()];
+    type DropCounts = [u64; DropReason::ALL.len()];
 
     /// Writes the counts as a list.
-    pub fn serialize<S: Serializer>(counts: &Counts, out: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(counts: &DropCounts, out: S) -> Result<S::Ok, S::Error> {
         out.collect_seq(counts)
     }
 
     /// Takes a missing count for zero, and ignores one for an unknown reason.
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Counts, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<DropCounts, D::Error> {
         let counts = Vec::deserialize(input)?;
         Ok(std::array::from_fn(|reason| counts.get(reason).copied().unwrap_or(0)))
     }

@@ -36,4 +36,6 @@ pub use priority::Priority;
 pub use report::{DeclareError, MoveError, Phase};
 pub use status::{Connectivity, ControllerSet, Fitness, Health, Status};
 pub use time::{Instant, Now, drift, micros};
-pub use timing::{MEMORY, PATIENCE, RESEND_WINDOW, RETRY_GAP, Timing};
+pub use timing::{
+    CONNECT_TIME, MEMORY, PATIENCE, RESEND_WINDOW, RETRY_GAP, RIVAL_PATIENCE, Timing,
+};

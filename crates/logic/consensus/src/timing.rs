@@ -15,6 +15,10 @@ pub const RETRY_GAP: Duration = PATIENCE.saturating_mul(4);
 /// How long a failure is held against a node.
 pub const MEMORY: Duration = RETRY_GAP.saturating_mul(60);
 
+/// How long a connection may take to open and show that it works.
+pub const CONNECT_TIME: Duration = PATIENCE.saturating_mul(2);
+/// A rival that claims a leader's address for this long is no deposed leader of the same cell.
+pub const RIVAL_PATIENCE: Duration = RETRY_GAP.saturating_mul(4);
 /// The longest that a record which nothing waits for stays unflushed.
 pub(crate) const LAZY_FLUSH_WAIT: Duration = PATIENCE.checked_div(10).expect("not by zero");
 /// How long a link that broke soon after coming up must last before it's trusted again.
@@ -62,6 +66,26 @@ impl Timing {
     /// How long after its arrival a write waits for its connection's earlier polls.
     pub fn wait_for_polls(&self) -> Duration {
         self.cutoff() * 3 / 5
+    }
+
+    /// A write that is dropped after it had this much time left is its controller's fault.
+    pub fn fair_chance(&self) -> Duration {
+        self.cutoff() / 2
+    }
+
+    /// How long after a write's arrival polls are kept off its connection while it commits.
+    pub fn wait_for_commit(&self) -> Duration {
+        self.cutoff() / 5
+    }
+
+    /// How long a write may be held behind a failover, and still have time to be sent.
+    pub fn bearable_hold(&self) -> Duration {
+        self.deadline / 2
+    }
+
+    /// The least time between two pings of a silent peer.
+    pub fn ping_gap(&self) -> Duration {
+        self.beat() / 2
     }
 
     /// The longest that a flush waits for more writes to join it.

@@ -3,7 +3,7 @@
 use qgate_cell::{Accepts, Instant, Now, WriteSource};
 use qgate_config::Controller;
 
-use crate::channel::{Channel, Mode};
+use crate::channel::{Channel, ChannelMode};
 use crate::codec::Codec;
 use crate::connection::DeviceConnection;
 use crate::device::{Device, Units};
@@ -133,7 +133,7 @@ impl<Q: RequestSource> Connections<Q> {
             let mode = self.mode(step);
             self.writes.drive(step, mode);
             let asked = (step.device.probe.latest_demand(), step.device.must_reconnect);
-            let is_serving = mode != Mode::Rest && self.writes.has_been_accepted();
+            let is_serving = mode != ChannelMode::Rest && self.writes.has_been_accepted();
             self.polls.drive(step, is_serving);
             // Either part may have learnt something that changes the other's work.
             let is_settled =
@@ -171,19 +171,19 @@ impl<Q: RequestSource> Connections<Q> {
     }
 
     /// What the write connection should do.
-    fn mode(&mut self, step: &Step<'_, Q>) -> Mode {
+    fn mode(&mut self, step: &Step<'_, Q>) -> ChannelMode {
         if self.is_released || step.instant() >= self.release_at(step.device) {
             let backlog = step.backlog();
             self.is_released = backlog.writes + backlog.polls == 0;
         }
         if !self.is_wanted || self.is_released || self.new_settings.is_some() {
-            return Mode::Rest;
+            return ChannelMode::Rest;
         }
         let accepts = if self.polls.take_polls(step) { Accepts::Writes } else { Accepts::Anything };
         match self.source {
-            WriteSource::Own => Mode::Serve(accepts, None),
-            WriteSource::Pending => Mode::Serve(Accepts::Polls(SocketId::WRITES.0), None),
-            WriteSource::Shared(source) => Mode::Serve(accepts, Some(source)),
+            WriteSource::Own => ChannelMode::Serve(accepts, None),
+            WriteSource::Pending => ChannelMode::Serve(Accepts::Polls(SocketId::WRITES.0), None),
+            WriteSource::Shared(source) => ChannelMode::Serve(accepts, Some(source)),
         }
     }
 
@@ -249,7 +249,7 @@ impl<Q: RequestSource> Connections<Q> {
     }
 
     /// After each answer of a slow device, checks whether writes can meet their deadline.
-    fn judge_speed(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
+    fn judge_speed(&mut self, step: &mut Step<'_, Q>, mode: ChannelMode) {
         let (answers, settings) = (step.device.speed.answers(), step.settings());
         if answers == self.judged_at.0 || !step.device.speed.is_slow() && settings.gap.is_zero() {
             return;
@@ -258,7 +258,7 @@ impl<Q: RequestSource> Connections<Q> {
         let (_, expired) =
             std::mem::replace(&mut self.judged_at, (answers, backlog.expired_writes));
         let queued = backlog.writes as u64 + backlog.expired_writes.saturating_sub(expired);
-        let waits_out_polls = !matches!(mode, Mode::Serve(Accepts::Writes, _));
+        let waits_out_polls = !matches!(mode, ChannelMode::Serve(Accepts::Writes, _));
         let turns = u32::try_from(queued).unwrap_or(u32::MAX).max(waits_out_polls.into());
         let each = step.device.speed.answer_time() + settings.gap;
         let timing = step.queue.timing_of(step.key);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use qgate_cell::{Accepts, Instant};
 use qgate_config::Controller;
 
-use crate::channel::{Channel, Mode};
+use crate::channel::{Channel, ChannelMode};
 use crate::codec::Codec;
 use crate::device::Device;
 use crate::health::Trouble;
@@ -34,7 +34,7 @@ pub(crate) struct Pollers<Q: RequestSource> {
 
 pub(crate) struct Poller<Q: RequestSource> {
     pub(crate) channel: Channel<Q>,
-    mode: Mode,
+    mode: ChannelMode,
 }
 
 impl<Q: RequestSource> Pollers<Q> {
@@ -54,18 +54,19 @@ impl<Q: RequestSource> Pollers<Q> {
             self.drive_one(step, place, place < limit);
         }
         if std::mem::take(&mut step.device.has_evicted)
-            && let Some(newest) = self.pollers.iter().rposition(|it| it.mode != Mode::Rest)
+            && let Some(newest) = self.pollers.iter().rposition(|it| it.mode != ChannelMode::Rest)
         {
             self.give_up(step, newest);
         }
         if self.serving() < limit && self.would_use_another(step) {
-            let place = self.pollers.iter().position(|it| it.mode == Mode::Rest);
+            let place = self.pollers.iter().position(|it| it.mode == ChannelMode::Rest);
             let place = place.unwrap_or_else(|| {
                 let channel = Channel::new(SocketId(SocketId::POLLS.0 + self.pollers.len()));
-                self.pollers.push(Poller { channel, mode: Mode::Rest });
+                self.pollers.push(Poller { channel, mode: ChannelMode::Rest });
                 self.pollers.len() - 1
             });
-            self.pollers[place].mode = Mode::Serve(Accepts::Polls(SocketId::POLLS.0 + place), None);
+            self.pollers[place].mode =
+                ChannelMode::Serve(Accepts::Polls(SocketId::POLLS.0 + place), None);
             self.drive_one(step, place, true);
         }
     }
@@ -79,31 +80,31 @@ impl<Q: RequestSource> Pollers<Q> {
     }
 
     fn serving(&self) -> usize {
-        self.pollers.iter().filter(|poller| poller.mode != Mode::Rest).count()
+        self.pollers.iter().filter(|poller| poller.mode != ChannelMode::Rest).count()
     }
 
     fn would_use_another(&self, step: &Step<'_, Q>) -> bool {
-        let mut serving = self.pollers.iter().filter(|poller| poller.mode != Mode::Rest);
+        let mut serving = self.pollers.iter().filter(|poller| poller.mode != ChannelMode::Rest);
         step.instant() >= self.grow_at && serving.all(Poller::has_poll) && step.backlog().polls > 0
     }
 
     fn drive_one(&mut self, step: &mut Step<'_, Q>, place: usize, is_allowed: bool) {
         let (now, poller) = (step.instant(), &mut self.pollers[place]);
         if !is_allowed || now >= poller.idle_at(step.device) {
-            poller.mode = Mode::Rest;
+            poller.mode = ChannelMode::Rest;
         }
         poller.channel.drive(step, poller.mode);
         let is_unserved = poller.channel.connection.as_ref().is_some_and(|it| it.is_unserved());
         let failing_for = poller.channel.dialer.failing_since.map(|since| now.since(since));
         let has_failed = poller.channel.was_turned_away() || failing_for > Some(DIAL_TIME_MAX);
-        if poller.mode != Mode::Rest && (is_unserved || has_failed) {
+        if poller.mode != ChannelMode::Rest && (is_unserved || has_failed) {
             self.give_up(step, place);
         }
     }
 
     /// Drops a connection that is more than the device takes.
     fn give_up(&mut self, step: &mut Step<'_, Q>, place: usize) {
-        self.pollers[place].mode = Mode::Rest;
+        self.pollers[place].mode = ChannelMode::Rest;
         self.pollers[place].channel.close(step);
         let (now, served) = (step.instant(), self.serving() + 1);
         // A former leader may hold some for a while, so only a limit that stays is reported.

@@ -9,8 +9,8 @@ mod report;
 use qgate_chain::{Members, Topic};
 use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
 use qgate_consensus::{
-    CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PATIENCE, PEERS, PeerId,
-    PeerIndex, Phase, Priority, RETRY_GAP, Restored, Status, third,
+    CONNECT_TIME, CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PEERS,
+    PeerId, PeerIndex, Phase, Priority, RETRY_GAP, Restored, Status, third,
 };
 use qgate_prefetch::prefetch_all;
 
@@ -488,7 +488,7 @@ impl Replica {
             Connectivity::Both
         };
         // A node that has just come back may lack its leader only because that link is slower to open.
-        let third_is_stranded = links[third(peer)].alive_for(now) >= 2 * PATIENCE
+        let third_is_stranded = links[third(peer)].alive_for(now) >= CONNECT_TIME
             && self.consensus.known(third(peer)).is_some_and(|third| !third.health.has_leader);
         let controllers = self.gate.controllers();
         Health {

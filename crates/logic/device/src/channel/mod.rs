@@ -34,7 +34,7 @@ pub(crate) struct Channel<Q: RequestSource> {
 
 /// What a channel is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Mode {
+pub(crate) enum ChannelMode {
     /// Hold a connection, from the cell's shared source if one is given, and send these on it.
     Serve(Accepts, Option<SocketAddr>),
     /// Finish what is in flight, and hold no connection.
@@ -58,7 +58,7 @@ impl<Q: RequestSource> Channel<Q> {
     }
 
     /// Takes replies, replaces the connection if need be, and sends requests.
-    pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
+    pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, mode: ChannelMode) {
         self.serve(step, mode);
         if self.connection.is_none() {
             self.dial(step, mode);
@@ -97,7 +97,7 @@ impl<Q: RequestSource> Channel<Q> {
     }
 
     /// When the channel next needs attention, given that it has had some at `now`.
-    pub(crate) fn wake_at(&self, now: Instant, device: &Device, mode: Mode) -> Instant {
+    pub(crate) fn wake_at(&self, now: Instant, device: &Device, mode: ChannelMode) -> Instant {
         let Some(connection) = &self.connection else {
             return self.goal(mode).map_or(Instant::NEVER, |_| self.dialer.due_at());
         };
@@ -115,14 +115,14 @@ impl<Q: RequestSource> Channel<Q> {
         self.dialer.socket == SocketId::WRITES
     }
 
-    fn goal(&self, mode: Mode) -> Option<Goal> {
+    fn goal(&self, mode: ChannelMode) -> Option<Goal> {
         match mode {
-            Mode::Serve(_, shared) => Some(Goal::Connect(shared)),
-            Mode::Rest => self.dialer.suspects_half_open().then_some(Goal::Ping),
+            ChannelMode::Serve(_, shared) => Some(Goal::Connect(shared)),
+            ChannelMode::Rest => self.dialer.suspects_half_open().then_some(Goal::Ping),
         }
     }
 
-    fn dial(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
+    fn dial(&mut self, step: &mut Step<'_, Q>, mode: ChannelMode) {
         let Some(goal) = self.goal(mode) else { return self.dialer.reset(step.sockets) };
         if self.carries_writes() && std::mem::take(&mut step.device.must_reconnect) {
             self.dialer.reset(step.sockets);
@@ -152,7 +152,7 @@ impl<Q: RequestSource> Channel<Q> {
         }
     }
 
-    fn serve(&mut self, step: &mut Step<'_, Q>, mode: Mode) {
+    fn serve(&mut self, step: &mut Step<'_, Q>, mode: ChannelMode) {
         let Some(mut connection) = self.connection.take() else { return };
         match self.exchange(step, &mut connection, mode) {
             Ok(None) => self.connection = Some(connection),
@@ -166,7 +166,7 @@ impl<Q: RequestSource> Channel<Q> {
         &mut self,
         step: &mut Step<'_, Q>,
         connection: &mut DeviceConnection<Q>,
-        mode: Mode,
+        mode: ChannelMode,
     ) -> Result<Option<Ending>, Trouble> {
         connection.date_requests(step.sockets);
         connection.receive(step)?;
@@ -197,9 +197,9 @@ impl<Q: RequestSource> Channel<Q> {
         &self,
         step: &mut Step<'_, Q>,
         connection: &DeviceConnection<Q>,
-        mode: Mode,
+        mode: ChannelMode,
     ) -> Option<Accepts> {
-        let Mode::Serve(accepts, shared) = mode else { return None };
+        let ChannelMode::Serve(accepts, shared) = mode else { return None };
         if self.carries_writes() && step.device.must_reconnect {
             // A handshake from any other port would prove nothing.
             let source = Some(connection.stream.path.source);

@@ -12,7 +12,7 @@ use qgate_load::Admission;
 use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame};
 
 use super::arrival::{self, Receipt, Stamps};
-use super::framing::{BadFraming, Framing, count_rtu_frames};
+use super::framing::{BadFraming, Framing, ReadError, count_rtu_frames};
 use super::port::HANDSHAKE_TIME_MAX;
 use super::port::StationIdentity;
 use super::presence::Presence;
@@ -81,12 +81,12 @@ enum Input {
 }
 
 /// What all connections share for reading.
-pub(super) struct Reader {
+pub(super) struct ReadState {
     pub(super) stamps: Stamps,
     scratch: Box<[u8]>,
 }
 
-impl Default for Reader {
+impl Default for ReadState {
     fn default() -> Self {
         let scratch = vec![0; FRAME_LEN_MAX + READ_BYTES_MAX].into();
         Self { stamps: Stamps::default(), scratch }
@@ -105,17 +105,6 @@ pub(super) struct Arrived<'a> {
     /// How many frames came before it on its connection.
     pub(super) earlier: u32,
     pub(super) first_transaction: u16,
-}
-
-/// Why a connection's input ended early.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum ReadError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Framing(#[from] BadFraming),
-    #[error("the rest of a frame never came")]
-    Unfinished,
 }
 
 impl Connection {
@@ -190,7 +179,7 @@ impl Connection {
     pub(super) fn read(
         &mut self,
         now: Now,
-        reader: &mut Reader,
+        reader: &mut ReadState,
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
         let result = self.read_frames(now, reader, take);
@@ -266,10 +255,10 @@ impl Connection {
     fn read_frames(
         &mut self,
         now: Now,
-        reader: &mut Reader,
+        reader: &mut ReadState,
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
-        let Reader { stamps, scratch } = reader;
+        let ReadState { stamps, scratch } = reader;
         let (kept, room) = scratch.split_at_mut(self.partial.len());
         kept.copy_from_slice(&self.partial);
         // More could take a lone station past the room in its controller's queue.
@@ -384,7 +373,7 @@ mod tests {
 
     #[test]
     fn a_flood_is_read_in_small_turns_and_not_while_its_replies_are_owed_or_untaken() {
-        let ((mut station, mut node), mut reader) = (pair(), Reader::default());
+        let ((mut station, mut node), mut reader) = (pair(), ReadState::default());
         let turn_max = (FRAME_LEN_MAX + READ_BYTES_MAX).div_ceil(REQUEST.len());
         station.write_all(&REQUEST.repeat(2 * OUTSTANDING_MAX)).unwrap();
         while node.outstanding < OUTSTANDING_MAX {
@@ -409,7 +398,7 @@ mod tests {
     #[test]
     fn the_recorded_span_of_each_request_in_a_backlog_holds_its_arrival() {
         let listener = crate::stations::listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
-        let (mut reader, empty_at) = (Reader::default(), clock::now());
+        let (mut reader, empty_at) = (ReadState::default(), clock::now());
         reader.stamps.watch();
         let mut station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let sent = [(); 3].map(|()| {

@@ -5,6 +5,8 @@
 //! would sooner or later give a true Modbus TCP frame a valid RTU checksum. For the same
 //! reason, a controller that doesn't take RTU gets every whole request of the standard.
 
+use std::io;
+
 use qgate_modbus::function::{
     MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
 };
@@ -28,6 +30,17 @@ pub(super) enum BadFraming {
     UnexpectedRtu,
     #[error("the first request is a write in RTU, and another request in Modbus TCP; read first")]
     Ambiguous,
+}
+
+/// Why a connection's input ended early.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ReadError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Framing(#[from] BadFraming),
+    #[error("the rest of a frame never came")]
+    Unfinished,
 }
 
 impl Framing {

@@ -25,7 +25,7 @@ use qgate_load::Intake;
 use qgate_modbus::{Exception, Frame};
 use slab::Slab;
 
-use self::connection::{Connection, Reader};
+use self::connection::{Connection, ReadState};
 pub(crate) use self::floating::StationChange;
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
@@ -53,7 +53,7 @@ pub(crate) struct Stations {
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
     reach: NetworkContact,
-    reader: Reader,
+    reader: ReadState,
     crowding_log: Throttle,
     reset_log: Throttle,
 }
@@ -84,7 +84,7 @@ impl Stations {
             unsent_bytes: 0,
             changes: VecDeque::new(),
             reach: NetworkContact::new(clock::instant()),
-            reader: Reader::default(),
+            reader: ReadState::default(),
             crowding_log: Throttle::default(),
             reset_log: Throttle::default(),
         }

@@ -13,8 +13,7 @@ use qgate_config::{Controller, Grant, Plant, Protocol, RuleMode};
 use qgate_modbus::{Access, Exception, Frame, Malformed};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use super::connection::ReadError;
-use super::framing::BadFraming;
+use super::framing::{BadFraming, ReadError};
 use super::readers::Readers;
 use crate::throttle::Throttle;
 

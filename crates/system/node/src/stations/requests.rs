@@ -9,7 +9,8 @@ use qgate_load::Reading;
 use qgate_modbus::{Exception, Frame};
 
 use super::Stations;
-use super::connection::{Arrived, ReadError};
+use super::connection::Arrived;
+use super::framing::ReadError;
 use super::port::RequestKind;
 use crate::{Engine, clock};
 

@@ -14,7 +14,7 @@ use std::net::{IpAddr, SocketAddr};
 use qgate_chain::Summary;
 use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerIndex, RETRY_GAP};
 
-use super::{Assignment, Peers, claim};
+use super::{Assignment, CellPeers, claim};
 use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure};
 use crate::config::ControllerId;
 use crate::gate::egress::Controller;
@@ -117,7 +117,7 @@ impl Floating {
 
     pub(super) fn handle_own_station(
         &mut self,
-        peers: &mut Peers,
+        peers: &mut CellPeers,
         station: SocketAddr,
         is_open: bool,
     ) {
@@ -168,7 +168,7 @@ impl Floating {
         // A station's first write would otherwise spend its deadline behind the old leader's last,
         // and be dropped in silence. Refused for a moment longer, it just connects again.
         let Controller { holds, config, .. } = &controllers[self.slot];
-        let due_at = due_at.max(holds.contested_until(config) - config.deadline / 2);
+        let due_at = due_at.max(holds.contested_until(config) - config.timing().bearable_hold());
         host.has_come(due_at).then(|| {
             self.unfit_since = None;
             Assignment { address: self.address, holder: name }
@@ -178,13 +178,13 @@ impl Floating {
     /// Makes the claim that the committed chain calls for, and tells the node and the peers.
     pub(super) fn advance(
         &mut self,
-        peers: &mut Peers,
+        peers: &mut CellPeers,
         route: Route,
         departure: Departure,
         is_cut_off: bool,
     ) {
         self.tell_candidacy(peers, departure, is_cut_off);
-        let Peers { host, consensus, cell } = peers;
+        let CellPeers { host, consensus, cell } = peers;
         self.unfit_since.take_if(|_| !consensus.is_leader());
         let holder = consensus.log().applied().holder(self.address);
         let new_claim = match holder {
@@ -258,7 +258,7 @@ impl Floating {
         }
     }
 
-    fn tell_candidacy(&mut self, peers: &mut Peers, departure: Departure, is_cut_off: bool) {
+    fn tell_candidacy(&mut self, peers: &mut CellPeers, departure: Departure, is_cut_off: bool) {
         let (now, deadline) = (peers.host.instant(), peers.host.timing.deadline);
         let has_left = match departure {
             Departure::Staying => false,

@@ -88,7 +88,7 @@ impl Addresses {
     ) {
         let cell = self.cell;
         if let Some(floating) = self.floating.iter_mut().find(|it| it.slot == slot) {
-            floating.handle_own_station(&mut Peers { host, consensus, cell }, station, is_open);
+            floating.handle_own_station(&mut CellPeers { host, consensus, cell }, station, is_open);
         }
     }
 
@@ -128,7 +128,7 @@ impl Addresses {
                 true => Departure::Answering,
             };
             let route = ingress.route();
-            let peers = &mut Peers { host, consensus, cell: self.cell };
+            let peers = &mut CellPeers { host, consensus, cell: self.cell };
             for floating in &mut self.floating {
                 let has_failed =
                     controllers[floating.slot].reach.has_just_led_in_vain(peers.host.instant());
@@ -226,13 +226,13 @@ impl Addresses {
 }
 
 /// One cell's way to its peers.
-struct Peers<'a> {
+struct CellPeers<'a> {
     host: &'a mut Host,
     consensus: &'a Consensus,
     cell: CellKey,
 }
 
-impl Peers<'_> {
+impl CellPeers<'_> {
     fn post(&mut self, message: &Message<'_>) {
         for peer in PEERS {
             self.host.link_mut(self.consensus.peer_id(peer)).post(self.cell, message);

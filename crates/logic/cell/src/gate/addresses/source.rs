@@ -8,7 +8,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Hash, Holder, Summary};
-use qgate_consensus::{Consensus, Instant, PEERS, RETRY_GAP};
+use qgate_consensus::{Consensus, Instant, PEERS, RIVAL_PATIENCE};
 
 use super::exemptions::{self, Exemptions};
 use super::{Assignment, claim};
@@ -181,7 +181,7 @@ impl Source {
 
     /// A deposed leader soon learns of its successor, so a lasting rival belongs to another plant.
     fn is_anothers(&self, host: &Host) -> bool {
-        self.outranked_since.is_some_and(|since| host.instant().since(since) >= 4 * RETRY_GAP)
+        self.outranked_since.is_some_and(|since| host.instant().since(since) >= RIVAL_PATIENCE)
     }
 }
 

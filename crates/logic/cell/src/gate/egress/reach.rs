@@ -5,7 +5,7 @@
 //! A trial comes from the node's own address, so it can pass where the source address will fail.
 //! It therefore counts for less each time that the node has led in vain.
 
-use qgate_consensus::{Instant, MEMORY, PATIENCE, RETRY_GAP};
+use qgate_consensus::{CONNECT_TIME, Instant, MEMORY, RETRY_GAP};
 
 #[derive(Default)]
 pub(in crate::gate) struct Reach {
@@ -112,7 +112,7 @@ impl Reach {
             Trial::Trying { until, .. } if now < until && !succeeded => self.trial,
             Trial::Trying { .. } => Trial::Resting { until: now + RETRY_GAP, succeeded },
             Trial::Idle | Trial::Resting { .. } => Trial::Trying {
-                until: now + 2 * PATIENCE,
+                until: now + CONNECT_TIME,
                 succeeded_before: self.has_passed_trial(),
             },
         };

@@ -165,7 +165,7 @@ impl Egress {
         while let Some(queued) = self.controllers[slot].queue.pop_expired_write(leaves_at) {
             let Controller { config, held_at, reach, .. } = &self.controllers[slot];
             // The controller is to blame only if the write had half of its time left for it.
-            let was_held_long = queued.deadline.since(*held_at) < config.timing().cutoff() / 2;
+            let was_held_long = queued.deadline.since(*held_at) < config.timing().fair_chance();
             let reason = if queued.write.index >= log.commit_len() {
                 DropReason::NoQuorum
             } else if was_held_long {
@@ -215,7 +215,7 @@ impl Egress {
         let queued = admitted.and_then(|(slot, deadline)| {
             let (unit, pdu) = (record.unit, Pdu::from_slice(record.pdu));
             let came_late =
-                deadline.since(now) < self.controllers[slot].config.timing().cutoff() / 2;
+                deadline.since(now) < self.controllers[slot].config.timing().fair_chance();
             self.controllers.push_write(
                 slot,
                 QueuedWrite {

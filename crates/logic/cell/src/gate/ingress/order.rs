@@ -28,7 +28,7 @@ pub(super) struct ConnectionOrder {
     /// The ids of the connections that have something under way. They are seldom more than a few.
     ids: SmallVec<[u64; 4]>,
     /// In the same order.
-    connections: Vec<Connection>,
+    connections: Vec<ConnectionState>,
     /// The ids of those that may have a request to release, each at most once.
     ready: InlineFifo<u64, 2>,
     /// How many polls and waiting writes there are.
@@ -52,7 +52,7 @@ pub(super) enum Release {
 pub(super) type Turn = u64;
 
 #[derive(Default)]
-struct Connection {
+struct ConnectionState {
     polls: InlineFifo<(Turn, Handle<OpenPoll>), 2>,
     /// How many of `polls` have gone down the current route.
     polls_released: usize,
@@ -263,11 +263,11 @@ impl ConnectionOrder {
         self.ids.iter().position(|&it| it == id)
     }
 
-    fn add_to(&mut self, id: u64) -> &mut Connection {
+    fn add_to(&mut self, id: u64) -> &mut ConnectionState {
         self.len += 1;
         let at = self.place_of(id).unwrap_or_else(|| {
             self.ids.push(id);
-            self.connections.push(Connection::default());
+            self.connections.push(ConnectionState::default());
             self.ids.len() - 1
         });
         self.list(at);
@@ -282,7 +282,7 @@ impl ConnectionOrder {
     }
 
     fn follow_ending(&mut self, at: usize) {
-        let Connection { polls, polls_released, waiting, .. } = &self.connections[at];
+        let ConnectionState { polls, polls_released, waiting, .. } = &self.connections[at];
         if *polls_released < polls.len() || !waiting.is_empty() {
             self.list(at);
         } else {
@@ -300,7 +300,7 @@ impl ConnectionOrder {
     }
 }
 
-impl Connection {
+impl ConnectionState {
     /// Brings `due_at` forward to when time alone would change the answer.
     fn next(
         &mut self,

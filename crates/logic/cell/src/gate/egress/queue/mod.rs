@@ -226,7 +226,7 @@ impl Queue {
         let (Some(write), Some(answer_time)) = (self.writes.front(), self.answer_time) else {
             return false;
         };
-        let committed_by = write.deadline - at.timing.cutoff() * 4 / 5;
+        let committed_by = write.deadline - at.timing.cutoff() + at.timing.wait_for_commit();
         at.now + answer_time >= write.deadline
             && !at.is_held
             && !self.has_come(at.now, committed_by)

@@ -15,12 +15,12 @@ pub(super) struct PeerWrites {
     /// Whether that process has been lost since. Its restart is then no second loss.
     pub(super) is_lost: bool,
     /// Its resendable writes from there on, as of the last search.
-    writes: Fifo<Listed>,
+    writes: Fifo<PeerWrite>,
     /// How much of the log has been searched.
     searched: u64,
 }
 
-struct Listed {
+struct PeerWrite {
     index: u64,
     sequence: u64,
     transaction: u16,
@@ -65,7 +65,11 @@ impl PeerWrites {
         let searched = std::mem::replace(&mut self.searched, log.len());
         let new = (index_before(log, first, searched)..log.len()).filter_map(|index| {
             let (_, write) = log.write_at(index).filter(|(_, it)| is_resendable(it, first))?;
-            Some(Listed { index, sequence: write.origin.sequence, transaction: write.transaction })
+            Some(PeerWrite {
+                index,
+                sequence: write.origin.sequence,
+                transaction: write.transaction,
+            })
         });
         self.writes.extend(new);
     }
