@@ -139,8 +139,18 @@ pub(crate) struct UnansweredWrite<'a> {
     pub(crate) device: &'a str,
     pub(crate) write: WriteRef,
     pub(crate) unit: u8,
-    /// How much longer it may be lying in a path that is known to have stalled.
-    pub(crate) in_transit_us: u32,
+    pub(crate) transit: Transit,
+}
+
+/// Whether an unanswered write can still arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Transit {
+    /// The sender knows of no stall.
+    Unsuspected,
+    /// It may lie in a stalled path for this much longer.
+    Stalled { remaining_us: u32 },
+    /// A handshake has proved its connection dead.
+    Over,
 }
 
 impl Message<'_> {

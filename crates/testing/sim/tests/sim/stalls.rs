@@ -215,3 +215,16 @@ fn with_a_source_address_no_poll_without_a_leader_passes_its_write_however_long_
         assert!(passes(world).requests[stalled].heard);
     }
 }
+
+/// A machine that stalls loses packets too, and only its own handshake can show what became of them.
+#[test]
+fn a_successor_stops_holding_a_controller_once_the_former_leader_has_proved_its_write_lost() {
+    for span_ms in [60, 200] {
+        on_one_cell(|mut world| {
+            let lost = write_into(&mut world, Fault::Isolate(A), span_ms);
+            world.run_for(ms(span_ms + 150));
+            assert!(forwards(&mut world, C), "after a cut of {span_ms} ms");
+            assert_eq!(deliveries(&passes(world), lost), 0);
+        });
+    }
+}

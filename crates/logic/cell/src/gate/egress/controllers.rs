@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, WriteRef};
 use qgate_consensus::{
-    CellKey, Consensus, ControllerSet, InlineFifo, Instant, Log, PEERS, Phase, Timing, drift,
-    micros,
+    CellKey, Consensus, ControllerSet, InlineFifo, Instant, Log, PEERS, Phase, Timing,
 };
 use qgate_prefetch::prefetch;
 
-use super::holds::{Cause, Hold, Holds, is_unanswered};
+use super::holds::{Holds, is_unanswered};
 use super::queue::{Queue, QueuedWrite};
 use super::reach::Reach;
 use crate::config::{ControllerConfig, ControllerId};
@@ -18,7 +17,7 @@ use crate::dispatch::Backlog;
 use crate::gate::route::Route;
 use crate::host::Host;
 use crate::request::Event;
-use crate::wire::UnansweredWrite;
+use crate::wire::{Transit, UnansweredWrite};
 
 /// Indexed by *slot*. Slots are never reused, so that a number given out stays good.
 pub(crate) struct Controllers {
@@ -135,7 +134,7 @@ impl Controllers {
         kept
     }
 
-    fn slot_of_device(&self, device: &str) -> Option<usize> {
+    pub(super) fn slot_of_device(&self, device: &str) -> Option<usize> {
         self.slots.iter().position(|known| known.config.device == device)
     }
 
@@ -384,27 +383,6 @@ impl Controllers {
         }
     }
 
-    pub(in crate::gate) fn handle_unanswered(
-        &mut self,
-        host: &mut Host,
-        told: UnansweredWrite<'_>,
-    ) {
-        let Some(slot) = self.slot_of_device(told.device) else { return };
-        let Controller { config, holds, .. } = &mut self[slot];
-        if told.in_transit_us == 0 {
-            return holds.note_unanswered(told.write, told.unit);
-        }
-        let (now, unit) = (host.instant(), Some(told.unit));
-        let remaining = Duration::from_micros(told.in_transit_us.into())
-            .min(config.deadline + config.transit_max);
-        let over_at = now + remaining + drift(remaining);
-        // The clocks drift only until it expires, which may be far sooner than it's out of transit.
-        let in_transit = config.transit_max + config.timing().wire_margin();
-        let expires = now + remaining - in_transit + drift(remaining.abs_diff(in_transit));
-        holds.add(Hold { write: told.write, unit, expires, over_at, cause: Cause::StalledAtPeer });
-        host.advance_at(now);
-    }
-
     /// The writes that the controllers haven't answered in time, for a peer.
     pub(super) fn unanswered<'a>(
         &'a self,
@@ -412,10 +390,9 @@ impl Controllers {
         log: &'a Log,
     ) -> impl Iterator<Item = UnansweredWrite<'a>> {
         let known = self.slots.iter().flat_map(move |Controller { config, holds, .. }| {
-            holds.to_tell().map(move |(write, unit, over_at)| {
-                let in_transit_us = micros(over_at.since(now));
-                UnansweredWrite { device: &config.device, write, unit, in_transit_us }
-            })
+            let device = &config.device;
+            let tell = move |(write, unit, transit)| UnansweredWrite { device, write, unit, transit };
+            holds.to_tell(now).map(tell)
         });
         // A peer that has restarted knows of these only that they are open.
         let is_sealed = |write: &WriteRef| write.index < log.sealed_len();
@@ -423,7 +400,7 @@ impl Controllers {
             let (_, record) = log.write_at(write.index)?;
             let slot = self.slot_of_logged(write.index, record.controller)?;
             let device = &self.slots[slot].config.device;
-            Some(UnansweredWrite { device, write, unit: record.unit, in_transit_us: 0 })
+            Some(UnansweredWrite { device, write, unit: record.unit, transit: Transit::Unsuspected })
         });
         known.chain(open)
     }

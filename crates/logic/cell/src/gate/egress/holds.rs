@@ -4,6 +4,7 @@
 //! unresolved write on another connection *holds* all later writes, until one of these is true:
 //!
 //! 1. It was answered, acknowledged or never sent, or a handshake has proved its connection dead.
+//!    Its sender tells its peers of such a proof.
 //! 2. Its appender's process is silent, yet that machine's kernel has answered a ping since the
 //!    write expired. So neither the machine nor its cable has stalled.
 //! 3. The controller's `transit_max` has passed since the write's deadline.
@@ -14,15 +15,21 @@
 use std::time::Duration;
 
 use qgate_chain::{Answer, Outcome, WriteRef};
-use qgate_consensus::{Instant, PeerId};
+use qgate_consensus::{Instant, PeerId, drift, micros};
 
 use crate::config::ControllerConfig;
 use crate::dispatch::Dispatch;
 use crate::host::Host;
+use crate::wire::Transit;
+
+/// A peer may repeat its word of a stall after the proof of its end, so the proof is remembered.
+const PROVED_MAX: usize = 64;
 
 #[derive(Default)]
 pub(in crate::gate) struct Holds {
     holds: Vec<Hold>,
+    /// The latest writes whose senders have proved that they can't arrive, with their unit ids.
+    proved: Vec<(WriteRef, u8)>,
     /// The newest write that may lie unread in the device, with its unit id.
     unanswered: Option<(WriteRef, u8)>,
     /// The highest index that has ever been in `unanswered`.
@@ -64,6 +71,23 @@ impl Hold {
     ) -> Self {
         let over_at = expires + config.timing().wire_margin() + config.transit_max;
         Self { write, unit, expires, over_at, cause }
+    }
+
+    /// The hold for a write that a peer says may lie in a stalled path for `remaining_us`.
+    pub(super) fn told(
+        now: Instant,
+        write: WriteRef,
+        unit: u8,
+        remaining_us: u32,
+        config: &ControllerConfig,
+    ) -> Self {
+        let remaining =
+            Duration::from_micros(remaining_us.into()).min(config.deadline + config.transit_max);
+        let over_at = now + remaining + drift(remaining);
+        // The clocks drift only until it expires, which may be far sooner than it's out of transit.
+        let in_transit = config.transit_max + config.timing().wire_margin();
+        let expires = now + remaining - in_transit + drift(remaining.abs_diff(in_transit));
+        Self { write, unit: Some(unit), expires, over_at, cause: Cause::StalledAtPeer }
     }
 
     fn is_own(&self) -> bool {
@@ -118,6 +142,9 @@ impl Holds {
     }
 
     pub(super) fn add(&mut self, hold: Hold) {
+        if hold.cause == Cause::StalledAtPeer && self.is_proved(hold.write) {
+            return;
+        }
         match self.holds.iter_mut().find(|known| known.write == hold.write) {
             // Each peer that passes the word on allows for more drift, and the first bound still holds.
             Some(known) if [known.cause, hold.cause] == [Cause::StalledAtPeer; 2] => {
@@ -162,6 +189,7 @@ impl Holds {
     /// earlier ones.
     pub(super) fn handle_answered(&mut self, index: u64) {
         self.holds.retain(|hold| hold.cause != Cause::StalledAtPeer || hold.write.index > index);
+        self.proved.retain(|(write, _)| write.index > index);
         if self.unanswered.take_if(|(write, _)| write.index <= index).is_some() {
             self.is_probe_due = false;
         }
@@ -183,6 +211,16 @@ impl Holds {
         let counts_for_all =
             of_peers && self.holds.iter().all(|hold| hold.is_own() || hold.expires <= began_at);
         self.end_where(|hold| hold.write.index >= from && (counts_for_all || hold.is_own()))
+    }
+
+    /// Takes its sender's proof that `write` can no longer arrive, and returns its hold.
+    pub(super) fn end_proved(&mut self, write: WriteRef, unit: u8) -> Vec<Hold> {
+        if !self.is_proved(write) {
+            self.proved.insert(self.proved.partition_point(|it| it.0 > write), (write, unit));
+            self.proved.truncate(PROVED_MAX);
+        }
+        let is_held = self.holds.iter().any(|hold| hold.write == write);
+        if is_held { self.end_where(|hold| hold.write == write) } else { Vec::new() }
     }
 
     /// Ends the holds that time or a ping has settled, and returns them.
@@ -213,15 +251,26 @@ impl Holds {
             .then_some(Dispatch::Reconnect)
     }
 
-    /// The writes that peers must know of, each with its unit id and when it's out of transit.
-    pub(super) fn to_tell(&self) -> impl Iterator<Item = (WriteRef, u8, Instant)> {
-        let stalled = self.holds.iter().filter(|hold| hold.is_stalled());
-        let stalled = stalled.filter_map(|hold| Some((hold.write, hold.unit?, hold.over_at)));
-        stalled.chain(self.unanswered.map(|(write, unit)| (write, unit, Instant::default())))
+    /// The writes that peers must know of, each with its unit id.
+    pub(super) fn to_tell(&self, now: Instant) -> impl Iterator<Item = (WriteRef, u8, Transit)> {
+        let stalled = self.holds.iter().filter(|hold| hold.is_stalled()).filter_map(move |hold| {
+            let transit = match micros(hold.over_at.since(now)) {
+                0 => Transit::Unsuspected,
+                remaining_us => Transit::Stalled { remaining_us },
+            };
+            Some((hold.write, hold.unit?, transit))
+        });
+        let proved = self.proved.iter().map(|&(write, unit)| (write, unit, Transit::Over));
+        let unanswered = self.unanswered.map(|(write, unit)| (write, unit, Transit::Unsuspected));
+        stalled.chain(proved).chain(unanswered)
     }
 
     pub(super) fn shrink(&mut self) {
         self.holds.shrink_to_fit();
+    }
+
+    fn is_proved(&self, write: WriteRef) -> bool {
+        self.proved.iter().any(|&(proved, _)| proved == write)
     }
 
     fn end_where(&mut self, mut ends: impl FnMut(&Hold) -> bool) -> Vec<Hold> {

@@ -12,7 +12,7 @@ use super::holds::{Cause, Hold};
 use crate::dispatch::{Permit, Supersedes};
 use crate::gate::addresses::Source;
 use crate::host::Host;
-use crate::wire::UnansweredWrite;
+use crate::wire::{Transit, UnansweredWrite};
 
 impl Egress {
     /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
@@ -45,6 +45,11 @@ impl Egress {
                 holds.end_shared(began_at, (since + 1).max(*same_port_from), consensus.is_leader())
             }
         };
+        for hold in ended.iter().filter(|hold| hold.cause == Cause::StalledHere) {
+            let unit = hold.unit.expect("its permit gave the unit");
+            self.controllers[slot].holds.end_proved(hold.write, unit);
+            self.untold.restart(PEERS);
+        }
         self.doubt_ended_holds(host, log, slot, ended);
     }
 
@@ -57,8 +62,20 @@ impl Egress {
     ) {
         let is_settled = log.has_final_outcome(told.write)
             || self.outcomes.get(told.write).is_some_and(|outcome| outcome.is_final());
-        if !is_settled || told.in_transit_us == 0 {
-            self.controllers.handle_unanswered(host, told);
+        let Some(slot) = self.controllers.slot_of_device(told.device) else { return };
+        let Controller { config, holds, .. } = &mut self.controllers[slot];
+        let UnansweredWrite { write, unit, .. } = told;
+        match told.transit {
+            Transit::Unsuspected => holds.note_unanswered(write, unit),
+            Transit::Stalled { .. } if is_settled => {}
+            Transit::Stalled { remaining_us } => {
+                holds.add(Hold::told(host.instant(), write, unit, remaining_us, config));
+                host.advance_soon();
+            }
+            Transit::Over => {
+                let ended = holds.end_proved(write, unit);
+                self.doubt_ended_holds(host, log, slot, ended);
+            }
         }
     }
 
