@@ -44,6 +44,8 @@ pub struct Backlog {
     pub due_at: Instant,
     /// Whether this node leads, and so may use all the connections that the device allows.
     pub leads: bool,
+    /// Whether another node may have taken the lead without this one's help.
+    pub is_deposed: bool,
 }
 
 /// The next thing to send to a controller.

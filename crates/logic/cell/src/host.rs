@@ -1,5 +1,6 @@
 //! What all the cells of one engine share.
 
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     reports: Vec<Vec<(CellNumber, u64)>>,
     /// For encoding lists, which then needs no allocation.
     pub(crate) buffers: [Vec<u8>; 2],
+    /// How many of these cells' floating addresses each node holds, by its name.
+    pub(crate) addresses_held: BTreeMap<String, usize>,
     turns: u64,
     pub(crate) base: qgate_consensus::Host<J>,
 }
@@ -62,6 +65,7 @@ impl<J> Host<J> {
             replied: Vec::new(),
             reports: Vec::new(),
             buffers: Default::default(),
+            addresses_held: BTreeMap::new(),
             turns: 0,
             base,
         }

@@ -55,6 +55,9 @@ pub trait Sockets {
 
     /// Resets the connection. What it has not sent is never sent.
     fn close(&mut self, socket: SocketId);
+
+    /// Has the socket's [`Self::close`] tell the device nothing.
+    fn silence(&mut self, socket: SocketId);
 }
 
 /// One of a line's sockets. The number is below [`Self::COUNT_MAX`].

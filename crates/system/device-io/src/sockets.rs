@@ -48,6 +48,7 @@ struct Open {
     route: Route,
     is_shared: bool,
     is_established: bool,
+    is_silenced: bool,
 }
 
 impl TcpSockets {
@@ -140,6 +141,7 @@ impl TcpSockets {
             route,
             is_shared: dial.is_shared,
             is_established: false,
+            is_silenced: false,
         });
         Ok(SocketPath { source, guard, retransmit_after })
     }
@@ -240,8 +242,17 @@ impl Sockets for TcpSockets {
     }
 
     fn close(&mut self, id: SocketId) {
-        if self.open[id.0].take().is_some_and(|open| !open.is_established) {
+        let Some(open) = self.open[id.0].take() else { return };
+        if open.is_silenced {
+            // This fails only without the privilege that a source address needs anyway.
+            _ = sys::set_repair(&open.stream, true);
+        }
+        if !open.is_established {
             self.resolver.note_failure();
         }
+    }
+
+    fn silence(&mut self, id: SocketId) {
+        self.get_mut(id).is_silenced = true;
     }
 }

@@ -204,4 +204,8 @@ impl Sockets for ModelledSockets<'_> {
         self.table.outbox.retain(|&(other, _)| other != socket);
         self.env.disconnect(socket, Duration::ZERO);
     }
+
+    fn silence(&mut self, id: SocketId) {
+        self.socket_mut(id).is_silenced = true;
+    }
 }

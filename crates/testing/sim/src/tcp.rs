@@ -29,6 +29,8 @@ pub(crate) struct Socket {
     pub(crate) port: u16,
     /// Whether it comes from the cell's source address, and not from the node's own.
     pub(crate) is_shared: bool,
+    /// Closing it sends no reset.
+    pub(crate) is_silenced: bool,
     pub(crate) state: State,
     /// No payload leaves from this time on.
     pub(crate) fenced_from: Time,
@@ -131,6 +133,7 @@ impl Env {
             controller,
             port: port.unwrap_or(socket as u16),
             is_shared: false,
+            is_silenced: false,
             state: State::Connecting,
             fenced_from: Time::MAX,
             sent_at: None,
@@ -172,7 +175,7 @@ impl Env {
         if !delay.is_zero() {
             return self.tcp_after(delay, socket, TcpEvent::KeepAlive);
         }
-        if was == State::Established {
+        if was == State::Established && !self.field.sockets[socket].is_silenced {
             self.cross_wire(socket, Packet::Reset);
         }
         if !self.field.sockets[socket].is_ping {

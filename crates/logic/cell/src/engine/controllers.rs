@@ -36,6 +36,7 @@ impl<J: Journal> Engine<J> {
     pub fn backlog(&self, ControllerId { cell, slot }: ControllerId) -> Backlog {
         let backlog = |it: &Replica| Backlog {
             leads: it.consensus.is_leader(),
+            is_deposed: it.is_deposed(&self.host),
             ..it.gate.controllers().backlog(slot)
         };
         self.cells.get(cell.number).map(backlog).unwrap_or_default()
@@ -150,7 +151,10 @@ impl<J: Journal> Engine<J> {
                 &mut it.gate.egress.controllers,
                 slot,
                 reached,
-            )
+            );
+            if !it.consensus.is_open_in(it.consensus.term()) {
+                it.gate.egress.drop_unreachable_writes(host, &it.consensus);
+            }
         });
     }
 }

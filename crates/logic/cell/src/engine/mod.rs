@@ -90,7 +90,8 @@ impl<J: Journal> Engine<J> {
 
     /// Stops guarding a cell, at once.
     pub fn remove_cell(&mut self, cell: CellId) {
-        if let Some(replica) = self.cells.remove(cell) {
+        if let Some(mut replica) = self.cells.remove(cell) {
+            replica.gate.addresses.forget_holders(&mut self.host);
             self.first_sequence = self.first_sequence.max(replica.depart(&mut self.host));
         }
     }

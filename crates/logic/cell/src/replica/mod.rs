@@ -46,6 +46,7 @@ pub(crate) struct Replica {
     outcomes_logged_at: Instant,
     terms_led: u64,
     handovers: u64,
+    handed_over_at: Instant,
 }
 
 impl Replica {
@@ -81,6 +82,7 @@ impl Replica {
             outcomes_logged_at: Instant::default(),
             terms_led: 0,
             handovers: 0,
+            handed_over_at: Instant::default(),
         }
     }
 
@@ -104,6 +106,14 @@ impl Replica {
             Input::Outcome => self.consensus.prefetch_lengths(),
             Input::Record | Input::Request => self.consensus.prefetch(),
         }
+    }
+
+    /// Whether a successor may be at work. One that was named a moment ago is still waiting for this
+    /// node to let go.
+    pub(crate) fn is_deposed(&self, host: &Host) -> bool {
+        !self.consensus.is_leader()
+            && self.consensus.present(host).next().is_some()
+            && host.instant() > self.handed_over_at + host.timing.suspicion()
     }
 
     /// Does what follows from an input to a steady cell.
@@ -440,8 +450,10 @@ impl Replica {
         };
         if let Some(successor) = placement::preferred_leader(&situation) {
             // The successor would otherwise hold the controllers for writes that are over.
+            self.gate.egress.drop_unreachable_writes(host, &self.consensus);
             self.gate.egress.log_outcomes(host, &mut self.consensus);
             self.consensus.hand_over(host, successor);
+            self.handed_over_at = host.instant();
             self.handovers += 1;
         }
     }

@@ -42,6 +42,11 @@ impl<Q: RequestSource> Channel<Q> {
         if matches!(ending, Ending::Failed(Trouble::SingleUse)) {
             step.device.reuse.note_failure(now);
         }
+        // The device may by now hold a successor's connection from this port, and uIP takes any reset.
+        let is_cut = matches!(ending, Ending::Failed(Trouble::Unacknowledged));
+        if self.shared_source.is_some() && (is_cut || step.backlog().is_deposed) {
+            step.sockets.silence(connection.stream.socket);
+        }
         let closed = connection.close(step, peer_reset);
 
         let is_done_with =

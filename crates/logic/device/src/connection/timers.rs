@@ -105,8 +105,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             false if flight.bytes.end <= self.stream.acknowledged => Instant::NEVER,
             false => {
                 let patience = match flight.was_ack_delayed {
-                    true => device.speed.ack_patience(),
-                    false => ACK_DELAY_USUAL,
+                    true => patience(flight, device),
+                    false => patience(flight, device).min(ACK_DELAY_USUAL),
                 };
                 let check_at =
                     (flight.sent_at + patience).min(flight.job.send_by() - ACK_POLL).max(poll_at);
@@ -160,8 +160,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// Asks for pings while a request is overdue, and marks the requests that are still missing.
     fn watch_path(&mut self, now: Instant, device: &Device) {
-        let patience = device.speed.ack_patience();
-        let oldest = self.unacknowledged().next().filter(|flight| now >= flight.sent_at + patience);
+        let oldest =
+            self.unacknowledged().next().filter(|it| now >= it.sent_at + patience(it, device));
         let anew = |end| Overdue { end, pinged_at: now, is_answered: false, clear_since: None };
         self.overdue = self.overdue().or(oldest.map(|flight| anew(flight.bytes.end)));
         let is_stalled = self.is_stalled();
@@ -248,4 +248,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         }
         flight.finish_arrived(step, None);
     }
+}
+
+/// How long `flight` may go unacknowledged before the device is pinged.
+fn patience<Q: RequestSource>(flight: &Flight<Q>, device: &Device) -> Duration {
+    let usual = device.speed.ack_patience();
+    // A false alarm has the followers connect, which can cost the leader a scarce connection.
+    let may_hurry = usual == ACK_DELAY_USUAL && !device.is_short_of_connections();
+    if may_hurry && device.speed.is_prompt(flight.job.is_write()) { usual / 2 } else { usual }
 }

@@ -16,6 +16,8 @@ const SLOWNESS_STEP_MAX: u32 = 4;
 pub(crate) struct Speed {
     /// The longest that it has lately kept back its acknowledgement of a read, and of a write.
     ack_delays: [Option<Duration>; 2],
+    /// The longest that it has lately taken to answer a read, and a write.
+    answer_times: [Option<Duration>; 2],
     /// The times of the last two answers that didn't overlap, and when the second came. One stall
     /// of the device or of this node can't have slowed both.
     latest: [Duration; 2],
@@ -53,11 +55,14 @@ impl Speed {
         *is_slow = *sum > if *is_slow { 0 } else { SLOWNESS_STEP_MAX };
     }
 
-    /// Notes how long an answered request may have gone unacknowledged, if that was unusually long.
-    pub(crate) fn note_acknowledgement(&mut self, delay: Option<Duration>, was_write: bool) {
-        let longest = self.ack_delays[usize::from(was_write)].get_or_insert_default();
-        // The record fades with each answer.
-        *longest = (*longest - *longest / 16).max(delay.unwrap_or_default());
+    /// Notes an answer's time, and whether its request went unacknowledged for unusually long.
+    pub(crate) fn note_acknowledgement(&mut self, took: Duration, was_late: bool, was_write: bool) {
+        let delay = if was_late { took } else { Duration::ZERO };
+        for (times, time) in [(&mut self.ack_delays, delay), (&mut self.answer_times, took)] {
+            let longest = times[usize::from(was_write)].get_or_insert_default();
+            // The record fades with each answer.
+            *longest = (*longest - *longest / 16).max(time);
+        }
     }
 
     pub(crate) fn answers(&self) -> u64 {
@@ -78,6 +83,11 @@ impl Speed {
     pub(crate) fn ack_patience(&self) -> Duration {
         let slowest = self.ack_delays.into_iter().flatten().max();
         slowest.map_or(ACK_DELAY_MAX, |it| (2 * it).clamp(ACK_DELAY_USUAL, ACK_DELAY_MAX))
+    }
+
+    /// Whether it answers requests of this kind so soon that half the usual wait is a sign of trouble.
+    pub(crate) fn is_prompt(&self, is_write: bool) -> bool {
+        self.answer_times[usize::from(is_write)].is_some_and(|it| it < ACK_DELAY_USUAL / 4)
     }
 
     /// How long to wait for an answer that is unlikely to come.

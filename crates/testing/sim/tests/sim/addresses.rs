@@ -3,7 +3,7 @@
 use qgate_cell::Readiness;
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, History, Moment, Settings, World, ms, us};
+use qgate_sim::{Fault, History, Load, Moment, Settings, World, ms, us};
 
 use crate::stalls::write_into;
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, logged, passes, plant, records, write};
@@ -215,4 +215,39 @@ fn a_write_through_the_former_holder_is_dropped() {
         history.requests[0].epoch = Some(u64::MAX);
         assert!(Promise::OneHolder.check(&history).is_err());
     });
+}
+
+#[test]
+fn a_station_is_served_again_within_two_deadlines_when_its_holder_is_cut_from_the_controllers() {
+    let usual = Settings::default();
+    on_addressed_cell(
+        &Settings { load: Load { gap: ms(5), ..usual.load }, ..usual },
+        |mut world| {
+            world.set_loaded(true);
+            world.run_for(ms(300));
+            world.inject(Fault::StallPath(A), ms(1_000));
+            // A station needs the rest of that time to connect again.
+            world.run_for(ms(70));
+            assert_ne!(world.floating_holder(0), Some(A));
+            let request = world.write_floating(0).unwrap();
+            world.run_for(ms(30));
+            assert_eq!(deliveries(&passes(world), request), 1);
+        },
+    );
+}
+
+#[test]
+fn failures_never_gather_much_over_half_of_the_addresses_on_one_node() {
+    let settings = Settings { cells: 12, floating_addresses: true, ..Settings::default() };
+    let controllers = settings.controllers();
+    let mut world = plant(settings, 0);
+    for node in [A, B, C, A, C, B, A] {
+        world.inject(Fault::Pause(node, Moment::Now), ms(200));
+        world.run_for(ms(3_000));
+        let holders = Vec::from_iter((0..controllers).map(|it| world.floating_holder(it)));
+        let held = [A, B, C].map(|node| holders.iter().filter(|&&it| it == Some(node)).count());
+        assert!(held.iter().all(|&count| count <= controllers * 7 / 12), "{held:?}");
+        assert!(holders.chunks(controllers / 12).all(|cell| cell.iter().all(|it| *it == cell[0])));
+    }
+    passes(world);
 }

@@ -1,7 +1,8 @@
 //! One floating address: who holds it, when it moves, and whose writes through it count.
 //!
 //! A move breaks the stations' connections, so an address moves only when its holder is lost, is
-//! leaving, can't hold it or has been cut from the controller. It never moves back for its own sake.
+//! leaving, can't hold it or has been cut from the controller. It never moves back for its own sake,
+//! so it goes to the node that holds the fewest, or failures would gather a whole hall on one node.
 //!
 //! Each holder's tenure is an *epoch*, numbered by the index of its record. A write names the epoch
 //! in which its connection was accepted, and the leader drops it if that has ended. Otherwise a
@@ -40,6 +41,8 @@ pub(in crate::gate) struct Floating {
     serving: Option<u64>,
     /// The epoch of the newest committed record.
     epoch: u64,
+    /// The node that it is counted for in [`Host::addresses_held`].
+    holder: Option<String>,
     leaving_since: Option<Instant>,
     /// On the leader, since when the holder has said that it can't hold the address.
     unfit_since: Option<Instant>,
@@ -75,6 +78,7 @@ impl Floating {
             claim: Claim::None,
             serving: None,
             epoch: UNASSIGNED,
+            holder: None,
             leaving_since: None,
             unfit_since: None,
             own: Member::default(),
@@ -141,20 +145,39 @@ impl Floating {
         self.post_candidacy(link, cell);
     }
 
-    /// On the leader, the move that is due.
+    pub(super) fn holder(&self) -> Option<&str> {
+        self.holder.as_deref()
+    }
+
+    pub(super) fn note_holder(&mut self, host: &mut Host, holder: Option<&str>) {
+        if self.holder() == holder {
+            return;
+        }
+        if let Some(former) = std::mem::replace(&mut self.holder, holder.map(str::to_owned)) {
+            host.addresses_held.entry(former).and_modify(|count| *count -= 1);
+        }
+        if let Some(holder) = holder {
+            *host.addresses_held.entry(holder.to_owned()).or_default() += 1;
+        }
+    }
+
+    /// On the leader, the move that is due. Another of the cell's addresses is on the node `sibling`.
     pub(super) fn decide(
         &mut self,
         host: &mut Host,
         consensus: &Consensus,
         controllers: &Controllers,
+        sibling: Option<&str>,
     ) -> Option<Assignment> {
         let holder = consensus.tip()?.holder(self.address).map(|holder| holder.node.as_str());
-        let (name, candidacy) = self.best_candidate(host, consensus)?;
+        let (name, candidacy) = self.best_candidate(host, consensus, sibling)?;
         let name = name.to_owned();
         let due_at = match holder {
             Some(holder) if holder == name => Instant::NEVER,
             Some(holder) => {
-                let is_served = controllers[self.slot].reach.is_up() && !candidacy.is_cut_off;
+                let reaches =
+                    controllers[self.slot].reach.is_up() || controllers.has_passed_trial();
+                let is_served = reaches && !candidacy.is_cut_off;
                 self.move_due_at(host, consensus, holder, candidacy.readiness, is_served)
             }
             // The first in succession gets a moment to start, which spreads the cells' addresses.
@@ -171,6 +194,7 @@ impl Floating {
         let due_at = due_at.max(holds.contested_until(config) - config.timing().bearable_hold());
         host.has_come(due_at).then(|| {
             self.unfit_since = None;
+            self.note_holder(host, Some(&name));
             Assignment { address: self.address, holder: name }
         })
     }
@@ -186,6 +210,8 @@ impl Floating {
         self.tell_candidacy(peers, departure, is_cut_off);
         let CellPeers { host, consensus, cell } = peers;
         self.unfit_since.take_if(|_| !consensus.is_leader());
+        let latest = consensus.tip().unwrap_or(consensus.log().applied()).holder(self.address);
+        self.note_holder(host, latest.map(|it| it.node.as_str()));
         let holder = consensus.log().applied().holder(self.address);
         let new_claim = match holder {
             Some(it) if it.node == host.identity.name => Claim::Holder { epoch: it.since },
@@ -281,6 +307,7 @@ impl Floating {
         &self,
         host: &'a Host,
         consensus: &Consensus,
+        sibling: Option<&str>,
     ) -> Option<(&'a str, Candidacy)> {
         let alive = PEERS.into_iter().filter(|&peer| consensus.is_alive(host, peer));
         let peers = alive.map(|peer| (consensus.peer_name(host, peer), self.peers[peer].candidacy));
@@ -291,7 +318,10 @@ impl Floating {
             self.peers.iter().filter_map(|it| it.candidacy).any(|it| it.is_cut_off);
         fit.max_by_key(|&(name, it)| {
             let is_proven = is_any_cut_off && name == host.identity.name;
-            (it.readiness, !it.is_cut_off, is_proven, Reverse(it.rank))
+            // At first they go by succession, as the lead does.
+            let held = self.holder.as_ref().and(host.addresses_held.get(name)).copied();
+            let spread = (sibling == Some(name), Reverse(held.unwrap_or(0)), Reverse(it.rank));
+            (it.readiness, !it.is_cut_off, is_proven, spread)
         })
     }
 

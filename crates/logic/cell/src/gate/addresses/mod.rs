@@ -55,7 +55,15 @@ impl Addresses {
             let new = || Floating::new(host.instant(), address, slot);
             self.floating.push(known.map_or_else(new, |place| former.swap_remove(place)));
         }
-        former.into_iter().for_each(|it| claim(host, it.address, Claim::None, Vec::new()));
+        for mut floating in former {
+            floating.note_holder(host, None);
+            claim(host, floating.address, Claim::None, Vec::new());
+        }
+    }
+
+    /// Takes a cell that is being removed out of the count of each node's addresses.
+    pub(crate) fn forget_holders(&mut self, host: &mut Host) {
+        self.floating.iter_mut().for_each(|it| it.note_holder(host, None));
     }
 
     pub(crate) fn handle_standing(&mut self, address: IpAddr, standing: Standing) {
@@ -103,9 +111,12 @@ impl Addresses {
     ) {
         let decides = consensus.is_open_in(consensus.term());
         if decides {
-            let moves =
-                self.floating.iter_mut().filter_map(|it| it.decide(host, consensus, controllers));
-            let mut due = Vec::from_iter(moves);
+            let mut due = Vec::new();
+            for place in 0..self.floating.len() {
+                let (earlier, rest) = self.floating.split_at_mut(place);
+                let sibling = earlier.last().and_then(Floating::holder);
+                due.extend(rest[0].decide(host, consensus, controllers, sibling));
+            }
             due.extend(self.source.decide(consensus));
             for Assignment { address, holder } in due {
                 let (origin, time) = (host.origin(ingress.relay.take_sequence()), host.now.wall);
@@ -128,11 +139,14 @@ impl Addresses {
                 true => Departure::Answering,
             };
             let route = ingress.route();
+            let now = host.instant();
+            let has_failed = |it: &Floating| controllers[it.slot].reach.has_just_led_in_vain(now);
+            // It hands over at the first failure, before it can know of the others.
+            let has_lost_lead = !consensus.is_leader() && self.floating.iter().any(has_failed);
             let peers = &mut CellPeers { host, consensus, cell: self.cell };
             for floating in &mut self.floating {
-                let has_failed =
-                    controllers[floating.slot].reach.has_just_led_in_vain(peers.host.instant());
-                floating.advance(peers, route, departure, has_failed || self.source.is_lacking());
+                let is_cut_off = has_failed(floating) || has_lost_lead || self.source.is_lacking();
+                floating.advance(peers, route, departure, is_cut_off);
             }
         }
     }

@@ -30,6 +30,7 @@ pub(in crate::gate) struct Source {
     claim: Claim,
     /// Until then, a leader that is about to hold the address makes no connection without it.
     taking_until: Option<Instant>,
+    leads_since: Option<Instant>,
     /// What the lines were last told to go by.
     told: (Option<u64>, Standing, Claim, bool),
     /// Since when this leader has heard another node claim the address with a later epoch.
@@ -89,9 +90,14 @@ impl Source {
         let committed = in_use(consensus.log().applied());
         let is_in_use =
             self.address.is_some() && [tip, committed.map(|it| it.address)].contains(&self.address);
-        // An old leader that is still there gets to finish its writes first.
+        self.leads_since = consensus.is_leader().then(|| self.leads_since.unwrap_or(now));
+        // An old leader that is still there gets to finish its writes first. If it has been cut from
+        // a controller, those that don't finish at once never will.
+        let wait = host.timing.suspicion() / 2;
         let is_contested = controllers.are_contested(now)
-            && PEERS.into_iter().all(|peer| consensus.is_alive(host, peer));
+            && PEERS.into_iter().all(|peer| consensus.is_alive(host, peer))
+            && !(controllers.has_passed_trial()
+                && self.leads_since.is_some_and(|since| host.has_come(since + wait)));
         let new_claim = match consensus.is_leader() {
             _ if !is_in_use => Claim::None,
             true if !is_contested => Claim::Holder { epoch: consensus.term() },

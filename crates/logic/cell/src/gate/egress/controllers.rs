@@ -332,6 +332,11 @@ impl Controllers {
         self.slots.iter().all(|it| !it.queue.has_writes() && it.permits_out == 0)
     }
 
+    /// Whether this node has just connected to one of them that its leader couldn't reach.
+    pub(in crate::gate) fn has_passed_trial(&self) -> bool {
+        self.slots.iter().any(|it| it.reach.has_passed_trial())
+    }
+
     /// Whether a write that this process sent to any of them may still lie in a stalled path.
     pub(super) fn have_stalled_write(&self) -> bool {
         self.slots.iter().any(|it| it.holds.has_own())
@@ -391,7 +396,8 @@ impl Controllers {
     ) -> impl Iterator<Item = UnansweredWrite<'a>> {
         let known = self.slots.iter().flat_map(move |Controller { config, holds, .. }| {
             let device = &config.device;
-            let tell = move |(write, unit, transit)| UnansweredWrite { device, write, unit, transit };
+            let tell =
+                move |(write, unit, transit)| UnansweredWrite { device, write, unit, transit };
             holds.to_tell(now).map(tell)
         });
         // A peer that has restarted knows of these only that they are open.
@@ -400,7 +406,12 @@ impl Controllers {
             let (_, record) = log.write_at(write.index)?;
             let slot = self.slot_of_logged(write.index, record.controller)?;
             let device = &self.slots[slot].config.device;
-            Some(UnansweredWrite { device, write, unit: record.unit, transit: Transit::Unsuspected })
+            Some(UnansweredWrite {
+                device,
+                write,
+                unit: record.unit,
+                transit: Transit::Unsuspected,
+            })
         });
         known.chain(open)
     }

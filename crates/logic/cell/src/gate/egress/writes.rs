@@ -154,6 +154,19 @@ impl Egress {
         }
     }
 
+    /// Gives up the writes for controllers that are out of reach, since a successor would have to
+    /// wait until they had expired.
+    pub(crate) fn drop_unreachable_writes(&mut self, host: &mut Host, consensus: &Consensus) {
+        for slot in self.controllers.slots() {
+            while self.controllers[slot].reach.is_down()
+                && let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER)
+            {
+                let outcome = Outcome::Dropped(DropReason::ControllerDown);
+                self.settle(host, consensus, it.write, it.requester, outcome);
+            }
+        }
+    }
+
     /// Ends what has run out of time in one controller's queue and holds.
     pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (now, log) = (host.instant(), consensus.log());

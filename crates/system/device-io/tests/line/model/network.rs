@@ -245,6 +245,10 @@ impl Sockets for Memory {
             stream.0.borrow_mut().is_reset_by_node = true;
         }
     }
+
+    fn silence(&mut self, socket: SocketId) {
+        self.open.remove(&socket.0);
+    }
 }
 
 impl Drop for Memory {

@@ -94,7 +94,7 @@ impl Queue {
     pub(super) fn backlog(&self) -> Backlog {
         let Self { expired_writes, last_unit, due_at, .. } = *self;
         let (writes, polls) = (self.writes.len(), self.polls.len());
-        Backlog { writes, polls, expired_writes, last_unit, due_at, leads: false }
+        Backlog { writes, polls, expired_writes, last_unit, due_at, ..Backlog::default() }
     }
 
     /// Counts a write that ran out of time for no reason but the requests before it.
