@@ -53,9 +53,10 @@ pub struct Plant {
 }
 
 /// How many event loops a node with this many cells and cores runs, unless it's told. Each loop has
-/// links of its own, and is worth their packets only with some twenty cells.
-pub fn default_loops(cells: usize, cores: usize) -> u8 {
-    (cells / 20).min(cores / 2).clamp(1, 4) as u8
+/// links of its own, and is worth their packets only with some twenty cells. Those that have
+/// `floating` addresses count twice, since their stations all move to two nodes when the third fails.
+pub fn default_loops(cells: usize, floating: usize, cores: usize) -> u8 {
+    ((cells + floating) / 20).min(cores / 2).clamp(1, 4) as u8
 }
 
 impl Plant {

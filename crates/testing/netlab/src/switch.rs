@@ -42,6 +42,7 @@ impl Switch {
         host.try_sh(&format!(
             "ip link add switch up address 02:00:00:01:00:00 type bridge
              ip address add {address} dev switch
+             for it in /proc/sys/net/bridge/bridge-nf-call-*; do [ ! -e $it ] || echo 0 > $it; done
              ip link set tap0 up master switch txqueuelen {HELD_MAX}
              ip link set tap0 type bridge_slave learning off
              nft 'add table netdev stalls

@@ -67,7 +67,9 @@ impl Supervisor {
         roster::check_former_addresses(&setup, &options.data)?;
         let cores = thread::available_parallelism()?.get();
         let cells = setup.plant.cells_of(&setup.name).count();
-        let count = options.loops.unwrap_or(qgate_config::default_loops(cells, cores));
+        let floats = |cell: &&Cell| cell.controllers.iter().any(|it| it.floating_address.is_some());
+        let floating = setup.plant.cells_of(&setup.name).filter(floats).count();
+        let count = options.loops.unwrap_or(qgate_config::default_loops(cells, floating, cores));
         let store = Store::open(qgate_store::Options {
             dir: options.data.clone(),
             plant: setup.keys.plant_id().to_string(),

@@ -244,10 +244,9 @@ impl Cluster {
         let is_here = |host: &String| self.setup.host.as_ref().is_none_or(|own| own == host);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let share = cores / nodes.iter().filter(|it| is_here(&it.host)).count();
-        qgate_config::default_loops(
-            cells.iter().filter(|it| it.nodes.contains(&node)).count(),
-            share,
-        )
+        let cells = cells.iter().filter(|it| it.nodes.contains(&node)).count();
+        let floating = if self.scenario.spec.shape.addresses.has_floating() { cells } else { 0 };
+        qgate_config::default_loops(cells, floating, share)
     }
 
     fn prepare_node(&self, index: usize) -> Option<NodeProcess> {

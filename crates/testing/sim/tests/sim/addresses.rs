@@ -165,7 +165,7 @@ fn a_station_with_one_address_is_served_again_within_two_deadlines() {
 #[test]
 fn an_address_stays_through_a_short_stall_and_without_a_quorum() {
     on_addressed_cell(&Settings::default(), |mut world| {
-        world.inject(Fault::Pause(A, Moment::Now), ms(48));
+        world.inject(Fault::Pause(A, Moment::Now), ms(43));
         world.run_for(ms(500));
         [B, C].into_iter().for_each(|node| world.inject(Fault::Kill(node, Moment::Now), FOR_GOOD));
         world.run_for(ms(1_000));

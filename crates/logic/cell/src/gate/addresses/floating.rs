@@ -37,6 +37,7 @@ pub(in crate::gate) struct Floating {
     pub(super) standing: Standing,
     configured_at: Instant,
     claim: Claim,
+    claimed_at: Instant,
     /// The epoch that stations are served in, unless they are refused.
     serving: Option<u64>,
     /// The epoch of the newest committed record.
@@ -76,6 +77,7 @@ impl Floating {
             standing: Standing::default(),
             configured_at: now,
             claim: Claim::None,
+            claimed_at: now,
             serving: None,
             epoch: UNASSIGNED,
             holder: None,
@@ -233,6 +235,7 @@ impl Floating {
             host.events.push_back(Event::Serve { controller, epoch: serving });
         }
         if std::mem::replace(&mut self.claim, new_claim) != new_claim {
+            self.claimed_at = host.instant();
             let stations = self.peers.iter().flat_map(|peer| peer.stations.iter().copied());
             claim(host, self.address, new_claim, stations.chain(self.past_stations()).collect());
         }
@@ -248,6 +251,10 @@ impl Floating {
 
     pub(super) fn is_claimed(&self) -> bool {
         matches!(self.claim, Claim::Holder { .. })
+    }
+
+    pub(super) fn has_been_held_since(&self, time: Instant) -> bool {
+        self.is_claimed() && self.claimed_at <= time
     }
 
     pub(super) fn could_be_handed_over(&self, host: &Host, consensus: &Consensus) -> bool {
@@ -313,11 +320,17 @@ impl Floating {
         let peers = alive.map(|peer| (consensus.peer_name(host, peer), self.peers[peer].candidacy));
         let all = peers.chain([(host.identity.name.as_str(), self.own.candidacy)]);
         let fit = all.filter_map(|(name, it)| Some((name, it.filter(|it| it.is_fit())?)));
-        // Where one node has been cut off, only the leader is known to reach the controller.
+        // Where one node has been cut off, the leader and those whose trials passed are known not to be.
+        let has_passed = |name| {
+            let mut present = consensus.present(host);
+            present.any(|(peer, it)| {
+                consensus.peer_name(host, peer) == name && it.health.reached.count() > 0
+            })
+        };
         let is_any_cut_off =
             self.peers.iter().filter_map(|it| it.candidacy).any(|it| it.is_cut_off);
         fit.max_by_key(|&(name, it)| {
-            let is_proven = is_any_cut_off && name == host.identity.name;
+            let is_proven = is_any_cut_off && (name == host.identity.name || has_passed(name));
             // At first they go by succession, as the lead does.
             let held = self.holder.as_ref().and(host.addresses_held.get(name)).copied();
             let spread = (sibling == Some(name), Reverse(held.unwrap_or(0)), Reverse(it.rank));
@@ -335,8 +348,8 @@ impl Floating {
         ready: Readiness,
         is_served: bool,
     ) -> Instant {
-        // The holder's last beat may have left a beat before its stall began.
-        let grace = host.timing.deadline + host.timing.beat();
+        // Its last beat may have left a beat before its stall began, and a shorter stall loses no write.
+        let grace = host.timing.cutoff() + host.timing.beat();
         let candidacy = match PEERS.into_iter().find(|&it| consensus.peer_name(host, it) == holder)
         {
             None if holder == host.identity.name => self.own.candidacy,

@@ -140,7 +140,10 @@ impl Addresses {
             };
             let route = ingress.route();
             let now = host.instant();
-            let has_failed = |it: &Floating| controllers[it.slot].reach.has_just_led_in_vain(now);
+            let has_failed = |it: &Floating| {
+                let failed_at = controllers[it.slot].reach.just_led_in_vain_at(now);
+                failed_at.is_some_and(|at| it.has_been_held_since(at))
+            };
             // It hands over at the first failure, before it can know of the others.
             let has_lost_lead = !consensus.is_leader() && self.floating.iter().any(has_failed);
             let peers = &mut CellPeers { host, consensus, cell: self.cell };

@@ -85,11 +85,11 @@ impl Reach {
 
     /// The same where this node alone links the other two. It then gets another chance sooner.
     pub(super) fn has_just_failed(&self, now: Instant) -> bool {
-        self.is_path_cut || self.has_just_led_in_vain(now)
+        self.is_path_cut || self.just_led_in_vain_at(now).is_some()
     }
 
-    pub(in crate::gate) fn has_just_led_in_vain(&self, now: Instant) -> bool {
-        self.failed_at.is_some_and(|at| now.since(at) <= 3 * RETRY_GAP)
+    pub(in crate::gate) fn just_led_in_vain_at(&self, now: Instant) -> Option<Instant> {
+        self.failed_at.filter(|&at| now.since(at) <= 3 * RETRY_GAP)
     }
 
     pub(super) fn has_passed_trial(&self) -> bool {
