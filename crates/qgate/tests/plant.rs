@@ -172,6 +172,17 @@ fn no_takeover_or_move_of_an_address_breaks_a_promise() {
 
 #[test]
 #[ignore = "needs root, FUSE, loop devices and nft"]
+fn faults_that_overlap_break_no_promise() {
+    let dir = temporary_dir().unwrap();
+    let kinds = "pause,kill,wipe,stalled-disk,partition,stall-path";
+    let faults = format!("plant faults --addresses both --aims leader --kinds {kinds}");
+    let report = report(&mut qgate(dir.path(), &format!("{faults} --overlap 100")));
+    assert_eq!(report["faults"].as_array().unwrap().len(), 12);
+    assert!(report["counts"]["sent_without_quorum"].as_u64() > Some(0));
+}
+
+#[test]
+#[ignore = "needs root, FUSE, loop devices and nft"]
 fn a_deaf_node_or_a_flapping_link_costs_a_cell_none_of_its_addresses() {
     let dir = temporary_dir().unwrap();
     let faults = "plant faults --addresses both --kinds deaf,flap,flap-controllers";

@@ -51,6 +51,7 @@ fn fail_over(devices: &str) {
             end,
             disabled: None,
             lasted: None,
+            mended: None,
         });
     }
     let report = cluster.finish(load).unwrap();

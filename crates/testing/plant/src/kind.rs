@@ -105,12 +105,6 @@ impl Kind {
     pub(crate) fn must_be_survived(self) -> bool {
         !self.stalls() && !matches!(self, Self::CutStations | Self::LongCutStations | Self::Flap)
     }
-
-    /// How many seconds after a cut of `seconds` TCP has tried again. It doubles its wait each
-    /// time, from a little over 200 ms.
-    pub(crate) fn tcp_backoff(seconds: f64) -> f64 {
-        seconds + 0.3
-    }
 }
 
 impl fmt::Display for Kind {

@@ -64,6 +64,21 @@ pub(crate) struct StationTotals {
     pub(crate) poll_round_trip: Distribution,
     pub(crate) wrong_answers: u64,
     pub(crate) disconnections: u64,
+    /// Records before 0.3.0 lack it.
+    #[serde(default)]
+    pub(crate) blockages: Vec<Blockage>,
+}
+
+/// A time throughout which a station's TCP held a request that was overdue at the node. Later
+/// requests on that connection wait behind it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Blockage {
+    pub(crate) station: u8,
+    pub(crate) controller: u8,
+    /// When the first such request was sent.
+    pub(crate) from_ns: u64,
+    /// When the station first saw that there was none left.
+    pub(crate) until_ns: u64,
 }
 
 /// One frame of a client's. Its `sequence` is its command's, and it is scheduled when it is sent.

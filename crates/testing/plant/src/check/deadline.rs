@@ -71,11 +71,21 @@ impl Inquiry<'_> {
         let noticeable = kind.noticeable_cut()?.as_secs_f64();
         let hit = self.nodes_hit_by(fault);
         let is_hit = self.node_of(trace).map_or(!hit.is_empty(), |node| hit.contains(&node));
-        let during = fault.start..until + Kind::tcp_backoff(until - from);
-        let during = from_seconds(during.start)..from_seconds(during.end);
-        (is_hit && during.contains(&trace.at(trace.sent.sent_us))).then_some(
-            if until - from >= noticeable { Backlog::MustBeRefused } else { Backlog::MayRun },
-        )
+        let (start_ns, mended_ns) =
+            (from_seconds(fault.start), from_seconds(fault.mended.unwrap_or(until)));
+        let Sent { station, controller, send_us, sent_us, .. } = trace.sent;
+        // TCP may take long after a cut to send again what it lost, and all else waits behind that.
+        let is_behind = self.evidence.stations.blockages.iter().any(|it| {
+            (it.station, it.controller) == (station, controller)
+                && (it.from_ns < mended_ns && start_ns < it.until_ns)
+                && (it.from_ns..it.until_ns).contains(&trace.at(send_us))
+        });
+        let is_during = (start_ns..mended_ns).contains(&trace.at(sent_us));
+        (is_hit && (is_during || is_behind)).then_some(if until - from >= noticeable {
+            Backlog::MustBeRefused
+        } else {
+            Backlog::MayRun
+        })
     }
 
     /// Whether the fault held packets to the controllers that left within a deadline of `sent_ns`.

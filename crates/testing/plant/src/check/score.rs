@@ -72,7 +72,13 @@ impl Inquiry<'_> {
 
     fn check_outage(&mut self, fault: &Fault, outage_ns: u64) {
         let is_survivable = fault.known_kind().is_some_and(Kind::must_be_survived);
-        if is_survivable && self.nodes_hit_by(fault).len() == 1 {
+        let overlaps = |it: &Fault| {
+            it != fault && it.lasted.is_some_and(|[from, _]| fault.was_in_force_at(from))
+        };
+        if is_survivable
+            && !self.checker.faults.iter().any(overlaps)
+            && self.nodes_hit_by(fault).len() == 1
+        {
             let (Fault { kind, nodes, start, .. }, ms) = (fault, outage_ns / MILLISECOND);
             self.find(Rule::Outage, || {
                 format!("for {ms} ms, in {kind} of {nodes:?} at {start:.3}")

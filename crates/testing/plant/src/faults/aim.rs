@@ -56,6 +56,30 @@ impl Kind {
         )
     }
 
+    /// The kinds that can hit another node while this one is in force. The switch makes one fault
+    /// at a time, and the promises cover only one lost disk.
+    pub(super) fn companions(self, has_source_address: bool) -> &'static [Self] {
+        const ALL: [Kind; 9] = [
+            Kind::Pause,
+            Kind::Kill,
+            Kind::StalledDisk,
+            Kind::SlowDisk,
+            Kind::PowerLoss,
+            Kind::Partition,
+            Kind::CutLink,
+            Kind::CutControllers,
+            Kind::PacketLoss,
+        ];
+        match self {
+            Self::Restart | Self::Flap | Self::FlapControllers | Self::StallControllers => &[],
+            // The other fault would lengthen the stall past `transit_max_ms`.
+            _ if self.stalls() && !has_source_address => &[],
+            Self::Pause | Self::Kill | Self::StalledDisk | Self::SlowDisk | Self::FullDisk => &ALL,
+            Self::FailingDisk | Self::ClockStep | Self::ClockSlew | Self::SlewAndPause => &ALL,
+            _ => &ALL[..4],
+        }
+    }
+
     /// Whether a node may rightly end by itself.
     pub(super) fn may_end_node(self) -> bool {
         matches!(self, Self::FullDisk | Self::FailingDisk)

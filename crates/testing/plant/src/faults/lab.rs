@@ -19,6 +19,8 @@ use crate::spec::Spec;
 
 /// Long enough for a slewed clock to be off by five deadlines.
 const SLEW_BEFORE_PAUSE: Duration = Duration::from_secs(3);
+/// TCP doubles its wait each time, from less than this.
+const FIRST_RETRANSMIT: Duration = Duration::from_millis(300);
 /// How long a link that flaps stays off, or on.
 const FLAP_MS: RangeInclusive<u64> = 100..=400;
 
@@ -41,6 +43,8 @@ pub(super) struct Strike {
     pub(super) duration: Duration,
     /// Decides between the variants of a kind.
     pub(super) variant: u8,
+    /// A fault of another node, which is made and undone halfway through this one.
+    pub(super) companion: Option<Box<Strike>>,
 }
 
 impl Lab {
@@ -61,8 +65,14 @@ impl Lab {
         Ok(Self { cluster, archivers, clocks })
     }
 
-    /// Makes a fault, undoes it, and starts the nodes that it ended. `fault` gets its times.
-    pub(super) fn strike(&mut self, strike: &Strike, fault: &mut Fault) -> Result<()> {
+    /// Makes a fault, undoes it, and starts the nodes that it ended. `fault` gets its times,
+    /// and `overlap` the time in which its companion was in force too.
+    pub(super) fn strike(
+        &mut self,
+        strike: &Strike,
+        fault: &mut Fault,
+        overlap: &mut Option<Fault>,
+    ) -> Result<()> {
         if strike.kind == Kind::Rollback {
             self.cluster.disks[strike.victims[0]].order(Order::Mark)?;
             clock::sleep(Duration::from_millis(10 + u64::from(strike.variant)))?;
@@ -81,6 +91,16 @@ impl Lab {
         let from = to_seconds(now_ns());
         if strike.kind.flaps() {
             self.flap(strike)?;
+        } else if let Some(companion) = &strike.companion {
+            clock::sleep(strike.duration / 2)?;
+            let mut nodes = fault.nodes.clone();
+            nodes.extend(companion.victims.iter().map(|&it| self.cluster.nodes[it].name.clone()));
+            let kind = format!("{}+{}", strike.kind, companion.kind);
+            let both = overlap.insert(Fault { kind, ..Fault::begin(companion.kind, nodes) });
+            self.strike(companion, both, &mut None)?;
+            both.end = to_seconds(now_ns());
+            both.disabled.take_if(|_| !strike.kind.disables());
+            clock::sleep(strike.duration / 2)?;
         } else {
             clock::sleep(strike.duration)?;
         }
@@ -90,16 +110,17 @@ impl Lab {
         // New frames queue behind the held ones, so a stall lasts until those have all gone on.
         let until = if strike.kind.stalls() { to_seconds(now_ns()) } else { until };
         fault.lasted = Some([from, until]);
-        if strike.kind.noticeable_cut().is_some() {
-            // The stations' backlog comes when their TCP next tries, and belongs to this fault.
-            clock::sleep(Duration::from_secs_f64(Kind::tcp_backoff(until - from)))?;
-        }
         for &victim in &strike.victims {
             let node = &mut self.cluster.nodes[victim];
             if !strike.kind.may_end_node() {
                 node.ensure_alive()?;
             }
             node.start()?;
+        }
+        fault.mended = Some(to_seconds(now_ns()));
+        if strike.kind.noticeable_cut().is_some() {
+            // The stations' backlog comes when their TCP next tries, and belongs to this fault.
+            clock::sleep(Duration::from_secs_f64(until - from) + FIRST_RETRANSMIT)?;
         }
         Ok(())
     }

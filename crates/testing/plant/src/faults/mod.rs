@@ -55,6 +55,9 @@ pub struct Campaign {
     /// How long each fault lasts [default: drawn at random, mostly up to 350]
     #[arg(long)]
     pub fault_ms: Option<u32>,
+    /// The percentage of faults during which another node is hit too, where the kind allows that
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub overlap: u8,
     /// The calm between the plant being whole again and the next fault
     #[arg(long, default_value_t = 250)]
     pub calm_ms: u32,
@@ -193,10 +196,22 @@ impl Campaign {
             Aim::Two => 2,
             Aim::All => 3,
         });
-        let range_ms = kind.duration_ms(lab.cluster.scenario.spec.shape.addresses.has_source());
-        let duration_ms = self.fault_ms.unwrap_or_else(|| random.u32(range_ms));
-        let duration = Duration::from_millis(duration_ms.into());
-        Ok(Strike { kind, victims, others, duration, variant: random.u8(..) })
+        let has_source = lab.cluster.scenario.spec.shape.addresses.has_source();
+        let draw = |kind: Kind, victims, others, random: &mut Rng| {
+            let ms = self.fault_ms.unwrap_or_else(|| random.u32(kind.duration_ms(has_source)));
+            let duration = Duration::from_millis(ms.into());
+            Strike { kind, victims, others, duration, variant: random.u8(..), companion: None }
+        };
+        let mut strike = draw(kind, victims, others, random);
+        if self.overlap > 0
+            && random.u8(..100) < self.overlap
+            && let Some((&victim, rest)) = strike.others.split_first()
+            && let Some(&kind) = random.choice(kind.companions(has_source))
+        {
+            let others = [rest, &strike.victims].concat();
+            strike.companion = Some(Box::new(draw(kind, vec![victim], others, random)));
+        }
+        Ok(strike)
     }
 
     /// Makes one fault and waits until the plant is whole. The load gets the fault in any case.
@@ -204,13 +219,16 @@ impl Campaign {
         let nodes = strike.victims.iter().map(|&node| lab.cluster.nodes[node].name.clone());
         let mut fault = Fault::begin(strike.kind, nodes.collect());
         let calm = Duration::from_millis(self.calm_ms.into());
-        let result = lab.strike(strike, &mut fault).and_then(|()| lab.settle(strike, calm));
+        let mut overlap = None;
+        let result =
+            lab.strike(strike, &mut fault, &mut overlap).and_then(|()| lab.settle(strike, calm));
         fault.end = to_seconds(now_ns());
         // Each write counts against one fault. Those still under way count against the new one.
         if let Some(previous) = load.faults.last_mut() {
             let deadline = f64::from(lab.cluster.scenario.spec.shape.write_deadline_ms()) / 1000.0;
             previous.end = (fault.start - deadline).max(previous.start);
         }
+        load.faults.extend(overlap);
         load.faults.push(fault);
         result
     }

@@ -29,6 +29,9 @@ pub struct Fault {
     /// A time throughout which it was in force. The checker allows for a cut or a stall only with this.
     #[serde(default)]
     pub lasted: Option<[f64; 2]>,
+    /// When it had surely been undone, and any node that it ended was started again.
+    #[serde(default)]
+    pub mended: Option<f64>,
 }
 
 /// What one fault cost.
@@ -79,7 +82,8 @@ impl Fault {
     /// A fault that begins now. Its end is still to be set.
     pub fn begin(kind: Kind, nodes: Vec<String>) -> Self {
         let now = to_seconds(now_ns());
-        Self { kind: kind.to_string(), nodes, start: now, end: now, disabled: None, lasted: None }
+        let (disabled, lasted, mended) = Default::default();
+        Self { kind: kind.to_string(), nodes, start: now, end: now, disabled, lasted, mended }
     }
 
     /// Reads a file with one fault a line, in JSON.
@@ -92,6 +96,10 @@ impl Fault {
     /// Its kind, if that is one that a campaign makes.
     pub(crate) fn known_kind(&self) -> Option<Kind> {
         Kind::from_str(&self.kind, false).ok()
+    }
+
+    pub(crate) fn was_in_force_at(&self, time: f64) -> bool {
+        self.lasted.is_some_and(|[from, until]| (from..until).contains(&time))
     }
 
     pub(crate) fn overlaps(&self, from_ns: u64, until_ns: u64) -> bool {

@@ -10,9 +10,9 @@ use rustix::event::epoll::EventFlags;
 use socket2::{Domain, Socket, Type};
 
 use super::{CONNECT_TIMEOUT, Ledger, RECONNECT};
-use crate::clock::{MILLISECOND, now_ns};
+use crate::clock::{MICROSECOND, MILLISECOND, now_ns};
 use crate::poller::Poller;
-use crate::records::Sent;
+use crate::records::{Blockage, Sent};
 use crate::sys::unacknowledged_len;
 use crate::traffic::{Request, UNIT};
 
@@ -37,6 +37,7 @@ pub(super) struct Link {
     unsent: usize,
     /// Counts every request; its low 16 bits are the next transaction id.
     requests: u64,
+    blockage: Option<Blockage>,
 }
 
 /// A request, until it and all before it are answered or timed out.
@@ -68,6 +69,7 @@ impl Link {
             pending: VecDeque::new(),
             unsent: 0,
             requests: 0,
+            blockage: None,
         }
     }
 
@@ -137,16 +139,20 @@ impl Link {
                 return;
             }
             State::Up(stream) => {
-                let Some(oldest) = self.pending.front() else { return };
-                if now_ns > oldest.record.scheduled_ns + OVERDUE_NS.min(ledger.timeout_ns) {
+                let overdue_ns = now_ns.saturating_sub(OVERDUE_NS.min(ledger.timeout_ns));
+                let is_overdue = |it: &Pending| it.record.scheduled_ns < overdue_ns;
+                let mut stuck = None;
+                if self.pending.front().is_some_and(is_overdue) {
                     let unacknowledged = unacknowledged_len(stream).unwrap_or(0);
                     let acknowledged = self.written_len.saturating_sub(unacknowledged);
                     let newest = self.pending.iter_mut().rev();
                     for Pending { record, .. } in newest.take_while(|p| p.end > acknowledged) {
                         record.unacknowledged_us = record.offset_us(now_ns);
                         is_dead |= record.scheduled_ns < expired_ns;
+                        stuck = Some(*record).filter(|it| it.scheduled_ns < overdue_ns);
                     }
                 }
+                self.note_blockage(stuck, now_ns, ledger);
             }
         }
         if is_dead {
@@ -155,6 +161,16 @@ impl Link {
         }
         self.flush(ledger);
         self.retire(expired_ns, ledger);
+    }
+
+    /// Takes the oldest request that is both overdue and unacknowledged.
+    fn note_blockage(&mut self, stuck: Option<Sent>, now_ns: u64, ledger: &mut Ledger) {
+        let Some(Sent { station, controller, scheduled_ns, send_us, .. }) = stuck else {
+            let ended = self.blockage.take().map(|it| Blockage { until_ns: now_ns, ..it });
+            return ledger.totals.blockages.extend(ended);
+        };
+        let from_ns = scheduled_ns + u64::from(send_us) * MICROSECOND;
+        self.blockage.get_or_insert(Blockage { station, controller, from_ns, until_ns: now_ns });
     }
 
     fn connect(&self, poller: &Poller) -> io::Result<State> {
@@ -222,6 +238,7 @@ impl Link {
 
     fn disconnect(&mut self, ledger: &mut Ledger) {
         ledger.totals.disconnections += 1;
+        self.note_blockage(None, now_ns(), ledger);
         self.pending.drain(..).for_each(|pending| ledger.close(&pending));
         self.input.clear();
         self.output.clear();

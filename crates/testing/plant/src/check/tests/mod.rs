@@ -7,6 +7,7 @@ mod reports;
 
 use super::*;
 use crate::clock::{MILLISECOND, SECOND};
+use crate::kind::Kind;
 use crate::logs::Outcome;
 use crate::report::FaultScore;
 use crate::traffic::WriteId;
@@ -87,7 +88,7 @@ fn merged(reports: impl IntoIterator<Item = Report>) -> Result<Report> {
 
 fn fault(nodes: &[&str], disabled: Option<[f64; 2]>) -> Fault {
     let nodes = nodes.iter().map(|&node| node.to_owned()).collect();
-    Fault { kind: "pause".to_owned(), nodes, start: 1.25, end: 1.75, disabled, lasted: None }
+    Fault { start: 1.25, end: 1.75, disabled, ..Fault::begin(Kind::Pause, nodes) }
 }
 
 impl Evidence {

@@ -1,6 +1,7 @@
 //! What a cut or a stall excuses, and what it doesn't.
 
 use super::*;
+use crate::records::Blockage;
 
 /// The last write goes through `g1-c` at 1.8 s, and arrives 200 ms late.
 fn rules(kind: &str, node: &str, seconds: f64, spoil: impl FnOnce(&mut Logged)) -> Vec<Rule> {
@@ -22,6 +23,22 @@ fn a_backlog_may_run_only_after_a_cut_that_is_too_short_to_notice() {
     assert_eq!(rules("deaf", "g1-c", 6.0, |_| ()), [Rule::Backlog]);
     assert_eq!(rules("flap", "g1-c", 6.0, |_| ()), []);
     assert_eq!(rules("flap-controllers", "g1-c", 6.0, |_| ()), [Rule::Late]);
+}
+
+#[test]
+fn a_write_sent_after_a_cut_is_excused_only_if_its_station_saw_it_wait_behind_the_cut() {
+    let lasted = Some([1.5, 1.7]);
+    let cut = [Fault { kind: "cut-stations".into(), start: 1.5, lasted, ..fault(&["g1-c"], None) }];
+    let is_clean = |station, from_ms: u64, until_ms: u64| {
+        let [from_ns, until_ns] = [from_ms, until_ms].map(|ms| ms * MILLISECOND);
+        let report = check(&cut, false, |e| {
+            e.arrivals[8].at_ns += 200 * MILLISECOND;
+            e.stations.blockages.push(Blockage { station, controller: 0, from_ns, until_ns });
+        });
+        report.is_clean()
+    };
+    assert!(is_clean(2, 1690, 2000));
+    assert!(!is_clean(2, 1690, 1790) && !is_clean(2, 1710, 2000) && !is_clean(1, 1690, 2000));
 }
 
 #[test]
