@@ -23,6 +23,7 @@ mod log_file;
 mod memo;
 mod notice;
 mod parallel;
+mod ring;
 mod schedule;
 mod sealer;
 mod services;

@@ -60,7 +60,7 @@ struct Inner {
     /// Histories that are open but not restored yet, each with what was wrong with it.
     prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
     tails: TailCopier,
-    threads: Mutex<Option<[JoinHandle<()>; 2]>>,
+    threads: Mutex<Option<JoinHandle<()>>>,
     sealer_order: Arc<AtomicU8>,
 }
 
@@ -104,7 +104,8 @@ impl Store {
             flushed,
             sealer: sealer.thread().clone(),
         };
-        let threads = Mutex::new(Some([shared.spawn("flush", move || flusher.run()), sealer]));
+        shared.queue.give_back(flusher);
+        let threads = Mutex::new(Some(sealer));
         Ok(Self(Arc::new(Inner {
             shared,
             boot,
@@ -209,9 +210,8 @@ impl Store {
 
 impl Inner {
     fn stop(&self, sealer_order: u8) {
-        let Some([flusher, sealer]) = self.threads.lock().take() else { return };
+        let Some(sealer) = self.threads.lock().take() else { return };
         self.shared.queue.close();
-        flusher.join().expect("the flush thread doesn't panic");
         self.sealer_order.store(sealer_order, Ordering::Release);
         sealer.thread().unpark();
         sealer.join().expect("the sealer doesn't panic");
