@@ -12,7 +12,7 @@ use qgate_store::{Demand, LogWriter, Notice};
 
 /// The store's [`LogWriter`], which also measures how long flushes take and forwarded writes wait.
 pub(crate) struct MeteredLog {
-    pub(crate) log: LogWriter,
+    log: LogWriter,
     /// Who awaits each flush that is under way. `None` is the engine.
     flushes: VecDeque<Option<Sender<()>>>,
     flush_times: Histogram,

@@ -1,15 +1,15 @@
 //! Where the loops leave their batches for the flush thread, which sleeps until a flush is due.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use crate::flusher::Flusher;
 use crate::notice::Inbox;
 use crate::schedule::{Demand, Schedule};
 
 /// Its lock is never held across a system call.
 pub(crate) struct FlushQueue {
     state: Mutex<State>,
+    alarm: Condvar,
 }
 
 /// The batches that share a flush.
@@ -21,11 +21,18 @@ pub(crate) struct Flush {
     demand: Option<Demand>,
 }
 
+/// Why the flush thread woke.
+pub(crate) enum Wake {
+    Due,
+    Idle,
+    Closed,
+}
+
 struct State {
     next: Flush,
     schedule: Schedule,
-    /// Gone while a flush is under way.
-    flusher: Option<Flusher>,
+    /// When the flush thread will wake by itself, if it's asleep.
+    wakes_at: Option<Instant>,
     /// What the last flush had to wait for.
     last: Option<Demand>,
     is_closed: bool,
@@ -34,8 +41,8 @@ struct State {
 impl FlushQueue {
     pub(crate) fn new() -> Self {
         let (next, schedule) = (Flush::default(), Schedule::new(Instant::now()));
-        let state = State { next, schedule, flusher: None, last: None, is_closed: false };
-        Self { state: Mutex::new(state) }
+        let state = State { next, schedule, wakes_at: None, last: None, is_closed: false };
+        Self { state: Mutex::new(state), alarm: Condvar::new() }
     }
 
     pub(crate) fn push(&self, payload: &[u8], demand: Demand, inbox: &Arc<Inbox>) {
@@ -47,31 +54,45 @@ impl FlushQueue {
         state.next.inboxes.push(Arc::clone(inbox));
         let demand = state.next.demand.map_or(demand, |earlier| earlier.and(demand));
         state.next.demand = Some(demand);
+        let due_at = state.schedule.due_at(demand);
+        if state.wakes_at.take_if(|wakes_at| *wakes_at > due_at).is_some() {
+            drop(state);
+            self.alarm.notify_one();
+        }
     }
 
     /// Takes no more batches, and has the others flushed at once.
     pub(crate) fn close(&self) {
         self.lock().is_closed = true;
-        self.lock().flusher = None;
+        self.alarm.notify_one();
     }
 
-    pub(crate) fn due_at(&self) -> Option<Instant> {
-        self.lock().due_at()
-    }
-
-    pub(crate) fn take_due(&self, flush: &mut Flush) -> Option<Flusher> {
+    /// Waits until a flush is due and swaps it for the empty `flush`, or until `idle_at`.
+    pub(crate) fn wait(&self, flush: &mut Flush, idle_at: Instant) -> Wake {
         let mut state = self.lock();
-        state.due_at().filter(|&at| at <= Instant::now())?;
-        state.last = state.next.demand.take();
-        std::mem::swap(&mut state.next, flush);
-        state.flusher.take()
+        loop {
+            let now = Instant::now();
+            let due_at = state.next.demand.map(|demand| state.schedule.due_at(demand));
+            state.wakes_at = None;
+            if now >= idle_at {
+                return Wake::Idle;
+            } else if due_at.is_some_and(|due_at| due_at <= now || state.is_closed) {
+                state.last = state.next.demand.take();
+                std::mem::swap(&mut state.next, flush);
+                return Wake::Due;
+            } else if state.is_closed {
+                return Wake::Closed;
+            }
+            // Under load, this spares the wake-ups that would only set the timer.
+            let likely = state.last.map(|last| state.schedule.likely_due_at(last.wait_max));
+            let wakes_at =
+                likely.filter(|&at| at > now).into_iter().chain(due_at).fold(idle_at, Instant::min);
+            state.wakes_at = Some(wakes_at);
+            state = self.alarm.wait_timeout(state, wakes_at - now).expect("no holder panics").0;
+        }
     }
 
-    pub(crate) fn give_back(&self, flusher: Flusher) {
-        self.lock().flusher = Some(flusher);
-    }
-
-    /// Tells the schedule about the flush that [`Self::take_due`] gave out.
+    /// Tells the schedule about the flush that [`Self::wait`] gave out.
     pub(crate) fn handle_flushed(&self, began: Instant, took: Duration) {
         let mut state = self.lock();
         let writes = state.last.map_or(0, |last| last.writes);
@@ -80,11 +101,5 @@ impl FlushQueue {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
-    }
-}
-
-impl State {
-    fn due_at(&self) -> Option<Instant> {
-        self.flusher.as_ref().and(self.next.demand).map(|demand| self.schedule.due_at(demand))
     }
 }

@@ -23,7 +23,6 @@ mod log_file;
 mod memo;
 mod notice;
 mod parallel;
-mod ring;
 mod schedule;
 mod sealer;
 mod services;

@@ -12,7 +12,7 @@ use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
 /// Written from its start, in order.
 pub(crate) struct LogFile {
-    pub(crate) file: File,
+    file: File,
     offset: u64,
 }
 

@@ -76,7 +76,7 @@ impl Shared {
     }
 
     /// Stops trusting the disk, for good, and tells the event loop to stop the node.
-    pub(crate) fn fail(&self, error: Error) {
+    fn fail(&self, error: Error) {
         self.memo.erase();
         self.queue.close();
         let error = Arc::new(error);

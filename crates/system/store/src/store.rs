@@ -60,7 +60,7 @@ struct Inner {
     /// Histories that are open but not restored yet, each with what was wrong with it.
     prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
     tails: TailCopier,
-    threads: Mutex<Option<JoinHandle<()>>>,
+    threads: Mutex<Option<[JoinHandle<()>; 2]>>,
     sealer_order: Arc<AtomicU8>,
 }
 
@@ -104,8 +104,7 @@ impl Store {
             flushed,
             sealer: sealer.thread().clone(),
         };
-        shared.queue.give_back(flusher);
-        let threads = Mutex::new(Some(sealer));
+        let threads = Mutex::new(Some([shared.spawn("flush", move || flusher.run()), sealer]));
         Ok(Self(Arc::new(Inner {
             shared,
             boot,
@@ -210,8 +209,9 @@ impl Store {
 
 impl Inner {
     fn stop(&self, sealer_order: u8) {
-        let Some(sealer) = self.threads.lock().take() else { return };
+        let Some([flusher, sealer]) = self.threads.lock().take() else { return };
         self.shared.queue.close();
+        flusher.join().expect("the flush thread doesn't panic");
         self.sealer_order.store(sealer_order, Ordering::Release);
         sealer.thread().unpark();
         sealer.join().expect("the sealer doesn't panic");

@@ -10,7 +10,6 @@ use crate::flusher::KEPT_BYTES;
 use crate::format::LogEntry;
 use crate::memo::Memo;
 use crate::notice::{Inbox, Notice};
-use crate::ring::Ring;
 use crate::schedule::Demand;
 use crate::shared::Shared;
 
@@ -24,7 +23,6 @@ pub struct LogWriter {
     ring: usize,
     inbox: Arc<Inbox>,
     notices: Receiver<Notice>,
-    submitter: Ring,
 }
 
 impl LogWriter {
@@ -32,7 +30,7 @@ impl LogWriter {
         let (inbox, notices) = Inbox::new(wake);
         let (ring, memo) = (shared.notifier.add(inbox.clone()), shared.memo.current());
         assert!(ring < memo.rings(), "a store has no more writers than it was opened for");
-        Self { shared, payload: Vec::new(), memo, ring, inbox, notices, submitter: Ring::new() }
+        Self { shared, payload: Vec::new(), memo, ring, inbox, notices }
     }
 
     /// Has all the entries so far flushed. One [`Notice::Flushed`] follows each call, in order.
@@ -40,21 +38,6 @@ impl LogWriter {
         self.shared.queue.push(&self.payload, demand, &self.inbox);
         self.payload.clear();
         self.payload.shrink_to(KEPT_BYTES);
-    }
-
-    /// Reports a flush that has ended, and starts the next if it's due.
-    pub fn drive(&mut self) {
-        self.submitter.drive(&self.shared).unwrap_or_else(|error| self.shared.fail(error));
-    }
-
-    /// When to call [`Self::drive`] at the latest.
-    pub fn due_at(&self) -> Option<std::time::Instant> {
-        self.shared.queue.due_at()
-    }
-
-    /// Becomes readable when a flush has ended.
-    pub fn fd(&self) -> std::os::fd::RawFd {
-        std::os::fd::AsRawFd::as_raw_fd(&self.submitter.uring)
     }
 
     /// The next notice, if there is one.

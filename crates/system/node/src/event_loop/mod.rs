@@ -101,11 +101,6 @@ impl EventLoop {
         let (handle, inbox) = LoopHandle::new(Waker::new(registry, EventSource::Wakeup.into())?);
         let waker = handle.clone();
         let log = store.log(move || waker.wake());
-        registry.register(
-            &mut mio::unix::SourceFd(&log.fd()),
-            EventSource::Wakeup.into(),
-            mio::Interest::READABLE,
-        )?;
         let waker = handle.clone();
         let addresses = CellAddresses::new(addresses, move || waker.wake());
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
@@ -174,7 +169,6 @@ impl EventLoop {
             let wait_max =
                 self.pace.is_batching(now.instant).then(|| self.engine.timing().flush_wait());
             self.engine.journal().flush(urgency, wait_max.unwrap_or_default());
-            self.engine.journal().log.drive();
         }
         self.handle_events();
         if has_busy_controller {
@@ -197,7 +191,6 @@ impl EventLoop {
 
     /// Commits come first, and new requests last.
     fn take_input(&mut self) -> Result<(), Error> {
-        self.engine.journal().log.drive();
         while let Some(notice) = self.engine.journal().poll_notice() {
             self.handle_notice(notice)?;
         }

@@ -24,13 +24,7 @@ impl EventLoop {
         if !(self.lines.is_behind() || reads && self.stations.is_behind()) {
             self.rest()?;
             if !(self.has_events || reads && self.stations.has_input()) {
-                let due_at = self.engine.journal().log.due_at();
-                let due_in =
-                    due_at.map(|at| at.saturating_duration_since(std::time::Instant::now()));
-                self.sleep_until(
-                    self.wake_at()
-                        .min(due_in.map_or(Instant::NEVER, |span| clock::instant() + span)),
-                )?;
+                self.sleep_until(self.wake_at())?;
             }
         }
         self.poll_sockets()?;
