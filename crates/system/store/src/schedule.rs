@@ -10,8 +10,10 @@ use std::time::{Duration, Instant};
 const WEAR_GAP: Duration = Duration::from_millis(2);
 /// but no flush waits for more than this many. A flood is rare, and its writes have no time to spare.
 const WRITES_MAX: u32 = 6;
-/// Flushes begin at least this many flush times apart, so they thin out where the disk or the CPU is short.
-const SPACING: u32 = 2;
+/// A flush that takes longer is short of the disk or of a core, so flushes thin out more than in proportion.
+const QUICK_FLUSH: Duration = Duration::from_micros(300);
+/// One stall says little about the next flush.
+const FLUSH_TIME_MAX: Duration = Duration::from_millis(1);
 /// The rate of writes is an average over about this long, so that a short burst waits for nothing.
 const RATE_SPAN: Duration = Duration::from_millis(100);
 
@@ -50,14 +52,13 @@ impl Schedule {
     }
 
     pub(crate) fn due_at(&self, Demand { writes, wait_max }: Demand) -> Instant {
-        let rest = self.flush_time * SPACING;
-        self.began + if writes < self.wanted { wait_max } else { rest.min(wait_max) }
+        self.began + if writes < self.wanted { wait_max } else { self.gap_min().min(wait_max) }
     }
 
     /// When a flush with this `wait_max` will probably be due, unless enough writes come sooner.
     pub(crate) fn likely_due_at(&self, wait_max: Duration) -> Instant {
-        let rest = (self.flush_time * SPACING).div_duration_f32(RATE_SPAN);
-        self.due_at(Demand { writes: ((self.recent_writes * rest) as u32).max(1), wait_max })
+        let writes = self.recent_writes * self.gap_min().div_duration_f32(RATE_SPAN);
+        self.due_at(Demand { writes: (writes as u32).max(1), wait_max })
     }
 
     /// Notes a flush of `writes`.
@@ -65,9 +66,14 @@ impl Schedule {
         let age = (began - self.began).div_duration_f32(RATE_SPAN);
         self.recent_writes = self.recent_writes * (-age).exp() + writes as f32;
         self.began = began;
-        self.flush_time = (self.flush_time * 15 + took.min(WEAR_GAP)) / 16;
+        self.flush_time = (self.flush_time * 15 + took.min(FLUSH_TIME_MAX)) / 16;
         let for_wear = (self.recent_writes * WEAR_GAP.div_duration_f32(RATE_SPAN)).ceil() as u32;
         self.wanted = for_wear.clamp(1, WRITES_MAX);
+    }
+
+    /// The least time from the start of one flush to the start of the next.
+    fn gap_min(&self) -> Duration {
+        2 * self.flush_time.mul_f32(self.flush_time.div_duration_f32(QUICK_FLUSH).max(1.0))
     }
 }
 
@@ -117,5 +123,18 @@ mod tests {
     fn a_light_load_waits_for_nothing_and_a_flood_for_little() {
         assert_eq!(serve(300).1, 0);
         assert!(serve(16_600).1 < 150, "{:?}", serve(16_600));
+    }
+
+    #[test]
+    fn slow_flushes_thin_out_but_never_past_the_longest_wait() {
+        let now = Instant::now();
+        let gaps = [100, 300, 450, 5000].map(|us| {
+            let mut schedule = Schedule::new(now);
+            (0..500).for_each(|_| schedule.handle_flush(now, Duration::from_micros(us), 100));
+            assert_eq!(schedule.due_at(Demand::AT_ONCE), now);
+            ((schedule.due_at(Demand { writes: 100, wait_max: WAIT_MAX }) - now).as_micros() + 5)
+                / 10
+        });
+        assert_eq!(gaps, [20, 60, 135, 300]);
     }
 }
