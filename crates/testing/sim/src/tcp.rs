@@ -283,6 +283,10 @@ impl Env {
                 Packet::SynAck
             }
         };
+        // A SYN can lie in a stalled path for longer than the keepalive that its close began.
+        if self.field.sockets[socket].state == State::Closed && self.is_accepted(socket) {
+            self.tcp_after(KEEPALIVE, socket, TcpEvent::KeepAlive);
+        }
         self.cross_wire(socket, answer);
     }
 
