@@ -39,5 +39,6 @@ A *stand-in* is a *fallback holder*, a channel's *duty* is its *mode*, and a *br
 `Error` and `Options` stay in each crate that has them, as is usual in Rust.
 
 ## The target is missed
+At commit 1c760f2 the count is 22,400: `cell` 8,600, `node` 5,800, `consensus` 4,100, `device` 3,400 and `load` 500.
 We looked through `node`, `device` and placement for more, and found no unused code and no mechanism without a promise or a finding behind it.
 Moving the supervisor and the plant file's handling into another crate would take about 1,150 lines off the count, and simplify nothing.

@@ -37,5 +37,6 @@ pub use report::{DeclareError, MoveError, Phase};
 pub use status::{Connectivity, ControllerSet, Fitness, Health, Status};
 pub use time::{Instant, Now, drift, micros};
 pub use timing::{
-    CONNECT_TIME, MEMORY, PATIENCE, RESEND_WINDOW, RETRY_GAP, RIVAL_PATIENCE, Timing,
+    CONNECT_TIME, FAILED_LEAD_PAUSE, MEMORY, PATIENCE, RESEND_WINDOW, RETRY_GAP, RIVAL_PATIENCE,
+    Timing,
 };

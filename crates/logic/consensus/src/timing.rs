@@ -17,6 +17,8 @@ pub const MEMORY: Duration = RETRY_GAP.saturating_mul(60);
 
 /// How long a connection may take to open and show that it works.
 pub const CONNECT_TIME: Duration = PATIENCE.saturating_mul(2);
+/// A node that has led without reaching a controller gets no other chance for this long.
+pub const FAILED_LEAD_PAUSE: Duration = RETRY_GAP.saturating_mul(3);
 /// A rival that claims a leader's address for this long is no deposed leader of the same cell.
 pub const RIVAL_PATIENCE: Duration = RETRY_GAP.saturating_mul(4);
 /// The longest that a record which nothing waits for stays unflushed.
@@ -81,6 +83,11 @@ impl Timing {
     /// How long a write may be held behind a failover, and still have time to be sent.
     pub fn bearable_hold(&self) -> Duration {
         self.deadline / 2
+    }
+
+    /// How long a new leader lets an old one finish its writes, if that one is cut from a controller.
+    pub fn wait_for_old_leader(&self) -> Duration {
+        self.suspicion() / 2
     }
 
     /// The least time between two pings of a silent peer.

@@ -93,7 +93,7 @@ impl Source {
         self.leads_since = consensus.is_leader().then(|| self.leads_since.unwrap_or(now));
         // An old leader that is still there gets to finish its writes first. If it has been cut from
         // a controller, those that don't finish at once never will.
-        let wait = host.timing.suspicion() / 2;
+        let wait = host.timing.wait_for_old_leader();
         let is_contested = controllers.are_contested(now)
             && PEERS.into_iter().all(|peer| consensus.is_alive(host, peer))
             && !(controllers.has_passed_trial()

@@ -5,7 +5,7 @@
 //! A trial comes from the node's own address, so it can pass where the source address will fail.
 //! It therefore counts for less each time that the node has led in vain.
 
-use qgate_consensus::{CONNECT_TIME, Instant, MEMORY, RETRY_GAP};
+use qgate_consensus::{CONNECT_TIME, FAILED_LEAD_PAUSE, Instant, MEMORY, RETRY_GAP};
 
 #[derive(Default)]
 pub(in crate::gate) struct Reach {
@@ -89,7 +89,7 @@ impl Reach {
     }
 
     pub(in crate::gate) fn just_led_in_vain_at(&self, now: Instant) -> Option<Instant> {
-        self.failed_at.filter(|&at| now.since(at) <= 3 * RETRY_GAP)
+        self.failed_at.filter(|&at| now.since(at) <= FAILED_LEAD_PAUSE)
     }
 
     pub(super) fn has_passed_trial(&self) -> bool {
