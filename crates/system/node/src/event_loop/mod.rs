@@ -153,7 +153,7 @@ impl EventLoop {
     /// one packet to each peer, and one send to each controller and each station.
     fn turn(&mut self) -> Result<(), Error> {
         self.wait()?;
-        let began = self.quiet_at.instant;
+        let began = clock::instant();
         // A busy controller would otherwise stand idle from its answer until the next turn.
         let has_busy_controller = std::mem::take(&mut self.has_busy_controller);
         if has_busy_controller {

@@ -20,21 +20,21 @@ const REST_STEP: Duration = Duration::from_micros(200);
 impl EventLoop {
     /// Returns once there is something to do, having told each ready socket's owner.
     pub(super) fn wait(&mut self) -> io::Result<()> {
-        let reads = self.leave_by.is_none();
+        let (reads, mut sleep) = (self.leave_by.is_none(), Duration::ZERO);
         if !(self.lines.is_behind() || reads && self.stations.is_behind()) {
-            self.rest()?;
+            let now = self.rest()?;
             if !(self.has_events || reads && self.stations.has_input()) {
-                self.sleep_until(self.wake_at())?;
+                sleep = self.wake_at().since(now);
             }
         }
-        self.poll_sockets()?;
+        self.await_sockets(sleep)?;
         self.has_events = false;
         Ok(())
     }
 
     /// Ignores the sockets until the next turn is due. Whoever sends to a resting loop doesn't pay
-    /// for waking it.
-    fn rest(&mut self) -> io::Result<()> {
+    /// for waking it. Returns the time.
+    fn rest(&mut self) -> io::Result<Instant> {
         while self.has_busy_controller
             && self.rests_until.since(clock::instant()) > REST_STEP * 3 / 2
         {
@@ -42,12 +42,13 @@ impl EventLoop {
             self.poll_sockets()?;
             self.serve_controllers();
         }
-        let rest = self.rests_until.since(clock::instant());
-        if !rest.is_zero() {
-            std::thread::sleep(rest);
-            self.pace.handle_cost(Overhead::WakeUp, clock::instant().since(self.rests_until));
+        let mut now = clock::instant();
+        if now < self.rests_until {
+            std::thread::sleep(self.rests_until.since(now));
+            now = clock::instant();
+            self.pace.handle_cost(Overhead::WakeUp, now.since(self.rests_until));
         }
-        Ok(())
+        Ok(now)
     }
 
     fn wake_at(&self) -> Instant {
@@ -64,24 +65,28 @@ impl EventLoop {
         timers.into_iter().fold(self.sweep_at, Instant::min)
     }
 
-    /// Sleeps until a socket is ready or `moment` has come. `epoll`'s own timeout is too coarse.
-    fn sleep_until(&self, moment: Instant) -> io::Result<()> {
-        let span = moment.since(clock::instant());
-        if span.is_zero() {
-            return Ok(());
-        }
-        let (epoll, timeout) = (self.poll.registry().as_fd(), span.try_into().ok());
-        match poll(&mut [PollFd::new(&epoll, PollFlags::IN)], timeout.as_ref()) {
-            Ok(_) | Err(Errno::INTR) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
-
     /// Hands out all the events that `epoll` has.
     pub(super) fn poll_sockets(&mut self) -> io::Result<()> {
+        self.await_sockets(Duration::ZERO)
+    }
+
+    /// The same, but if there are none it waits for one, for no longer than `sleep`.
+    fn await_sockets(&mut self, sleep: Duration) -> io::Result<()> {
+        // The timeout of `epoll` has only whole milliseconds, so a shorter sleep takes a call of its own.
+        let mut timeout = Duration::from_millis(sleep.as_millis() as u64);
+        if timeout.is_zero() && !sleep.is_zero() {
+            let (epoll, timeout) = (self.poll.registry().as_fd(), sleep.try_into().ok());
+            match poll(&mut [PollFd::new(&epoll, PollFlags::IN)], timeout.as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         loop {
             let now = clock::now();
-            self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+            match self.poll.poll(&mut self.events, Some(std::mem::take(&mut timeout))) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result?,
+            }
             let count = self.note_readiness();
             self.has_events |= count > 0;
             if count < EVENTS_MAX {
