@@ -199,3 +199,38 @@ fn sectors_torn_on_all_three_nodes_take_no_forwarded_write() {
     let report = report(&mut qgate(dir.path(), faults));
     assert!(report["counts"]["forwarded"].as_u64() > Some(100));
 }
+
+/// The engine's budgets have a test of their own. These two can be counted only in real nodes, whose
+/// batches vary with the machine, so each turn has an allowance too.
+#[test]
+#[cfg(debug_assertions)]
+fn a_request_keeps_to_its_budget_of_clock_reads_and_locks() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let dir = temporary_dir().unwrap();
+    let node = dir.path().join("node");
+    let script =
+        format!("#!/bin/sh\nexec {QGATE} \"$@\" --log-level debug --log-format json 2>>log\n");
+    fs::write(&node, script).unwrap();
+    fs::set_permissions(&node, fs::Permissions::from_mode(0o755)).unwrap();
+    let options = "plant run --qgate ./node --no-logs --seconds 2 --writes 2000 --polls 8000 --deadline-ms 500";
+    let report = report(&mut qgate(dir.path(), options));
+    let requests: u64 = ["/counts/scheduled", "/times/poll_round_trip/count"]
+        .map(|it| report.pointer(it).unwrap().as_u64().unwrap())
+        .iter()
+        .sum();
+
+    let log = fs::read_to_string(dir.path().join("log")).unwrap();
+    let lines = Vec::from_iter(log.lines().filter(|line| line.contains("\"tally\"")));
+    let [turns, clock_reads, late_reads, locks] = ["turns", "clock_reads", "late_reads", "locks"]
+        .map(|name| {
+            let count =
+                |line: &&str| serde_json::from_str::<Value>(line).unwrap()[name].as_u64().unwrap();
+            lines.iter().map(count).sum::<u64>()
+        });
+    let counts = format!("{requests} requests, {turns} turns, {late_reads} late reads");
+    println!("{counts}, {clock_reads} clock reads, {locks} locks");
+    assert!(clock_reads > requests && locks > 0, "a step isn't counted");
+    assert!(clock_reads <= 5 * requests + 6 * late_reads + 30 * turns);
+    assert!(locks <= requests / 5 + turns);
+}

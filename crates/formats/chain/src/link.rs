@@ -17,6 +17,7 @@ impl Hash {
     #[must_use]
     #[inline]
     pub fn link(&self, body: &[u8]) -> Self {
+        qgate_tally::Step::Hash.count();
         Self(Sha256::new().chain_update(self.0).chain_update(body).finalize().into())
     }
 

@@ -159,6 +159,14 @@ impl Origin {
     }
 }
 
+impl<'a> Outcomes<'a> {
+    /// The list in a valid body, if it has one. It isn't checked again.
+    #[inline]
+    pub fn of_valid(body: &'a [u8]) -> Option<Self> {
+        (Category::of(body) == Category::Outcomes).then(|| Self(&body[1..]))
+    }
+}
+
 impl WallTime {
     /// The time since `earlier`, or zero if that is later.
     pub fn since(self, earlier: Self) -> Duration {
@@ -169,6 +177,7 @@ impl WallTime {
 impl<'a> Record<'a> {
     /// Takes a body apart. Encoding the result gives the same bytes.
     pub fn decode(body: &'a [u8]) -> Result<Self, DecodeError> {
+        qgate_tally::Step::Decode.count();
         if body.len() > BODY_BYTES_MAX {
             return Err(DecodeError::Invalid("length"));
         }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Members};
 use crate::fields::Origin;
 use crate::link::{Hash, WriteRef};
+use crate::outcome::Outcomes;
 use crate::record::Record;
 
 /// Incarnations whose highest sequence is remembered. Three are alive at a time, so this allows
@@ -77,6 +78,9 @@ impl Summary {
             Some(origin) if self.version() > 1 => {
                 self.open.push_back(WriteRef { index: self.len, tag: hash.tag() });
                 self.advance(Some(origin), hash);
+            }
+            None if let Some(list) = Outcomes::of_valid(body) => {
+                self.apply(&Record::Outcomes(list), hash)
             }
             _ => self.apply(&Record::decode(body).expect("the body is valid"), hash),
         }

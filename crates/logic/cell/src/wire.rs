@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Answer, DropReason, LONG_PDU_BYTES_MAX, Outcome, WriteRef};
-use qgate_consensus::wire::{self, Item, PacketError};
+use qgate_consensus::wire::{self, Item, LogMessage, PacketError};
 use qgate_consensus::{Instant, Status};
 use qgate_modbus::{Access, Dialect};
 use serde::{Deserialize, Serialize};
@@ -183,6 +183,11 @@ pub(crate) fn take_item<'a>(bytes: &mut &'a [u8]) -> Result<Item<'a, Message<'a>
     let item: Item<'_, Message<'_>> = wire::take(bytes)?;
     if let Item::User(_, message) = &item {
         message.check()?;
+    }
+    match item {
+        Item::Log(_, LogMessage::Streamed(_)) | Item::User(_, Message::Outcome { .. }) => {}
+        Item::Log(..) | Item::User(..) => qgate_tally::Step::Message.count(),
+        _ => {}
     }
     Ok(item)
 }

@@ -3,7 +3,7 @@
 use qgate_chain::{Hash, Outcome, Summary, WriteRef};
 use serde::{Deserialize, Serialize};
 
-use crate::names::{CellId, PeerIndex};
+use crate::names::{CellId, CellKey, PeerIndex};
 
 /// The write-ahead log and the boot memo, as the engine sees them. No method may wait.
 ///
@@ -29,7 +29,7 @@ pub trait Journal: 'static {
     /// Writes to the boot memo, at once, how far this process has got with a write. The memo
     /// must survive the process from the moment that this returns. It may forget a write's notes
     /// altogether, but must never give back an older note when a newer one was made.
-    fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>);
+    fn note(&mut self, cell: CellKey, write: WriteRef, progress: Progress<&[u8]>);
 }
 
 /// A journal that keeps nothing, for tests and benchmarks.
@@ -41,7 +41,7 @@ impl Journal for NoDisk {
     fn commit(&mut self, _: CellId, _: u64) {}
     fn restart_at(&mut self, _: CellId, _: u64) {}
     fn ballot(&mut self, _: CellId, _: &Ballot) {}
-    fn note(&mut self, _: CellId, _: WriteRef, _: Progress<&[u8]>) {}
+    fn note(&mut self, _: CellKey, _: WriteRef, _: Progress<&[u8]>) {}
 }
 
 /// How far a node got with a write that it appended.

@@ -9,10 +9,9 @@
 //!   connection's controller. At other times a late write is logged in full.
 //! - A fresh write with none ahead of it always fits, so the estimate can recover.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use qgate_cell::{Instant, Reply, Ticket, Timing};
+use qgate_cell::{Fifo, Instant, Reply, Ticket, Timing};
 use qgate_chain::DropReason;
 
 use crate::intake::{Intake, Reading};
@@ -34,7 +33,7 @@ const STALE_POLLS_KEPT: u32 = 4;
 /// What one station's connection has under way, and how its writes have fared.
 #[derive(Default)]
 pub struct Admission {
-    under_way: VecDeque<AdmittedWrite>,
+    under_way: Fifo<AdmittedWrite>,
     /// A moving average of a write's time, divided by its place among those under way.
     time_per_write: Duration,
     losses: Losses,
@@ -60,6 +59,11 @@ struct Losses {
 }
 
 impl Admission {
+    /// Starts loading its oldest write.
+    pub fn prefetch(&self) {
+        self.under_way.prefetch();
+    }
+
     /// Starts a read of the connection, and returns the terms on which its requests are judged.
     pub fn begin_read(&mut self, now: Instant, timing: &Timing, reading: Reading) -> Reading {
         // Its station may have held requests back for want of an acknowledgement. Emptying the

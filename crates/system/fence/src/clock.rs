@@ -9,6 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// `CLOCK_MONOTONIC_RAW` in nanoseconds.
 pub fn now_ns() -> u64 {
+    qgate_tally::Step::ClockRead.count();
     read_ns(ClockId::MonotonicRaw)
 }
 

@@ -297,5 +297,6 @@ impl Keeper {
 
 /// Every update under these locks is a single assignment, so a panic can't leave one half done.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    qgate_tally::Step::Lock.count();
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -21,11 +21,13 @@ pub(crate) fn slewed_now() -> Now {
 }
 
 fn slewed_instant() -> Instant {
+    qgate_tally::Step::ClockRead.count();
     let now = clock_gettime(ClockId::Monotonic);
     Instant(now.tv_sec as u64 * NANOS_PER_SECOND + now.tv_nsec as u64)
 }
 
 fn with_wall_time(instant: Instant) -> Now {
+    qgate_tally::Step::ClockRead.count();
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Now { instant, wall: wall_time(wall.as_secs() as i64, wall.subsec_nanos().into()) }
 }

@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use qgate_admin::Histogram;
-use qgate_cell::{Ballot, CellId, Journal, Progress, Urgency};
+use qgate_cell::{Ballot, CellId, CellKey, Journal, Progress, Urgency};
 use qgate_chain::{Hash, Outcome, WriteRef};
 use qgate_store::{Demand, LogWriter, Notice};
 
@@ -16,7 +15,8 @@ pub(crate) struct MeteredLog {
     /// Who awaits each flush that is under way. `None` is the engine.
     flushes: VecDeque<Option<Sender<()>>>,
     flush_times: Histogram,
-    waits: HashMap<CellId, Histogram>,
+    /// By the cell's number.
+    waits: Vec<Histogram>,
 }
 
 impl MeteredLog {
@@ -57,8 +57,8 @@ impl MeteredLog {
         self.flush_times
     }
 
-    pub(crate) fn waits(&self, cell: CellId) -> Histogram {
-        self.waits.get(&cell).copied().unwrap_or_default()
+    pub(crate) fn waits(&self, cell: CellKey) -> Histogram {
+        self.waits.get(cell.number.0 as usize).copied().unwrap_or_default()
     }
 }
 
@@ -83,9 +83,11 @@ impl Journal for MeteredLog {
         self.log.ballot(cell, ballot);
     }
 
-    fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
+    fn note(&mut self, cell: CellKey, write: WriteRef, progress: Progress<&[u8]>) {
         if let Progress::Settled(Outcome::Forwarded { waited_us, .. }) = progress {
-            self.waits.entry(cell).or_default().record(Duration::from_micros(waited_us.into()));
+            let number = cell.number.0 as usize;
+            self.waits.resize(self.waits.len().max(number + 1), Histogram::default());
+            self.waits[number].record(Duration::from_micros(waited_us.into()));
         }
         self.log.note(cell, write, progress);
     }

@@ -25,6 +25,8 @@ use crate::{Engine, clock};
 
 /// A controller is busy with this many requests waiting. One may be a write that awaits its commit.
 const BUSY_BACKLOG: usize = 2;
+/// A line looks at the clock itself before it sends a write, so the loop's time can be a little old.
+const DRIVES_PER_CLOCK_READ: u32 = 8;
 
 /// The node's connections to controllers.
 pub(crate) struct Lines {
@@ -137,6 +139,9 @@ impl Lines {
     ///
     /// Says whether any controller that has just answered has a queue left.
     pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> bool {
+        if self.ready.is_empty() && self.to_drive.is_empty() {
+            return false;
+        }
         let (mut now, mut any_is_busy) = (clock::now(), false);
         self.prefetch_ready(engine);
         for slot in self.ready.drain(..) {
@@ -144,9 +149,8 @@ impl Lines {
             self.to_drive.push(Reverse((due_at, slot)));
         }
         let stop_at = now.instant + budget;
-        while now.instant < stop_at
-            && let Some(Reverse((_, slot))) = self.to_drive.pop()
-        {
+        for driven in 1_u32.. {
+            let Some(Reverse((_, slot))) = self.to_drive.pop() else { break };
             let entry = &mut self.lines[slot];
             entry.queued = false;
             entry.line.set_write_source(engine.write_source(entry.controller));
@@ -156,7 +160,12 @@ impl Lines {
             let backlog = engine.backlog(entry.controller);
             let is_busy = backlog.writes + backlog.polls >= BUSY_BACKLOG;
             any_is_busy |= std::mem::take(&mut entry.has_input) && is_busy;
-            now = clock::now();
+            if driven.is_multiple_of(DRIVES_PER_CLOCK_READ) {
+                now = clock::now();
+            }
+            if now.instant >= stop_at {
+                break;
+            }
         }
         any_is_busy
     }

@@ -100,6 +100,7 @@ impl FlushQueue {
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
+        qgate_tally::Step::Lock.count();
         self.state.lock().expect("no holder panics")
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
-use qgate_cell::{Ballot, CellId, Journal, Progress};
+use qgate_cell::{Ballot, CellId, CellKey, Journal, Progress};
 use qgate_chain::{Hash, WriteRef};
 
 use crate::flusher::KEPT_BYTES;
@@ -67,10 +67,10 @@ impl Journal for LogWriter {
         LogEntry::Ballot(*ballot).encode(cell, &mut self.payload);
     }
 
-    fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
+    fn note(&mut self, cell: CellKey, write: WriteRef, progress: Progress<&[u8]>) {
         if self.memo.is_replaced() {
             self.memo = self.shared.memo.current();
         }
-        self.memo.note(self.ring, cell, write, progress);
+        self.memo.note(self.ring, cell.id, write, progress);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use qgate_cell::{Ballot, CellId, Progress, Restored};
+use qgate_cell::{Ballot, CellId, CellKey, Progress, Restored};
 use qgate_chain::{Hash, Record, Summary, WriteRef};
 use qgate_store::format::{self, Checkpoint, LogPosition};
 
@@ -184,7 +184,12 @@ impl qgate_cell::Journal for Journal {
         format::LogEntry::Ballot(*ballot).encode(cell, &mut self.batch);
     }
 
-    fn note(&mut self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
+    fn note(
+        &mut self,
+        CellKey { id: cell, .. }: CellKey,
+        write: WriteRef,
+        progress: Progress<&[u8]>,
+    ) {
         let owned = match progress {
             Progress::Queued => Progress::Queued,
             Progress::Sending => Progress::Sending,

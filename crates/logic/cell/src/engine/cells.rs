@@ -58,6 +58,7 @@ impl Cells {
     }
 
     pub(super) fn number_of(&self, id: CellId) -> Option<CellNumber> {
+        qgate_tally::Step::LookUp.count();
         self.numbers.get(&id).copied()
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::WriteRef;
-use qgate_consensus::{CellId, CellKey, Instant, Journal, Now, Timing};
+use qgate_consensus::{CellId, Instant, Journal, Now, Timing};
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -14,7 +14,7 @@ impl<J: Journal> Engine<J> {
     /// Looks up a controller.
     pub fn controller(&self, cell: CellId, name: &str) -> Option<ControllerId> {
         let slot = self.cells.find(cell)?.gate.controllers().slot_of(name)?;
-        Some(ControllerId { cell: CellKey { id: cell, number: self.cells.number_of(cell)? }, slot })
+        Some(ControllerId { cell: self.cell_key(cell)?, slot })
     }
 
     /// Whether this node should hold a connection to a controller. Once it shouldn't, finish what

@@ -1,7 +1,7 @@
 //! What an operator sees, and the orders that one can give.
 
 use qgate_chain::{Summary, WriteRef};
-use qgate_consensus::{CellId, DeclareError, Journal, Link, Now};
+use qgate_consensus::{CellId, CellKey, DeclareError, Journal, Link, Now};
 
 use super::Engine;
 use crate::report::CellStatus;
@@ -15,6 +15,11 @@ impl<J: Journal> Engine<J> {
     /// The fold of the records of a cell that this node has applied. They are committed, but a few more may be.
     pub fn applied(&self, cell: CellId) -> Option<&Summary> {
         Some(self.cells.find(cell)?.consensus.log().applied())
+    }
+
+    /// Both names of a cell.
+    pub fn cell_key(&self, id: CellId) -> Option<CellKey> {
+        Some(CellKey { id, number: self.cells.number_of(id)? })
     }
 
     /// The newest record of a cell that this node knows to be committed.

@@ -15,7 +15,7 @@ mod untold;
 
 use std::time::Duration;
 
-use qgate_chain::{Origin, Record, WriteRef};
+use qgate_chain::{Origin, Outcomes, Record, WriteRef};
 use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
 use qgate_consensus::{
     CellKey, Consensus, Instant, Link, Log, PEERS, PeerId, PeerIndex, Priority, third,
@@ -168,7 +168,8 @@ impl Gate {
                 relay.handle_committed(host, index, origin, None);
                 continue;
             }
-            let record = entry.record();
+            let record =
+                Outcomes::of_valid(entry.body).map_or_else(|| entry.record(), Record::Outcomes);
             egress.count(log, index, &record);
             match (record, record.origin()) {
                 (Record::Outcomes(list), _) => list.for_each(|(write, outcome)| {

@@ -141,6 +141,7 @@ impl Replica {
 
     /// Works out all that follows from the current state.
     pub(crate) fn advance(&mut self, host: &mut Host) {
+        qgate_tally::Step::Advance.count();
         if self.consensus.accepts_loss() {
             self.gate.handle_possible_loss(host, self.consensus.log());
         }

@@ -140,7 +140,11 @@ impl EventLoop {
             cells.push(CellSnapshot {
                 name: cell.name.clone(),
                 status: self.engine.cell_status(id).expect("the engine has the cell"),
-                waits: self.engine.journal().waits(id),
+                waits: self
+                    .engine
+                    .cell_key(id)
+                    .map(|key| self.engine.journal().waits(key))
+                    .unwrap_or_default(),
                 released: is_released,
                 signed: 0,
                 damage: Vec::new(),

@@ -18,6 +18,7 @@ use qgate_fence::Fence;
 use qgate_load::{Overhead, Pace};
 use qgate_paths::Paths;
 use qgate_store::{Notice, Store};
+use qgate_tally::Step;
 
 use crate::addresses::CellAddresses;
 use crate::clock;
@@ -153,6 +154,7 @@ impl EventLoop {
     /// one packet to each peer, and one send to each controller and each station.
     fn turn(&mut self) -> Result<(), Error> {
         self.wait()?;
+        Step::Turn.count();
         let began = clock::instant();
         // A busy controller would otherwise stand idle from its answer until the next turn.
         let has_busy_controller = std::mem::take(&mut self.has_busy_controller);
@@ -243,13 +245,7 @@ impl EventLoop {
     }
 
     fn handle_events(&mut self) {
-        for event in self.engine.peek_events() {
-            match *event {
-                Event::Reply { ticket, .. } => self.stations.prefetch(ticket.connection),
-                Event::Attend(controller) => self.lines.prefetch(controller),
-                _ => {}
-            }
-        }
+        self.prefetch_for_events();
         while let Some(event) = self.engine.poll_event() {
             match event {
                 Event::Reply { ticket, reply, waited } => {
@@ -280,8 +276,28 @@ impl EventLoop {
         }
     }
 
+    fn prefetch_for_events(&self) {
+        for event in self.engine.peek_events() {
+            match *event {
+                Event::Reply { ticket, .. } => self.stations.prefetch(ticket.connection),
+                Event::Attend(controller) => self.lines.prefetch(controller),
+                _ => {}
+            }
+        }
+        for event in self.engine.peek_events() {
+            if let Event::Reply { ticket, .. } = event {
+                self.stations.prefetch_for_reply(ticket.connection);
+            }
+        }
+    }
+
     fn sweep(&mut self, now: Instant) {
         self.sweep_at = now + SWEEP_GAP;
+        if cfg!(debug_assertions) {
+            let [turns, clock_reads, late_reads, locks] =
+                [Step::Turn, Step::ClockRead, Step::LateRead, Step::Lock].map(Step::take);
+            tracing::debug!(turns, clock_reads, late_reads, locks, "tally");
+        }
         self.stations.sweep(now);
         self.pace.handle_round_trip(self.peers.least_round_trip());
         self.pings.forget_before(now - SWEEP_GAP);

@@ -46,6 +46,7 @@ pub(super) fn receive(
         let stamp = stamp.filter(|&it| empty_at.wall <= it && it.since(now.wall) <= TIGHT);
         return Ok(Receipt { len, last_byte: empty_at.instant, time: dated(stamp, now) });
     }
+    qgate_tally::Step::LateRead.count();
     let after = clock::now();
     let placed =
         stamp.and_then(|stamp| stamps.place(stamp, empty_at.instant, after, wall_offset()));

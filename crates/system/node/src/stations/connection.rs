@@ -215,6 +215,11 @@ impl Connection {
         reset_on_close(&self.stream);
     }
 
+    pub(super) fn prefetch_for_reply(&self) {
+        qgate_prefetch::prefetch_end(&self.unsent);
+        self.admission.prefetch();
+    }
+
     /// Adds a reply to what the next [`Self::write`] sends.
     /// Returns by how many bytes that has grown.
     pub(super) fn push_reply(&mut self, frame: Frame<'_>) -> usize {

@@ -95,7 +95,15 @@ impl Stations {
         self.prefetch_slot((id % (1 << SLOT_BITS)) as usize);
     }
 
-    /// The same for the one in `slot`.
+    /// Starts loading what a reply on that connection uses beyond it.
+    pub(crate) fn prefetch_for_reply(&self, id: u64) {
+        if let Some(connection) = self.slot_of(id).map(|slot| &self.connections[slot]) {
+            connection.prefetch_for_reply();
+            qgate_prefetch::prefetch(&self.ports[connection.port].plan.settings);
+        }
+    }
+
+    /// Starts loading the connection in `slot`.
     pub(crate) fn prefetch_slot(&self, slot: usize) {
         self.connections.get(slot).inspect(|&connection| qgate_prefetch::prefetch(connection));
     }
@@ -110,6 +118,7 @@ impl Stations {
         }
         if event.is_readable() || hung_up {
             connection.handle_readable(quiet_at, hung_up);
+            self.ports[connection.port].prefetch();
         }
         self.schedule(slot);
     }

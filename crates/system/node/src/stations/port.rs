@@ -138,6 +138,11 @@ impl Port {
         }
     }
 
+    /// Starts loading what a request on it uses.
+    pub(super) fn prefetch(&self) {
+        qgate_prefetch::prefetch_all!(self.plan.controller, self.plan.settings, self.epoch);
+    }
+
     /// What the plant file says of `station` here.
     pub(super) fn identify(&self, station: SocketAddr) -> StationIdentity {
         let PortPlan { plant, cell, settings, .. } = &self.plan;

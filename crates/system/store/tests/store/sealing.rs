@@ -93,7 +93,11 @@ fn a_released_cell_comes_back_as_it_left() {
     node.append("c", &chain[..7], 2);
     node.flush();
     let write = WriteRef { index: 6, tag: 1 };
-    node.log.note(CellId::of("c"), write, Progress::Sending);
+    node.log.note(
+        qgate_cell::CellKey { id: CellId::of("c"), ..Default::default() },
+        write,
+        Progress::Sending,
+    );
     node.store.release(CellId::of("c"));
     let restored = node.restore("c");
     assert_eq!(restored.notes, [(write, Progress::Sending)]);

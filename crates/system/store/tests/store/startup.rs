@@ -208,7 +208,11 @@ fn a_memo_that_is_deleted_under_a_running_node_comes_back() {
     eventually(|| memo.exists());
     node.commit("c", &chain, 3);
     let write = WriteRef { index: 5, tag: 1 };
-    node.log.note(CellId::of("c"), write, Progress::Sending);
+    node.log.note(
+        qgate_cell::CellKey { id: CellId::of("c"), ..Default::default() },
+        write,
+        Progress::Sending,
+    );
     drop(node);
     let node = machine.start();
     assert_eq!(node.store.boot(), boot);
@@ -247,7 +251,11 @@ fn the_memo_gives_back_the_newest_note_or_none() {
     const WRITES: u64 = 50_000;
     for index in 0..WRITES {
         for progress in [Progress::Queued, lasts[index as usize % 8]] {
-            node.log.note(CellId::of("c"), WriteRef { index, tag: !index }, progress);
+            node.log.note(
+                qgate_cell::CellKey { id: CellId::of("c"), ..Default::default() },
+                WriteRef { index, tag: !index },
+                progress,
+            );
         }
     }
     drop(node);

@@ -20,7 +20,7 @@ impl Egress {
         let Permit { controller, write, deadline, unit, .. } = *permit;
         let Controller { config, holds, .. } = &mut self.controllers[controller.slot];
         holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
-        host.journal.note(self.cell.id, write, Progress::Settled(Outcome::InDoubt));
+        host.journal.note(self.cell, write, Progress::Settled(Outcome::InDoubt));
         host.advance_soon();
         self.untold.restart(PEERS);
     }

@@ -42,7 +42,7 @@ impl Egress {
         if let Dispatch::Write(Permit { write, .. }) = dispatch {
             assert!(write.index < log.commit_len(), "only a committed write is sent");
             assert!(write.index < log.base() || log.contains(write), "it's the committed record");
-            host.journal.note(self.cell.id, write, Progress::Sending);
+            host.journal.note(self.cell, write, Progress::Sending);
             *permits_out += 1;
         }
         Some(dispatch)
@@ -90,7 +90,7 @@ impl Egress {
         for Controller { queue, holds, .. } in self.controllers.iter_mut() {
             holds.handle_truncated(len);
             while let Some(QueuedWrite { write, .. }) = queue.pop_truncated(len) {
-                host.journal.note(self.cell.id, write, Progress::Settled(outcome));
+                host.journal.note(self.cell, write, Progress::Settled(outcome));
                 self.outcomes.learn(log, write, outcome, true);
             }
         }
@@ -223,7 +223,7 @@ impl Egress {
         });
         let expires = admitted.map_or(Instant::default(), |(_, deadline)| deadline);
         let write = consensus.propose(host, &Record::Write(record), body, expires);
-        host.journal.note(self.cell.id, write, Progress::Queued);
+        host.journal.note(self.cell, write, Progress::Queued);
 
         let queued = admitted.and_then(|(slot, deadline)| {
             let (unit, pdu) = (record.unit, Pdu::from_slice(record.pdu));
@@ -263,7 +263,7 @@ impl Egress {
         outcome: Outcome<&[u8]>,
     ) {
         assert!(outcome.is_final(), "the appender knows what became of its write");
-        host.journal.note(self.cell.id, write, Progress::Settled(outcome));
+        host.journal.note(self.cell, write, Progress::Settled(outcome));
         self.counts.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
         let log = consensus.log();
         self.learn(log, write, outcome, true);
