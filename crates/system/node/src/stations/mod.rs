@@ -47,8 +47,8 @@ pub(crate) struct Stations {
     /// The slots of the ports where stations wait to be accepted.
     to_accept: VecDeque<usize>,
     intake: Intake,
-    /// How many requests await their end.
-    outstanding: usize,
+    /// How many connections have requests that await their end.
+    busy: usize,
     to_write: Vec<u64>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
@@ -79,7 +79,7 @@ impl Stations {
             accepted: 0,
             to_accept: VecDeque::new(),
             intake: Intake::new(clock::instant(), deadline),
-            outstanding: 0,
+            busy: 0,
             to_write: Vec::new(),
             unsent_bytes: 0,
             changes: VecDeque::new(),
@@ -128,7 +128,7 @@ impl Stations {
         let Some(slot) = self.slot_of(ticket.connection) else { return };
         let connection = &mut self.connections[slot];
         connection.outstanding -= 1;
-        self.outstanding -= 1;
+        self.busy -= usize::from(connection.outstanding == 0);
         let timing = self.ports[connection.port].timing();
         connection.admission.handle_reply(&mut self.intake, &timing, ticket, reply, waited);
         let refusal = match reply {
@@ -230,7 +230,7 @@ impl Stations {
     fn close(&mut self, slot: usize) {
         let connection = self.connections.remove(slot);
         self.ports[connection.port].connections -= 1;
-        self.outstanding -= connection.outstanding;
+        self.busy -= usize::from(connection.outstanding > 0);
         self.note_change(connection.port, connection.station, false);
         self.unsent_bytes -= connection.unsent_bytes();
     }

@@ -30,9 +30,9 @@ impl Stations {
         self.intake.has_input() || !self.to_accept.is_empty()
     }
 
-    /// Whether several requests are under way at once.
+    /// Whether several connections have requests under way. Those of one may be waiting for each other.
     pub(crate) fn has_overlap(&self) -> bool {
-        self.outstanding > 1
+        self.busy > 1
     }
 
     /// Accepts and reads one turn's worth.
@@ -147,7 +147,7 @@ impl Stations {
 
         (connection.identity, connection.admission) = (Some(identity), admission);
         self.intake.handle_read(admitted, age);
-        self.outstanding += admitted;
+        self.busy += usize::from(admitted > 0 && connection.outstanding == admitted);
         if shed_writes + shed_polls > 0 {
             engine.handle_overload(now, controller, shed_writes, shed_polls);
             // If no reply will carry the acknowledgement, the station may be waiting for one.
