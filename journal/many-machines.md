@@ -142,7 +142,7 @@ Its first build crashed every node, because the round trip of an unmeasured path
 - The last runs predate the two fixes in [the twelfth check](independent-check.md#the-twelfth-check).
 
 ## The shipped code
-Commit d6a5862 ran on the dense layout of 305 machines, with one connection of 32 requests to each controller. [performance.md](figures-of-0.2.0.md) has
+Commit d6a5862 ran on the dense layout of 305 machines, with one connection of 32 requests to each controller. [figures-of-0.2.0.md](figures-of-0.2.0.md) has
 the figures, and [plant-reports/d6a5862](plant-reports/d6a5862) the merged reports.
 
 - **It lost 0.09% of the flood's writes, where 6d1d7d8 had lost 1.5% on that layout.** We can't give the credit to [the longer packet gap](stalling-machines.md), which changed no loss on a slice.
