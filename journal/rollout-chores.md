@@ -12,6 +12,13 @@ After a release, the writer reached the controller 0.5 s after its link came up.
 | `status` called the controller down, and the node logged an error and a warning every two seconds. `QgateControllerDown` had no exception for a retrofit, nor `QgateWritesSlow` for a longer deadline. | A retrofit is no longer reported as a fault. |
 | The steps lay on four pages, and commissioning never mentioned `rules = "report"`. | One list has them, and `import --learn-rules` sets it. |
 
+A second walk had two writers, and followed the new advice. All 443 logged writes that had ended were forwarded, and the screens kept their 80 ms.
+With two nodes dead, the stations were back within 0.5 s of the cable.
+
+In a retrofit of 42 cells with 168 addresses, the first write arrived 1.3 to 2.1 s after a cable went to the isolated switch, and within 0.7 s after a release. That run found a fault by accident.
+A station still had a node's hardware address, and the node accepted its connections although the controller was on the stations' network. Each one confirmed the ARP entry, so the station
+never found its controller. The node now refuses it. We chose not to announce the controller's address there, since a switch that inspects ARP could shut the port before a retrofit has begun.
+
 ## The chores
 These are seconds, from one run each of an optimised build. All nodes shared 12 cores, 27 of them for the large plant. Each cell had four controllers that take 20 ms,
 160 tags, and twelve minutes of history at 66 writes a second from the example `synthesize`. No station was writing, and the cells had no addresses.

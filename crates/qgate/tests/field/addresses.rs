@@ -189,6 +189,39 @@ fn a_retrofit_needs_no_new_address_and_can_be_undone() {
     station.wait_until_working();
 }
 
+/// An accepted connection would confirm the station's ARP entry for ever.
+#[test]
+#[ignore = "needs root"]
+fn a_station_that_remembers_a_node_is_refused_while_its_controller_is_in_direct_reach() {
+    let (mut rig, _device, plc, isolated) = retrofit();
+    let assert_refused_by_all = |rig: &Rig| {
+        eventually("every node is up, and the retrofit has yet to happen", || {
+            let status = status(rig);
+            let are_up = status["nodes"].as_array()?.iter().all(|node| node["state"] == "up");
+            (are_up && status["problems"].to_string().contains("Retrofit")).then_some(())
+        });
+        for node in &rig.lan().nodes {
+            let mac = node.sh(&format!("ip -br link show {} | awk '{{print $3}}'", Lan::INTERFACE));
+            let floor = &rig.lan().floor;
+            floor.sh(&format!("ip neigh replace {FLOATING} dev switch lladdr {}", mac.trim()));
+            eventually("it is refused", || floor.run(|| std::net::TcpStream::connect(GATE)).err());
+        }
+        rig.lan().floor.sh(&format!("ip neigh del {FLOATING} dev switch"));
+    };
+    rig.init();
+    (0..3).for_each(|node| rig.start(node));
+    assert_refused_by_all(&rig);
+
+    plc.sh("ip link del wire");
+    attach(&plc, &isolated);
+    holder(&rig, FLOATING);
+    (0..3).for_each(|node| rig.kill(node));
+    plc.sh("ip link del wire");
+    attach(&plc, &rig.lan().floor);
+    (0..3).for_each(|node| rig.start(node));
+    assert_refused_by_all(&rig);
+}
+
 #[test]
 #[ignore = "needs root"]
 fn a_release_and_one_cable_give_a_station_its_controller_back() {

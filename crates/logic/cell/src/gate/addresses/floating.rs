@@ -224,6 +224,8 @@ impl Floating {
         let epoch = holder.map_or(UNASSIGNED, |holder| holder.since);
         let serves = match new_claim {
             _ if !matches!(departure, Departure::Staying) => false,
+            // Another host may have the address, and a station that is let in here never finds that.
+            _ if self.standing.readiness == Readiness::Unable => false,
             Claim::Holder { .. } => self.standing.tenure != Tenure::Outranked,
             Claim::Fallback { .. } => self.standing.tenure == Tenure::Held,
             Claim::None => holder.is_none(),
