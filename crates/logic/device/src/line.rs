@@ -100,7 +100,7 @@ impl<Q: RequestSource> Line<Q> {
     /// Changes where writes come from. The present connection finishes its requests first.
     pub fn set_write_source(&mut self, source: WriteSource) {
         if std::mem::replace(&mut self.connections.source, source) != source {
-            self.connections.writes.dialer.failing_since = None;
+            self.connections.writes.handle_source(source);
             self.wake_at = Instant::default();
         }
     }

@@ -5,7 +5,7 @@ mod requests;
 
 use std::net::SocketAddr;
 
-use qgate_cell::{Accepts, Instant, Supersedes};
+use qgate_cell::{Accepts, Instant, Supersedes, WriteSource};
 
 use self::ending::Ending;
 use self::requests::{keep_alive_at, probe};
@@ -25,6 +25,8 @@ pub(crate) struct Channel<Q: RequestSource> {
     pub(crate) connection: Option<Box<DeviceConnection<Q>>>,
     /// The cell's shared address and port, if the connection comes from there.
     shared_source: Option<SocketAddr>,
+    /// That address has been away since the connection was made, so another node has ended it.
+    is_superseded: bool,
     /// Where the last write whose fate was unknown came from. Any earlier one has been waited out.
     unknown_source: Option<SocketAddr>,
     /// The device ended the last connection before it had served anything.
@@ -47,6 +49,7 @@ impl<Q: RequestSource> Channel<Q> {
             dialer: Dialer::new(socket),
             connection: None,
             shared_source: None,
+            is_superseded: false,
             unknown_source: None,
             was_turned_away: false,
             batch: Vec::new(),
@@ -73,6 +76,12 @@ impl<Q: RequestSource> Channel<Q> {
         }
         self.dialer.reset(step.sockets);
         self.was_turned_away = false;
+    }
+
+    /// Notes that writes must from now on come from `source`.
+    pub(crate) fn handle_source(&mut self, source: WriteSource) {
+        self.dialer.failing_since = None;
+        self.is_superseded = self.shared_source.map(WriteSource::Shared) == Some(source);
     }
 
     pub(crate) fn was_turned_away(&self) -> bool {
@@ -139,6 +148,7 @@ impl<Q: RequestSource> Channel<Q> {
             let connection = DeviceConnection::new(socket, path, step.instant(), step.device);
             self.connection = Some(Box::new(connection));
             self.shared_source = is_shared.then_some(path.source);
+            self.is_superseded = false;
             step.device.health.connects += 1;
             step.device.connected_at = step.instant();
         }
@@ -170,6 +180,9 @@ impl<Q: RequestSource> Channel<Q> {
     ) -> Result<Option<Ending>, Trouble> {
         connection.date_requests(step.sockets);
         connection.receive(step)?;
+        if std::mem::take(&mut self.is_superseded) {
+            return Ok(Some(Ending::Retired));
+        }
         connection.handle_time(step)?;
         let now = step.instant();
         if has_worked(connection, now) {

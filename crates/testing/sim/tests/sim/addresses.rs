@@ -251,3 +251,20 @@ fn failures_never_gather_much_over_half_of_the_addresses_on_one_node() {
     }
     passes(world);
 }
+
+#[test]
+fn a_node_that_soon_leads_again_does_not_wait_on_the_connection_that_its_successor_ended() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        assert!(forwards(&mut world, A));
+        world.inject(Fault::CutController(A, 0), ms(120));
+        world.poll(A, 0);
+        world.run_for(ms(130));
+        let successor = world.leader(0).filter(|&node| node != A).expect("the lead has moved");
+        world.withhold_source(B + C - successor, Readiness::Unable);
+        world.withhold_source(successor, Readiness::Unable);
+        assert!(world.run_until(ms(50), |world| world.leader(0) == Some(A)));
+        world.run_for(ms(10));
+        assert!(forwards(&mut world, A));
+        passes(world);
+    });
+}
