@@ -109,6 +109,9 @@ Two of 300,000 seeds then failed `OnlyResendsAbsorbed`, and the check was wrong 
 - **20160719.** It took a node's writes in the order of their arrival. A write that waits for its connection's polls now gets its sequence later, so the check also counts those logged before it.
 - **20164186.** It counted an answer as given to a resend that had timed out. The system did the same if the connection was still open, and ran the next resend again. Both now keep that answer.
 
+Seed 22090170 then ran a resend twice. A restarted node had been told of the original while that was open, and then caught up from sealed history, so it never read the outcome.
+A node now tells its peers again when it finds an answer.
+
 ## What it can't know
 If all three nodes are lost at once, nobody holds the mark, and a resend is a new attempt. The simulator found that in 1 of its first 2,000 seeds. Keeping the mark
 on disk would cost a flush for each batch of replies, so the manual states it as an assumption.

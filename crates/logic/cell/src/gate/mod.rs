@@ -159,8 +159,13 @@ impl Gate {
 
     /// Acts on the records that have entered the log or been applied since the last call.
     pub(crate) fn follow_log(&mut self, host: &mut Host, log: &Log) {
-        let Self { ingress: Ingress { relay, resends, .. }, egress, .. } = self;
+        let Self { ingress: Ingress { relay, resends, untold, .. }, egress, .. } = self;
         resends.follow_log(host.instant(), log);
+        // A peer that catches up from sealed history never reads those outcomes.
+        if let Some(index) = resends.take_first_answered() {
+            untold.rewind(index);
+            host.advance_soon();
+        }
         let (from, applied) = (self.applied.max(log.base()), log.applied().len());
         self.applied = applied;
         for (index, entry) in (from..applied).zip(log.since(from)) {

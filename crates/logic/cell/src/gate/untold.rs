@@ -25,6 +25,11 @@ impl Untold {
         peers.into_iter().for_each(|peer| self.0[peer] = 0);
     }
 
+    /// Has both peers told the list again from `index` on.
+    pub(super) fn rewind(&mut self, index: u64) {
+        self.0 = self.0.map(|from| from.min(index));
+    }
+
     pub(super) fn has_any(&self, peer: PeerIndex) -> bool {
         self.0[peer] != NOTHING
     }

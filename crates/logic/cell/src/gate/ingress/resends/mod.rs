@@ -40,6 +40,8 @@ pub(in crate::gate) struct Resends {
     resent_on: BTreeMap<u64, u32>,
     /// How much of the log has been searched for unreported writes and their outcomes.
     searched: u64,
+    /// The lowest index whose answer that search has found since the peers were told.
+    first_answered: Option<u64>,
     /// Frames that may be resends, and the requests behind them on their connections.
     waiting: Vec<Waiting>,
 }
@@ -164,6 +166,10 @@ impl Resends {
         }
     }
 
+    pub(in crate::gate) fn take_first_answered(&mut self) -> Option<u64> {
+        self.first_answered.take()
+    }
+
     pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
         self.searched = self.searched.min(len);
         self.peers.iter_mut().for_each(|it| it.handle_truncated(len));
@@ -218,8 +224,13 @@ impl Resends {
         for (&write, known) in self.unreported.range_mut(at_index(index)) {
             // A peer's word can be about a record that another has since replaced.
             let chain = log.applied();
-            if log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write) {
-                known.answer = answer.pdu(known.record().pdu).map(Into::into);
+            let is_in_log = log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write);
+            if is_in_log
+                && known.answer.is_none()
+                && let Some(answer) = answer.pdu(known.record().pdu)
+            {
+                known.answer = Some(answer.into());
+                self.first_answered = Some(self.first_answered.map_or(index, |it| it.min(index)));
             }
         }
     }
@@ -298,6 +309,7 @@ mod tests {
             resends.handle_unreported(Instant(0), told).unwrap();
             resends.settle(&log, 0, Outcome::Forwarded { waited_us: 0, answer: Answer::Echo });
             assert_eq!(resends.unreported[&write].answer.is_some(), is_answered);
+            assert_eq!(resends.take_first_answered(), is_answered.then_some(0));
         }
     }
 }
