@@ -17,7 +17,7 @@ use qgate_chain::DropReason;
 use crate::intake::{Intake, Reading};
 
 /// The percent of the deadline that a write must fit. The rest allows for the estimate's error.
-const WRITE_PERCENT: u32 = 76;
+const WRITE_PERCENT: u32 = 70;
 /// The same for a poll.
 const POLL_PERCENT: u32 = 25;
 /// The most that a write with none ahead of it is expected to take.
@@ -38,6 +38,8 @@ pub struct Admission {
     time_per_write: Duration,
     losses: Losses,
     stale_polls: u32,
+    /// Its last read had a fresh write that the loop had no time for.
+    has_lost_to_overload: bool,
     /// Until then, its next input may have been waiting in the station.
     held_back_until: Instant,
 }
@@ -69,10 +71,11 @@ impl Admission {
         // Its station may have held requests back for want of an acknowledgement. Emptying the
         // connection sets those free, and they look fresh.
         let may_be_held_back = now < std::mem::take(&mut self.held_back_until);
-        if reading.was_set_aside {
+        self.has_lost_to_overload = false;
+        if reading.is_hopeless {
             self.held_back_until = now + timing.deadline;
         }
-        Reading { was_set_aside: reading.was_set_aside || may_be_held_back, ..reading }
+        Reading { is_hopeless: reading.is_hopeless || may_be_held_back, ..reading }
     }
 
     /// Says whether to take on a poll that reached the machine at `arrival` or later.
@@ -91,7 +94,7 @@ impl Admission {
         ticket: Ticket,
         arrival: Instant,
     ) -> bool {
-        if reading.was_set_aside {
+        if reading.is_hopeless {
             return false;
         }
         let (age, place) = (now.since(arrival), self.under_way.len() as u32 + 1);
@@ -104,11 +107,16 @@ impl Admission {
                 self.losses.last = now;
                 return false;
             } else if is_slowed(reading, timing) {
+                self.has_lost_to_overload = true;
                 return false;
             }
         }
         self.under_way.push_back(AdmittedWrite { ticket, at: now, age, place });
         true
+    }
+
+    pub(crate) fn has_lost_to_overload(&self) -> bool {
+        self.has_lost_to_overload
     }
 
     /// Takes the end of a request, with how long it `waited` if it was a forwarded write.
@@ -130,7 +138,8 @@ impl Admission {
             (Some(waited), _) => waited,
             (_, Reply::Dropped(DropReason::ControllerBusy | DropReason::Late)) => {
                 self.losses.add(write.at, timing);
-                timing.deadline.max(write.age + intake.now().since(write.at))
+                // Those behind it went sooner for its loss, so the queue is longer than they make it seem.
+                (timing.deadline * 2).max(write.age + intake.now().since(write.at))
             }
             // A failover, a hold or a dead controller is no overload.
             _ => return,
@@ -145,7 +154,7 @@ impl Admission {
 
 /// Whether the loop's overload has reached this connection.
 fn is_slowed(reading: Reading, timing: &Timing) -> bool {
-    reading.was_set_aside || reading.delay > timing.deadline * POLL_PERCENT / 100
+    reading.is_hopeless || reading.delay > timing.deadline * POLL_PERCENT / 100
 }
 
 impl Losses {

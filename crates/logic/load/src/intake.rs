@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use qgate_cell::{Instant, Timing};
 
+use crate::admission::Admission;
 use crate::fair_queue::{Queue, RoundRobin};
 
 /// What one turn admits.
@@ -24,16 +25,16 @@ const READING_TIME_MAX: Duration = Duration::from_micros(500);
 /// A request that is read this many percent of the deadline after it came has waited for CPU.
 const LATE_PERCENT: u32 = 5;
 /// After this many, the writes of a connection aren't worth hurrying for.
-const HOPELESS_PERCENT: u32 = 33;
+const HOPELESS_PERCENT: u32 = 25;
 
 /// The connections of one loop that wait to be read.
 pub struct Intake {
     timing: Timing,
     /// Each one's id and when it joined, by host and then by port.
     waiting: RoundRobin<IpAddr, RoundRobin<usize, VecDeque<(u64, Instant)>>>,
-    /// Those that are hopeless. They are emptied one in each turn, since reading all of them often
-    /// would itself take all the time there is.
-    set_aside: RoundRobin<IpAddr, VecDeque<u64>>,
+    /// Those whose writes would be refused. One is read in each turn, since reading all of them
+    /// often would itself take all the time there is.
+    set_aside: RoundRobin<IpAddr, VecDeque<(u64, Instant)>>,
     turn: Turn,
     /// Rises while requests wait, and falls while they don't.
     pressure: Duration,
@@ -60,7 +61,8 @@ pub struct Reading {
     pub connection: u64,
     /// In an overload, its wait for this turn plus the time that writes now take. Otherwise zero.
     pub(crate) delay: Duration,
-    pub(crate) was_set_aside: bool,
+    /// Its input is too old to be worth judging.
+    pub(crate) is_hopeless: bool,
     pub(crate) woke_at: Instant,
 }
 
@@ -80,8 +82,18 @@ impl Intake {
     }
 
     /// Has a connection with input wait for its turn. It must not be waiting already.
-    pub fn push(&mut self, now: Instant, host: IpAddr, port: usize, connection: u64) {
-        self.waiting.push((host, (port, (connection, now))));
+    pub fn push(
+        &mut self,
+        now: Instant,
+        (host, port): (IpAddr, usize),
+        connection: u64,
+        admission: &Admission,
+    ) {
+        if admission.has_lost_to_overload() && self.is_overloaded() {
+            self.set_aside.push((host, (connection, now)));
+        } else {
+            self.waiting.push((host, (port, (connection, now))));
+        }
     }
 
     /// Starts a turn's reading.
@@ -105,35 +117,38 @@ impl Intake {
 
     /// The next connection to read once, unless the turn has had enough.
     pub fn next(&mut self, now: Instant) -> Option<Reading> {
-        let (Turn { began, admitted, .. }, deadline) = (self.turn, self.timing.deadline);
+        let Turn { began, admitted, .. } = self.turn;
         if admitted >= ADMITTED_PER_TURN || now.since(began) >= READING_TIME_MAX {
             self.turn.has_left_unread = !self.waiting.is_empty();
             return None;
         }
         loop {
-            let (host, (_, (connection, joined_at))) = self.waiting.pop()?;
-            let delay = match now.since(joined_at) {
-                _ if self.pressure < deadline => Duration::ZERO,
-                waited if waited <= deadline * HOPELESS_PERCENT / 100 => waited + self.write_time,
-                _ => {
-                    self.set_aside.push((host, connection));
-                    continue;
-                }
-            };
-            return Some(Reading {
-                connection,
-                delay,
-                was_set_aside: false,
-                woke_at: self.woke_at,
-            });
+            let (host, (_, entry)) = self.waiting.pop()?;
+            match self.reading(now, entry) {
+                reading if reading.is_hopeless => self.set_aside.push((host, entry)),
+                reading => return Some(reading),
+            }
         }
     }
 
     /// A connection to read until it's empty, at the end of the turn's reading.
-    pub fn next_set_aside(&mut self) -> Option<Reading> {
-        let (_, connection) = self.set_aside.pop()?;
-        let (delay, woke_at) = (Duration::MAX, self.woke_at);
-        Some(Reading { connection, delay, was_set_aside: true, woke_at })
+    pub fn next_set_aside(&mut self, now: Instant) -> Option<Reading> {
+        let (_, entry) = self.set_aside.pop()?;
+        Some(self.reading(now, entry))
+    }
+
+    fn reading(&self, now: Instant, (connection, joined_at): (u64, Instant)) -> Reading {
+        let waited = Some(now.since(joined_at)).filter(|_| self.is_overloaded());
+        Reading {
+            connection,
+            delay: waited.map_or(Duration::ZERO, |waited| waited + self.write_time),
+            is_hopeless: waited > Some(self.timing.deadline * HOPELESS_PERCENT / 100),
+            woke_at: self.woke_at,
+        }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.pressure >= self.timing.deadline
     }
 
     /// Notes how many requests a read has handed to the engine, and the age of its newest.

@@ -36,9 +36,10 @@ impl Loop {
 
     /// A turn that reads the one connection, whose input has this age.
     fn read(&mut self, now: Instant, age: Duration) -> Reading {
-        self.intake.push(now, host(1), 0, 0);
+        self.intake.push(now, (host(1), 0), 0, &self.admission);
         self.intake.begin_turn(now);
-        let reading = self.intake.next(now).expect("it has just joined");
+        let reading = self.intake.next(now).or_else(|| self.intake.next_set_aside(now));
+        let reading = reading.expect("it has just joined");
         self.intake.handle_read(1, age);
         self.admission.begin_read(now, &self.timing, reading)
     }
@@ -132,11 +133,13 @@ fn polls_give_way_before_writes_and_no_refusal_outlasts_its_cause() {
 
 #[test]
 fn a_flood_is_set_aside_while_another_host_is_served_through_stalls() {
-    let (Loop { mut intake, timing, .. }, mut set_aside) = (Loop::new(), 0);
+    let (Loop { mut intake, timing, admission }, mut set_aside) = (Loop::new(), 0);
     let mut to_queue = Vec::from_iter(1..=1000);
     for now in (0..500).map(|turn| at_us(turn * 1000 + turn / 50 * 30_000)) {
-        intake.push(now, host(0), 0, 0);
-        to_queue.drain(..).for_each(|connection| intake.push(now, host(1), 0, connection));
+        intake.push(now, (host(0), 0), 0, &admission);
+        to_queue
+            .drain(..)
+            .for_each(|connection| intake.push(now, (host(1), 0), connection, &admission));
         intake.begin_turn(now);
         let mut is_served = false;
         while let Some(reading) = intake.next(now) {
@@ -147,7 +150,7 @@ fn a_flood_is_set_aside_while_another_host_is_served_through_stalls() {
             }
         }
         assert!(is_served);
-        if let Some(reading) = intake.next_set_aside() {
+        if let Some(reading) = intake.next_set_aside(now) {
             assert!(!Admission::default().admit_write(now, reading, &timing, ticket(0), now));
             to_queue.push(reading.connection);
             set_aside += 1;

@@ -13,6 +13,7 @@ use qgate_cell::{ControllerId, Instant, Now};
 use qgate_chain::WriteRef;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
+use qgate_fence::slew_max;
 use qgate_modbus::{Access, Frame, classify};
 
 use crate::clock::{Clock, Time};
@@ -158,8 +159,14 @@ impl Sockets for ModelledSockets<'_> {
     }
 
     fn fence(&mut self, id: SocketId, limit: Instant) -> io::Result<Instant> {
-        self.socket_mut(id).fenced_from = self.caller.clock.when(limit);
-        Ok(limit)
+        // The real filter's clock may be slewed, so it closes early.
+        let early = if limit == Instant::NEVER {
+            Duration::ZERO
+        } else {
+            slew_max(limit.since(self.now()))
+        };
+        self.socket_mut(id).fenced_from = self.caller.clock.when(limit - early);
+        Ok(limit - early)
     }
 
     fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {

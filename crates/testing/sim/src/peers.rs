@@ -48,7 +48,7 @@ impl Peers {
         self.0.iter().find(|link| link.1 == id).map(|link| link.0)
     }
 
-    /// Sends a packet on one link if one is due and there is room, and says whether it did.
+    /// Sends a packet on one link if one is due and there is room, and returns its length.
     pub(crate) fn send(
         &self,
         link: usize,
@@ -56,15 +56,16 @@ impl Peers {
         engine: &mut Engine,
         from: Caller,
         now: Now,
-    ) -> bool {
+    ) -> Option<usize> {
         let ((to, id), mut packet) = (self.0[link], Vec::new());
         let has_room = env.network.link(from.node, to.node).full_until <= env.now;
-        let is_due = has_room && engine.poll_packet(now, id, &mut packet);
-        if is_due {
-            assert!(packet.len() <= PACKET_BYTES_MAX, "a packet has {} bytes", packet.len());
-            env.send_packet(from, to, packet);
+        if !(has_room && engine.poll_packet(now, id, &mut packet)) {
+            return None;
         }
-        is_due
+        let bytes = packet.len();
+        assert!(bytes <= PACKET_BYTES_MAX, "a packet has {bytes} bytes");
+        env.send_packet(from, to, packet);
+        Some(bytes)
     }
 
     /// When the next packet can be sent.

@@ -25,6 +25,9 @@ pub struct Settings {
     pub controllers_per_cell: usize,
     /// The deadline, and the pacing of packets.
     pub timing: Timing,
+    /// How many times as long as on a server's core a process's work takes. From 1 up, the nodes
+    /// set their own pace.
+    pub cpu_cost: u32,
     /// What the stations send.
     pub load: Load,
     /// The links between nodes, when all is well.
@@ -101,6 +104,7 @@ impl Default for Settings {
             cells: 1,
             controllers_per_cell: 2,
             timing: Timing::new(ms(50)),
+            cpu_cost: 0,
             load: Load {
                 gap: us(7_500),
                 burst: 1,
@@ -177,6 +181,7 @@ impl Settings {
             retransmit_after: pick(rng, &[Some(ms(8)), Some(ms(8)), None]),
             source_addresses: rng.u8(..3) == 0,
             floating_addresses: rng.u8(..3) == 0,
+            cpu_cost: pick(rng, &[0, 0, 0, 1, 20]),
             ..Self::default()
         }
     }

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use qgate_cell::Ticket;
 
 use crate::clock::{Time, between, ms, us};
-use crate::env::{Action, trace};
+use crate::env::{Action, Env, trace};
 use crate::history::Request;
 use crate::settings::{Settings, pick};
 use crate::world::World;
@@ -128,6 +128,14 @@ impl World {
         state.has_hung_up |= parting != Parting::Stays;
         let current = &mut self.env.stations[state.station].connection;
         current.take_if(|current| *current == connection && parting != Parting::Stays);
+    }
+
+    /// Has the stations that went elsewhere while their node was down connect to it again.
+    pub fn send_stations_home(&mut self) {
+        let Env { stations, connections, history, .. } = &mut self.env;
+        for Station { connection, home, .. } in stations.iter_mut().filter(|it| !it.is_floating) {
+            connection.take_if(|open| history.processes[connections[*open].process].node != *home);
+        }
     }
 
     /// Sends a write again, with the same transaction id and bytes.

@@ -56,6 +56,16 @@ impl World {
         self.loaded = loaded;
     }
 
+    /// Changes the mean time between one station's bursts.
+    pub fn set_load_gap(&mut self, gap: Duration) {
+        self.env.settings.load.gap = gap;
+    }
+
+    /// How many connections to controllers the nodes have tried to open so far.
+    pub fn connections_dialled(&self) -> usize {
+        self.env.field.sockets.len()
+    }
+
     /// Lets time pass.
     pub fn run_for(&mut self, span: Duration) {
         let end = self.env.now + span;

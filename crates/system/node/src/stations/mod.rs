@@ -218,12 +218,8 @@ impl Stations {
     fn schedule_read(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         if connection.wants_read() && !std::mem::replace(&mut connection.queued_to_read, true) {
-            self.intake.push(
-                clock::instant(),
-                connection.station.ip(),
-                connection.port,
-                connection.id,
-            );
+            let place = (connection.station.ip(), connection.port);
+            self.intake.push(clock::instant(), place, connection.id, &connection.admission);
         }
     }
 

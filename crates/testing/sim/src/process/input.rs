@@ -1,11 +1,13 @@
 //! What wakes a process, and what it then tells its engine.
 
-use qgate_cell::{CellId, DeclareError, Now, Request, Standing};
+use qgate_cell::{CellId, DeclareError, Now, Standing};
 use qgate_chain::{Members, Summary};
 use qgate_device::SocketId;
+use qgate_load::Overhead;
 
 use super::Process;
 use super::cells::rank;
+use super::cpu::Work;
 use crate::address::Shared;
 use crate::env::{Env, trace};
 use crate::name::Name;
@@ -46,7 +48,7 @@ impl Process {
         }
         match input {
             Input::AddCells => self.add_cells(env),
-            Input::Request { number, arrival } => self.take_request(env, number, arrival),
+            Input::Request { number, arrival } => self.handle_readable(env, number, arrival),
             Input::PingAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
             Input::PingAnswered(Purpose::SilentPeer { peer, sent_at }) => {
                 env.history.pings.push((peer.node, env.now));
@@ -54,15 +56,7 @@ impl Process {
                 let id = self.peers.id_of(peer).expect("the engine asked for the ping");
                 self.engine.handle_peer_pinged(now, id, sent_at);
             }
-            Input::Packet { from, bytes } => {
-                let Some(peer) = self.peers.id_of(from) else { return };
-                if self.reach.handle_peer_heard(now.instant) {
-                    (0..env.connections.len()).for_each(|open| self.reset_if_suspect(env, open));
-                }
-                let result = self.engine.handle_packet(now, peer, &bytes);
-                let garbled = env.settings.links.garbled > 0.0;
-                assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
-            }
+            Input::Packet { from, bytes } => self.take_packet(env, from, &bytes),
             Input::LinkDown { peer } => {
                 self.peers
                     .id_of(peer)
@@ -71,6 +65,7 @@ impl Process {
             }
             Input::Line { controller, socket, is_ending } => {
                 self.lines[controller].handle_ready(socket, is_ending);
+                self.work(env, Work::Receive);
                 self.to_attend.push(controller);
             }
             Input::Standing { address, standing } => {
@@ -81,7 +76,10 @@ impl Process {
                 let station = env.address_of(connection);
                 self.engine.handle_station(now, self.lines[controller].id, station, true);
             }
-            Input::Flushed => self.engine.handle_flushed(now),
+            Input::Flushed => {
+                self.pace.handle_cost(Overhead::Flush, env.settings.flush_time * 3 / 4);
+                self.engine.handle_flushed(now);
+            }
             Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
             Input::Installed { cell, summary } => {
                 trace!(env, "{name} installs history of {} records", summary.len());
@@ -137,43 +135,14 @@ impl Process {
         }
     }
 
-    fn take_request(&mut self, env: &mut Env, number: usize, arrival: Now) {
-        self.reach.handle_heard(self.now.instant);
-        let connection = env.history.requests[number].connection();
-        if env.history.requests[number].is_write {
-            self.reset_if_suspect(env, connection);
+    fn take_packet(&mut self, env: &mut Env, from: Name, bytes: &[u8]) {
+        let Some(peer) = self.peers.id_of(from) else { return };
+        if self.reach.handle_peer_heard(self.now.instant) {
+            (0..env.connections.len()).for_each(|open| self.reset_if_suspect(env, open));
         }
-        // The engine ignores them, and the node will close their connections.
-        env.connections[connection].is_reset |= self.is_leaving_cell;
-        if env.connections[connection].is_reset {
-            return;
-        }
-        let sent = &mut env.history.requests[number];
-        sent.taken = true;
-        let request = Request {
-            ticket: sent.ticket,
-            controller: self.lines[sent.controller].id,
-            station_name: "",
-            denied: false,
-            station: sent.source,
-            arrival,
-            came_at: arrival.instant,
-            early_ms: 0,
-            earlier: sent.earlier,
-            first_transaction: sent.first_transaction,
-            epoch: sent.epoch,
-            pdu: &sent.pdu,
-        };
-        if sent.is_write {
-            self.engine.handle_write(self.now, request);
-        } else {
-            self.engine.handle_poll(self.now, request);
-        }
-    }
-
-    fn reset_if_suspect(&self, env: &mut Env, connection: usize) {
-        let open = &mut env.connections[connection];
-        open.is_reset |=
-            open.process == self.caller.process && self.reach.is_suspect(open.opened_at);
+        self.work(env, Work::Packet(bytes.len()));
+        let result = self.engine.handle_packet(self.now, peer, bytes);
+        let (name, garbled) = (self.caller.name, env.settings.links.garbled > 0.0);
+        assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
     }
 }

@@ -2,17 +2,22 @@
 //! fall between any two.
 
 mod cells;
+mod cpu;
 mod input;
+mod stations;
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use qgate_backlog::NetworkContact;
-use qgate_cell::{CellId, Event, Identity, Now, Phase, Reply, Restored, Ticket};
+use qgate_cell::{CellId, Event, Identity, Now, Phase, Restored, Ticket};
 use qgate_chain::Members;
+use qgate_load::{Intake, Overhead, Pace};
 
 use self::cells::Unadded;
+use self::cpu::Work;
 pub(crate) use self::input::Input;
+use self::stations::StationSocket;
 use crate::clock::{Time, ms, us};
 use crate::disk::Journal;
 use crate::env::{Action, Env, trace};
@@ -43,8 +48,21 @@ pub(crate) struct Process {
     pub(crate) paused_until: Time,
     /// When the loop next runs, unless it's paused.
     wake_at: Time,
+    /// Its last step keeps it busy until then.
+    busy_until: Time,
+    /// When the turn began, and how soon the next may.
+    turn_began: Time,
+    rests_until: Time,
+    pace: Pace,
+    intake: Intake,
+    /// By connection.
+    sockets: HashMap<usize, StationSocket>,
+    /// How many requests await their end.
+    outstanding: usize,
     idle_turns: u32,
     stage: Stage,
+    /// Whether its last step sent a write.
+    has_sent_write: bool,
     /// The clocks as last read, which a pause leaves stale.
     now: Now,
     /// In the sockets.
@@ -67,6 +85,7 @@ pub(crate) struct Process {
 enum Stage {
     Read,
     Handle,
+    Stations,
     Time,
     Events,
     Send { line: usize },
@@ -100,8 +119,16 @@ impl Process {
             trap: None,
             paused_until: Time::ZERO,
             wake_at: env.now,
+            busy_until: Time::ZERO,
+            turn_began: env.now,
+            rests_until: env.now,
+            pace: Pace::new(settings.timing.deadline),
+            intake: Intake::new(now.instant, settings.timing.deadline),
+            sockets: HashMap::new(),
+            outstanding: 0,
             idle_turns: 0,
             stage: Stage::Read,
+            has_sent_write: false,
             unread: VecDeque::new(),
             read: VecDeque::new(),
             peers: Peers::default(),
@@ -119,12 +146,12 @@ impl Process {
     }
 
     pub(crate) fn runs_at(&self) -> Time {
-        self.wake_at.max(self.paused_until)
+        self.wake_at.max(self.paused_until).max(self.busy_until)
     }
 
     pub(crate) fn give(&mut self, env: &mut Env, input: Input) {
         self.unread.push_back(input);
-        self.wake_at = self.wake_at.min(env.now + env.about(WAKE_LATENCY));
+        self.wake_at = self.wake_at.min(self.rests_until.max(env.now) + env.about(WAKE_LATENCY));
     }
 
     /// Whether a request under this ticket still waits for its reply.
@@ -135,6 +162,7 @@ impl Process {
     /// Whether it's leaving, and has nothing left in hand.
     pub(crate) fn is_drained(&mut self, env: &Env) -> bool {
         self.leaving
+            && self.stage == Stage::Read
             && (!self.is_leaving_cell || self.engine.leave_cell(self.now, env.cell_ids[0]))
             && self.engine.is_drained()
     }
@@ -149,9 +177,11 @@ impl Process {
             views.map(|view| view.counters).collect();
     }
 
-    /// Runs to the end of the turn, or until a trap springs.
+    /// Runs to the end of the turn, until a step has taken time, or until a trap springs.
     pub(crate) fn run(&mut self, env: &mut Env) -> Option<Interruption> {
-        let mut sent_write = false;
+        if env.now == self.busy_until {
+            self.now = self.caller.clock.read(env.now);
+        }
         loop {
             let holds_write =
                 matches!(self.stage, Stage::Send { line } if self.lines[line].holds_write());
@@ -159,14 +189,14 @@ impl Process {
                 Moment::Now | Moment::AfterSteps(0) => true,
                 Moment::AfterSteps(left) => std::mem::replace(left, *left - 1) == 0,
                 Moment::BeforeWrite => holds_write,
-                Moment::AfterWrite => sent_write,
+                Moment::AfterWrite => self.has_sent_write,
             });
             if let Some(trap) = sprung {
                 return Some(trap.interruption);
             }
-            sent_write = holds_write;
+            self.has_sent_write = holds_write;
             self.stage = self.step(env);
-            if self.stage == Stage::Read {
+            if self.stage == Stage::Read || self.busy_until > env.now {
                 return None;
             }
         }
@@ -178,12 +208,25 @@ impl Process {
                 // The clock is read second: a packet must not seem older than its sender's stamp.
                 std::mem::swap(&mut self.unread, &mut self.read);
                 self.now = self.caller.clock.read(env.now);
+                self.turn_began = env.now;
+                self.work(env, Work::Turn);
                 Stage::Handle
             }
-            Stage::Handle => self.read.pop_front().map_or(Stage::Time, |input| {
+            Stage::Handle => {
+                let Some(input) = self.read.pop_front() else {
+                    self.intake.begin_turn(self.now.instant);
+                    return Stage::Stations;
+                };
                 self.handle(env, input);
                 Stage::Handle
-            }),
+            }
+            Stage::Stations => {
+                if self.read_station(env) {
+                    return Stage::Stations;
+                }
+                self.set_pace(env);
+                Stage::Time
+            }
             Stage::Time => {
                 for number in 0..self.lines.len() {
                     if self.lines[number].due(&self.caller.clock) <= env.now {
@@ -200,6 +243,7 @@ impl Process {
             Stage::Events => self.next_event(env),
             Stage::Send { line } => {
                 self.lines[line].send(env, &self.caller.clock);
+                self.work(env, Work::Send);
                 Stage::Events
             }
             Stage::Flush => {
@@ -214,8 +258,15 @@ impl Process {
             }
             Stage::Packets { peer } if peer == self.peers.len() => Stage::Sleep,
             Stage::Packets { peer } => {
-                let has_sent = self.peers.send(peer, env, &mut self.engine, self.caller, self.now);
-                Stage::Packets { peer: peer + usize::from(!has_sent) }
+                let sent = self.peers.send(peer, env, &mut self.engine, self.caller, self.now);
+                if let Some(bytes) = sent {
+                    self.work(env, Work::Packet(bytes));
+                    self.pace.handle_cost(
+                        Overhead::Packet,
+                        Work::Packet(0).cost() * env.settings.cpu_cost,
+                    );
+                }
+                Stage::Packets { peer: peer + usize::from(sent.is_none()) }
             }
             Stage::Sleep => {
                 self.sleep(env);
@@ -226,7 +277,9 @@ impl Process {
 
     fn next_event(&mut self, env: &mut Env) -> Stage {
         match self.engine.poll_event() {
-            Some(Event::Reply { ticket, reply, .. }) => self.reply(env, ticket, reply),
+            Some(Event::Reply { ticket, reply, waited }) => {
+                self.handle_reply(env, ticket, reply, waited)
+            }
             Some(Event::Resent(resend)) => {
                 if !resend.connection.is_some_and(|it| env.connections[it as usize].is_open()) {
                     self.engine.handle_unheard(self.now, resend);
@@ -259,6 +312,7 @@ impl Process {
             }
             Some(Event::Changed(cell)) => {
                 trace!(env, "{}", self.describe(env, cell));
+                self.work(env, Work::Change);
                 self.record_end_of_loss(env, cell);
                 for new in self.peers.follow(&mut self.engine, cell, self.caller.name) {
                     // The node that was replaced has fallen silent to this one.
@@ -273,9 +327,13 @@ impl Process {
             }
             None => {
                 let Some(line) = self.to_attend.pop() else { return Stage::Flush };
+                let sockets = self.lines[line].sockets().count();
                 let step =
                     Step { env, engine: &mut self.engine, caller: self.caller, now: self.now };
-                if self.lines[line].drive(step) {
+                let has_output = self.lines[line].drive(step);
+                let has_dialled = self.lines[line].sockets().count() != sockets;
+                self.work(env, if has_dialled { Work::Dial } else { Work::Drive });
+                if has_output {
                     return Stage::Send { line };
                 }
             }
@@ -283,17 +341,26 @@ impl Process {
         Stage::Events
     }
 
-    fn reply(&mut self, env: &mut Env, ticket: Ticket, reply: Reply) {
-        let number = *self.tickets.get(&ticket).expect("a reply bears some request's ticket");
-        trace!(env, "{} replies to request {number}: {reply:02x?}", self.caller.name);
-        let request = &mut env.history.requests[number];
-        if matches!(reply, Reply::Answer(_)) {
-            let open = &env.connections[request.connection()];
-            let is_cut = env.network.are_stations_cut(self.caller.node, env.now);
-            request.heard = open.is_read && !open.is_reset && !is_cut;
-            request.found_closed = !open.is_open();
+    fn work(&mut self, env: &Env, work: Work) {
+        if env.settings.cpu_cost > 0 {
+            self.busy_until = self.busy_until.max(env.now) + work.cost() * env.settings.cpu_cost;
         }
-        request.replies.push((env.now, reply));
+    }
+
+    /// Sets the gaps as the node does. Where work is free, they would buy nothing.
+    fn set_pace(&mut self, env: &mut Env) {
+        if env.settings.cpu_cost == 0 {
+            return;
+        }
+        let now = self.now.instant;
+        if self.outstanding > 1 {
+            self.pace.handle_overlap(now);
+        }
+        self.pace.handle_cost(Overhead::WakeUp, env.about(WAKE_LATENCY));
+        self.pace.handle_round_trip(env.settings.links.latency);
+        self.engine.set_packet_gap(self.pace.gap(now, Overhead::Packet));
+        let gap = self.pace.gap(now, Overhead::WakeUp);
+        self.rests_until = if self.intake.is_behind() { env.now } else { self.turn_began + gap };
     }
 
     fn sleep(&mut self, env: &mut Env) {
@@ -302,10 +369,15 @@ impl Process {
         let timers = self.lines.iter().map(|line| line.due(&clock)).chain(packets);
         let due =
             timers.fold(clock.when(self.engine.wake_at().min(self.reach.wake_at())), Time::min);
-        self.idle_turns = if due <= env.now { self.idle_turns + 1 } else { 0 };
+        self.idle_turns =
+            if due <= env.now && !self.intake.has_input() { self.idle_turns + 1 } else { 0 };
         assert!(self.idle_turns < IDLE_TURNS_MAX, "{} spins without sleeping", self.caller.name);
-        let due = if self.unread.is_empty() { due.max(env.now) } else { env.now };
-        self.wake_at = due.saturating_add(env.about(WAKE_LATENCY));
+        let has_input = !self.unread.is_empty() || self.intake.has_input();
+        let due = if has_input { self.rests_until } else { due.max(self.rests_until) };
+        self.wake_at = match due <= env.now && env.settings.cpu_cost > 0 {
+            true => env.now,
+            false => due.max(env.now).saturating_add(env.about(WAKE_LATENCY)),
+        };
     }
 
     fn note_commits(&mut self, env: &mut Env) {

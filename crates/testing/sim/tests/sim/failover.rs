@@ -1,4 +1,4 @@
-//! What a fault costs the stations on the other two nodes, in a hall's flood.
+//! Where the lead goes after a fault, and what a lost machine costs.
 
 use std::collections::{HashMap, HashSet};
 
@@ -7,8 +7,8 @@ use qgate_chain::Record;
 use qgate_sim::{Fault, History, Load, Moment, NODES, Settings, Time, World, ms, us};
 
 use crate::{
-    A, B, C, FOR_GOOD, deliveries, forwards, on_loopback, on_one_cell, on_one_loopback_cell,
-    passes, plant, write,
+    A, B, C, FOR_GOOD, deliveries, forwards, lost_writes, on_loopback, on_one_cell,
+    on_one_loopback_cell, passes, plant, write,
 };
 
 /// Ten milliseconds' worth of the writes that two nodes' stations send to a third of a hall.
@@ -21,18 +21,6 @@ fn hall_in_flood(usual: Settings) -> World {
     world.set_loaded(true);
     world.run_for(ms(30));
     world
-}
-
-/// The writes that never reached their controller, of stations that weren't on `node`.
-fn losses(history: &History, node: usize) -> Vec<usize> {
-    let arrived: HashSet<_> =
-        history.deliveries.iter().map(|got| (got.controller, &got.pdu)).collect();
-    let writes = history.requests.iter().enumerate().filter(|(_, request)| request.is_write);
-    writes
-        .filter(|(_, write)| history.processes[write.process].node != node)
-        .filter(|(_, write)| !arrived.contains(&(write.controller, &write.pdu)))
-        .map(|(number, _)| number)
-        .collect()
 }
 
 /// The controllers with a write whose outcome a new leader didn't know. It logs those that it knows
@@ -68,7 +56,7 @@ fn suffer(settings: Settings, fault: Fault) -> (History, Vec<usize>) {
     world.inject(fault, ms(300));
     world.run_for(ms(400));
     let history = passes(world);
-    let lost = losses(&history, A);
+    let lost = lost_writes(&history, A);
     println!("{fault:?} lost {} writes", lost.len());
     assert!(lost.iter().all(|&write| history.cell_of(write) % 3 == A), "a follower lost writes");
     (history, lost)
@@ -87,16 +75,6 @@ fn shuts_only_controllers_with_a_write_in_flight(fault: Fault) {
     assert!(held.len() <= 42 * 4 / 3 / 2, "{} controllers were held", held.len());
     lost.retain(|&write| !held.contains(&history.requests[write].controller));
     assert!(lost.len() <= LOSS_MAX, "{} writes to other controllers were lost", lost.len());
-}
-
-#[test]
-fn paused_leader() {
-    costs_under_ten_milliseconds(Settings::default(), Fault::Pause(A, Moment::Now));
-}
-
-#[test]
-fn killed_leader() {
-    costs_under_ten_milliseconds(Settings::default(), Fault::Kill(A, Moment::Now));
 }
 
 #[test]
@@ -125,12 +103,7 @@ fn elections_during_a_short_freeze_lose_no_write() {
     assert_ne!(world.leader(0), Some(A));
     assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(A)));
     world.run_for(ms(100));
-    assert_eq!(losses(&passes(world), usize::MAX), [0; 0]);
-}
-
-#[test]
-fn stalled_disk_loses_no_write() {
-    assert_eq!(suffer(Settings::default(), Fault::StallDisk(A)).1, [0; 0]);
+    assert_eq!(lost_writes(&passes(world), usize::MAX), [0; 0]);
 }
 
 #[test]
@@ -142,7 +115,7 @@ fn rolling_restart_loses_no_write_of_another_nodes_station() {
         world.inject(Fault::Shutdown(node), ms(200));
         assert!(world.run_until(ms(100), |world| world.status(node, 0).is_none()), "it drains");
         world.run_for(ms(3_000));
-        assert_eq!(losses(&passes(world), node), [0; 0]);
+        assert_eq!(lost_writes(&passes(world), node), [0; 0]);
     }
 }
 
@@ -158,7 +131,7 @@ fn leaders_spread_back_without_losing_a_write() {
     let spread = |world: &World| (0..3).all(|cell| world.leader(cell) == Some(cell));
     assert!(world.run_until(ms(30_000), spread));
     world.run_for(ms(100));
-    assert_eq!(losses(&passes(world), usize::MAX), [0; 0]);
+    assert_eq!(lost_writes(&passes(world), usize::MAX), [0; 0]);
 }
 
 #[test]
@@ -169,7 +142,7 @@ fn lead_follows_the_stations_without_losing_a_write() {
             world.run_for(ms(2));
         }
         assert_eq!(world.leader(0), Some(C));
-        assert_eq!(losses(&passes(world), usize::MAX), [0; 0]);
+        assert_eq!(lost_writes(&passes(world), usize::MAX), [0; 0]);
     });
 }
 
@@ -243,13 +216,13 @@ fn lead_leaves_a_node_that_cannot_reach_a_controller() {
 #[test]
 fn leader_paused_with_a_permit_in_hand_is_not_overtaken() {
     on_one_cell(|mut world| {
-        // It wakes after the election, and before its write's deadline.
-        world.inject(Fault::Pause(A, Moment::BeforeWrite), ms(40));
+        // It wakes after the election, and before the fence closes on its write.
+        world.inject(Fault::Pause(A, Moment::BeforeWrite), ms(31));
         let first = world.write(B, 0).unwrap();
-        world.run_for(ms(30));
+        world.run_for(ms(25));
         assert_eq!(world.leader(0), Some(B));
         let (second, elsewhere) = (world.write(C, 0).unwrap(), world.write(C, 1).unwrap());
-        world.run_for(ms(8));
+        world.run_for(ms(6));
         assert_eq!([second, elsewhere].map(|write| deliveries(world.history(), write)), [0, 1]);
         world.run_for(ms(50));
         assert_eq!([first, second].map(|write| deliveries(world.history(), write)), [1, 1]);

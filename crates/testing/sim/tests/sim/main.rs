@@ -4,21 +4,24 @@ mod addresses;
 mod backlogs;
 mod checkers;
 mod clocks;
+mod costs;
 mod failover;
 mod health;
 mod model;
 mod moves;
 mod outcomes;
+mod overload;
 mod recovery;
 mod rejoining;
 mod resends;
 mod seeds;
 mod stalls;
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use qgate_chain::{Outcome, Record};
-use qgate_sim::{History, Settings, World, ms};
+use qgate_sim::{History, LinkQuality, Load, Settings, World, ms, us};
 
 /// Longer than any test: the fault lasts until the world is healed.
 const FOR_GOOD: Duration = Duration::from_secs(1_000);
@@ -36,6 +39,44 @@ fn plant(settings: Settings, seed: u64) -> World {
     assert!(world.run_until(ms(30_000), |world| world.is_writable() && settled(world)));
     world.run_for(ms(100));
     world
+}
+
+/// Half a hall, which is what one of a node's two loops guards.
+const HALL_CELLS: usize = 21;
+
+/// Those cells on a quick network, with these writes a second and this share of polls beside them.
+fn hall(seed: u64, writes_per_second: f64, polls: f64, cpu_cost: u32) -> World {
+    let (usual, stations) = (Settings::default(), (HALL_CELLS * 4 * 3) as f64);
+    let gap = Duration::from_secs_f64(stations * (1.0 - polls) / writes_per_second);
+    let settings = Settings {
+        cells: HALL_CELLS,
+        controllers_per_cell: 4,
+        load: Load { gap, polls, patience: FOR_GOOD, ..usual.load },
+        cpu_cost,
+        flush_time: us(400),
+        flush_wait: us(500),
+        links: LinkQuality::clear(us(100)),
+        wire_time: us(100),
+        service_time: us(130),
+        controller_timeout: ms(1_000),
+        ..usual
+    };
+    let mut world = plant(settings, seed);
+    world.set_loaded(true);
+    world.run_for(ms(50));
+    world
+}
+
+/// The writes that never reached their controller, of stations that weren't on `node`.
+fn lost_writes(history: &History, node: usize) -> Vec<usize> {
+    let arrived: HashSet<_> =
+        history.deliveries.iter().map(|got| (got.controller, &got.pdu)).collect();
+    let writes = history.requests.iter().enumerate().filter(|(_, request)| request.is_write);
+    writes
+        .filter(|(_, write)| history.processes[write.process].node != node)
+        .filter(|(_, write)| !arrived.contains(&(write.controller, &write.pdu)))
+        .map(|(number, _)| number)
+        .collect()
 }
 
 /// Runs a script on one cell under several seeds, which vary the clocks and all delays.

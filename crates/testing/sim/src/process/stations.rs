@@ -1,0 +1,159 @@
+//! The stations' sockets, which a process reads through the node's real intake and admission.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use qgate_cell::{Now, Reply, Request, Ticket};
+use qgate_chain::DropReason;
+use qgate_load::{Admission, Reading};
+
+use super::Process;
+use super::cpu::Work;
+use crate::env::{Env, trace};
+
+/// About as many requests as fit one read.
+const READ_MAX: usize = 128;
+
+/// A process's end of a station's connection.
+#[derive(Default)]
+pub(super) struct StationSocket {
+    /// Each request's number, and its arrival.
+    unread: VecDeque<(usize, Now)>,
+    admission: Admission,
+}
+
+impl Process {
+    pub(super) fn handle_readable(&mut self, env: &Env, number: usize, arrival: Now) {
+        self.reach.handle_heard(self.now.instant);
+        let connection = env.history.requests[number].connection();
+        let unread = &mut self.sockets.entry(connection).or_default().unread;
+        unread.push_back((number, arrival));
+        if unread.len() == 1 {
+            self.queue_to_read(env, number);
+        }
+    }
+
+    /// Reads one connection, and says whether the turn may read another.
+    pub(super) fn read_station(&mut self, env: &mut Env) -> bool {
+        let next = self.intake.next(self.now.instant);
+        match next.or_else(|| self.intake.next_set_aside(self.now.instant)) {
+            Some(reading) if next.is_some() => self.read(env, reading, READ_MAX),
+            Some(reading) => self.read(env, reading, usize::MAX),
+            None => {}
+        }
+        next.is_some()
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        env: &mut Env,
+        ticket: Ticket,
+        reply: Reply,
+        waited: Option<Duration>,
+    ) {
+        let number = *self.tickets.get(&ticket).expect("a reply bears some request's ticket");
+        let controller = self.lines[env.history.requests[number].controller].id;
+        let socket = self.sockets.get_mut(&(ticket.connection as usize)).expect("it has been read");
+        let timing = self.engine.timing_of(controller);
+        socket.admission.handle_reply(&mut self.intake, &timing, ticket, &reply, waited);
+        self.outstanding -= 1;
+        self.work(env, Work::Reply);
+        self.reply(env, number, reply);
+    }
+
+    pub(super) fn reset_if_suspect(&self, env: &mut Env, connection: usize) {
+        let open = &mut env.connections[connection];
+        open.is_reset |=
+            open.process == self.caller.process && self.reach.is_suspect(open.opened_at);
+    }
+
+    fn queue_to_read(&mut self, env: &Env, first: usize) {
+        let it = &env.history.requests[first];
+        let (place, socket) = ((it.source.ip(), it.controller), &self.sockets[&it.connection()]);
+        self.intake.push(self.now.instant, place, it.ticket.connection, &socket.admission);
+    }
+
+    fn read(&mut self, env: &mut Env, reading: Reading, most: usize) {
+        let (now, connection) = (self.now.instant, reading.connection as usize);
+        let mut socket = self.sockets.remove(&connection).expect("it has input");
+        let controller = self.lines[env.history.requests[socket.unread[0].0].controller].id;
+        let timing = self.engine.timing_of(controller);
+        let reading = socket.admission.begin_read(now, &timing, reading);
+        let (mut admitted, mut age) = (0, Duration::ZERO);
+        self.work(env, Work::Read);
+        for (number, arrival) in socket.unread.drain(..most.min(socket.unread.len())) {
+            if env.history.requests[number].is_write {
+                self.reset_if_suspect(env, connection);
+            }
+            // The engine ignores them, and the node will close their connections.
+            env.connections[connection].is_reset |= self.is_leaving_cell;
+            if env.connections[connection].is_reset {
+                continue;
+            }
+            let sent = &mut env.history.requests[number];
+            (sent.taken, age) = (true, now.since(arrival.instant));
+            let (admission, at) = (&mut socket.admission, arrival.instant);
+            let is_admitted = match sent.is_write {
+                true => admission.admit_write(now, reading, &timing, sent.ticket, at),
+                false => admission.admit_poll(reading, &timing, at),
+            };
+            if is_admitted {
+                admitted += 1;
+                self.submit(env, number, arrival);
+            } else {
+                self.refuse(env, number);
+            }
+        }
+        self.intake.handle_read(admitted, age);
+        let next = socket.unread.front().map(|&(next, _)| next);
+        self.sockets.insert(connection, socket);
+        next.into_iter().for_each(|next| self.queue_to_read(env, next));
+    }
+
+    fn submit(&mut self, env: &Env, number: usize, arrival: Now) {
+        let sent = &env.history.requests[number];
+        let request = Request {
+            ticket: sent.ticket,
+            controller: self.lines[sent.controller].id,
+            station_name: "",
+            denied: false,
+            station: sent.source,
+            arrival,
+            came_at: arrival.instant,
+            early_ms: 0,
+            earlier: sent.earlier,
+            first_transaction: sent.first_transaction,
+            epoch: sent.epoch,
+            pdu: &sent.pdu,
+        };
+        self.outstanding += 1;
+        self.work(env, Work::Admit);
+        if sent.is_write {
+            self.engine.handle_write(self.now, request);
+        } else {
+            self.engine.handle_poll(self.now, request);
+        }
+    }
+
+    fn refuse(&mut self, env: &mut Env, number: usize) {
+        let sent = &env.history.requests[number];
+        let (controller, writes) = (self.lines[sent.controller].id, u64::from(sent.is_write));
+        let reply =
+            if sent.is_write { Reply::Dropped(DropReason::Overload) } else { Reply::Silence };
+        self.engine.handle_overload(self.now, controller, writes, 1 - writes);
+        self.work(env, Work::Refuse);
+        self.reply(env, number, reply);
+    }
+
+    fn reply(&self, env: &mut Env, number: usize, reply: Reply) {
+        trace!(env, "{} replies to request {number}: {reply:02x?}", self.caller.name);
+        let request = &mut env.history.requests[number];
+        if matches!(reply, Reply::Answer(_)) {
+            let open = &env.connections[request.connection()];
+            let is_cut = env.network.are_stations_cut(self.caller.node, env.now);
+            request.heard = open.is_read && !open.is_reset && !is_cut;
+            request.found_closed = !open.is_open();
+        }
+        request.replies.push((env.now, reply));
+    }
+}

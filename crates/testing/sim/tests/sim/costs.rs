@@ -1,0 +1,80 @@
+//! What a fault of node A costs the other nodes' stations in a hall's flood, at the usual deadline,
+//! with the nodes' own pace and CPU that runs out.
+
+use qgate_sim::{Fault, History, Moment, Time, ms};
+use rayon::prelude::*;
+
+use crate::{A, HALL_CELLS, hall, lost_writes, passes};
+
+/// One loop's half of a hall's flood.
+const WRITES_PER_SECOND: f64 = 8_300.0;
+/// How many of them come in a millisecond from two nodes' stations for the cells that A leads.
+const WRITES_PER_MS: f64 = WRITES_PER_SECOND / 1000.0 * 2.0 / 9.0;
+const FAULT_TIME: Time = ms(300);
+
+/// Has A suffer a fault, come back and lead again. Returns the writes that the others' stations
+/// lost, which must all have been in flight to A's cells as the fault began.
+fn suffer(fault: Fault, seed: u64) -> usize {
+    let mut world = hall(seed, WRITES_PER_SECOND, 0.8, 1);
+    let began = world.now();
+    world.inject(fault, FAULT_TIME);
+    world.run_for(FAULT_TIME + ms(20));
+    world.send_stations_home();
+    let is_spread = |world: &_| (0..HALL_CELLS).all(|cell| leads(world, cell));
+    assert!(world.run_until(ms(3_000), is_spread), "the lead never returned");
+    world.run_for(ms(20));
+    world.set_loaded(false);
+    world.run_for(ms(60));
+    // The checkers take longer than the run.
+    let history = if seed == 0 { passes(world) } else { world.history().clone() };
+    let lost = lost_writes(&history, A);
+    for &write in &lost {
+        assert_eq!(history.cell_of(write) % 3, A, "a cell that A only followed lost a write");
+        let sent = history.requests[write].sent;
+        assert!(sent < began + ms(10), "a write was lost {:?} into the fault", sent - began);
+    }
+    assert_eq!(polls_lost_where_it_followed(&history), 0);
+    lost.len()
+}
+
+fn leads(world: &qgate_sim::World, cell: usize) -> bool {
+    world.leader(cell) == Some(cell % 3)
+}
+
+fn polls_lost_where_it_followed(history: &History) -> usize {
+    let is_lost = |&number: &usize| {
+        let it = &history.requests[number];
+        !it.is_write && it.answer().is_none() && history.processes[it.process].node != A
+    };
+    (0..history.requests.len()).filter(is_lost).filter(|&it| history.cell_of(it) % 3 != A).count()
+}
+
+/// The median and the worst of some faults, in milliseconds of the others' writes.
+fn cost_ms(fault: Fault, faults: u64) -> (f64, f64) {
+    let mut lost: Vec<_> = (0..faults).into_par_iter().map(|seed| suffer(fault, seed)).collect();
+    lost.sort_unstable();
+    println!("{fault:?} lost {lost:?}");
+    (lost[lost.len() / 2] as f64 / WRITES_PER_MS, lost[lost.len() - 1] as f64 / WRITES_PER_MS)
+}
+
+#[test]
+fn paused_leader_costs_only_the_writes_in_flight() {
+    let (median, worst) = cost_ms(Fault::Pause(A, Moment::Now), 9);
+    assert!(median <= 3.0 && worst <= 6.0, "{median:.1} ms at the median, and {worst:.1} at worst");
+}
+
+#[test]
+fn killed_leader_costs_only_the_writes_in_flight() {
+    let (median, worst) = cost_ms(Fault::Kill(A, Moment::Now), 9);
+    assert!(median <= 3.0 && worst <= 6.0, "{median:.1} ms at the median, and {worst:.1} at worst");
+}
+
+#[test]
+fn stalled_disk_costs_nothing() {
+    assert_eq!(cost_ms(Fault::StallDisk(A), 2), (0.0, 0.0));
+}
+
+#[test]
+fn planned_stop_costs_nothing() {
+    assert_eq!(cost_ms(Fault::Shutdown(A), 2), (0.0, 0.0));
+}

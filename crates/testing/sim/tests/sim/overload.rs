@@ -1,0 +1,83 @@
+//! Nodes that are offered more than their CPU or a controller can take.
+
+use std::ops::Range;
+
+use qgate_cell::Reply;
+use qgate_sim::{History, Load, Settings, Time, World, ms, us};
+
+use crate::{FOR_GOOD, hall, passes, plant};
+
+/// These nodes are slow, which keeps the runs short.
+const CPU_COST: u32 = 8;
+/// The most writes a second that they take with under 1% lost.
+const BEST_RATE: f64 = 8_000.0;
+
+/// Lets the load settle, and returns the span for which it then runs.
+fn run(world: &mut World, span: Time) -> Range<Time> {
+    world.run_for(ms(400));
+    let began = world.now();
+    world.run_for(span);
+    began..world.now()
+}
+
+/// How many writes or polls were sent in a span, and how many of those were answered.
+fn served(history: &History, span: &Range<Time>, is_write: bool) -> (f64, f64) {
+    let sent = history.requests.iter().filter(|it| span.contains(&it.sent));
+    let sent = sent.filter(|it| it.is_write == is_write);
+    (sent.clone().count() as f64, sent.filter(|it| it.answer().is_some()).count() as f64)
+}
+
+#[test]
+fn the_best_rate_loses_under_one_percent() {
+    let mut world = hall(0, BEST_RATE, 0.0, CPU_COST);
+    let span = run(&mut world, ms(500));
+    let (sent, answered) = served(&passes(world), &span, true);
+    assert!(answered > 0.99 * sent, "{answered} of {sent}");
+}
+
+#[test]
+fn ten_times_the_best_rate_gets_nine_tenths_of_it_through_and_leaves_no_trace() {
+    let mut world = hall(0, 10.0 * BEST_RATE, 0.0, CPU_COST);
+    let overload = run(&mut world, ms(1_000));
+    world.set_load_gap(us(60_000));
+    world.run_for(ms(600));
+    let afterwards = run(&mut world, ms(300));
+    let history = passes(world);
+    let (_, answered) = served(&history, &overload, true);
+    assert!(answered > 0.9 * BEST_RATE, "{answered} of {BEST_RATE}");
+    let (sent, answered) = served(&history, &afterwards, true);
+    assert!(sent > 1_000.0 && answered == sent, "{answered} of {sent}");
+}
+
+#[test]
+fn polls_give_way_before_writes() {
+    let mut world = hall(0, 0.4 * BEST_RATE, 0.8, CPU_COST);
+    let span = run(&mut world, ms(500));
+    let history = passes(world);
+    let (sent, answered) = served(&history, &span, true);
+    assert!(answered > 0.99 * sent, "{answered} of {sent} writes");
+    let (sent, answered) = served(&history, &span, false);
+    assert!((0.3 * sent..0.7 * sent).contains(&answered), "{answered} of {sent} polls");
+}
+
+/// Behind a backlog each write leaves at its last moment, just as the fence closes.
+#[test]
+fn a_controller_that_is_offered_too_much_works_flat_out_and_keeps_its_connection() {
+    let usual = Settings::default();
+    let load = Load { gap: us(400), polls: 0.0, patience: FOR_GOOD, ..usual.load };
+    let settings =
+        Settings { controllers_per_cell: 1, cpu_cost: 1, service_time: us(600), load, ..usual };
+    let mut world = plant(settings, 0);
+    let dialled = world.connections_dialled();
+    world.set_loaded(true);
+    let span = run(&mut world, ms(500));
+    assert_eq!(world.connections_dialled(), dialled);
+    let history = passes(world);
+    let (sent, answered) = served(&history, &span, true);
+    assert!(answered > 400.0 && answered < sent / 4.0, "{answered} of {sent}");
+    let logged_in_vain = history.requests.iter().filter(|it| span.contains(&it.sent)).filter(
+        |it| matches!(it.replies[0].1, Reply::Dropped(reason) if reason.name() != "overload"),
+    );
+    let logged_in_vain = logged_in_vain.count() as f64;
+    assert!(logged_in_vain < answered / 10.0, "{logged_in_vain} beside {answered}");
+}
