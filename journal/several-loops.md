@@ -9,7 +9,7 @@ cost hundreds of milliseconds of writes, and a node ended at 80,000 writes a sec
 
 - **A link for each pair of loops that share a cell.** A fixed number of lanes would be simpler, but a node with one loop would then send several packets where it needs one.
   With pairs, nodes with equal numbers need only as many links as loops. The dialer guesses that its peer has as many loops as itself, and the greeting corrects it.
-- **One log, and shared flushes.** The flush thread takes whatever all loops have asked for. A log for each loop wasn't built: the stored format would then depend on the number of loops.
+- **One log, and shared flushes.** The flush thread takes whatever all loops have asked for. A log for each loop [was slower](flush-schedule.md).
 - **A ring of the boot memo for each loop.** The file only grows, so a process with fewer loops still reads all notes, and the first ring is where 0.2.0 had it.
 - **The default** is one loop for every twenty cells, and at most one for every two cores.
 

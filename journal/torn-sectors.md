@@ -50,4 +50,4 @@ A counting allocator then showed 33 MiB in use where mimalloc held 86. In one fl
 | mimalloc 3 up to 64 KiB, and the C library's above (chosen) | 97 | 249 |
 
 Purging at once saved about 20 MiB, but has the event loop give pages back. With the chosen one, `log` and `verify` are no slower, and the
-nodes peaked at 352 MiB together in ten minutes of flood, none above 118 when last sampled. They still grew by about 20 MiB in that time, and we didn't find why.
+nodes peaked at 352 MiB together in ten minutes of flood, none above 118 when last sampled. They still grew by about 20 MiB in that time, for [a reason that we found later](flush-schedule.md#memory).
