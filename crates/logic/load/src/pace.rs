@@ -1,27 +1,33 @@
-//! The one rule by which a node batches its work.
+//! The one rule by which a loop batches its work: a gap is worth its wait only where something is short.
 //!
-//! Three things cost about the same however much work they carry: waking up, a packet to a peer,
-//! and a flush. The node times each of them, and spaces it so that it takes up a fixed share of the
-//! time. Batches therefore grow just where the machine is short of CPU, packets or flushes.
+//! Waking up and sending a packet cost about the same however much work they carry, so the loop
+//! times both. With idle cores and a fast network, turns are short and packets leave in each. Turns
+//! lengthen as the loop has to wait for a core, and packets thin out where they are dear.
 //!
-//! The store has its own schedule, so the flush gap only lengthens the turns on a slow disk.
-//! A write waits for at most three packets and two more wake-ups. Their gaps are capped,
-//! so that batching takes under a quarter of the deadline. A gap pays only if something may join
-//! the batch, so there are none until requests overlap.
+//! A gap pays only if something may join the batch, so there are none until requests overlap.
 
 use std::time::Duration;
 
 use qgate_cell::Instant;
 
-/// The flush gap spans at most this many turns. More would only wait for the same flush.
-const TURNS_PER_FLUSH: u32 = 3;
-/// The packet gap spans at most this many turns.
-const TURNS_PER_PACKET: u32 = 2;
-/// The packet gap spans at least this many round trips. What a packet costs a tunnel or a hypervisor
-/// doesn't show in `send`, but it does in the round trip.
-const ROUND_TRIPS_PER_PACKET: u32 = 2;
-/// A turn's gap is at most this fraction of the deadline.
-const TURNS_PER_DEADLINE: u32 = 50;
+/// Shorter turns would save the writes little time for their CPU.
+const TURN_GAP_MIN: Duration = Duration::from_micros(200);
+/// Longer ones make writes so slow that polls have to give way.
+const TURN_GAP_MAX: Duration = Duration::from_millis(1);
+/// A sleep ends about this late even on an idle core.
+const IDLE_WAKE_UP: Duration = Duration::from_micros(50);
+/// The gap between turns, as a multiple of the wait for a core.
+const WAKE_UP_SPACING: u32 = 10;
+/// The gap between packets, as a multiple of the time that sending one takes.
+const PACKET_SPACING: u32 = 16;
+/// The same as a multiple of the round trip. What a packet costs a tunnel or a hypervisor doesn't
+/// show in `send`, but it does in the round trip.
+const ROUND_TRIPS_PER_PACKET: u32 = 4;
+/// No gap is longer than this fraction of the deadline. A write waits for about five.
+const GAPS_PER_DEADLINE: u32 = 25;
+/// A shorter gap between packets would delay every write, and save few packets.
+const PACKET_GAP_MIN: Duration = Duration::from_millis(1);
+const PACKET_GAP_MAX: Duration = Duration::from_millis(2);
 
 /// Something whose cost a batch shares.
 #[derive(Clone, Copy, Debug)]
@@ -30,20 +36,6 @@ pub enum Overhead {
     WakeUp,
     /// A packet to a peer.
     Packet,
-    /// A flush of the log.
-    Flush,
-}
-
-impl Overhead {
-    /// The gap between two, as a multiple of the cost of one. Wake-ups get a quarter of the loop's
-    /// time, and so do the packets to two peers. The disk may be busy for a quarter of the time.
-    fn spacing(self) -> u32 {
-        match self {
-            Self::WakeUp => 4,
-            Self::Packet => 8,
-            Self::Flush => 4,
-        }
-    }
 }
 
 /// What each overhead costs on this machine, and the gaps that follow.
@@ -51,7 +43,7 @@ impl Overhead {
 pub struct Pace {
     deadline: Duration,
     /// A moving average for each [`Overhead`].
-    costs: [Duration; 3],
+    costs: [Duration; 2],
     round_trip: Duration,
     batches_until: Instant,
 }
@@ -59,9 +51,8 @@ pub struct Pace {
 impl Pace {
     /// The pace for a plant with this deadline.
     pub fn new(deadline: Duration) -> Self {
-        // Waking is timed only after a gap, so the first guess mustn't be zero.
-        let costs = [Duration::from_micros(50); 3];
-        Self { deadline, costs, round_trip: Duration::ZERO, batches_until: Instant::default() }
+        let (costs, round_trip, batches_until) = Default::default();
+        Self { deadline, costs, round_trip, batches_until }
     }
 
     /// Notes that several requests are under way at once.
@@ -74,12 +65,11 @@ impl Pace {
         now < self.batches_until
     }
 
-    /// Notes how long one wake-up, packet or flush took.
+    /// Notes how long one wake-up or packet took.
     pub fn handle_cost(&mut self, overhead: Overhead, took: Duration) {
         // One stall says little about the next call.
-        let took = took.min(self.gap_max(overhead));
-        let cost = &mut self.costs[overhead as usize];
-        *cost = (*cost * 15 + took) / 16;
+        let (took, cost) = (took.min(TURN_GAP_MAX), &mut self.costs[overhead as usize]);
+        *cost = (*cost * 31 + took) / 32;
     }
 
     /// Notes the shortest round trip to a peer.
@@ -87,27 +77,22 @@ impl Pace {
         self.round_trip = round_trip;
     }
 
-    /// The least time from one wake-up, packet or flush to the next.
+    /// The least time from one wake-up or packet to the next.
     pub fn gap(&self, now: Instant, overhead: Overhead) -> Duration {
-        if !self.is_batching(now) {
-            return Duration::ZERO;
-        }
-        let own = self.costs[overhead as usize] * overhead.spacing();
-        let least = match overhead {
-            Overhead::WakeUp => self.gap(now, Overhead::Flush) / TURNS_PER_FLUSH,
-            Overhead::Packet => self.round_trip.saturating_mul(ROUND_TRIPS_PER_PACKET),
-            Overhead::Flush => Duration::ZERO,
+        let cost = self.costs[overhead as usize];
+        let gap = match overhead {
+            _ if !self.is_batching(now) => Duration::ZERO,
+            Overhead::WakeUp => {
+                let waited = cost.saturating_sub(IDLE_WAKE_UP);
+                (waited * WAKE_UP_SPACING).clamp(TURN_GAP_MIN, TURN_GAP_MAX)
+            }
+            Overhead::Packet => {
+                let gap = self.round_trip.saturating_mul(ROUND_TRIPS_PER_PACKET);
+                let gap = gap.max(cost * PACKET_SPACING);
+                if gap < PACKET_GAP_MIN { Duration::ZERO } else { gap.min(PACKET_GAP_MAX) }
+            }
         };
-        own.max(least).min(self.gap_max(overhead))
-    }
-
-    fn gap_max(&self, overhead: Overhead) -> Duration {
-        let turn = self.deadline / TURNS_PER_DEADLINE;
-        match overhead {
-            Overhead::WakeUp => turn,
-            Overhead::Packet => turn * TURNS_PER_PACKET,
-            Overhead::Flush => turn * TURNS_PER_FLUSH,
-        }
+        gap.min(self.deadline / GAPS_PER_DEADLINE)
     }
 }
 
@@ -118,43 +103,33 @@ mod tests {
 
     const NOW: Instant = Instant(1_000_000_000);
 
-    /// The gaps in tenths of a millisecond, where the three take this many microseconds.
-    fn gaps(costs_us: [u64; 3], overlap_ms_ago: u64) -> [u128; 3] {
+    /// The gaps between turns and between packets in tenths of a millisecond, where a wake-up, a
+    /// packet and a round trip take this many microseconds.
+    fn gaps([wake_up, packet, round_trip]: [u64; 3], overlap_ms_ago: u64) -> [u128; 2] {
         let mut pace = Pace::new(Duration::from_millis(50));
         pace.handle_overlap(NOW - Duration::from_millis(overlap_ms_ago));
-        for (overhead, us) in [WakeUp, Packet, Flush].into_iter().zip(costs_us) {
+        pace.handle_round_trip(Duration::from_micros(round_trip));
+        for (overhead, us) in [(WakeUp, wake_up), (Packet, packet)] {
             (0..500).for_each(|_| pace.handle_cost(overhead, Duration::from_micros(us)));
         }
-        [WakeUp, Packet, Flush].map(|overhead| (pace.gap(NOW, overhead).as_micros() + 50) / 100)
+        [WakeUp, Packet].map(|overhead| (pace.gap(NOW, overhead).as_micros() + 50) / 100)
     }
 
     #[test]
     fn a_lone_request_waits_for_nothing() {
-        assert_eq!(gaps([50, 20, 200], 60), [0, 0, 0]);
+        assert_eq!(gaps([500, 200, 700], 60), [0, 0]);
     }
 
     #[test]
-    fn gaps_grow_with_what_the_machine_is_short_of() {
-        assert_eq!(gaps([50, 20, 200], 0), [3, 2, 8]);
-        assert_eq!(gaps([200, 20, 200], 0), [8, 2, 8]);
-        assert_eq!(gaps([50, 100, 200], 0), [3, 8, 8]);
-        assert_eq!(gaps([50, 20, 600], 0), [8, 2, 24]);
-    }
-
-    #[test]
-    fn packets_are_further_apart_on_a_slower_network() {
-        let mut pace = Pace::new(Duration::from_millis(50));
-        pace.handle_overlap(NOW);
-        let round_trips = [100, 700, 3000, u64::MAX].map(Duration::from_micros);
-        let gaps = round_trips.map(|round_trip| {
-            pace.handle_round_trip(round_trip);
-            pace.gap(NOW, Packet).as_micros()
-        });
-        assert_eq!(gaps, [400, 1400, 2000, 2000]);
+    fn gaps_grow_only_with_what_the_machine_is_short_of() {
+        assert_eq!(gaps([60, 20, 150], 0), [2, 0]);
+        assert_eq!(gaps([150, 20, 150], 0), [10, 0]);
+        assert_eq!(gaps([60, 100, 150], 0), [2, 16]);
+        assert_eq!(gaps([60, 20, 300], 0), [2, 12]);
     }
 
     #[test]
     fn no_machine_is_so_slow_that_the_gaps_pass_their_caps() {
-        assert_eq!(gaps([90_000; 3], 0), [10, 20, 30]);
+        assert_eq!(gaps([90_000, 90_000, u64::MAX], 0), [10, 20]);
     }
 }

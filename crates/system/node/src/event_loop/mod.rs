@@ -230,10 +230,7 @@ impl EventLoop {
     fn handle_notice(&mut self, notice: Notice) -> Result<(), Error> {
         let now = clock::now();
         match notice {
-            Notice::Flushed(took) => {
-                took.into_iter().for_each(|took| self.pace.handle_cost(Overhead::Flush, took));
-                self.engine.handle_flushed(now);
-            }
+            Notice::Flushed(_) => self.engine.handle_flushed(now),
             Notice::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
             Notice::Installed { cell, summary, .. } => {
                 self.engine.handle_installed(now, cell, summary);

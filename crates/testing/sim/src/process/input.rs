@@ -3,7 +3,6 @@
 use qgate_cell::{CellId, DeclareError, Now, Standing};
 use qgate_chain::{Members, Summary};
 use qgate_device::SocketId;
-use qgate_load::Overhead;
 
 use super::Process;
 use super::cells::rank;
@@ -76,10 +75,7 @@ impl Process {
                 let station = env.address_of(connection);
                 self.engine.handle_station(now, self.lines[controller].id, station, true);
             }
-            Input::Flushed => {
-                self.pace.handle_cost(Overhead::Flush, env.settings.flush_time * 3 / 4);
-                self.engine.handle_flushed(now);
-            }
+            Input::Flushed => self.engine.handle_flushed(now),
             Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
             Input::Installed { cell, summary } => {
                 trace!(env, "{name} installs history of {} records", summary.len());
