@@ -69,6 +69,13 @@ impl Resends {
     }
 
     pub(super) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
+        // A peer that was running all along has seen any true loss, and tells of its writes. A node
+        // that comes back from a cut would otherwise take all that it has missed for unreported.
+        if self.peers[peer].is_lost
+            && self.losses.iter().any(|it| it.0.incarnation == first_unreported.incarnation)
+        {
+            self.losses.clear();
+        }
         self.peers[peer].handle_reported(first_unreported);
     }
 
@@ -100,10 +107,12 @@ impl Resends {
             return Err(PacketError::Misbehaved("only a write can be unreported"));
         };
         let remaining = Duration::from_micros(told.remaining_us.into()).min(RESEND_WINDOW);
+        if !self.unreported.contains_key(&told.write) {
+            self.searched = self.searched.min(told.write.index);
+        }
         let known = self.remember(told.write, told.body, now + remaining);
         known.answer = known.answer.take().or(told.answer.map(Into::into));
         known.unheard = known.unheard.max(told.unheard);
-        self.searched = self.searched.min(told.write.index);
         Ok(())
     }
 
@@ -294,6 +303,19 @@ mod tests {
             transaction,
             pdu: &[WRITE_REGISTER, 0, 0, 0, 1],
         })
+    }
+
+    #[test]
+    fn a_node_that_was_cut_off_takes_nothing_that_it_missed_for_unreported() {
+        let (mut resends, now) = (Resends::default(), Instant(0));
+        let first = |incarnation| Origin { incarnation, sequence: 0 };
+        for (peer, process) in [(0, 1), (1, 2)] {
+            resends.handle_reported(peer, first(process));
+            resends.handle_lost(now, &Log::of([]), peer, process);
+        }
+        resends.handle_reported(1, first(2));
+        resends.follow_log(now, &Log::of([write(0, 1), write(1, 2)]));
+        assert!(resends.unreported.is_empty());
     }
 
     #[test]
