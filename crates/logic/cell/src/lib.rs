@@ -42,7 +42,8 @@ mod slab;
 mod wire;
 
 pub use address::{
-    AddressConfig, AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
+    AddressConfig, AddressStatus, Claim, IdleConnection, Readiness, SOURCE_PORTS, Standing, Tenure,
+    WriteSource,
 };
 pub use config::{CellConfig, ControllerConfig, ControllerId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};

@@ -7,7 +7,7 @@ use qgate_chain::DropReason;
 use qgate_consensus::{CellId, CellKey, Instant, Now, PeerId};
 use smallvec::SmallVec;
 
-use crate::address::Claim;
+use crate::address::{Claim, IdleConnection};
 use crate::config::{ControllerConfig, ControllerId};
 
 /// A PDU, which needs no allocation unless it has more than about twenty registers.
@@ -146,6 +146,13 @@ pub enum Event {
         controller: ControllerId,
         /// What to put in their requests, or none to refuse them.
         epoch: Option<u64>,
+    },
+    /// Carry on a connection that a floating address's former holder has handed over.
+    Adopt {
+        /// Whose address it is.
+        controller: ControllerId,
+        /// Boxed, since all other events are far more common.
+        connection: Box<IdleConnection>,
     },
     /// A peer's chain contradicts a record that this node knows is committed. The node keeps its
     /// copy as evidence and from now on only relays for this cell.

@@ -8,7 +8,7 @@ use qgate_consensus::{Instant, Status};
 use qgate_modbus::{Access, Dialect};
 use serde::{Deserialize, Serialize};
 
-use crate::address::Readiness;
+use crate::address::{IdleConnection, Readiness};
 
 /// The version of all that peers say to each other. Nodes that differ in it refuse each other.
 pub const PROTOCOL_VERSION: u16 = 3;
@@ -63,6 +63,8 @@ pub(crate) enum Message<'a> {
     Candidacy { address: IpAddr, candidacy: Candidacy },
     /// A station's connection to the sender's floating address has opened or closed.
     Station { address: IpAddr, station: SocketAddr, is_open: bool },
+    /// The sender is leaving, and the next holder of the address may carry on this connection.
+    Idle { address: IpAddr, connection: IdleConnection },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use qgate_netlab::Host;
+use rustix::process::Signal;
 
 use crate::addresses::{FLOATING, GATE, SOURCE, addressed, holder};
 use crate::recorder::{Recorder, receive, send};
@@ -148,6 +149,54 @@ fn a_station_like_uip_follows_moves_that_fall_between_its_connections() {
 
 #[test]
 #[ignore = "needs root and nft"]
+fn an_idle_station_keeps_its_connection_through_a_rolling_restart() {
+    for is_small in [false, true] {
+        let mut site = Site::new();
+        if is_small {
+            site.imitate_uip();
+        }
+        let mut node = site.start();
+        let mut stream = site.connect();
+        write(&mut stream).unwrap();
+        for idles_for in [0, 0, 4].map(Duration::from_secs) {
+            eventually("the answer is acknowledged", || {
+                let sockets = site.rig.lan().nodes[node].sh("ss -Htn state established sport 502");
+                (sockets.split_whitespace().nth(1) == Some("0")).then_some(())
+            });
+            site.rig.stop(node);
+            let former = std::mem::replace(&mut node, holder(&site.rig, FLOATING));
+            site.rig.start(former);
+            site.rig.wait_until_healthy();
+            sleep(idles_for);
+            write(&mut stream).unwrap();
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root and nft"]
+fn a_former_leader_that_wakes_sends_its_controller_no_reset() {
+    let mut site = Site::new();
+    site.start();
+    let station = site.station.run(|| Station::reconnecting(GATE, 0));
+    station.wait_until_working();
+    let node = holder(&site.rig, SOURCE);
+    let link = site.rig.lan().nodes[node].sh("ip -br link show plant");
+    let mac = link.split_whitespace().nth(2).unwrap();
+    site.rig.signal(node, Signal::STOP);
+    station.wait_until_working();
+    filter(
+        &site.plc,
+        &format!("ether saddr {mac} ip saddr {SOURCE} tcp flags & rst == rst counter"),
+    );
+    site.rig.signal(node, Signal::CONT);
+    let sockets = || site.rig.lan().nodes[node].sh(&format!("ss -Htn src {SOURCE}"));
+    eventually("it has closed its connection", || sockets().is_empty().then_some(()));
+    assert!(site.plc.sh("nft list ruleset").contains("counter packets 0 "));
+}
+
+#[test]
+#[ignore = "needs root and nft"]
 fn a_controller_like_freertos_is_taken_over_whichever_tickle_it_ignores() {
     for ignored in [0, 1u32 << 31] {
         let mut site = Site::new();
@@ -185,7 +234,7 @@ fn a_floating_address_offers_only_modbus_and_answers_ping_only_while_its_control
 
 #[test]
 #[ignore = "needs root and nft"]
-fn doctor_finds_a_firewall_on_the_holder_and_its_cure_lasts_through_a_failover() {
+fn doctor_and_status_find_a_firewall_on_the_holder_and_its_cure_lasts_through_a_failover() {
     let mut site = Site::new();
     site.rig.lan().nodes.iter().for_each(|node| filter(node, UFW));
     let node = site.start();
@@ -196,11 +245,20 @@ fn doctor_finds_a_firewall_on_the_holder_and_its_cure_lasts_through_a_failover()
     };
     let report = doctor();
     assert!(report.contains(&format!("but not at {FLOATING}")), "{report}");
+    let is_in_status = || {
+        let status = site.rig.qgate(&["status", PLANT_FILE]).stdout;
+        String::from_utf8(status).unwrap().contains("attempts of 10.0.0.20")
+    };
+    eventually("status names the firewall", || {
+        _ = site.station.run(|| TcpStream::connect_timeout(&GATE, Duration::from_millis(200)));
+        is_in_status().then_some(())
+    });
 
     let cure = format!("ip daddr {FLOATING} tcp dport 502 accept; fib");
     site.rig.lan().nodes.iter().for_each(|node| filter(node, &UFW.replace("fib", &cure)));
     let report = doctor();
     assert!(report.contains(&format!("it answers at {FLOATING}")), "{report}");
+    eventually("status is content", || (!is_in_status()).then_some(()));
     let station = site.station.run(|| Station::reconnecting(GATE, 0));
     station.wait_until_working();
     site.rig.lan().floor.sh(&format!("ip link set port{node} down"));

@@ -15,8 +15,10 @@ mod holding;
 mod introduction;
 mod isolation;
 mod kernel;
+mod knocks;
 mod packet_socket;
 mod plan;
+mod repair;
 mod responder;
 mod service;
 mod speaker;
@@ -26,6 +28,7 @@ mod tickle;
 mod trial;
 mod trouble;
 
+pub use repair::{Parked, adopt, park, silence};
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;
 pub use tickle::tickle;

@@ -14,6 +14,7 @@ use qgate_cell::Claim;
 use qgate_netlink::Netlink;
 
 use crate::Trouble;
+use crate::arp::Packet;
 use crate::packet_socket::PacketSocket;
 use crate::service::Board;
 use crate::speakers::Speakers;
@@ -118,6 +119,9 @@ impl Responder {
     /// Hands each waiting packet to the speakers, and says if more are waiting.
     fn listen(&mut self, now: Instant) -> bool {
         let Some(Ok(socket)) = &self.socket else { return false };
+        for [station, address] in std::iter::from_fn(|| socket.receive_syn()).take(PACKETS_MAX) {
+            self.board.note_knock(now, station, address);
+        }
         for _ in 0..PACKETS_MAX {
             let Some((interface, arp)) = socket.receive() else { return false };
             self.speakers.handle_arp(now, interface, arp);
@@ -126,7 +130,9 @@ impl Responder {
     }
 
     fn speak(&mut self, now: Instant) {
-        let frames = self.speakers.advance(now);
+        let mut frames = self.speakers.advance(now);
+        // A hall's move is a thousand packets, and most stations need only the first of their tickles.
+        frames.sort_by_key(|it| matches!(it.packet, Packet::Tickle { sequence: 1.., .. }));
         // The event loop must know that an address is held before its first station connects.
         self.board.publish(self.speakers.states());
         let Some(Ok(socket)) = &self.socket else { return };

@@ -1,7 +1,7 @@
 //! A node's handle on its addresses, and the threads behind it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Weak};
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use qgate_cell::{Claim, Readiness};
 use qgate_config::{Cell, Plant};
 
+use crate::knocks::Knocks;
 use crate::plan::Plan;
 use crate::responder::{Order, Responder};
 use crate::survey::Surveyor;
@@ -49,6 +50,7 @@ struct Shared {
 pub(crate) struct Board {
     states: Mutex<BTreeMap<IpAddr, State>>,
     version: AtomicU64,
+    knocks: Mutex<BTreeMap<IpAddr, Knocks>>,
     watchers: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
 
@@ -124,6 +126,12 @@ impl Watch {
     pub fn state(&self, address: IpAddr) -> State {
         self.board.states.lock().get(&address).cloned().unwrap_or_default()
     }
+
+    /// What is wrong if this node has listened on `address` for `unused_for` without a connection.
+    pub fn blockage(&self, address: IpAddr, unused_for: Duration) -> Option<Trouble> {
+        let knocks = self.board.knocks.lock();
+        knocks.get(&address)?.turned_away(Instant::now(), unused_for).map(Trouble::Firewalled)
+    }
 }
 
 /// Sets `node`'s addresses up as a node would, and gives each one's state once it has been probed.
@@ -172,6 +180,12 @@ impl Board {
             Some((address, state.trouble.clone().filter(|it| matches!(it, Trouble::Joined(_)))?))
         };
         self.states.lock().iter().filter_map(joined).collect()
+    }
+
+    pub(crate) fn note_knock(&self, now: Instant, station: Ipv4Addr, address: Ipv4Addr) {
+        if self.states.lock().contains_key(&address.into()) {
+            self.knocks.lock().entry(address.into()).or_default().note(now, station);
+        }
     }
 
     pub(crate) fn publish(&self, states: impl Iterator<Item = (IpAddr, State)>) {

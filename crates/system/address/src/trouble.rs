@@ -1,6 +1,7 @@
 //! Why a node can't hold an address.
 
 use std::io;
+use std::net::Ipv4Addr;
 
 use crate::arp::Mac;
 
@@ -59,6 +60,12 @@ pub enum Trouble {
          behind one interface"
     )]
     TwoInterfaces(String, String),
+    #[error(
+        "gets no connection, though the attempts of {0} reach this machine. Let port 502 through \
+         its firewall. ufw needs `-A ufw-before-input -p tcp --dport 502 -j ACCEPT` above the jump \
+         to ufw-not-local in /etc/ufw/before.rules"
+    )]
+    Firewalled(Ipv4Addr),
     #[error("can't be used, since the node has no route to the cell's controllers. Add one")]
     NoRoute,
     #[error(

@@ -245,7 +245,7 @@ impl Sockets for TcpSockets {
         let Some(open) = self.open[id.0].take() else { return };
         if open.is_silenced {
             // This fails only without the privilege that a source address needs anyway.
-            _ = sys::set_repair(&open.stream, true);
+            _ = qgate_address::silence(&open.stream);
         }
         if !open.is_established {
             self.resolver.note_failure();

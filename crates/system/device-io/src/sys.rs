@@ -28,11 +28,6 @@ pub fn set_handshake_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
     set_tcp_option(socket, libc::TCP_SYNCNT, retries.into())
 }
 
-/// A socket under repair sends nothing of its own accord, not even when it is closed.
-pub(crate) fn set_repair(socket: impl AsFd, is_on: bool) -> io::Result<()> {
-    set_tcp_option(socket, libc::TCP_REPAIR, is_on.into())
-}
-
 fn set_tcp_option(socket: impl AsFd, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
     // SAFETY: the descriptor is open, and the pointer and length describe `value`.
     let result = unsafe {

@@ -8,6 +8,7 @@ use qgate_cell::{AddressConfig, AddressStatus, CellId, Claim, Now, Standing};
 use qgate_config::Cell;
 
 use crate::Engine;
+use crate::stations::Stations;
 
 /// The addresses of one event loop's cells.
 pub(crate) struct CellAddresses {
@@ -62,9 +63,17 @@ impl CellAddresses {
     }
 
     /// What the engine and the machine know of a cell's addresses.
-    pub(crate) fn statuses(&self, engine: &Engine, cell: CellId) -> Vec<AddressStatus> {
+    pub(crate) fn statuses(
+        &self,
+        engine: &Engine,
+        stations: &Stations,
+        cell: CellId,
+    ) -> Vec<AddressStatus> {
         let explain = |status: AddressStatus| {
-            let trouble = self.watch.state(status.address).trouble;
+            let trouble = self.watch.state(status.address).trouble.or_else(|| {
+                let controller = engine.controller(cell, status.controller.as_deref()?)?;
+                self.watch.blockage(status.address, stations.unused_for(controller)?)
+            });
             let awaits_cable = trouble == Some(qgate_address::Trouble::AwaitsCable);
             let trouble = trouble.map(|it| it.to_string()).or(status.trouble);
             AddressStatus { trouble, awaits_cable, ..status }

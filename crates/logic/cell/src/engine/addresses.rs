@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use qgate_consensus::{CellId, Journal, Now};
 
 use super::Engine;
-use crate::address::{AddressConfig, AddressStatus, Standing, WriteSource};
+use crate::address::{AddressConfig, AddressStatus, IdleConnection, Standing, WriteSource};
 use crate::config::ControllerId;
 use crate::replica::Replica;
 
@@ -35,6 +35,19 @@ impl<J: Journal> Engine<J> {
     ) {
         self.traffic(now, cell.number, |Replica { consensus, gate, .. }, host| {
             gate.addresses.handle_station(host, consensus, slot, station, is_open);
+        });
+    }
+
+    /// Whether this node is handing a controller's floating address to a peer by plan.
+    pub fn is_handing_over(&self, ControllerId { cell, slot }: ControllerId) -> bool {
+        let ask = |it: &Replica| it.gate.addresses.is_handing_over(&self.host, &it.consensus, slot);
+        self.cells.get(cell.number).is_some_and(ask)
+    }
+
+    /// Offers a connection to the next holder of a controller's floating address.
+    pub fn hand_over(&mut self, now: Now, controller: ControllerId, connection: IdleConnection) {
+        self.control(now, controller.cell.id, |Replica { consensus, gate, .. }, host| {
+            gate.addresses.hand_over(host, consensus, controller.slot, connection);
         });
     }
 

@@ -111,9 +111,11 @@ impl Replica {
     /// Whether a successor may be at work. One that was named a moment ago is still waiting for this
     /// node to let go.
     pub(crate) fn is_deposed(&self, host: &Host) -> bool {
-        !self.consensus.is_leader()
-            && self.consensus.present(host).next().is_some()
-            && host.instant() > self.handed_over_at + host.timing.suspicion()
+        let hears = |peer| host.link(self.consensus.peer_id(peer)).liveness.hears();
+        self.gate.addresses.has_lost_source()
+            || !self.consensus.is_leader()
+                && PEERS.into_iter().any(hears)
+                && host.instant() > self.handed_over_at + host.timing.suspicion()
     }
 
     /// Does what follows from an input to a steady cell.

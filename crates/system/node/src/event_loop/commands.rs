@@ -148,7 +148,7 @@ impl EventLoop {
                 released: is_released,
                 signed: 0,
                 damage: Vec::new(),
-                addresses: self.addresses.statuses(&self.engine, id),
+                addresses: self.addresses.statuses(&self.engine, &self.stations, id),
                 controllers: Vec::from_iter(
                     cell.controllers
                         .iter()

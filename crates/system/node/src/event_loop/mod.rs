@@ -255,7 +255,20 @@ impl EventLoop {
                 Event::Claim { address, claim, stations } => {
                     self.addresses.holder.claim(address, claim, stations);
                 }
-                Event::Serve { controller, epoch } => self.stations.serve(controller, epoch),
+                Event::Serve { controller, epoch } => {
+                    if self.engine.is_handing_over(controller) {
+                        for connection in self.stations.park(controller) {
+                            self.engine.hand_over(clock::now(), controller, connection);
+                        }
+                    }
+                    self.stations.serve(controller, epoch);
+                }
+                Event::Adopt { controller, connection } => {
+                    if let Err(error) = self.stations.adopt(controller, &connection) {
+                        let station = connection.station;
+                        tracing::warn!(%station, "can't carry on a peer's connection: {error}");
+                    }
+                }
                 Event::Attend(controller) => self.lines.attend(controller),
                 Event::FetchHistory { cell, from } => {
                     self.history.fetch(cell, self.peers.name_of(from));

@@ -104,7 +104,7 @@ impl Stations {
         self.to_accept.push_back(slot);
     }
 
-    fn admit(
+    pub(super) fn admit(
         &mut self,
         port: usize,
         (socket, station): (std::net::TcpStream, SocketAddr),

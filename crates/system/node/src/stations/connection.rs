@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::net::TcpStream;
+use qgate_address::Parked;
 use qgate_backlog::STATION_SILENCE_MAX;
-use qgate_cell::{Instant, Now};
-use qgate_device_io::tcp_info;
+use qgate_cell::{IdleConnection, Instant, Now};
+use qgate_device_io::{tcp_info, unacknowledged_bytes};
 use qgate_load::Admission;
 use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame};
 
@@ -53,6 +54,8 @@ pub(super) struct Connection {
     /// It has a place in the queue of sockets to write.
     pub(super) queued_to_write: bool,
     pub(super) admission: Admission,
+    /// Set once it's another node's to carry on.
+    parked: Option<Parked>,
     stream: TcpStream,
     input: Input,
     /// The station has sent a FIN or a reset, perhaps behind bytes that are still to be read.
@@ -138,6 +141,7 @@ impl Connection {
             queued_to_read: false,
             queued_to_write: false,
             admission: Admission::default(),
+            parked: None,
             stream: socket,
             input: Input::Readable,
             hung_up: false,
@@ -156,6 +160,7 @@ impl Connection {
     /// Notes that something has come since `quiet_at`, when `epoll` had nothing to report.
     pub(super) fn handle_readable(&mut self, quiet_at: Now, hung_up: bool) {
         self.hung_up |= hung_up;
+        self.parked = None;
         if self.input == Input::Empty {
             self.input = Input::Readable;
             self.empty_at = clock::later(self.empty_at, quiet_at);
@@ -254,7 +259,28 @@ impl Connection {
 
     /// Whether nothing is left to read, to wait for or to send.
     pub(super) fn is_finished(&self) -> bool {
-        self.input == Input::Ended && self.outstanding == 0 && self.unsent.is_empty()
+        self.input == Input::Ended
+            && self.outstanding == 0
+            && self.unsent.is_empty()
+            && !self.is_parked()
+    }
+
+    /// Reads no more, and describes it for another node, if it has nothing under way. Should the
+    /// station send to this node after all, the connection is reset.
+    pub(super) fn park(&mut self) -> Option<IdleConnection> {
+        let is_idle = self.outstanding == 0
+            && self.partial.is_empty()
+            && self.unsent.is_empty()
+            && self.is_open()
+            && unacknowledged_bytes(&self.stream) == 0;
+        let parked = is_idle.then(|| qgate_address::park(&self.stream, &tcp_info(&self.stream)));
+        let (parked, idle) = parked?.ok()?;
+        (self.parked, self.input) = (Some(parked), Input::Ended);
+        Some(idle)
+    }
+
+    pub(super) fn is_parked(&self) -> bool {
+        self.parked.is_some()
     }
 
     fn read_frames(

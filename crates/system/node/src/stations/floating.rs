@@ -1,12 +1,15 @@
 //! Ports on floating addresses, which serve stations only while this node holds the address.
 
+use std::io;
 use std::net::{Shutdown, SocketAddr};
+use std::time::Duration;
 
-use qgate_cell::ControllerId;
+use qgate_cell::{ControllerId, IdleConnection};
 use socket2::SockRef;
 
 use super::Stations;
-use super::port::{BACKLOG, Port};
+use super::port::{BACKLOG, Port, set_connection_options};
+use crate::clock;
 
 /// A connection to a floating address has opened or closed.
 pub(crate) struct StationChange {
@@ -18,17 +21,41 @@ pub(crate) struct StationChange {
 impl Stations {
     /// Acts on [`Event::Serve`](qgate_cell::Event::Serve).
     pub(crate) fn serve(&mut self, controller: ControllerId, epoch: Option<u64>) {
-        let mut floating = self.ports.iter_mut().filter(|(_, port)| port.plan.listener.is_floating);
-        let Some((slot, port)) = floating.find(|(_, port)| port.plan.controller == controller)
-        else {
-            return;
-        };
-        port.serve(epoch);
-        let former = self.connections.iter().filter(|(_, each)| each.port == slot);
+        let Some(slot) = self.floating_port(controller) else { return };
+        self.ports[slot].serve(epoch);
+        let former = self.connections.iter().filter(|(_, it)| it.port == slot && !it.is_parked());
         for former in Vec::from_iter(former.map(|(slot, _)| slot)) {
             self.connections[former].end_input();
             self.schedule(former);
         }
+    }
+
+    /// Sets the idle connections to a controller's floating address aside for its next holder.
+    pub(crate) fn park(&mut self, controller: ControllerId) -> Vec<IdleConnection> {
+        let port = self.floating_port(controller);
+        let its = self.connections.iter_mut().filter(|(_, it)| Some(it.port) == port);
+        its.filter_map(|(_, it)| it.park()).collect()
+    }
+
+    /// Acts on [`Event::Adopt`](qgate_cell::Event::Adopt).
+    pub(crate) fn adopt(
+        &mut self,
+        controller: ControllerId,
+        idle: &IdleConnection,
+    ) -> io::Result<()> {
+        let port = self.floating_port(controller).filter(|&it| self.ports[it].is_listening());
+        let Some(port) = port else { return Ok(()) };
+        let (address, now) = (self.ports[port].plan.listener.socket.local_addr()?, clock::now());
+        let socket = qgate_address::adopt(address, idle)?;
+        set_connection_options(&socket)?;
+        self.admit(port, (socket.into(), idle.station), now)
+    }
+
+    /// How long this node has listened on a controller's floating address without any connection.
+    pub(crate) fn unused_for(&self, controller: ControllerId) -> Option<Duration> {
+        let port = &self.ports[self.floating_port(controller)?];
+        let since = port.listening_since.max(port.changed_at);
+        (port.is_listening() && port.connections == 0).then(|| clock::instant().since(since))
     }
 
     /// The next change that the peers must hear of.
@@ -37,10 +64,16 @@ impl Stations {
     }
 
     pub(super) fn note_change(&mut self, port: usize, station: SocketAddr, is_open: bool) {
-        let plan = &self.ports[port].plan;
+        let Port { plan, changed_at, .. } = &mut self.ports[port];
         if plan.listener.is_floating {
+            *changed_at = clock::instant();
             self.changes.push_back(StationChange { controller: plan.controller, station, is_open });
         }
+    }
+
+    fn floating_port(&self, controller: ControllerId) -> Option<usize> {
+        let mut floating = self.ports.iter().filter(|(_, port)| port.plan.listener.is_floating);
+        floating.find(|(_, port)| port.plan.controller == controller).map(|(slot, _)| slot)
     }
 }
 
@@ -54,7 +87,7 @@ impl Port {
         if socket.is_listener().unwrap_or(false) {
             _ = socket.shutdown(Shutdown::Read);
         }
-        self.listening_since = crate::clock::instant();
+        self.listening_since = clock::instant();
         self.epoch = epoch;
         if self.is_listening()
             && let Err(error) = socket.listen(BACKLOG)

@@ -26,24 +26,28 @@ pub(super) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(3);
 /// A `floating` address may be on another machine at present.
 pub(crate) fn listen(address: SocketAddr, floating: bool) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-    socket.set_reuse_address(true)?;
+    set_connection_options(&socket)?;
     socket.set_freebind_v4(floating)?; // This also covers IPv6 sockets.
     if address.is_ipv6() {
         // IPv4 stations get in too, whatever `net.ipv6.bindv6only` says.
         socket.set_only_v6(false)?;
     }
+    // The kernel then repeats a SYN-ACK once, and gives the handshake up after `HANDSHAKE_TIME_MAX`.
+    qgate_device_io::set_handshake_retries(&socket, 1)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+pub(super) fn set_connection_options(socket: &Socket) -> io::Result<()> {
+    socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
     let probes =
         TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
     socket.set_tcp_keepalive(&probes)?;
     // With this the kernel resets a silent connection even while the node is paused.
     socket.set_tcp_user_timeout(Some(STATION_SILENCE_MAX))?;
-    // The kernel then repeats a SYN-ACK once, and gives the handshake up after `HANDSHAKE_TIME_MAX`.
-    qgate_device_io::set_handshake_retries(&socket, 1)?;
-    setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
-    socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
-    Ok(socket.into())
+    Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
 }
 
 /// A listening socket, and what its requests are for.
@@ -106,6 +110,8 @@ pub(super) struct Port {
     pub(super) epoch: Option<u64>,
     /// No handshake began before this.
     pub(super) listening_since: Instant,
+    /// On a floating address, when a connection last opened or closed.
+    pub(super) changed_at: Instant,
     pub(super) connections: usize,
     pub(super) malformed: u64,
     malformed_log: Throttle,
@@ -124,6 +130,7 @@ impl Port {
         let (malformed_log, denied_log) = Default::default();
         Self {
             listening_since: plan.listener.opened_at.instant,
+            changed_at: Instant::default(),
             plan,
             waiting_since,
             epoch: None,

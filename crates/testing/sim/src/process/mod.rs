@@ -300,6 +300,7 @@ impl Process {
                 self.epochs[controller] = epoch;
                 env.reset_floating(self.caller.process, controller);
             }
+            Some(Event::Adopt { .. }) => unreachable!("no connection is handed over here"),
             Some(Event::Attend(id)) => {
                 self.to_attend.extend(self.lines.iter().position(|line| line.id == id));
             }

@@ -9,14 +9,14 @@
 //! command that lay in a stalled holder could undo one that its station sent to the next.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::Summary;
 use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerIndex, RETRY_GAP};
 
 use super::{Assignment, CellPeers, claim};
-use crate::address::{AddressStatus, Claim, Readiness, Standing, Tenure};
+use crate::address::{AddressStatus, Claim, IdleConnection, Readiness, Standing, Tenure};
 use crate::config::ControllerId;
 use crate::gate::egress::Controller;
 use crate::gate::{Controllers, Route};
@@ -66,7 +66,8 @@ pub(super) enum Departure {
 #[derive(Default)]
 struct Member {
     candidacy: Option<Candidacy>,
-    stations: BTreeSet<SocketAddr>,
+    /// Its connections, and for those that it has handed over, when and in what state.
+    stations: BTreeMap<SocketAddr, Option<(Instant, Box<IdleConnection>)>>,
 }
 
 impl Floating {
@@ -104,7 +105,7 @@ impl Floating {
         // A peer's first word shows that it now has the address, and will heed what it's told.
         if self.peers[peer].candidacy.replace(candidacy).is_none() {
             self.post_candidacy(link, cell);
-            let open = self.own.stations.iter().map(|&station| (station, true));
+            let open = self.own.stations.keys().map(|&station| (station, true));
             for (station, is_open) in self.past_stations().rev().map(|it| (it, false)).chain(open) {
                 link.post(cell, &Message::Station { address: self.address, station, is_open });
             }
@@ -119,6 +120,11 @@ impl Floating {
     ) {
         self.note_host(station.ip());
         self.peers[peer].note_station(station, is_open);
+    }
+
+    pub(super) fn handle_idle(&mut self, now: Instant, peer: PeerIndex, idle: IdleConnection) {
+        let known = self.peers[peer].stations.get_mut(&idle.station);
+        known.into_iter().for_each(|it| *it = Some((now, Box::new(idle))));
     }
 
     pub(super) fn handle_own_station(
@@ -238,8 +244,20 @@ impl Floating {
         }
         if std::mem::replace(&mut self.claim, new_claim) != new_claim {
             self.claimed_at = host.instant();
-            let stations = self.peers.iter().flat_map(|peer| peer.stations.iter().copied());
-            claim(host, self.address, new_claim, stations.chain(self.past_stations()).collect());
+            let controller = ControllerId { cell: *cell, slot: self.slot };
+            let adopts = serves && self.is_claimed();
+            let mut stations = Vec::from_iter(self.past_stations());
+            for (&station, idle) in self.peers.iter_mut().flat_map(|peer| &mut peer.stations) {
+                // After a long gap its station may have a backlog of commands that it has given up.
+                match idle.take().filter(|(at, _)| adopts && self.claimed_at < *at + RETRY_GAP) {
+                    Some((_, connection)) => {
+                        host.events.push_back(Event::Adopt { controller, connection });
+                        stations.push(SocketAddr::new(station.ip(), 0));
+                    }
+                    None => stations.push(station),
+                }
+            }
+            claim(host, self.address, new_claim, stations);
         }
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             let holds =
@@ -375,7 +393,9 @@ impl Member {
     fn note_station(&mut self, station: SocketAddr, is_open: bool) {
         if !is_open {
             self.stations.remove(&station);
-        } else if self.stations.insert(station) && self.stations.len() > STATIONS_MAX {
+        } else if self.stations.insert(station, None).is_none()
+            && self.stations.len() > STATIONS_MAX
+        {
             self.stations.pop_first();
         }
     }

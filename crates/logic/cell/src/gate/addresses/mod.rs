@@ -17,7 +17,7 @@ use self::floating::Floating;
 pub(super) use self::source::Source;
 use super::egress::Controllers;
 use super::ingress::Ingress;
-use crate::address::{AddressConfig, AddressStatus, Claim, Standing, WriteSource};
+use crate::address::{AddressConfig, AddressStatus, Claim, IdleConnection, Standing, WriteSource};
 use crate::host::Host;
 use crate::request::Event;
 use crate::wire::Message;
@@ -100,6 +100,27 @@ impl Addresses {
         }
     }
 
+    pub(crate) fn is_handing_over(&self, host: &Host, consensus: &Consensus, slot: usize) -> bool {
+        (host.is_leaving || consensus.is_leaving())
+            && self
+                .floating
+                .iter()
+                .any(|it| it.slot == slot && it.could_be_handed_over(host, consensus))
+    }
+
+    pub(crate) fn hand_over(
+        &self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+        connection: IdleConnection,
+    ) {
+        if let Some(&Floating { address, .. }) = self.floating.iter().find(|it| it.slot == slot) {
+            CellPeers { host, consensus, cell: self.cell }
+                .post(&Message::Idle { address, connection });
+        }
+    }
+
     /// Appends the moves that are due, and brings this node's claims up to date. It follows
     /// [`Gate::serve_stations`](super::Gate::serve_stations), so a leader's log has all of its own earlier records.
     pub(crate) fn advance(
@@ -174,6 +195,11 @@ impl Addresses {
         self.source.is_lacking()
     }
 
+    /// Whether another node has been heard to take the source address from this one.
+    pub(crate) fn has_lost_source(&self) -> bool {
+        self.source.is_outranked()
+    }
+
     pub(crate) fn holds_floating_address(&self) -> bool {
         self.floating.iter().any(Floating::is_claimed)
     }
@@ -227,6 +253,9 @@ impl Addresses {
                 if let Some(it) = self.floating_mut(address) =>
             {
                 it.handle_station(peer, station, is_open);
+            }
+            Message::Idle { address, connection } if let Some(it) = self.floating_mut(address) => {
+                it.handle_idle(host.instant(), peer, connection);
             }
             _ => {}
         }

@@ -66,6 +66,10 @@ impl Source {
         self.address.is_some() && self.standing.readiness < Readiness::Ready
     }
 
+    pub(super) fn is_outranked(&self) -> bool {
+        self.standing.tenure == Tenure::Outranked
+    }
+
     /// On the leader, the record that starts or ends the use of an address.
     pub(super) fn decide(&self, consensus: &Consensus) -> Option<Assignment> {
         let (address, holder) = match in_use(consensus.tip()?) {
@@ -84,7 +88,7 @@ impl Source {
         controllers: &Controllers,
     ) -> bool {
         let now = host.instant();
-        let is_outranked = consensus.is_leader() && self.standing.tenure == Tenure::Outranked;
+        let is_outranked = consensus.is_leader() && self.is_outranked();
         self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         let tip = consensus.tip().and_then(in_use).map(|holder| holder.address);
         let committed = in_use(consensus.log().applied());

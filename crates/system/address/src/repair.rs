@@ -1,0 +1,130 @@
+//! Carries an idle TCP connection from one kernel to another, with Linux's `TCP_REPAIR`.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+
+use libc::{TCP_QUEUE_SEQ, TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_REPAIR_WINDOW, TCP_TIMESTAMP};
+use qgate_cell::IdleConnection;
+use socket2::{Domain, SockRef, Socket, Type};
+
+/// `TCP_RECV_QUEUE` and `TCP_SEND_QUEUE`.
+const QUEUES: [u32; 2] = [1, 2];
+/// `TCP_REPAIR_OFF_NO_WP`, which sends no window probe.
+const REPAIR_OFF: u32 = u32::MAX;
+/// The numbers of TCP's options, and their bits in `tcpi_options`.
+const MSS: u32 = 2;
+const SCALES: (u32, u8) = (3, 4);
+const SACK: (u32, u8) = (4, 2);
+const TIMESTAMPS: (u32, u8) = (8, 1);
+/// A station refuses a timestamp that is older than one it has had from the former holder.
+const TIMESTAMP_LEAD_MS: u32 = 2000;
+
+/// A connection that another node is to carry on. It ends in silence when this and its socket are
+/// dropped, unless the station has sent more here. That needs a reset, since it will get no answer.
+pub struct Parked(OwnedFd);
+
+/// Has a socket send nothing when it is closed. This needs `CAP_NET_ADMIN`.
+pub fn silence(socket: impl AsFd) -> io::Result<()> {
+    set(socket, TCP_REPAIR, &[1])
+}
+
+/// Describes a connection whose queues are empty and which the kernel knows as `info`.
+pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, IdleConnection)> {
+    let station = SockRef::from(&socket).peer_addr()?.as_socket();
+    let station = station.ok_or(io::ErrorKind::Unsupported)?;
+    let parked = Parked(socket.as_fd().try_clone_to_owned()?);
+    silence(&socket)?;
+    let describe = || -> io::Result<_> {
+        let sequence = |queue| {
+            set(&socket, TCP_REPAIR_QUEUE, &[queue])?;
+            get(&socket, TCP_QUEUE_SEQ).map(|[sequence]| sequence)
+        };
+        let has = |(_, bit): (u32, u8)| info.tcpi_options & bit != 0;
+        let ([segment_max], [timestamp]) =
+            (get(&socket, libc::TCP_MAXSEG)?, get(&socket, TCP_TIMESTAMP)?);
+        let scales = [info.tcpi_snd_rcv_wscale & 0xf, info.tcpi_snd_rcv_wscale >> 4];
+        let connection = IdleConnection {
+            station,
+            sequences: [sequence(QUEUES[0])?, sequence(QUEUES[1])?],
+            segment_max,
+            windows: get(&socket, TCP_REPAIR_WINDOW)?,
+            scales: has(SCALES).then_some(scales),
+            timestamp: has(TIMESTAMPS).then_some(timestamp),
+            has_sack: has(SACK),
+        };
+        // Only now is it certain that the numbers cover no request that lies unread here.
+        if has_input(&socket) { Err(io::ErrorKind::ResourceBusy.into()) } else { Ok(connection) }
+    };
+    let described = describe();
+    if described.is_err() {
+        set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
+    }
+    Ok((parked, described?))
+}
+
+/// Makes the socket of a connection to `address` that another node has parked.
+pub fn adopt(address: SocketAddr, connection: &IdleConnection) -> io::Result<Socket> {
+    let IdleConnection { station, sequences, segment_max, windows, scales, timestamp, has_sack } =
+        *connection;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    silence(&socket)?;
+    for (queue, sequence) in QUEUES.into_iter().zip(sequences) {
+        set(&socket, TCP_REPAIR_QUEUE, &[queue])?;
+        set(&socket, TCP_QUEUE_SEQ, &[sequence])?;
+    }
+    socket.set_freebind_v4(true)?;
+    socket.bind(&address.into())?;
+    socket.connect(&station.into())?;
+    let options = [
+        Some([MSS, segment_max]),
+        scales.map(|[theirs, ours]| [SCALES.0, u32::from(theirs) | u32::from(ours) << 16]),
+        has_sack.then_some([SACK.0, 0]),
+        timestamp.map(|_| [TIMESTAMPS.0, 0]),
+    ];
+    set(
+        &socket,
+        libc::TCP_REPAIR_OPTIONS,
+        &Vec::from_iter(options.into_iter().flatten().flatten()),
+    )?;
+    if let Some(timestamp) = timestamp {
+        set(&socket, TCP_TIMESTAMP, &[timestamp.wrapping_add(TIMESTAMP_LEAD_MS)])?;
+    }
+    set(&socket, TCP_REPAIR_WINDOW, &windows)?;
+    set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
+    Ok(socket)
+}
+
+impl Drop for Parked {
+    fn drop(&mut self) {
+        if has_input(&self.0) {
+            _ = set(&self.0, TCP_REPAIR, &[REPAIR_OFF]);
+        }
+    }
+}
+
+fn has_input(socket: impl AsFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and the request writes one `int`.
+    let result = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::FIONREAD, &raw mut bytes) };
+    result != 0 || bytes > 0
+}
+
+fn set(socket: impl AsFd, option: libc::c_int, words: &[u32]) -> io::Result<()> {
+    let (socket, len) = (socket.as_fd().as_raw_fd(), size_of_val(words) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the pointer and length describe `words`.
+    let result =
+        unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, words.as_ptr().cast(), len) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+fn get<const N: usize>(socket: impl AsFd, option: libc::c_int) -> io::Result<[u32; N]> {
+    let (socket, mut words) = (socket.as_fd().as_raw_fd(), [0; N]);
+    let (place, mut len) = (words.as_mut_ptr().cast(), size_of::<[u32; N]>() as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes of `words`.
+    let result =
+        unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, option, place, &raw mut len) };
+    if result == 0 { Ok(words) } else { Err(io::Error::last_os_error()) }
+}
