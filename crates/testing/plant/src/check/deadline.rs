@@ -93,6 +93,8 @@ impl Inquiry<'_> {
         let (Some(kind), Some([_, until])) = (fault.known_kind(), fault.lasted) else {
             return false;
         };
+        // New frames queue behind the held ones, so a stall goes on until those have all gone.
+        let until = fault.mended.unwrap_or(until);
         kind.stalls()
             && !self.nodes_hit_by(fault).is_empty()
             && (from_seconds(fault.start).saturating_sub(deadline_ns)..from_seconds(until))

@@ -107,8 +107,6 @@ impl Lab {
         let until = to_seconds(now_ns());
         fault.disabled = strike.kind.disables().then_some([from, until]);
         self.mend(strike)?;
-        // New frames queue behind the held ones, so a stall lasts until those have all gone on.
-        let until = if strike.kind.stalls() { to_seconds(now_ns()) } else { until };
         fault.lasted = Some([from, until]);
         for &victim in &strike.victims {
             let node = &mut self.cluster.nodes[victim];
