@@ -163,6 +163,11 @@ impl Consensus {
         peer: PeerIndex,
         append: &Append<'_>,
     ) -> Result<(), PacketError> {
+        // One turn can bring a node that is catching up more than its disk may have waiting.
+        if host.disk.is_full() {
+            self.choose_upstream(host);
+            host.advance_soon();
+        }
         let Some(upstream) = upstream_for(&mut self.upstream, peer, append.term) else {
             return Ok(());
         };

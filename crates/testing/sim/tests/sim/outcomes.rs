@@ -150,6 +150,21 @@ fn log_of_a_leader_whose_disk_stalls_is_bounded() {
 }
 
 #[test]
+fn log_of_a_follower_that_catches_up_in_one_turn_is_bounded() {
+    let usual = Settings::default();
+    let load = Load { gap: us(600), polls: 0.0, padding: 248, ..usual.load };
+    // Nothing is sealed before it returns, so all that it missed comes from the leader's memory.
+    let settings = Settings { load, service_time: us(20), seal_every: ms(20_000), ..usual };
+    let mut world = plant(settings, 0);
+    world.inject(Fault::Kill(C, Moment::Now), ms(9_000));
+    world.set_loaded(true);
+    world.run_for(ms(9_500));
+    world.set_loaded(false);
+    world.run_for(ms(12_000));
+    Promise::BoundedLog.check(&passes(world)).unwrap();
+}
+
+#[test]
 fn write_that_waited_out_a_pause_in_its_socket_is_dropped_as_late() {
     on_one_cell(|mut world| {
         world.inject(Fault::Pause(B, Moment::Now), ms(300));
