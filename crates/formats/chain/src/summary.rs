@@ -16,6 +16,8 @@ use crate::record::Record;
 const ORIGINS_MAX: usize = 64;
 /// Writes in doubt that can still be amended. Beyond this, the oldest stay in doubt for good.
 const DOUBTS_MAX: usize = 4096;
+/// Room for more open writes than this is given back after a flood.
+const OPEN_ROOM_KEPT: usize = 4096;
 /// Resent writes that are remembered. A node looks out for resends of no more than this many.
 const RESENT_MAX: usize = 1024;
 
@@ -221,6 +223,9 @@ impl Summary {
         else {
             return;
         };
+        if self.open.capacity() > OPEN_ROOM_KEPT.max(4 * self.open.len()) {
+            self.open.shrink_to(2 * self.open.len());
+        }
         if !is_final {
             self.doubts.insert(self.doubts.partition_point(|other| *other < write), write);
             if self.doubts.len() > DOUBTS_MAX {
@@ -243,4 +248,18 @@ fn take(writes: &mut VecDeque<WriteRef>, index: u64) -> Option<WriteRef> {
     writes
         .pop_front_if(|first| first.index == index)
         .or_else(|| writes.remove(writes.binary_search_by_key(&index, |write| write.index).ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_room_that_a_flood_took_is_given_back() {
+        let open = (0..60_000).map(|index| WriteRef { index, tag: 0 }).collect();
+        let mut summary = Summary { open, ..Summary::default() };
+        (0..59_990).for_each(|index| summary.settle(index, true));
+        assert_eq!(summary.open().count(), 10);
+        assert!(summary.open.capacity() <= OPEN_ROOM_KEPT);
+    }
 }
