@@ -79,6 +79,12 @@ impl<Q: RequestSource> Line<Q> {
         self.connections.open().for_each(DeviceConnection::prefetch_buffers);
     }
 
+    /// Only reads the connection for writes, and reports its results.
+    pub fn receive(&mut self, now: Now, sockets: &mut impl Sockets, queue: &mut Q) {
+        let step = &mut Step { now, key: self.key, queue, sockets, device: &mut self.device };
+        self.connections.writes.receive(step);
+    }
+
     /// Does all that can be done now: reads, reports results, connects, pulls and sends.
     pub fn drive(&mut self, now: Now, sockets: &mut impl Sockets, queue: &mut Q) {
         let step = &mut Step { now, key: self.key, queue, sockets, device: &mut self.device };

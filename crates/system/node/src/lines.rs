@@ -135,6 +135,19 @@ impl Lines {
         }
     }
 
+    /// Takes the answers that have come on the connections for writes, and sends nothing yet.
+    pub(crate) fn receive(&mut self, engine: &mut Engine) {
+        if self.ready.is_empty() {
+            return;
+        }
+        self.prefetch_ready(engine);
+        let now = clock::now();
+        for &slot in &self.ready {
+            let DrivenLine { line, sockets, .. } = &mut *self.lines[slot];
+            line.receive(now, sockets, engine);
+        }
+    }
+
     /// Drives the lines that have something to do, for no longer than `budget`.
     ///
     /// Says whether any controller that has just answered has a queue left.

@@ -60,6 +60,14 @@ impl<Q: RequestSource> Channel<Q> {
         qgate_prefetch::prefetch_end(&self.batch);
     }
 
+    /// Takes replies.
+    pub(crate) fn receive(&mut self, step: &mut Step<'_, Q>) {
+        if let Some(Err(trouble)) = self.connection.as_mut().map(|it| it.receive(step)) {
+            let connection = self.connection.take().expect("it has just failed");
+            self.end(step, *connection, Ending::Failed(trouble));
+        }
+    }
+
     /// Takes replies, replaces the connection if need be, and sends requests.
     pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, mode: ChannelMode) {
         self.serve(step, mode);

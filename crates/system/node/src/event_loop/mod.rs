@@ -172,12 +172,13 @@ impl EventLoop {
                 self.pace.is_batching(now.instant).then(|| self.engine.timing().flush_wait());
             self.engine.journal().flush(urgency, wait_max.unwrap_or_default());
         }
+        // Writes wait for the peers several times, and for a controller once.
+        self.peers.write(&mut self.engine, clock::now(), &mut self.pace);
         self.handle_events();
         if has_busy_controller {
             self.poll_sockets()?;
         }
         self.serve_controllers();
-        self.peers.write(&mut self.engine, clock::now(), &mut self.pace);
         self.handle_events();
         self.stations.write();
         self.engine.handle_replies_sent();
@@ -191,7 +192,7 @@ impl EventLoop {
         self.has_busy_controller |= self.lines.drive(&mut self.engine, SERVING_TIME_MAX);
     }
 
-    /// Commits come first, and new requests last.
+    /// Commits and answers come first, and new requests last.
     fn take_input(&mut self) -> Result<(), Error> {
         while let Some(notice) = self.engine.journal().poll_notice() {
             self.handle_notice(notice)?;
@@ -202,6 +203,7 @@ impl EventLoop {
         if self.peers.read(&mut self.engine) {
             self.stations.handle_peer_heard(clock::instant());
         }
+        self.lines.receive(&mut self.engine);
         // A node that is leaving takes no more requests, or it would never be rid of them.
         if self.leave_by.is_none() {
             self.stations.read(&mut self.engine);
