@@ -72,7 +72,9 @@ impl Relay {
         outcome: Outcome<&[u8]>,
     ) {
         let awaits_it = |&place: &usize| host.records[self.pending[place].handle].awaits_outcome();
-        let Some(place) = self.place_of(sequence).filter(awaits_it) else { return };
+        let Some(place) = self.place_of(sequence).filter(awaits_it) else {
+            return self.end_abandoned(sequence, outcome);
+        };
         let write = host.records.remove(self.pending.remove(place).handle);
         let (reply, waited) = match outcome {
             Outcome::Forwarded { answer, waited_us } => {
@@ -105,7 +107,8 @@ impl Relay {
         if now < self.sweep_at {
             return;
         }
-        self.sweep_at = now + SWEEP_GAP_PER_REQUEST * self.pending.len() as u32;
+        self.sweep_at =
+            now + SWEEP_GAP_PER_REQUEST * (self.pending.len() + self.abandoned.len()) as u32;
         let (counters, mut replies) = (&mut self.counters, Vec::new());
         self.expired = 0;
         self.pending.retain(|Listed { sequence, handle, proposals, is_awaited }| {
@@ -120,9 +123,11 @@ impl Relay {
             *is_awaited = pending.ticket.is_some();
             let is_logged = chain.has_reached(origin);
             self.expired += usize::from(deadline.cutoff <= now && !is_logged);
-            // A write whose station has given up is kept a while, so that its end is still counted.
-            let may_end = awaits_outcome && now < pending.reply_by + MEMORY;
-            let is_kept = *is_awaited || !is_logged || may_end;
+            let is_kept = *is_awaited || !is_logged;
+            if !is_kept && awaits_outcome {
+                let place = self.abandoned.partition_point(|(other, _)| other < sequence);
+                self.abandoned.insert(place, (*sequence, pending.reply_by + MEMORY));
+            }
             if !is_kept {
                 host.records.remove(*handle);
             }
@@ -131,9 +136,10 @@ impl Relay {
         for (sequence, ticket, reply) in replies {
             self.reply_to_write(host, sequence, ticket, reply, None);
         }
-        let is_pending =
-            |sequence| self.pending.binary_search_by_key(&sequence, |it| it.sequence).is_ok();
-        self.committed.retain(|&(_, sequence)| is_pending(sequence));
+        self.abandoned.retain(|&(_, until)| now < until);
+        let mut committed = std::mem::take(&mut self.committed);
+        committed.retain(|&(_, it)| self.place_of(it).or(self.place_of_abandoned(it)).is_some());
+        self.committed = committed;
         if self.expired < EXPIRED_MAX {
             let counts = [self.refusals.take(), self.forbidden.take_count(now, is_leaving)];
             for refusals in counts.into_iter().flatten() {
@@ -151,6 +157,19 @@ impl Relay {
         let mut rest = self.pending[self.place_from(self.reported)..].iter();
         let first = rest.find(|it| it.is_awaited).map_or(self.next_sequence, |it| it.sequence);
         std::mem::replace(&mut self.reported, first) < first
+    }
+
+    fn end_abandoned(&mut self, sequence: u64, outcome: Outcome<&[u8]>) {
+        if let Some(place) = self.place_of_abandoned(sequence) {
+            self.abandoned.remove(place);
+            if let Outcome::Dropped(reason) = outcome {
+                self.counters.dropped[reason as usize] += 1;
+            }
+        }
+    }
+
+    fn place_of_abandoned(&self, sequence: u64) -> Option<usize> {
+        self.abandoned.binary_search_by_key(&sequence, |&(sequence, _)| sequence).ok()
     }
 
     fn reply_to_write(

@@ -38,7 +38,10 @@ pub(in crate::gate) struct Relay {
     cursor: u64,
     /// The connection and sequence of each write that has been answered or dropped.
     ended: SmallVec<[(u64, u64); 1]>,
-    /// The index and sequence of each committed write that is still pending.
+    /// The sequence of each committed write whose station has given up, and until when its end is
+    /// still counted. They are in order.
+    abandoned: Fifo<(u64, Instant)>,
+    /// The index and sequence of each committed write that is pending or abandoned.
     committed: Fifo<(u64, u64)>,
     /// How many pending writes were past their deadline and uncommitted at the last sweep.
     expired: usize,
@@ -69,6 +72,7 @@ impl Relay {
             next_sequence: first_sequence,
             cursor: 0,
             ended: SmallVec::new(),
+            abandoned: Fifo::default(),
             committed: Fifo::default(),
             expired: 0,
             sweep_at: now,
@@ -249,6 +253,7 @@ impl Relay {
 
     /// Gives back the room that a flood took.
     pub(super) fn shrink(&mut self) {
+        self.abandoned.shrink();
         self.committed.shrink();
     }
 
