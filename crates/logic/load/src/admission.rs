@@ -17,9 +17,11 @@ use qgate_chain::DropReason;
 use crate::intake::{Intake, Reading};
 
 /// The percent of the deadline that a write must fit. The rest allows for the estimate's error.
-const WRITE_PERCENT: u32 = 70;
+const WRITE_PERCENT: u32 = 80;
+/// The same for a connection that overloads its controller. The rest is for other stations' writes.
+const GREEDY_PERCENT: u32 = 50;
 /// The same for a poll.
-const POLL_PERCENT: u32 = 25;
+const POLL_PERCENT: u32 = 20;
 /// The most that a write with none ahead of it is expected to take.
 const LONE_WRITE_PERCENT: u32 = 25;
 /// Fewer lost writes than this cost too little to be worth refusing.
@@ -102,14 +104,16 @@ impl Admission {
             1 => self.time_per_write.min(timing.deadline * LONE_WRITE_PERCENT / 100),
             _ => self.time_per_write * place,
         };
-        if age + takes > timing.deadline * WRITE_PERCENT / 100 {
-            if self.losses.are_lasting(now, timing) {
-                self.losses.last = now;
-                return false;
-            } else if is_slowed(reading, timing) {
-                self.has_lost_to_overload = true;
-                return false;
-            }
+        let fits = |percent| age + takes <= timing.deadline * percent / 100;
+        if self.losses.are_lasting(now, timing) && !fits(GREEDY_PERCENT) {
+            // Refusals keep the rule in force only if one comes in every deadline.
+            self.losses.last =
+                self.losses.last.max(now - timing.deadline * (LOSS_GAP_DEADLINES - 1));
+            return false;
+        }
+        if is_slowed(reading, timing) && !fits(WRITE_PERCENT) {
+            self.has_lost_to_overload = true;
+            return false;
         }
         self.under_way.push_back(AdmittedWrite { ticket, at: now, age, place });
         true

@@ -25,7 +25,7 @@ const READING_TIME_MAX: Duration = Duration::from_micros(500);
 /// A request that is read this many percent of the deadline after it came has waited for CPU.
 const LATE_PERCENT: u32 = 5;
 /// After this many, the writes of a connection aren't worth hurrying for.
-const HOPELESS_PERCENT: u32 = 25;
+const HOPELESS_PERCENT: u32 = 40;
 
 /// The connections of one loop that wait to be read.
 pub struct Intake {

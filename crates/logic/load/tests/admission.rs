@@ -118,7 +118,7 @@ fn slow_writes_cost_no_poll_while_the_loop_has_time() {
 
 #[test]
 fn a_late_loop_costs_no_poll_while_writes_are_quick() {
-    assert_eq!(Loop::new().run(0..2000, 4, Ok(Duration::from_millis(12))), (0, 0));
+    assert_eq!(Loop::new().run(0..2000, 4, Ok(Duration::from_millis(9))), (0, 0));
 }
 
 #[test]
