@@ -68,3 +68,19 @@ Four of those pauses cost under 20 writes and four over 140. With no other work 
 So we think that the cause is headroom. In a hall's flood the loop is about 70% busy, and any burst that fills it delays every commit on that node, also in cells whose leader is well.
 We tried only [elections that skip the gaps](cold-caches.md#what-we-got-wrong), which did nothing. Returning one cell at a time, and pacing
 a woken node's old polls, would spread two of the bursts. Only a second loop would add headroom.
+
+## With several loops
+A paused leader still cost 3.1 to 3.7 ms of the other stations' writes at the median, and 15 at worst. We laid each drop of twelve pauses against the time of the new term,
+on half a hall and a machine that was busy with other work. The simulator, with CPU that runs out, showed the first two parts.
+
+| part | its size | what we did |
+| --- | --- | --- |
+| Writes that the old leader had appended and not sent | The time of a commit | [Shorter turns](one-rule-for-overload.md#gaps) took a quarter off it. |
+| Writes that came up to 7 ms later, for a controller with one of those | As much again | Nothing. The hold lasts for the wire's margin after the old write expires, and P4 rests on that. |
+| Writes that ran out of time before the first commit | Nothing if the term began by 28 ms, and 5 to 15 ms if it began after 32 | False alarms raised the suspicion to 30 ms for a minute. They now raise it to 25 at most. |
+
+With a suspicion that stayed at 20 ms, terms began after 24 to 29 ms and the median was 4.9 ms, against 8.6 to 11.9 in three runs with the old rule. A second such run gave 9.0, so the machine's noise is
+as large as the effect. We kept one step of patience for machines that stall. The simulator loses 2.2 ms at the median.
+
+Only a lease that the followers acknowledge would shorten the hold. It would change the vote, so we left it.
+A node that wakes now drops its stale polls where they are. Its stale writes are paced only by what each turn admits, which in the simulator costs the others nothing.

@@ -56,3 +56,5 @@ We tried five remedies on a machine that was busy with other work, in a build wi
 
 The same code varied up to twentyfold between runs, so these rank nothing, and we kept and committed none. Admitting fewer looks the most promising, but a fixed 24 would cap a fast machine.
 The rule that is missing would admit a write only if its age and the cell's present commit time fit in the deadline.
+
+That rule is now [built](one-rule-for-overload.md).

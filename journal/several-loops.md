@@ -68,7 +68,7 @@ A hall's three nodes share one core and get 6,000 writes and 24,000 polls a seco
 | 5 ms; 8; yes | 10% | 81% |
 
 Work that has been admitted must be finished before more is read, or it is wasted. But no setting makes polls give way before writes are lost. The queue is in the
-kernel's scheduler, five times on a write's way, and a node sees only its own sockets' share of it. Admission by the time that writes now take would see all of it, and isn't built.
+kernel's scheduler, five times on a write's way, and a node sees only its own sockets' share of it. Admission by the time that writes now take would see all of it, and is now [built](one-rule-for-overload.md).
 
 ## Hosts at a busy controller
 

@@ -126,9 +126,9 @@ impl Timing {
         self.deadline * 2 / 5
     }
 
-    /// False alarms raise that to this. More would leave too little of the deadline for a failover.
+    /// A false alarm raises that to this. More would leave too little of the deadline for a failover.
     pub fn suspicion_max(&self) -> Duration {
-        self.suspicion() + 2 * self.beat()
+        self.suspicion() + self.beat()
     }
 
     /// A flush or a commit that takes this long has stalled. A leader's slow disk costs nothing

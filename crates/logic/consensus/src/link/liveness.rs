@@ -16,9 +16,8 @@ pub struct Liveness {
     lost_at: Instant,
     /// The link last broke soon after coming up.
     is_flapping: bool,
-    /// Each false alarm adds a beat of patience.
-    extra_beats: u32,
-    false_alarm_at: Instant,
+    /// A false alarm buys the peer more patience until then.
+    patient_until: Instant,
 }
 
 impl Liveness {
@@ -50,10 +49,7 @@ impl Liveness {
     pub fn heard(&mut self, now: Instant, timing: &Timing, hears_us: bool) {
         let silence = now.since(self.heard_at);
         if !self.hears && (timing.suspicion()..timing.deadline).contains(&silence) {
-            self.extra_beats = self.extra_beats.saturating_add(1);
-            self.false_alarm_at = now;
-        } else if now.since(self.false_alarm_at) > MEMORY {
-            self.extra_beats = 0;
+            self.patient_until = now + MEMORY;
         }
         self.heard_at = now;
         (self.hears, self.was_reset) = (true, false);
@@ -74,8 +70,8 @@ impl Liveness {
 
     pub fn suspect_at(&self, timing: &Timing) -> Instant {
         if self.hears {
-            let patience = timing.suspicion() + timing.beat() * self.extra_beats;
-            self.heard_at + patience.min(timing.suspicion_max())
+            let is_patient = self.heard_at < self.patient_until;
+            self.heard_at + if is_patient { timing.suspicion_max() } else { timing.suspicion() }
         } else {
             Instant::NEVER
         }
@@ -94,5 +90,22 @@ impl Liveness {
             self.alive_since = alive.then_some(now);
         }
         changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn false_alarms_leave_half_of_the_deadline_for_a_failover() {
+        let (ms, mut liveness) = (Duration::from_millis, Liveness::default());
+        let (timing, mut now) = (Timing::new(ms(50)), Instant(0) + MEMORY);
+        for (silence, patience) in [(ms(40), 20), (ms(40), 25), (MEMORY * 2, 25), (ms(1), 20)] {
+            liveness.heard(now, &timing, true);
+            assert_eq!(liveness.suspect_at(&timing), now + ms(patience));
+            now = now + silence;
+            liveness.judge(now, &timing);
+        }
     }
 }

@@ -1,0 +1,63 @@
+# One rule for overload
+
+## The problem
+
+A node had two ways to shed requests, a cap for each port and a yield to the scheduler. None of them saw the time that a write spends waiting for a core,
+so [on one core](several-loops.md#on-one-core) writes were lost while polls were still served. The simulator ran none of them.
+
+All figures below are from short runs on a machine that was busy with other work. The same program varied twofold between runs, so we ran the options in shuffled pairs, and tuned in the simulator where we could.
+
+## The rule
+
+A request is admitted only if its age, plus the time that writes now take, fits a share of the deadline. The share is 80% for a write and 20% for a poll.
+
+- **The estimate is kept for each connection**, as a write's time divided by its place among those under way. It therefore rises with each admission, and doesn't wait for an answer.
+  A modest station has one write under way and always fits, so hosts take turns without a count for each.
+- **Polls go by the whole loop's estimate**, from the writes that had none ahead of them. One hot controller then costs the others no poll.
+- **The rule needs evidence that lasts.** Either requests have waited to be read for a deadline, or the connection keeps losing writes to a queue. A slow disk, a hold or a failover gives neither.
+
+## What we tried
+
+A hall's three nodes shared one core, and got 7,000 writes and 28,000 polls a second.
+
+| polls are refused when | writes lost | polls lost |
+| --- | --- | --- |
+| The old rules said so | 4 to 31% | 8 to 84% |
+| Their connection has waited 6 ms to be read | 28 to 49% | 51 to 62% |
+| It has waited 1 ms | 21 to 39% | 69 to 78% |
+| **Its wait and the writes' time pass 12 ms** | 1.1 to 1.2% | 26 to 50% |
+
+A yield, a short sleep after each turn, and asking for the flush last in the turn made no difference that we could see, so the loop does none of them.
+
+We had guessed that refusing as we read was cheap enough to do without setting connections aside. It isn't, because each read makes the kernel send an acknowledgement.
+These runs offered the core 130,000 writes a second, which is about nine times its best.
+
+| connections are set aside | writes forwarded a second |
+| --- | --- |
+| Never | 2,200 to 6,300, and some were late, having waited in their stations |
+| Once they have waited a third of the deadline | 4,300 to 8,000, with half of the time spent on reads that admitted nothing |
+| **Also as soon as the rule refuses a write of theirs** | 11,500 to 18,600 |
+
+The old rules forwarded 6,000 to 24,000 in the same runs. In the simulator, ten times the best rate gets 97% of the best through.
+
+Shares of 70% and 25%, with connections set aside after 12 ms, refused writes after every stall of the machine. They lost 9% of a pipelined flood, where the chosen ones lost 1 to 5% and the old rules 13 to 15%.
+A connection that overloads its controller must fit half the deadline. At 70%, three modest hosts beside it lost up to 3% of their writes.
+
+## Gaps
+
+| µs between turns; between packets | half a hall on idle cores: p50, ms | twelve nodes on six cores: writes lost; p99.9, ms |
+| --- | --- | --- |
+| The old rule, about 320; 70 when idle and 800; 160 when crowded | 1.9 to 2.2 | up to 0.08%; 25 to 37 |
+| 200; 0 | **1.4 to 1.6** | 4% |
+| 400; 0 | 2.2 to 2.3 | |
+| 500; 2,000 | | up to 0.05%; 26 to 36 |
+| 1,000; 0 | | **none; 18 to 27** |
+| 1,000; 2,000 | | up to 0.02%; 19 to 31 |
+| 2,000; 0 | | none; 21 to 25, but the median was 7 to 9 ms and polls began to give way |
+
+Turns of 200 µs cost an idle machine no more CPU that we could measure. So a turn now takes 200 µs, and grows to 1 ms with the wait for a core. The time of a flush no longer lengthens it.
+Packets have no gap unless they are dear, and then have 1 to 2 ms. That gap has 0.2.0's factors again, since halving them is the suspect for the losses on two-core machines. We couldn't check it on such machines.
+
+## The caps that stay
+
+A connection isn't read while 768 of its requests are open. The engine keeps its bounds on each cell's requests and each controller's queue, since relayed requests and closed connections pass no connection's cap.
