@@ -169,6 +169,9 @@ fn an_idle_station_keeps_its_connection_through_a_rolling_restart() {
             site.rig.wait_until_healthy();
             sleep(idles_for);
             write(&mut stream).unwrap();
+            let socket = site.station.sh("ss -Htni state established dport 502");
+            let window = socket.split_whitespace().find_map(|it| it.strip_prefix("snd_wnd:"));
+            assert!(window.unwrap().parse::<u32>().unwrap() > 10_000, "{socket}");
         }
     }
 }

@@ -75,6 +75,10 @@ pub fn adopt(address: SocketAddr, connection: &IdleConnection) -> io::Result<Soc
         set(&socket, TCP_REPAIR_QUEUE, &[queue])?;
         set(&socket, TCP_QUEUE_SEQ, &[sequence])?;
     }
+    // Otherwise the kernel would scale its window all the same, and so offer only a few bytes.
+    if scales.is_none() {
+        set(&socket, libc::TCP_WINDOW_CLAMP, &[u16::MAX.into()])?;
+    }
     socket.set_freebind_v4(true)?;
     socket.bind(&address.into())?;
     socket.connect(&station.into())?;
