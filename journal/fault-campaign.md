@@ -128,3 +128,13 @@ It passed 6 of `flap` on nodes, and all three kinds without addresses.
 
 The limit of 2 s is coarse on purpose. It has to hold on a busy machine, and lie above one hold of `transit_max_ms`.
 Without a source address, an unplugged or deaf leader did leave gaps of 1.0 to 1.1 s.
+
+## Findings that were the campaign's own
+| finding | evidence | change |
+| --- | --- | --- |
+| Two writes broke P2, 600 ms after a cut of the stations. | Their station saw them unacknowledged until 64 ms past the checker's guess at TCP's back-off. | Stations record when their TCP is blocked, and only that excuses a write sent after a cut. |
+| Three writes ran after "a cut of 8 s". | The stall lasted 1.2 s. Under a flood the switch then took 7 s to catch up, while frames flowed. | The release doesn't count towards a cut's length. |
+| Two nodes lost power, and the outage was 10.5 s. | It left no logs. In 400 more faults of two nodes the worst took 3.7 s. In the slow ones that we traced, up to 2 s went on the campaign's own remounting, and up to 1.3 s on a start that takes 0.25 s on a calmer machine. | Each fault records when its nodes were started again. |
+
+We found no wait in the nodes that could last 10 s, but we didn't reproduce that outage either. On a machine so busy that the generator ran 13 s late,
+single faults gave outages of up to 9.5 s.
