@@ -365,6 +365,14 @@ impl Process {
     }
 
     fn sleep(&mut self, env: &mut Env) {
+        // Its peers can't tell so long a turn from a pause.
+        if env.settings.cpu_cost > 0
+            && env.now - self.turn_began > env.settings.timing.suspicion() / 2
+        {
+            trace!(env, "{} ends a turn of {:?}", self.caller.name, env.now - self.turn_began);
+            let fault = Fault::Pause(self.caller.node, Moment::Now);
+            env.history.faults.push((fault, self.turn_began..env.now));
+        }
         let clock = self.caller.clock;
         let packets = [self.peers.due(env, &self.engine, self.caller)];
         let timers = self.lines.iter().map(|line| line.due(&clock)).chain(packets);
