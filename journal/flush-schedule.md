@@ -17,7 +17,7 @@ Now a loop hands over a batch in every turn, and the store decides when to flush
 | A flood's p50 with that rule | 2.5 to 4.1 | 2.2 to 2.5 |
 | With 5 ms disks and 8,000 writes a second, p50 | 21, 22 | 10, 12, with turns of 0.2 ms |
 
-With turns of 0.2 ms, the normal p50 is 1.7 and the flood's 1.55. **We had taken the flush gap for the largest part of the median, but the turn's gap was.** It grew with the flush's cost, and is paid five times.
+With the shorter turns of commit 84c07b3, the normal p50 is 1.8 at 6,400 flushes, and the flood's is 1.7. The model gate took 0.83 and 1.06, so both targets are **missed**. **We had taken the flush gap for the largest part of the median, but the turn's gap mattered as much.** It grew with the flush's cost, and is paid five times.
 
 ## Which rule
 
@@ -79,3 +79,20 @@ A seventh of it had been `memcmp` on empty station names, whose dangling pointer
 
 Nodes grew by 20 MiB in a long flood. Counting the live bytes by size showed no leak. Each cell's buffer of unsealed records doubled whenever a round was late, shrank only
 at a quarter, and left holes in the C library's heap. One late round took a node from 99 to 111 MiB. The records are now in pieces of 16 KiB, which go to the sealer without a copy.
+
+Searches are a second cause, which isn't mended. Idle nodes with ten minutes of history grew by 30 MiB over their first two searches of every cell, kept that, and grew little in four more.
+
+## Ten minutes of flood
+
+Commit 84c07b3 ran a hall's flood on four cores a node, with a search of every cell each 20 s and new rules each 30 s. The simulators shared their cores with other work, at a load average of about 60.
+
+| | result | target |
+| --- | --- | --- |
+| Writes lost | 30,411 of 9,955,694, and 0.8% of the polls | None: **missed** |
+| A second's slowest write, with a seal and without: median; 90th percentile | 19.3; 42 ms and 19.2; 37 | No slower: met at the median |
+| Writes lost in such a second, on average | 64 and 32 | |
+| Peak memory of the nodes | 119, 116 and 120 MiB, from about 70 in the first minute | 128: met |
+| One node's flushes, and what it wrote | 1,220 and 6 MB a second | |
+
+About two thirds of the loss came while a separate program's flushes on the same disk stalled for 30 to 94 ms, mostly as other work wrote a gigabyte a second. The rest came with a quick disk, much of it logged as
+`controller_busy`. We suspect starved simulators, but that is unproved, so the run must be repeated on an idle machine. On a normal day, a node flushed 450 times and wrote 2.1 MB a second.
