@@ -94,5 +94,5 @@ Commit 84c07b3 ran a hall's flood on four cores a node, with a search of every c
 | Peak memory of the nodes | 119, 116 and 120 MiB, from about 70 in the first minute | 128: met |
 | One node's flushes, and what it wrote | 1,220 and 6 MB a second | |
 
-About two thirds of the loss came while a separate program's flushes on the same disk stalled for 30 to 94 ms, mostly as other work wrote a gigabyte a second. The rest came with a quick disk, much of it logged as
+At least three fifths of the loss came while a separate program's flushes on the same disk stalled for 30 to 94 ms, mostly as other work wrote a gigabyte a second. Over a quarter came with a quick disk, and the small losses that we looked up were
 `controller_busy`. We suspect starved simulators, but that is unproved, so the run must be repeated on an idle machine. On a normal day, a node flushed 450 times and wrote 2.1 MB a second.
