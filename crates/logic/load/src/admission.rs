@@ -132,10 +132,7 @@ impl Admission {
         reply: &Reply,
         waited: Option<Duration>,
     ) {
-        // This spares most polls the search.
-        if (1..=4).contains(&ticket.function) {
-            return;
-        }
+        // A logged read has a poll's function, so only the search can tell them apart.
         let place = self.under_way.iter().position(|it| it.ticket == ticket);
         let Some(write) = place.and_then(|place| self.under_way.remove(place)) else { return };
         let waited = match (waited, reply) {

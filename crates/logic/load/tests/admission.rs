@@ -171,3 +171,18 @@ fn a_node_that_wakes_keeps_its_stale_writes_and_only_a_few_stale_polls() {
         assert!(admission.admit_poll(reading, timing, now));
     }
 }
+
+#[test]
+fn logged_reads_that_have_ended_are_no_longer_under_way() {
+    let (mut node, ms) = (Loop::new(), Duration::from_millis);
+    for number in 0..1000 {
+        let (now, read) =
+            (at_us(u64::from(number) * 1000), Ticket { function: 3, ..ticket(number) });
+        let reading = node.read(now, Duration::ZERO);
+        assert!(node.admission.admit_write(now, reading, &node.timing, read, now));
+        node.end(read, Ok(ms(1)));
+    }
+    assert_eq!(node.run(1000..1050, 5, Ok(ms(25))), (0, 0));
+    assert_eq!(node.run(1050..1150, 5, Ok(ms(25))), (0, 100));
+    assert_eq!(node.run(1150..1250, 30, Ok(ms(44))), (100, 100));
+}
