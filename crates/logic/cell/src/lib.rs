@@ -12,7 +12,8 @@
 //! 3. Drains [`Engine::poll_event`], pulling from [`Engine::next_request`] for each controller
 //!    that has work and room.
 //! 4. Starts a flush if [`Engine::poll_flush`] says so.
-//! 5. Calls [`Engine::poll_packet`] for each peer whose socket has room.
+//! 5. Calls [`Engine::poll_packet`] for each peer whose socket has room. It must follow the events,
+//!    since a packet may say that they have been acted on.
 //! 6. Writes the replies to its stations, and calls [`Engine::handle_replies_sent`].
 //! 7. Sleeps until a socket is ready or [`Engine::wake_at`].
 //!

@@ -172,9 +172,10 @@ impl EventLoop {
                 self.pace.is_batching(now.instant).then(|| self.engine.timing().flush_wait());
             self.engine.journal().flush(urgency, wait_max.unwrap_or_default());
         }
+        // A peer must get a leaving node's connections along with its word that it has left.
+        self.handle_events();
         // Writes wait for the peers several times, and for a controller once.
         self.peers.write(&mut self.engine, clock::now(), &mut self.pace);
-        self.handle_events();
         if has_busy_controller {
             self.poll_sockets()?;
         }
