@@ -124,7 +124,7 @@ impl Relay {
             let is_logged = chain.has_reached(origin);
             self.expired += usize::from(deadline.cutoff <= now && !is_logged);
             let is_kept = *is_awaited || !is_logged;
-            if !is_kept && awaits_outcome {
+            if !is_kept && pending.awaits_outcome() {
                 let place = self.abandoned.partition_point(|(other, _)| other < sequence);
                 self.abandoned.insert(place, (*sequence, pending.reply_by + MEMORY));
             }
