@@ -72,13 +72,12 @@ impl Inquiry<'_> {
 
     fn check_outage(&mut self, fault: &Fault, outage_ns: u64) {
         let is_survivable = fault.known_kind().is_some_and(Kind::must_be_survived);
-        let overlaps = |it: &Fault| {
-            it != fault && it.lasted.is_some_and(|[from, _]| fault.was_in_force_at(from))
+        let hit = self.nodes_hit_by(fault);
+        let fells_another = |it: &Fault| {
+            it.lasted.is_some_and(|[from, _]| fault.was_in_force_at(from))
+                && self.nodes_hit_by(it).iter().any(|node| !hit.contains(node))
         };
-        if is_survivable
-            && !self.checker.faults.iter().any(overlaps)
-            && self.nodes_hit_by(fault).len() == 1
-        {
+        if is_survivable && hit.len() == 1 && !self.checker.faults.iter().any(fells_another) {
             let (Fault { kind, nodes, start, .. }, ms) = (fault, outage_ns / MILLISECOND);
             self.find(Rule::Outage, || {
                 format!("for {ms} ms, in {kind} of {nodes:?} at {start:.3}")

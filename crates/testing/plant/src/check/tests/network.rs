@@ -90,18 +90,33 @@ fn every_write_comes_from_the_source_address_if_the_cell_has_one() {
     assert_eq!(found("", "10.0.0.1"), []);
 }
 
+/// The writes are a second apart, and each third one goes through `g1-a`.
+fn found_in_outage(faults: &[Fault], lost: &[usize]) -> Vec<Rule> {
+    let report = check(faults, false, |e| {
+        for (n, (sent, arrival)) in (1..).zip(e.sent.iter_mut().zip(&mut e.arrivals)) {
+            (sent.scheduled_ns, arrival.at_ns) = (n * SECOND, n * SECOND + MILLISECOND);
+        }
+        lost.iter().for_each(|&sequence| e.lose(sequence, Outcome::Dropped));
+    });
+    report.findings.into_keys().collect()
+}
+
+#[test]
+fn only_a_second_failed_node_of_the_same_cell_excuses_an_outage() {
+    let pause =
+        |node, start, end| Fault { start, end, lasted: Some([start, end]), ..fault(&[node], None) };
+    let found =
+        |other| found_in_outage(&[pause(other, 2.5, 2.6), pause("g1-a", 0.5, 10.0)], &[1, 2, 4]);
+    assert_eq!(found("g1-b"), []);
+    assert_eq!(found("g1-a"), [Rule::Outage]);
+    assert_eq!(found("g2-b"), [Rule::Outage]);
+}
+
 #[test]
 fn one_failed_node_may_not_keep_the_other_nodes_stations_out() {
-    // The writes are a second apart, and each third one goes through `g1-a`.
     let found = |kind: &str, nodes: &[&str], lost: &[usize]| {
         let fault = Fault { kind: kind.to_owned(), start: 0.5, end: 10.0, ..fault(nodes, None) };
-        let report = check(&[fault], false, |e| {
-            for (n, (sent, arrival)) in (1..).zip(e.sent.iter_mut().zip(&mut e.arrivals)) {
-                (sent.scheduled_ns, arrival.at_ns) = (n * SECOND, n * SECOND + MILLISECOND);
-            }
-            lost.iter().for_each(|&sequence| e.lose(sequence, Outcome::Dropped));
-        });
-        report.findings.into_keys().collect::<Vec<_>>()
+        found_in_outage(&[fault], lost)
     };
     assert_eq!(found("deaf", &["g1-a"], &[1, 2, 4]), [Rule::Outage]);
     assert_eq!(found("deaf", &["g1-a"], &[0, 2, 3, 4, 6]), []);
