@@ -61,3 +61,9 @@ Packets have no gap unless they are dear, and then have 1 to 2 ms. That gap has 
 ## The caps that stay
 
 A connection isn't read while 768 of its requests are open. The engine keeps its bounds on each cell's requests and each controller's queue, since relayed requests and closed connections pass no connection's cap.
+
+## What isn't shown
+
+The last runs met a machine at half its usual speed. One core then forwarded 8,100 to 12,400 of 14,000 writes a second, and 7,400 to 11,200 of 150,000, with none late.
+After an overload of 2 s it lost 14% of the next second's writes, 0.3% of the second after that, and then none. With 6,000 writes and 24,000 polls it lost 14 to 20% of the writes
+and about 90% of the polls, where the old rules lost 30 to 38% and 75%. The targets of 90% and 0.1% need an idle machine, and so does the pipelined flood of 500,000.
