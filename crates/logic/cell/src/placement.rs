@@ -14,8 +14,8 @@ const LOAD_MIN: u32 = 20;
 pub(crate) struct Situation {
     pub(crate) leader: Health,
     pub(crate) is_leaving: bool,
-    /// The leader holds a floating address, so its stations are there before its load shows it.
-    pub(crate) holds_an_address: bool,
+    /// A floating address has left the first in succession, and so have its stations, whatever the load shows.
+    pub(crate) addresses_are_away: bool,
     /// The peers that could take over at once.
     pub(crate) followers: [Option<Follower>; 2],
     pub(crate) load: Load,
@@ -88,7 +88,7 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
     } else if is_steady
         && theirs.rank == 0
         && ours.rank != 0
-        && !(cell.holds_an_address || cell.load.keeps_the_lead())
+        && !(cell.addresses_are_away || cell.load.keeps_the_lead())
     {
         Some(Reason::IsFirst)
     } else {
@@ -138,7 +138,7 @@ mod tests {
         Situation {
             leader: healthy(leader),
             is_leaving: false,
-            holds_an_address: false,
+            addresses_are_away: false,
             followers,
             load: Load { own, peers },
         }

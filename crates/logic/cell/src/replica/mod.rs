@@ -447,7 +447,7 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             is_leaving: host.is_leaving || self.consensus.is_leaving(),
-            holds_an_address: self.gate.addresses.holds_floating_address(),
+            addresses_are_away: self.gate.addresses.are_away(host, &self.consensus),
             followers: PEERS.map(follower),
             load: self.load,
         };

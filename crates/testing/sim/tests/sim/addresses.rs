@@ -243,10 +243,20 @@ fn failures_never_gather_much_over_half_of_the_addresses_on_one_node() {
     let mut world = plant(settings, 0);
     for node in [A, B, C, A, C, B, A] {
         world.inject(Fault::Pause(node, Moment::Now), ms(200));
+        world.run_for(ms(150));
+        let was_first = Vec::from_iter((0..12).map(|cell| world.leader(cell) == Some(cell % 3)));
         world.run_for(ms(3_000));
         let holders = Vec::from_iter((0..controllers).map(|it| world.floating_holder(it)));
         let held = [A, B, C].map(|node| holders.iter().filter(|&&it| it == Some(node)).count());
         assert!(held.iter().all(|&count| count <= controllers * 7 / 12), "{held:?}");
+        // The lead doesn't return to a node that its stations have left.
+        for (cell, holders) in holders.chunks(controllers / 12).enumerate() {
+            assert!(
+                holders[0] == Some(cell % 3)
+                    || world.leader(cell) != Some(cell % 3)
+                    || was_first[cell]
+            );
+        }
         assert!(holders.chunks(controllers / 12).all(|cell| cell.iter().all(|it| *it == cell[0])));
     }
     passes(world);

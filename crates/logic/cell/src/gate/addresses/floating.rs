@@ -273,6 +273,13 @@ impl Floating {
         matches!(self.claim, Claim::Holder { .. })
     }
 
+    pub(super) fn holders_rank(&self, host: &Host, consensus: &Consensus) -> Option<u8> {
+        let peer =
+            PEERS.into_iter().find(|&it| Some(consensus.peer_name(host, it)) == self.holder());
+        let peers = peer.and_then(|peer| self.peers[peer].candidacy).map(|it| it.rank);
+        if self.is_claimed() { Some(consensus.rank()) } else { peers }
+    }
+
     pub(super) fn has_been_held_since(&self, time: Instant) -> bool {
         self.is_claimed() && self.claimed_at <= time
     }

@@ -200,8 +200,9 @@ impl Addresses {
         self.source.is_outranked()
     }
 
-    pub(crate) fn holds_floating_address(&self) -> bool {
-        self.floating.iter().any(Floating::is_claimed)
+    /// Whether a floating address is on a node that isn't the first in succession.
+    pub(crate) fn are_away(&self, host: &Host, consensus: &Consensus) -> bool {
+        self.floating.iter().any(|it| it.holders_rank(host, consensus).is_some_and(|rank| rank > 0))
     }
 
     /// Whether a floating address is here that a peer could take.
