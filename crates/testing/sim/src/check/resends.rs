@@ -119,13 +119,16 @@ fn was_given(evidence: &Evidence<'_>, resend: usize) -> bool {
 /// Whether a node replied to a write and to all before it, and its peers were sure to hear so.
 fn was_reported(evidence: &Evidence<'_>, number: usize) -> bool {
     let (history, place) = (evidence.history, |it: usize| evidence.places[it].first());
-    // A write that waits for its connection's polls is passed by other connections' writes.
-    let is_logged_earlier = |other| place(other).is_some() && place(other) < place(number);
     let (write, cell) = (&history.requests[number], history.cell_of(number));
+    // A write that waits for its connection's polls is passed by other connections' writes.
+    let is_earlier = |other: usize, request: &Request| match (place(other), place(number)) {
+        (Some(its), Some(own)) => its <= own,
+        _ => request.is_write && request.arrived <= write.arrived,
+    };
     let earlier = history.requests.iter().enumerate().filter(|&(other, request)| {
         request.taken
             && (request.process, history.cell_of(other)) == (write.process, cell)
-            && (request.arrived <= write.arrived || is_logged_earlier(other))
+            && is_earlier(other, request)
     });
     let replies = earlier.map(|(_, request)| request.replies.first().map_or(Time::MAX, |it| it.0));
     let reported = replies.max().unwrap_or(Time::MAX).saturating_add(NOTICE);
