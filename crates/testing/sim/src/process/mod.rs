@@ -365,12 +365,12 @@ impl Process {
     }
 
     fn sleep(&mut self, env: &mut Env) {
-        // Its peers can't tell so long a turn from a pause.
+        // Its peers hear nothing during so long a turn. It's no pause, which would excuse more.
         if env.settings.cpu_cost > 0
             && env.now - self.turn_began > env.settings.timing.suspicion() / 2
         {
             trace!(env, "{} ends a turn of {:?}", self.caller.name, env.now - self.turn_began);
-            let fault = Fault::Pause(self.caller.node, Moment::Now);
+            let fault = Fault::Isolate(self.caller.node);
             env.history.faults.push((fault, self.turn_began..env.now));
         }
         let clock = self.caller.clock;
