@@ -23,7 +23,7 @@ const COUNTED_PER_READ: usize = 8;
 /// How long one turn may read. It bounds what heartbeats and commits wait for.
 const READING_TIME_MAX: Duration = Duration::from_micros(500);
 /// A request that is read this many percent of the deadline after it came has waited for CPU.
-const LATE_PERCENT: u32 = 5;
+const LATE_PERCENT: u32 = 12;
 /// After this many, the writes of a connection aren't worth hurrying for.
 const HOPELESS_PERCENT: u32 = 40;
 
