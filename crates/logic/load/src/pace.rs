@@ -17,7 +17,7 @@ const TURN_GAP_MAX: Duration = Duration::from_millis(1);
 /// A sleep ends about this late even on an idle core.
 const IDLE_WAKE_UP: Duration = Duration::from_micros(50);
 /// The gap between turns, as a multiple of the wait for a core.
-const WAKE_UP_SPACING: u32 = 10;
+const WAKE_UP_SPACING: u32 = 40;
 /// The gap between packets, as a multiple of the time that sending one takes.
 const PACKET_SPACING: u32 = 16;
 /// The same as a multiple of the round trip. What a packet costs a tunnel or a hypervisor doesn't
@@ -122,10 +122,10 @@ mod tests {
 
     #[test]
     fn gaps_grow_only_with_what_the_machine_is_short_of() {
-        assert_eq!(gaps([60, 20, 150], 0), [2, 0]);
+        assert_eq!(gaps([55, 20, 150], 0), [2, 0]);
         assert_eq!(gaps([150, 20, 150], 0), [10, 0]);
-        assert_eq!(gaps([60, 100, 150], 0), [2, 16]);
-        assert_eq!(gaps([60, 20, 300], 0), [2, 12]);
+        assert_eq!(gaps([55, 100, 150], 0), [2, 16]);
+        assert_eq!(gaps([55, 20, 300], 0), [2, 12]);
     }
 
     #[test]
