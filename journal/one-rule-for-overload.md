@@ -58,6 +58,32 @@ A connection that overloads its controller must fit half the deadline. At 70%, t
 Turns of 200 µs cost an idle machine no more CPU that we could measure. So a turn now takes 200 µs, and grows to 1 ms with the wait for a core. The time of a flush no longer lengthens it.
 Packets have no gap unless they are dear, and then have 1 to 2 ms. That gap has 0.2.0's factors again, since halving them is the suspect for the losses on two-core machines. We couldn't check it on such machines.
 
+On an idle machine with 27 nodes and the plant's normal load, the gap then proved too short. It grew by ten times the wait for a core, and the nodes took 15 cores.
+At forty times they take 12.1 to 12.4, and a hall's flood is unchanged. Fixed turns of 2 ms took 8.9 cores there and 12.4 for 150,000 writes, but the wait for a core
+falls as turns lengthen, so this rule never gets that far. The machine's idle time might be better evidence.
+
+## On two-core machines
+
+The load was the flood of 44 cells, and the tunnel of their network took most of the CPU. Each row is one run of 20 s.
+
+| on 12 nodes | writes lost | polls lost | p50, ms |
+| --- | --- | --- | --- |
+| The model gate; HAProxy | 1 write; none | none | 10.6; 2.7 |
+| Release 0.2.0 | 0.56% | 0.09% | 16.8 |
+| Polls must fit 25% of the deadline (3fb5160) | 0.73% | 0.8% | 15.4 |
+| 20%, in two runs | 0.86 and 1.6% | 2.6 and 4.3% | 15.4 and 16.6 |
+| 50% | 1.9% | 0.9% | 18.3 |
+| **20%, and a read is late after 6 ms in place of 2.5** | 0.80% | 0.9% | 16.8 |
+| Late reads are no evidence at all | 1.1% | 1.1% | 16.6 |
+| Turns of 1 ms, with no gaps for packets or flushes | 2.3% | 2.4% | 14.6 |
+| Turns of 2 ms, the same | 0.92% | 5.0% | 14.1 |
+
+A write takes 13 ms there whatever the node does, so any run of short stalls refused every poll, and that saved no write. On one core, 50% lost 16 to 37% of the writes
+where 20% lost 3 to 8%, so we raised the evidence and kept the share. The last 0.9% of polls isn't traced. Writes that give up their connection's polls are the suspect.
+
+**On six nodes the rule is worse than 0.2.0's.** Three settings lost 54 to 59% of the writes and 61 to 94% of the polls, against 41% and 38%. The model lost 0.08%, and delivered 1% late.
+Our guess is that a refusal saves no packet, since the node must still acknowledge the request.
+
 ## The caps that stay
 
 A connection isn't read while 768 of its requests are open. The engine keeps its bounds on each cell's requests and each controller's queue, since relayed requests and closed connections pass no connection's cap.

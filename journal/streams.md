@@ -58,7 +58,6 @@ The parts of the first row were built together, and weren't measured apart.
 A million fresh seeds on commit daab363 broke no promise. Four failed the check of known outcomes: 10164094, 10265028, 10340956 and 10973166. In each an operator accepted a loss.
 In the one that we traced, the lost node came back before the note of that was committed, so its dropped writes are `in_doubt` in a chain that shows no loss. [That is now fixed.](accepted-losses.md#a-loss-that-the-chain-never-showed)
 
-## What to try next
+## What came next
 
-Run each turn in stages: all reads, then all of the engine's work, then all sends. Today a line reads, calls the engine and sends for one controller at a time.
-Requests also still pass through three queues on their way in, where one slab would do, and a write is still decoded about ten times.
+The suspicion of the instruction cache was wrong. [Waiting for memory](cache-misses.md) has the real cause, the slab and the tests of the other budgets.
