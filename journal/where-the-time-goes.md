@@ -53,3 +53,16 @@ The 27 nodes took these µs for each of 150,000 writes a second.
 
 About a sixth of our user time is TLS and its allocations, and no other file has a twentieth. [Prefetching](cache-misses.md) took a quarter off it at equal gaps.
 The shorter turns and the more frequent flushes then spent that again, because each wake-up begins with a cold cache. The model is told to batch for 2 ms in this load, and we have to find that out.
+
+## Against the alternatives
+
+Commit 7f836db ran three times on another such machine, in turn with the others.
+
+| | flood: p50; p99.9, ms; cores | normal load | writes for each CPU second |
+| --- | --- | --- | --- |
+| qgate | 1.49; 7.1; 5.2 | 1.77; 4.3; 2.3 | 17,100 at 200,000 a second |
+| The first working version, d639862 | 2.06; 9.1; 4.8 | 1.45; 3.9; 2.7 | |
+| HAProxy | 0.09; 1.9; 3.2 | 0.11; 2.9; 1.0 | |
+| The etcd gate | 5.41; 27.5; 8.3 | | 7,200 at 60,000 a second |
+
+That is 2.35 times the etcd gate's writes for each CPU second, where the target is 4. The etcd gate missed the deadline at 75,000. We tried no rate above 200,000, at which qgate lost 0.02 to 0.06%.
