@@ -1,8 +1,9 @@
 //! One cell on this node: its consensus, its gate, and the placement of its lead.
 //!
 //! A cell is *steady* while nothing is under way but traffic, and [`Replica::follow_traffic`] then
-//! follows each input at once, while committed records wait to be applied by the next sweep. Any other input only changes state. [`Replica::advance`] later works
-//! out all that follows from it, and [`Replica::write_to`] tells a peer what it hasn't been told.
+//! follows each input at once, while committed records wait to be applied by the next sweep. Any
+//! other input only changes state. [`Replica::advance`] later works out all that follows from it,
+//! and [`Replica::write_to`] tells a peer what it hasn't been told.
 
 mod report;
 

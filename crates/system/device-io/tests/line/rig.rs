@@ -150,6 +150,8 @@ impl<N: Network> Rig<N> {
     }
 
     pub(crate) fn drive(&mut self) {
+        // A node's turn begins so too.
+        self.line.receive(Self::now(), self.network.sockets(), &mut self.queue);
         self.line.drive(Self::now(), self.network.sockets(), &mut self.queue);
     }
 
