@@ -107,7 +107,7 @@ fn bursts_that_overrun_the_deadline_are_not_refused() {
 #[test]
 fn an_outage_is_no_overload() {
     for reason in [DropReason::NoQuorum, DropReason::Held, DropReason::ControllerDown] {
-        assert_eq!(Loop::new().run(0..2000, 4, Err(reason)), (0, 0));
+        assert_eq!(Loop::new().run(0..2000, 7, Err(reason)), (0, 0));
     }
 }
 
@@ -118,14 +118,14 @@ fn slow_writes_cost_no_poll_while_the_loop_has_time() {
 
 #[test]
 fn a_late_loop_costs_no_poll_while_writes_are_quick() {
-    assert_eq!(Loop::new().run(0..2000, 4, Ok(Duration::from_millis(9))), (0, 0));
+    assert_eq!(Loop::new().run(0..2000, 7, Ok(Duration::from_millis(9))), (0, 0));
 }
 
 #[test]
 fn polls_give_way_before_writes_and_no_refusal_outlasts_its_cause() {
     let (mut node, ms) = (Loop::new(), Duration::from_millis);
-    assert_eq!(node.run(0..50, 5, Ok(ms(25))), (0, 0));
-    assert_eq!(node.run(50..150, 5, Ok(ms(25))), (0, 100));
+    assert_eq!(node.run(0..50, 7, Ok(ms(25))), (0, 0));
+    assert_eq!(node.run(50..150, 7, Ok(ms(25))), (0, 100));
     assert_eq!(node.run(150..250, 30, Ok(ms(44))), (100, 100));
     node.run(250..300, 0, Ok(ms(1)));
     assert_eq!(node.run(300..400, 0, Ok(ms(1))), (0, 0));
@@ -182,7 +182,13 @@ fn logged_reads_that_have_ended_are_no_longer_under_way() {
         assert!(node.admission.admit_write(now, reading, &node.timing, read, now));
         node.end(read, Ok(ms(1)));
     }
-    assert_eq!(node.run(1000..1050, 5, Ok(ms(25))), (0, 0));
-    assert_eq!(node.run(1050..1150, 5, Ok(ms(25))), (0, 100));
+    assert_eq!(node.run(1000..1050, 7, Ok(ms(25))), (0, 0));
+    assert_eq!(node.run(1050..1150, 7, Ok(ms(25))), (0, 100));
     assert_eq!(node.run(1150..1250, 30, Ok(ms(44))), (100, 100));
+}
+
+/// On a slow network every write takes long, and refusing polls there saves none.
+#[test]
+fn stalls_of_a_few_milliseconds_are_no_overload() {
+    assert_eq!(Loop::new().run(0..2000, 5, Ok(Duration::from_millis(25))), (0, 0));
 }
