@@ -66,3 +66,18 @@ Commit 7f836db ran three times on another such machine, in turn with the others.
 | The etcd gate | 5.41; 27.5; 8.3 | | 7,200 at 60,000 a second |
 
 That is 2.35 times the etcd gate's writes for each CPU second, where the target is 4. The etcd gate missed the deadline at 75,000. We tried no rate above 200,000, at which qgate lost 0.02 to 0.06%.
+
+## Failover in the same flood
+
+Commit 78d0991 had cost the other stations 3 to 4 ms of their writes for each paused or killed leader. Commit c1f1f20 cost 15 to 22 ms in a run of 15 each, so we ran it beside 0.2.0.
+Each row is one run with three faults of each kind.
+
+| | p50 between faults, ms | pause: median; worst | kill: median; worst |
+| --- | --- | --- | --- |
+| 0.2.0 | 8.1 | 48; 126 | 90; 97 |
+| c1f1f20 | 4.1 | 3.4; 38 | 6.6; 50 |
+| A build near de1236d | 3.7 | 47; 62 | 22; 42 |
+| The same without a gap between packets | 5.0 | 7.5; 17 | 13; 14 |
+
+Release 0.2.0 was nine times worse than in its earlier runs too, so the machine explains much of it. We didn't run 78d0991 again, and can't rule out a regression.
+The packet gap is the suspect, since a packet is dear in a namespace and the gap then jumps to 1 ms or more.
