@@ -13,7 +13,7 @@ const DOUBLINGS_MAX: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Reuse {
-    /// Connections in a row that were good for only a moment.
+    /// How often in a row a connection was good for only a moment.
     failures: u32,
     trial_at: Instant,
 }
@@ -32,7 +32,11 @@ impl Reuse {
         self.is_doubted() && now >= self.trial_at
     }
 
+    /// One reset of the device ends all its connections at once, so only a trial can add to a doubt.
     pub(crate) fn note_failure(&mut self, now: Instant) {
+        if self.is_doubted() && now < self.trial_at {
+            return;
+        }
         self.trial_at = now + RETEST_AFTER * (1 << self.failures.min(DOUBLINGS_MAX));
         self.failures = self.failures.saturating_add(1);
     }

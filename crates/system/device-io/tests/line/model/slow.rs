@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashSet, VecDeque};
+use std::rc::Rc;
 
 use super::Rig;
 use super::clock::{now, sleep, stall, until};
@@ -43,6 +44,30 @@ fn polls_get_connections_of_their_own_and_a_write_waits_for_none_of_them() {
     let connections = |order| device.log.receipts(order)[0].connection;
     assert_eq!(polls.iter().map(connections).collect::<HashSet<_>>(), [1, 2, 3].into());
     assert_eq!(rig.report().connects, 4);
+}
+
+#[test]
+fn one_reset_of_several_new_connections_is_doubted_no_longer_than_that_of_one() {
+    let is_down = Rc::new(Cell::new(false));
+    let seen = is_down.clone();
+    let device = Device::on_request(async move |peer, request| {
+        sleep(20 * MS).await;
+        if seen.get() { peer.stream.hang_up() } else { peer.answer(&request) }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(4), AMPLE));
+    let poll_on_each =
+        |rig: &mut Rig| [(); 3].map(|()| rig.queue_poll(1, 1)).map(|it| rig.fate(&it));
+    (0..3).for_each(|_| assert_eq!(poll_on_each(&mut rig), [const { Fate::Answered }; 3]));
+    is_down.set(true);
+    assert_eq!(poll_on_each(&mut rig), [const { Fate::Silence }; 3]);
+    is_down.set(false);
+    rig.run_for(1500 * MS);
+    let connects = rig.report().connects;
+    assert!((0..20).all(|_| rig.write(1) == Fate::Answered));
+    let report = rig.report();
+    assert!(report.connects < connects + 5, "{report:?}");
+    assert!(report.diagnosis.is_none_or(|it| !it.contains("reuse_connections")));
 }
 
 #[test]
