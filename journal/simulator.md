@@ -119,3 +119,12 @@ and so is unacknowledged at its deadline. That makes a hold until the answer com
 | Unless its write is in flight and expired less than a cutoff ago | Chosen. None is `held` in that run. The first 45 ms of a stall can now be put down to the controller |
 
 On f8e27ee, the 200,000 seeds from 8,000,000 and the 30,000 from 7,000,000 had no failure.
+
+## Two seeds that failed on 15d28f7
+**Seed 31033267 served writes again only after 3.9 s.** We guessed at admission or a hold, but the leader was opening a new connection for each request. A controller had reset three young
+connections at once, and the line counted each as a separate sign that the device serves one request on a connection. Each sign doubles the pause before the next trial, so that took 4 s and not 1.
+`qgate status` would also have advised `reuse_connections = false`. Now only a failed trial adds to the first doubt. Ignoring connections that had had two answers would not do, since a device that closes
+20 ms after its first answer can serve a second meanwhile.
+
+**Seed 31051996 ended with copies that differed, and the simulator was at fault.** One node was in the middle of a slow turn, with a truncation and two records in a batch that it hadn't yet closed. The run took an idle disk
+for a node at rest. It now waits until every journal is empty too. In return `OneChain` is stricter: the three copies must be equal, where a prefix used to pass.

@@ -25,7 +25,7 @@ impl World {
         self.heal();
         self.await_operator();
         self.env.history.served_at = self.serve().then_some(self.env.now);
-        self.env.history.agreed_at = self.run_until(PATIENCE, Self::agrees).then_some(self.env.now);
+        self.await_agreement();
         for node in NODES {
             for cell in 0..self.env.settings.cells {
                 trace!(
@@ -41,6 +41,9 @@ impl World {
         // have neither, and can end here.
         if check::at_rest(&self.env.history).is_err() || self.env.history.requests.len() > FLOOD {
             self.run_for(PATIENCE);
+            if self.env.history.agreed_at.is_some() {
+                self.await_agreement();
+            }
             self.gather();
         }
         for mut process in self.machines.into_iter().filter_map(|machine| machine.process) {
@@ -105,6 +108,10 @@ impl World {
         })
     }
 
+    fn await_agreement(&mut self) {
+        self.env.history.agreed_at = self.run_until(PATIENCE, Self::agrees).then_some(self.env.now);
+    }
+
     fn agrees(&self) -> bool {
         let processes = || self.machines.iter().filter_map(|machine| machine.process.as_ref());
         let settled = |cell: usize| {
@@ -116,7 +123,7 @@ impl World {
             heads.iter().all(|&head| head == (heads[0].0, 0))
                 && NODES.into_iter().all(nothing_pending)
         };
-        let at_rest = |running: &Process| running.flushes.current.batches == 0 && !running.leaving;
+        let at_rest = |running: &Process| running.is_flushed() && !running.leaving;
         let replied = |request: &Request| {
             let is_unread = !request.taken && self.env.connections[request.connection()].is_reset;
             !request.replies.is_empty() || is_unread || self.process(request.process).is_none()

@@ -23,10 +23,7 @@ pub(super) fn one_chain(evidence: &Evidence<'_>) -> Finding {
         ensure!(cell.halted.is_empty(), "nodes {:?} saw two chains", cell.halted);
         well_formed(cell, records)?;
         let (chain, at_rest) = (cell.chain(), evidence.history.agreed_at.is_some());
-        ensure!(
-            !at_rest || cell.copies.iter().all(|copy| chain.starts_with(copy)),
-            "the copies differ"
-        );
+        ensure!(!at_rest || cell.copies.iter().all(|copy| chain == copy), "the copies differ");
         for commit in &cell.commits {
             let copies = cell.flushed_copies(commit.last, commit.at);
             ensure!(copies >= 2, "{commit:?} rests on {copies} copies");

@@ -43,6 +43,8 @@ pub(crate) struct Process {
     /// The newest request under each ticket.
     pub(crate) tickets: HashMap<Ticket, usize>,
     pub(crate) flushes: Flushes,
+    /// Whether its journal has entries that no flush has taken yet.
+    has_open_batch: bool,
     pub(crate) leaving: bool,
     pub(crate) trap: Option<Trap>,
     pub(crate) paused_until: Time,
@@ -114,6 +116,7 @@ impl Process {
             reach: NetworkContact::new(now.instant),
             tickets: HashMap::new(),
             flushes: Flushes::default(),
+            has_open_batch: false,
             leaving: false,
             is_leaving_cell: false,
             trap: None,
@@ -167,6 +170,11 @@ impl Process {
             && self.engine.is_drained()
     }
 
+    /// Whether all that its engine has written is on the disk.
+    pub(crate) fn is_flushed(&self) -> bool {
+        !self.has_open_batch && self.flushes.current.batches == 0
+    }
+
     pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
         self.lines.iter().flat_map(Line::sockets)
     }
@@ -196,6 +204,7 @@ impl Process {
             }
             self.has_sent_write = holds_write;
             self.stage = self.step(env);
+            self.has_open_batch = !self.engine.journal().batch.is_empty();
             if self.stage == Stage::Read || self.busy_until > env.now {
                 return None;
             }

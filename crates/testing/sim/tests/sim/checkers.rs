@@ -83,6 +83,7 @@ fn without_the_fence_a_paused_leader_sends_late() {
 #[test]
 fn forked_cut_or_altered_chain() {
     breaks(Promise::OneChain, |history| history.cells[0].copies[1][2].hash.0[0] ^= 1);
+    breaks(Promise::OneChain, |history| drop(history.cells[0].copies[1].pop()));
     breaks(Promise::OneChain, |history| relabel(history, &[]));
     breaks(Promise::OneChain, |history| history.cells[0].halted.push(A));
     breaks(Promise::OneChain, |history| history.cells[0].commits[0].at = ms(0));
