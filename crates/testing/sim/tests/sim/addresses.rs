@@ -236,6 +236,22 @@ fn a_station_is_served_again_within_two_deadlines_when_its_holder_is_cut_from_th
     );
 }
 
+/// The holder finds one controller gone, and that one's address may move well before the other.
+#[test]
+fn every_address_leaves_a_holder_that_is_cut_from_the_controllers() {
+    let usual = Settings::default();
+    let load = Load { gap: ms(5), ..usual.load };
+    let settings = Settings { source_addresses: true, floating_addresses: true, load, ..usual };
+    for seed in 0..300 {
+        let mut world = plant(settings.clone(), seed);
+        world.set_loaded(true);
+        world.run_for(ms(100));
+        world.inject(Fault::StallPath(A), ms(1_000));
+        world.run_for(ms(70));
+        assert!((0..2).all(|plc| world.floating_holder(plc) != Some(A)), "seed {seed}");
+    }
+}
+
 #[test]
 fn failures_never_gather_much_over_half_of_the_addresses_on_one_node() {
     let settings = Settings { cells: 12, floating_addresses: true, ..Settings::default() };

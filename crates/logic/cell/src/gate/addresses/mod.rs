@@ -161,15 +161,16 @@ impl Addresses {
             };
             let route = ingress.route();
             let now = host.instant();
-            let has_failed = |it: &Floating| {
-                let failed_at = controllers[it.slot].reach.just_led_in_vain_at(now);
-                failed_at.is_some_and(|at| it.has_been_held_since(at))
-            };
+            let failed_at = |it: &Floating| controllers[it.slot].reach.just_led_in_vain_at(now);
             // It hands over at the first failure, before it can know of the others.
-            let has_lost_lead = !consensus.is_leader() && self.floating.iter().any(has_failed);
+            let any_failed_at = self.floating.iter().filter_map(failed_at).max();
+            let lost_lead_at = any_failed_at.filter(|_| !consensus.is_leader());
             let peers = &mut CellPeers { host, consensus, cell: self.cell };
             for floating in &mut self.floating {
-                let is_cut_off = has_failed(floating) || has_lost_lead || self.source.is_lacking();
+                let is_cut_off = self.source.is_lacking()
+                    || failed_at(floating)
+                        .max(lost_lead_at)
+                        .is_some_and(|at| floating.has_been_held_since(at));
                 floating.advance(peers, route, departure, is_cut_off);
             }
         }
