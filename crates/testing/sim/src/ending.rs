@@ -139,9 +139,9 @@ impl World {
             cell.copies = NODES.map(|node| self.machines[node].disk.copy(id));
             cell.remembered.clear();
             for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
-                let notes = process.engine.journal().notes.iter();
+                let (node, notes) = (process.caller.node, process.engine.journal().notes.iter());
                 let knows = notes.filter(|((cell, _), progress)| *cell == id && is_known(progress));
-                cell.remembered.extend(knows.map(|((_, write), _)| *write));
+                cell.remembered.extend(knows.map(|((_, write), _)| (node, *write)));
             }
         }
     }

@@ -113,8 +113,8 @@ pub struct Cell {
     pub halted: Vec<NodeIndex>,
     /// Each node's disk at the end: its sealed history, then its log.
     pub copies: [Vec<Entry>; 3],
-    /// The writes whose fate some boot memo holds at the end.
-    pub remembered: Vec<WriteRef>,
+    /// The writes whose fate a node's boot memo holds at the end.
+    pub remembered: Vec<(NodeIndex, WriteRef)>,
     /// Each node that took an operator's word that records may be lost, from then until it was active.
     pub losses_accepted: Vec<(NodeIndex, Range<Time>)>,
 }

@@ -9,6 +9,7 @@ use qgate_chain::{Hash, Outcome, Record, Topic, WriteRef};
 
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
+use crate::NodeIndex;
 use crate::clock::Time;
 use crate::clock::{ms, us};
 use crate::fault::Fault;
@@ -114,11 +115,12 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
     for (&(cell, index), logged) in &evidence.writes {
         ensure!(!logged.outcomes.is_empty(), "record {index} has no outcome");
         if logged.outcomes.last() == Some(&Outcome::InDoubt) {
-            let remembered = evidence.history.cells[cell].remembered.contains(&logged.id);
             // After a loss, that this record wasn't sent doesn't show that no lost one was.
-            let may_be_lost = logged.delivery.is_none() && spans_a_loss(evidence, cell, logged);
+            let may_be_lost =
+                |node| logged.delivery.is_none() && spans_a_loss(evidence, cell, logged, node);
+            let mut memos = evidence.history.cells[cell].remembered.iter();
             ensure!(
-                !remembered || may_be_lost,
+                memos.all(|&(node, write)| write != logged.id || may_be_lost(node)),
                 "record {index} is in doubt, though a boot memo knows"
             );
             // A relaying node keeps the answer in memory alone, so it must still be running.
@@ -135,16 +137,25 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
-/// Whether a write was open between an operator's accepting a loss and the cell's getting over it.
-fn spans_a_loss(evidence: &Evidence<'_>, cell: usize, logged: &Logged<'_>) -> bool {
+/// Whether a write was open, or uncommitted for all that `node` knew, between an operator's
+/// accepting a loss and the cell's getting over it.
+fn spans_a_loss(
+    evidence: &Evidence<'_>,
+    cell: usize,
+    logged: &Logged<'_>,
+    node: NodeIndex,
+) -> bool {
     let record = &evidence.history.cells[cell];
     let is_loss = |it: &Record<'_>| matches!(it, Record::Note { topic: Topic::LossAccepted, .. });
     let note = evidence.records[cell].iter().rposition(is_loss);
     let told_at = note.and_then(|index| record.committed_at(index as u64));
     let settled_at = logged.settled_at.and_then(|index| record.committed_at(index));
     let (Some((_, request)), Some(told_at)) = (logged.request, told_at) else { return false };
-    let spans =
-        |it: &Range<Time>| Some(it.start) <= settled_at && request.arrived <= told_at.max(it.end);
+    let mut own_commits = record.commits.iter().filter(|commit| commit.node == node);
+    let seen_at = own_commits.find(|it| it.last.index >= logged.id.index).map(|it| it.at);
+    let spans = |it: &Range<Time>| {
+        Some(it.start) <= settled_at.max(seen_at) && request.arrived <= told_at.max(it.end)
+    };
     record.losses_accepted.iter().any(|(_, span)| spans(span))
 }
 
