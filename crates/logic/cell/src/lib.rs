@@ -9,13 +9,14 @@
 //!    a finished flush.
 //! 2. Calls [`Engine::handle_time`]. It comes after the reads so that a node that was itself
 //!    paused doesn't take its peers for dead.
-//! 3. Drains [`Engine::poll_event`], pulling from [`Engine::next_request`] for each controller
-//!    that has work and room.
-//! 4. Starts a flush if [`Engine::poll_flush`] says so.
+//! 3. Starts a flush if [`Engine::poll_flush`] says so.
+//! 4. Drains [`Engine::poll_event`].
 //! 5. Calls [`Engine::poll_packet`] for each peer whose socket has room. It must follow the events,
 //!    since a packet may say that they have been acted on.
-//! 6. Writes the replies to its stations, and calls [`Engine::handle_replies_sent`].
-//! 7. Sleeps until a socket is ready or [`Engine::wake_at`].
+//! 6. Pulls from [`Engine::next_request`] for each controller that has work and room, and drains
+//!    the events again.
+//! 7. Writes the replies to its stations, and calls [`Engine::handle_replies_sent`].
+//! 8. Sleeps until a socket is ready or [`Engine::wake_at`].
 //!
 //! # Inside
 //!

@@ -78,6 +78,15 @@ impl Line {
         self.line.handle_ready(socket, is_ending);
     }
 
+    /// Takes the answers that have come on the connection for writes.
+    pub(crate) fn receive(&mut self, Step { env, engine, caller, now }: Step<'_>) {
+        self.line.receive(
+            now,
+            &mut ModelledSockets { env, caller, table: &mut self.table },
+            engine,
+        );
+    }
+
     /// Drives the line, and says whether it has left something in the outbox.
     pub(crate) fn drive(&mut self, Step { env, engine, caller, now }: Step<'_>) -> bool {
         self.line.set_write_source(engine.write_source(self.id));

@@ -36,6 +36,36 @@ pub(crate) enum Input {
     Reload { without: Option<usize> },
 }
 
+/// Where the node finds an input, which decides when in a turn it's taken.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    /// The kernel's word that a station's, a controller's or a ping's socket is ready.
+    Readiness,
+    Store,
+    Commands,
+    Peers,
+    Addresses,
+}
+
+impl Input {
+    pub(super) fn source(&self) -> Source {
+        match self {
+            Self::Request { .. } | Self::Line { .. } | Self::PingAnswered(_) => Source::Readiness,
+            Self::Flushed | Self::Sealed { .. } | Self::Installed { .. } => Source::Store,
+            Self::AddCells
+            | Self::Declare { .. }
+            | Self::AcceptLoss
+            | Self::Leave
+            | Self::LeaveCell
+            | Self::Replace { .. }
+            | Self::Members(_)
+            | Self::Reload { .. } => Source::Commands,
+            Self::Packet { .. } | Self::LinkDown { .. } => Source::Peers,
+            Self::Standing { .. } | Self::Accepted { .. } => Source::Addresses,
+        }
+    }
+}
+
 impl Process {
     pub(super) fn handle(&mut self, env: &mut Env, input: Input) {
         self.idle_turns = 0;
@@ -63,9 +93,8 @@ impl Process {
                     .for_each(|id| self.engine.handle_link_down(now, id));
             }
             Input::Line { controller, socket, is_ending } => {
-                self.lines[controller].handle_ready(socket, is_ending);
+                self.handle_line_ready(controller, socket, is_ending);
                 self.work(env, Work::Receive);
-                self.to_attend.push(controller);
             }
             Input::Standing { address, standing } => {
                 let cell = env.cell_ids[address.cell(&env.settings)];

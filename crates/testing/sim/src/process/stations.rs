@@ -57,8 +57,18 @@ impl Process {
         let timing = self.engine.timing_of(controller);
         socket.admission.handle_reply(&mut self.intake, &timing, ticket, &reply, waited);
         self.outstanding -= 1;
+        let request = &mut env.history.requests[number];
+        request.found_closed =
+            matches!(reply, Reply::Answer(_)) && !env.connections[request.connection()].is_open();
+        self.replies.push_back((number, reply));
+    }
+
+    /// Gives one station its reply, and says whether there was one.
+    pub(super) fn write_reply(&mut self, env: &mut Env) -> bool {
+        let Some((number, reply)) = self.replies.pop_front() else { return false };
         self.work(env, Work::Reply);
         self.reply(env, number, reply);
+        true
     }
 
     pub(super) fn reset_if_suspect(&self, env: &mut Env, connection: usize) {
@@ -152,7 +162,6 @@ impl Process {
             let open = &env.connections[request.connection()];
             let is_cut = env.network.are_stations_cut(self.caller.node, env.now);
             request.heard = open.is_read && !open.is_reset && !is_cut;
-            request.found_closed = !open.is_open();
         }
         request.replies.push((env.now, reply));
     }

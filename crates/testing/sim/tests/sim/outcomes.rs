@@ -39,7 +39,7 @@ fn leader_paused_after_sending_amends_the_doubt() {
 /// The third node is down, and the machine restarts afterwards, so nothing else can know.
 #[test]
 fn leader_that_shuts_down_for_good_tells_its_last_outcome_to_the_next() {
-    for delay_us in (0..4_000).step_by(100) {
+    for delay_us in (50..4_000).step_by(100) {
         on_one_cell(|mut world| {
             world.inject(Fault::Kill(C, Moment::Now), ms(200));
             world.run_for(ms(50));
@@ -69,6 +69,28 @@ fn killed_leader_amends_a_queued_write_from_its_boot_memo() {
         world.inject(Fault::Kill(A, Moment::Now), ms(800));
         world.run_for(ms(1_500));
         assert_eq!(outcomes(&passes(world), queued), ["in_doubt", "dropped"]);
+    });
+}
+
+/// For all that A knows, its record was replaced, and a lost one has had the write forwarded.
+#[test]
+fn leader_that_never_saw_its_dropped_write_commit_does_not_amend_it_after_an_accepted_loss() {
+    on_one_cell(|mut world| {
+        [B, C].into_iter().for_each(|node| world.inject(Fault::CutOneWay(node, A), ms(10)));
+        let request = world.write(A, 0).unwrap();
+        world.run_for(ms(5));
+        world.inject(Fault::Isolate(A), ms(1_600));
+        world.run_for(ms(1_500));
+        world.inject(Fault::PowerCut(C, Moment::Now), ms(1_000));
+        world.inject(Fault::PowerCut(B, Moment::Now), ms(10));
+        world.inject(Fault::DeclareLost(C), ms(500));
+        world.run_for(ms(1_500));
+        let mut history = passes(world);
+        assert_eq!(outcomes(&history, request), ["in_doubt"]);
+
+        // Had it seen the commit, it would owe the amendment.
+        history.cells[0].commits.iter_mut().for_each(|commit| commit.node = A);
+        assert!(Promise::KnownOutcomes.check(&history).is_err());
     });
 }
 
@@ -160,7 +182,8 @@ fn log_of_a_follower_that_catches_up_in_one_turn_is_bounded() {
     world.set_loaded(true);
     world.run_for(ms(9_500));
     world.set_loaded(false);
-    world.run_for(ms(12_000));
+    // Each node's sealer runs at least once.
+    world.run_for(ms(20_000));
     Promise::BoundedLog.check(&passes(world)).unwrap();
 }
 
@@ -196,6 +219,7 @@ fn node_without_a_quorum_is_not_drained_while_it_holds_a_write() {
         world.inject(Fault::Isolate(C), ms(300));
         world.run_for(ms(100));
         let refused = world.write(C, 0).unwrap();
+        world.run_for(us(50));
         world.inject(Fault::Shutdown(C), ms(0));
         world.run_for(ms(400));
         assert_eq!(outcomes(&passes(world), refused), ["dropped"]);

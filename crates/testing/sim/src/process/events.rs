@@ -1,0 +1,73 @@
+//! What a process does about its engine's events.
+
+use qgate_cell::{CellId, Event};
+
+use super::Process;
+use super::cpu::Work;
+use crate::clock::ms;
+use crate::env::{Action, Env, trace};
+use crate::fault::Fault;
+use crate::ping::Purpose;
+
+impl Process {
+    pub(super) fn handle_event(&mut self, env: &mut Env, event: Event) {
+        match event {
+            Event::Reply { ticket, reply, waited } => self.handle_reply(env, ticket, reply, waited),
+            Event::Resent(resend) => {
+                if !resend.connection.is_some_and(|it| env.connections[it as usize].is_open()) {
+                    self.engine.handle_unheard(self.now, resend);
+                }
+            }
+            Event::PingPeer(id) => {
+                if let Some(peer) = self.peers.name_of(id) {
+                    let purpose = Purpose::SilentPeer { peer, sent_at: self.now.instant };
+                    env.ping(self.caller, peer.node, purpose);
+                }
+            }
+            Event::Claim { address, claim, stations } => {
+                env.claim(self.caller.process, address, claim, stations);
+            }
+            Event::Serve { controller, epoch } => {
+                let controller = self.lines.iter().position(|line| line.id == controller);
+                let controller = controller.expect("it was configured");
+                self.epochs[controller] = epoch;
+                env.reset_floating(self.caller.process, controller);
+            }
+            Event::Adopt { .. } => unreachable!("no connection is handed over here"),
+            Event::Attend(id) => {
+                let line = self.lines.iter().position(|line| line.id == id);
+                line.into_iter().for_each(|line| self.agenda.attend(line));
+            }
+            Event::FetchHistory { cell, from } => {
+                if let Some(from) = self.peers.name_of(from) {
+                    let (process, cell) = (self.caller.process, env.cell_number(cell));
+                    let copy_time = env.about(ms(20));
+                    env.after(copy_time, Action::Fetched { process, cell, from });
+                }
+            }
+            Event::Changed(cell) => {
+                trace!(env, "{}", self.describe(env, cell));
+                self.work(env, Work::Change);
+                self.record_end_of_loss(env, cell);
+                for new in self.peers.follow(&mut self.engine, cell, self.caller.name) {
+                    // The node that was replaced has fallen silent to this one.
+                    let fault = Fault::CutLink(self.caller.node, new.node);
+                    env.history.faults.push((fault, env.now..env.now));
+                }
+                env.changed = Some(self.caller.node);
+            }
+            Event::Halted { cell, .. } => {
+                let cell = env.cell_number(cell);
+                env.history.cells[cell].halted.push(self.caller.node);
+            }
+        }
+    }
+
+    fn describe(&self, env: &Env, cell: CellId) -> String {
+        let status = self.engine.cell_status(cell).expect("it guards the cell");
+        let (name, cell, leader) = (self.caller.name, env.cell_number(cell), status.leader);
+        let (phase, term, leader) =
+            (status.phase, status.term, leader.as_deref().unwrap_or("none"));
+        format!("{name} sees cell{cell}: {phase:?}, term {term}, leader {leader}")
+    }
+}
