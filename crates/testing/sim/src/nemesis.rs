@@ -73,7 +73,7 @@ const SLEW_PPM_MAX: i64 = 83_333;
 /// A family of faults. Each run draws from only a few, which reaches deeper than an even mix.
 type Family = fn(&mut Nemesis, NodeIndex, Duration);
 
-const FAMILIES: [Family; 16] = [
+const FAMILIES: [Family; 17] = [
     Nemesis::pause,
     Nemesis::crash,
     Nemesis::blackout,
@@ -82,6 +82,7 @@ const FAMILIES: [Family; 16] = [
     Nemesis::lose_disk,
     Nemesis::lose_machine,
     Nemesis::cut,
+    Nemesis::cut_before_deadline,
     Nemesis::delay,
     Nemesis::degrade,
     Nemesis::disturb_controller,
@@ -232,6 +233,25 @@ impl Nemesis {
                 .for_each(|peer| self.world.inject(Fault::CutLink(node, peer), span)),
             _ => self.one_of(&[out, back, Fault::CutLink(node, peer), Fault::Isolate(node)], span),
         }
+    }
+
+    /// Has a leader that is cut from its peers send writes at their last moment, while its
+    /// successor has one waiting.
+    fn cut_before_deadline(&mut self, node: NodeIndex, span: Duration) {
+        let settings = &self.world.env.settings;
+        let (plc, cutoff) = (self.rng.usize(..settings.controllers()), settings.timing.cutoff());
+        let commit_time =
+            2 * settings.links.latency + settings.flush_wait + 2 * settings.flush_time;
+        let leader = self.world.leader(settings.cell_of(plc)).unwrap_or(node);
+        let stall = between(&mut self.rng, cutoff - ms(8), cutoff);
+        self.world.inject(Fault::StallController(plc), stall);
+        (0..8).for_each(|_| _ = self.world.write(leader, plc));
+        self.world.run_for(commit_time);
+        for peer in others(leader) {
+            self.world.inject(Fault::CutLink(leader, peer), cutoff + span);
+        }
+        self.world.run_for(cutoff / 2);
+        self.world.write(pick(&mut self.rng, &others(leader)), plc);
     }
 
     fn delay(&mut self, node: NodeIndex, span: Duration) {

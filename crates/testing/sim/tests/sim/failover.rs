@@ -230,6 +230,25 @@ fn leader_paused_with_a_permit_in_hand_is_not_overtaken() {
     });
 }
 
+/// A goes on sending what it has committed until the last moment, while B has a write waiting.
+#[test]
+fn deposed_leader_that_sends_until_the_last_moment_is_not_overtaken() {
+    on_one_loopback_cell(|mut world| {
+        let began = world.now();
+        (0..150).for_each(|_| _ = world.write(A, 0));
+        world.run_for(ms(3));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::CutLink(A, node), FOR_GOOD));
+        world.run_for(ms(30));
+        assert_eq!(world.leader(0), Some(B));
+        let waiting = world.write(B, 0).unwrap();
+        world.run_for(ms(50));
+        let history = passes(world);
+        assert_eq!(deliveries(&history, waiting), 1);
+        let sent = history.deliveries.iter().map(|got| got.sent - began);
+        assert!(sent.into_iter().any(|after| (ms(42)..ms(45)).contains(&after)), "A ended early");
+    });
+}
+
 #[test]
 fn device_with_one_connection_fails_over_from_a_killed_leader() {
     let mut world = plant(Settings { one_connection: true, ..Settings::default() }, 0);
