@@ -52,7 +52,9 @@ pub(super) fn receive(
         stamp.and_then(|stamp| stamps.place(stamp, empty_at.instant, after, wall_offset()));
     let exact = placed.filter(|_| len < buffer.len() && is_open(socket));
     let last_byte = exact.unwrap_or(empty_at.instant);
-    Ok(Receipt { len, last_byte, time: dated(placed.and(stamp), after) })
+    // A segment that waited behind a lost one is stamped before the one that has now filled the gap.
+    let stamp = placed.and(stamp).map(|stamp| stamp.max(empty_at.wall));
+    Ok(Receipt { len, last_byte, time: dated(stamp, after) })
 }
 
 /// The moment of `stamp` on both clocks, or else `now`.
@@ -186,6 +188,19 @@ mod tests {
         let receipt = receive(&mut stamps, &node, &mut [0; 64], empty_at, soon).unwrap();
         assert!(sent.contains(&receipt.time.wall));
         assert_eq!(soon.instant.since(receipt.time.instant), soon.wall.since(receipt.time.wall));
+    }
+
+    /// So it is when the last segment has waited behind a lost one.
+    #[test]
+    fn a_stamp_from_before_the_socket_was_empty_does_not_date_a_request() {
+        let (mut station, node, _) = pair();
+        station.write_all(b"request").unwrap();
+        sleep(PAUSE);
+        let empty_at = clock::now();
+        sleep(PAUSE);
+        let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
+        let receipt = receive(&mut stamps, &node, &mut [0; 64], empty_at, clock::now()).unwrap();
+        assert_eq!(receipt.time.wall, empty_at.wall);
     }
 
     #[test]
