@@ -210,10 +210,11 @@ impl Gate {
         self.ingress.note_late(host, write, late_by);
     }
 
-    /// Finds where requests go now.
-    pub(crate) fn choose_route(&mut self, host: &mut Host, consensus: &Consensus) {
+    /// Finds where requests go now. A cell that `is_stuck` has a leader, but commits nothing.
+    pub(crate) fn choose_route(&mut self, host: &mut Host, consensus: &Consensus, is_stuck: bool) {
         let new = self.route().next(host, consensus);
-        let is_stranded = new == Route::Direct || route::has_lost_both_peers(host, consensus);
+        let is_stranded =
+            is_stuck || new == Route::Direct || route::has_lost_both_peers(host, consensus);
         self.ingress.set_stranded(host, is_stranded);
         if new != self.route() {
             self.reroute(new);

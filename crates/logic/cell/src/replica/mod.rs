@@ -151,7 +151,8 @@ impl Replica {
         self.consensus.advance(host);
         self.follow_consensus(host);
         self.place_lead(host);
-        self.gate.choose_route(host, &self.consensus);
+        let is_stuck = self.is_stuck(host);
+        self.gate.choose_route(host, &self.consensus, is_stuck);
         self.announce(host);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
@@ -167,8 +168,9 @@ impl Replica {
         addresses.advance(host, &mut self.consensus, ingress, &egress.controllers);
         let route = self.gate.route();
         self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
-        self.is_steady =
-            self.consensus.is_steady(host) && self.gate.is_steady(self.consensus.is_leader());
+        self.is_steady = !is_stuck
+            && self.consensus.is_steady(host)
+            && self.gate.is_steady(self.consensus.is_leader());
         if !self.is_steady {
             self.consensus.announce_commit();
         }

@@ -65,7 +65,7 @@ impl Replica {
     }
 
     /// Whether a write has waited far too long to commit, as when two disks have stalled.
-    fn is_stuck(&self, host: &Host) -> bool {
+    pub(super) fn is_stuck(&self, host: &Host) -> bool {
         let log = self.consensus.log();
         let mut expiries = (log.commit_len()..log.urgent_len()).map(|it| log.expires_at(it));
         let first = expiries.find(|&expires| expires != Instant::default());

@@ -92,6 +92,29 @@ fn node_that_must_fetch_history_says_that_it_is_recovering() {
 }
 
 #[test]
+fn with_two_disks_stalled_a_write_costs_its_connection_no_poll() {
+    for sound in [A, B, C] {
+        let mut world = plant(Settings::default(), 0);
+        let stalled = [A, B, C].into_iter().filter(|&node| node != sound);
+        stalled.for_each(|node| world.inject(Fault::StallDisk(node), FOR_GOOD));
+        world.write(A, 0);
+        world.run_for(ms(400));
+        let first = world.history().requests.len();
+        for node in [A, B, C].repeat(3) {
+            for _ in 0..2 {
+                world.write(node, 0);
+                world.poll(node, 0);
+                world.poll(node, 0);
+            }
+            world.run_for(ms(100));
+        }
+        let requests = &world.history().requests[first..];
+        assert!(requests.iter().all(|request| request.answer().is_none() == request.is_write));
+        passes(world);
+    }
+}
+
+#[test]
 fn polls_go_on_without_a_quorum() {
     let mut world = plant(Settings::default(), 0);
     [A, B].into_iter().for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), FOR_GOOD));
