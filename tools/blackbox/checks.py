@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import combinations
@@ -9,8 +10,8 @@ from itertools import combinations
 from . import wire
 from .keeper import STOPS
 from .outages import outages
-from .record import Request
-from .stations import PATIENCE
+from .record import Receipt, Request
+from .stations import PATIENCE, PIPELINES
 from .trace import MARGIN, Journey, Trace, stretch
 
 # The shortest cuts after which a node must refuse what the stations' TCP then delivers.
@@ -64,7 +65,10 @@ def on_time_or_never(trace: Trace) -> Findings:
         if not (request and receipt):
             continue
         arrival = trace.arrival(logged, request)
-        if receipt.earliest - arrival > deadline or (logged.waited or 0) > deadline:
+        # Where there are packets, they say when it left, and what lay in a stalled cable.
+        is_late = receipt.earliest - arrival > deadline and not trace.stalled(receipt)
+        says_late = (logged.waited or 0) > deadline and not trace.record.packets.left
+        if is_late or says_late:
             left = "unknown" if logged.waited is None else f"{logged.waited * 1e3:.1f} ms"
             yield (
                 f"record {logged.index} for {logged.controller}, sent at "
@@ -79,6 +83,8 @@ def no_backlog_runs_after_a_long_cut(trace: Trace) -> Findings:
     for journey in trace.journeys:
         request, receipt = journey.request, journey.receipt
         if request and receipt and (cut := trace.cut_from_stations(request)):
+            if trace.stalled(receipt) and journey.logged.time < request.left_by + MARGIN:
+                continue
             age = receipt.earliest - request.left_by
             if cut.seconds >= NOTICED_CUT[cut.kind] and age > trace.record.deadline + MARGIN:
                 yield f"record {journey.logged.index} ran {age:.3f} s after it was sent, in {cut}"
@@ -126,11 +132,15 @@ def links_hold(trace: Trace) -> Findings:
 
 @check
 def one_chain(trace: Trace) -> Findings:
-    """The nodes are killed one after the other at the end, so the last two may elect a leader."""
+    """The nodes are killed one after the other at the end, so the last two may take over."""
     for copies in (trace.record.raw, trace.record.jsonl):
         for one, other in combinations(copies, 2):
             short, long = sorted((copies[one], copies[other]), key=len)
-            extra = [line for line in long[len(short) :] if json.loads(line).get("kind") != "term"]
+            extra = [
+                line
+                for line in long[len(short) :]
+                if json.loads(line).get("kind") not in ("term", "address")
+            ]
             if extra or long[: len(short)] != short:
                 yield f"{one} and {other} differ; the longer has {len(extra)} lines more"
 
@@ -193,14 +203,16 @@ def an_answer_means_that_it_arrived(trace: Trace) -> Findings:
 def a_connection_takes_effect_in_order(trace: Trace) -> Findings:
     """A poll sees the last earlier write of its connection that arrived.
 
-    A later write may pass it, but only one to other registers.
+    A later write may pass it, but only one to other registers. It may itself pass a write to other
+    registers that lies in the network beyond its deadline.
     """
     connections: dict[int, list[Request]] = defaultdict(list)
     for request in trace.record.requests:
-        if request.sent and request.style == "pipeline":
+        if request.sent and request.style in PIPELINES:
             connections[request.connection].append(request)
     for requests in connections.values():
         arrived, arrived_at, newest_sent = 0, 0.0, None
+        carried_out: list[tuple[int, Request, Receipt]] = []
         for request in requests:
             if request.kind == "write":
                 newest_sent = wire.serial_of(request.pdu)
@@ -208,17 +220,42 @@ def a_connection_takes_effect_in_order(trace: Trace) -> Findings:
                     if receipt.time < arrived_at:
                         yield f"overtook an earlier write: {request}"
                     arrived, arrived_at = newest_sent or 0, receipt.time
+                    carried_out.append((arrived, request, receipt))
             elif request.answer and newest_sent:
                 seen = int.from_bytes(request.answer[-4:])
                 passed = (
                     wire.tagged_write(request.station, n + 1) for n in range(newest_sent, seen)
                 )
-                if seen < arrived or any(
+                missed = carried_out[bisect_right(carried_out, seen, key=lambda it: it[0]) :]
+                if not all(may_pass(trace, request, *each[1:]) for each in missed) or any(
                     (request.station, pdu) in trace.received
                     and wire.touch_the_same_registers(pdu, request.pdu)
                     for pdu in passed
                 ):
                     yield f"saw write {seen}, not {arrived}: {request}"
+
+
+def may_pass(trace: Trace, poll: Request, write: Request, receipt: Receipt) -> bool:
+    is_overdue = poll.answered > write.time + trace.record.deadline and trace.stalled(receipt)
+    return is_overdue and not wire.touch_the_same_registers(write.pdu, poll.pdu)
+
+
+@check
+def no_answer_is_older_than_its_question(trace: Trace) -> Findings:
+    """A poll sees every write that its controller had received before the poll was sent."""
+    written: dict[tuple[str, int], list[tuple[float, int]]] = defaultdict(list)
+    for receipt in trace.record.receipts:
+        if serial := wire.serial_of(receipt.pdu):
+            written[receipt.controller, receipt.unit].append((receipt.time, serial))
+    for request in trace.record.requests:
+        if request.kind == "poll" and request.answer and not request.refused:
+            writes = written[request.controller, request.pdu[1]]
+            place, seen = (
+                bisect_left(writes, (request.time, 0)),
+                int.from_bytes(request.answer[-4:]),
+            )
+            if place and seen < writes[place - 1][1]:
+                yield f"saw write {seen}, not {writes[place - 1][1]}: {request}"
 
 
 @check
@@ -315,7 +352,7 @@ def times_are_those_of_arrival(trace: Trace) -> Findings:
             if early > MARGIN:
                 yield f"record {journey.logged.index} is dated {early:.3f} s before it was sent"
             on_its_way = max(request.left_by, request.held_at - ACK_DELAY) - request.time
-            late = -early - on_its_way
+            late = -early - max(on_its_way, trace.seen_arriving(request) - request.time)
             if late > MARGIN and journey.receipt and not trace.cut_from_stations(request):
                 yield f"record {journey.logged.index} is dated {late:.3f} s after it was sent"
 

@@ -7,6 +7,8 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -20,6 +22,40 @@ def sleep_until(when: float) -> None:
 
 
 @dataclass
+class Events:
+    out: Path
+    author: str
+
+    def note(self, event: str, **fields: object) -> None:
+        line = {"time": time.time(), "node": self.author, "event": event, **fields}
+        with open(self.out / f"{self.author}.events", "a") as events:
+            events.write(json.dumps(line) + "\n")
+
+    @contextmanager
+    def span(self, kind: str, nodes: tuple[str, ...]) -> Iterator[None]:
+        """Notes a time in which a fault was certainly in force."""
+        began = time.time()
+        yield
+        self.note("span", began=began, kind=kind, nodes=nodes)
+
+    def ask(self, *line: str | Path, cell: str | None = None, event: str = "") -> None:
+        began, where = time.time(), ["--cell", cell] if cell else []
+        done = subprocess.run([*line, *where], capture_output=True, text=True, check=False)
+        result = {"code": done.returncode, "out": done.stdout, "error": done.stderr}
+        self.note(event or str(line[1]), began=began, cell=cell, **result)
+
+
+def operate(qgate: Path, plant: Path, schedule: list[Fault], start: float, out: Path) -> None:
+    """Releases cells and guards them again. A schedule has one release at a time."""
+    events = Events(out, "operator")
+    for fault in (each for each in schedule if each.kind == "release"):
+        sleep_until(start + fault.at)
+        events.ask(qgate, "release", plant, cell=fault.nodes[0])
+        sleep_until(start + fault.at + fault.seconds)
+        events.ask(qgate, "release", plant, "--undo", cell=fault.nodes[0], event="undo")
+
+
+@dataclass
 class Keeper:
     qgate: Path
     plant: Path
@@ -27,6 +63,8 @@ class Keeper:
     data: Path
     memo: Path
     out: Path
+    # Each start takes the next number of event loops.
+    loops: list[int]
     process: subprocess.Popen[bytes] = field(init=False)
     # Held while the data folder is read or replaced.
     folder: threading.Lock = field(default_factory=threading.Lock)
@@ -44,7 +82,7 @@ class Keeper:
                     sleep_until(start + fault.at)
                     # Nothing vouches for a rebooted survivor. The checks still allow no loss.
                     self.ask("declare-lost", self.plant, "--node", fault.nodes[0], "--accept-loss")
-                elif self.node in fault.nodes and fault.kind in ("pause", *STOPS):
+                elif self.node in fault.nodes and fault.kind in ("pause", "starve", *STOPS):
                     sleep_until(start + fault.at)
                     self.inflict(fault, start + fault.at + fault.seconds)
             watcher.join()
@@ -56,16 +94,17 @@ class Keeper:
         shutil.make_archive(str(self.out / f"{self.node}.data"), "gztar", self.data)
 
     def note(self, event: str, **fields: object) -> None:
-        line = {"time": time.time(), "node": self.node, "event": event, **fields}
-        with open(self.out / f"{self.node}.events", "a") as events:
-            events.write(json.dumps(line) + "\n")
+        Events(self.out, self.node).note(event, **fields)
 
     def launch(self) -> None:
         self.memo.mkdir(parents=True, exist_ok=True)
         self.note("up")
+        loops = [f"--loops={count}" for count in self.loops[:1]]
+        self.loops = self.loops[1:] + self.loops[:1]
+        where = ["--node", self.node, "--data", str(self.data)]
         with open(self.out / f"{self.node}.log", "a") as log:
             self.process = subprocess.Popen(
-                [self.qgate, "run", self.plant, "--node", self.node, "--data", self.data],
+                [self.qgate, "run", self.plant, *where, *loops],
                 env={**os.environ, "QGATE_MEMO_DIR": str(self.memo)},
                 stdout=log,
                 stderr=log,
@@ -78,6 +117,13 @@ class Keeper:
         self.process.wait()
 
     def inflict(self, fault: Fault, until: float) -> None:
+        if fault.kind == "starve":
+            while time.time() < until:
+                self.process.send_signal(signal.SIGSTOP)
+                time.sleep(0.008)
+                self.process.send_signal(signal.SIGCONT)
+                time.sleep(0.0003)
+            return
         if fault.kind == "pause":
             self.process.send_signal(signal.SIGSTOP)
             self.note("down", kind=fault.kind)
@@ -101,11 +147,7 @@ class Keeper:
         self.launch()
 
     def ask(self, command: str, *arguments: str | Path, cell: str | None = None) -> None:
-        line = [self.qgate, command, *arguments, *(["--cell", cell] if cell else [])]
-        began = time.time()
-        done = subprocess.run(line, capture_output=True, text=True, check=False)
-        result = {"code": done.returncode, "out": done.stdout, "error": done.stderr}
-        self.note(command, began=began, cell=cell, **result)
+        Events(self.out, self.node).ask(self.qgate, command, *arguments, cell=cell)
 
     def watch(self, start: float, until: float) -> None:
         """Notes the newest record that the node calls committed, which must never go away."""

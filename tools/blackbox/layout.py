@@ -1,6 +1,7 @@
 """The plant file and the fault schedule, as every part of the test reads them."""
 
 import tomllib
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,6 +23,7 @@ class Controller:
     address: Address
     port: int
     on_drop: str = "silence"
+    floating: str = ""
 
 
 @dataclass(frozen=True)
@@ -34,7 +36,10 @@ class Plant:
 
 @dataclass(frozen=True)
 class Fault:
-    """One line of a schedule: seconds from the start, kind, nodes, and seconds that it lasts."""
+    """One line of a schedule: seconds from the start, kind, nodes, and seconds that it lasts.
+
+    A release names a cell in place of nodes.
+    """
 
     at: float
     kind: str
@@ -48,8 +53,8 @@ def read_plant(path: Path) -> Plant:
     for cell in file["cell"]:
         for entry in cell["controller"]:
             host, port = entry["address"].rsplit(":", 1)
-            on_drop = entry.get("on_drop", "silence")
-            controller = Controller(entry["name"], (host, int(port)), entry["port"], on_drop)
+            settings = entry.get("on_drop", "silence"), entry.get("floating_address", "")
+            controller = Controller(entry["name"], (host, int(port)), entry["port"], *settings)
             cells.setdefault(cell["name"], []).append(controller)
     hosts = {node["name"]: node["host"] for node in file["node"]}
     return Plant(
@@ -63,9 +68,16 @@ def read_schedule(path: Path) -> list[Fault]:
 
 
 def plant_text(
-    node_hosts: list[str], cell_hosts: list[str], first_port: int, deadline_ms: int
+    node_hosts: list[str],
+    cell_hosts: list[str],
+    first_port: int,
+    deadline_ms: int,
+    free_hosts: Iterator[str] | None = None,
 ) -> str:
-    """A plant with one cell for each of `cell_hosts`."""
+    """A plant with one cell for each of `cell_hosts`.
+
+    With `free_hosts`, every other cell has a source address, and each has a floating address.
+    """
     ports = iter(range(first_port, 65536))
     text = f"deadline_ms = {deadline_ms}\n\n"
     for name, host in zip(NODE_NAMES, node_hosts, strict=True):
@@ -74,9 +86,13 @@ def plant_text(
         text += f"peer_port = {next(ports)}\nadmin_port = {next(ports)}\n\n"
     for number, host in enumerate(cell_hosts):
         order = [NODE_NAMES[(number + step) % 3] for step in range(3)]
-        text += f'[[cell]]\nname = "c{number}"\nnodes = {order}\n\n'
+        text += f'[[cell]]\nname = "c{number}"\nnodes = {order}\n'
+        text += f'source_address = "{next(free_hosts)}"\n' if free_hosts and number % 2 == 0 else ""
+        text += "\n"
         for name in CONTROLLERS:
             text += f'[[cell.controller]]\nname = "{name}"\naddress = "{host}:{next(ports)}"\n'
             text += f"port = {next(ports)}\n"
+            if free_hosts and name == "valve":
+                text += f'floating_address = "{next(free_hosts)}"\n'
             text += SETTINGS.get(name, "") + "\n"
     return text

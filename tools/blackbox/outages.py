@@ -7,14 +7,15 @@ from dataclasses import dataclass
 from math import inf
 
 from .layout import Fault
-from .record import Request
+from .record import Record, Request
 from .trace import MARGIN, Trace
 
 OUTAGE_DEADLINES = 2
 # Machines start a schedule at slightly different times, so a fault can come this early.
 EARLY = 0.5
+ONE_WAY = ("cut-outbound", "cut-inbound", "stall")
 # After these, nobody can tell at once whether a write of the failed node still lies in the network.
-SILENCING = ("cut-all", "cut-peers", "cut-floor", "cut-outbound", "cut-inbound", "power")
+SILENCING = ("cut-all", "cut-peers", "cut-floor", "cut-controllers", *ONE_WAY, "power")
 # A leader tells its peers of an answer within two of its beats.
 TOLD_WITHIN = 0.01
 
@@ -35,9 +36,10 @@ def outages(trace: Trace) -> Iterator[Outage]:
     """
     record = trace.record
     writes = [r for r in record.requests if r.kind == "write" and r.sent]
+    writes = [write for write in writes if write.style not in ("floating", "flood")]
     allowed = OUTAGE_DEADLINES * record.deadline
     times = [request.time for request in writes]
-    for fault in single_faults(record.schedule):
+    for fault in single_faults(record):
         at = record.start + fault.at
         until = record.start + min((f.at for f in record.schedule if f.at > fault.at), default=inf)
         during = writes[bisect_left(times, at - EARLY) : bisect_left(times, until)]
@@ -58,9 +60,10 @@ def outages(trace: Trace) -> Iterator[Outage]:
             yield Outage(fault, f"from {node} to {controller}", seconds, limit)
 
 
-def single_faults(schedule: list[Fault]) -> Iterator[Fault]:
-    """The faults of one node, or one link, that have no other fault within a second."""
-    for fault in schedule:
+def single_faults(record: Record) -> Iterator[Fault]:
+    """The faults of one node, one link or another cell that have no other fault within a second."""
+    schedule = record.schedule
+    for fault in (each for each in schedule if each.nodes not in ((record.cell,), ("all",))):
         end = fault.at + fault.seconds
         near = sum(f.at - 1 < end and fault.at - 1 < f.at + f.seconds for f in schedule)
         if near == 1 and (len(fault.nodes) == 1 or fault.kind == "cut-link"):

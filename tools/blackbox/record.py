@@ -12,6 +12,7 @@ from typing import Any
 
 from . import wire
 from .layout import Controller, Fault, Plant
+from .packets import Packets, load_packets
 
 Json = dict[str, Any]
 
@@ -73,6 +74,7 @@ class Logged:
     hash: str
     waited: float | None
     answer: bytes | None
+    is_marked_late: bool = False
 
 
 @dataclass
@@ -91,6 +93,7 @@ class Record:
     raw: dict[str, list[str]] = field(default_factory=dict)
     jsonl: dict[str, list[str]] = field(default_factory=dict)
     log: list[Logged] = field(default_factory=list)
+    packets: Packets = field(default_factory=Packets)
     verify: tuple[int, str] = (0, "")
 
     @property
@@ -102,20 +105,26 @@ class Record:
 def load(plant: Plant, cell: str, schedule: list[Fault], out: Path, qgate: Path) -> Record:
     """Expects each node's data folder in `out`, under the node's name."""
     record = Record(cell, plant.cells[cell], plant.deadline, plant.transit_max, schedule)
-    with gzip.open(out / f"{cell}.stations.gz", "rt") as lines:
-        record.start = float(next(lines))
-        read_stations(lines, record)
+    for path in [out / f"{cell}.stations.gz", *out.glob(f"{cell}.flood.gz")]:
+        with gzip.open(path, "rt") as lines:
+            record.start = float(next(lines))
+            read_stations(lines, record)
+    record.requests.sort(key=lambda request: request.time)
+    record.packets = load_packets(out, record.controllers)
     with gzip.open(out / f"{cell}.controllers.gz", "rt") as lines:
         next(lines)
         for when, name, unit, pdu, earliest in map(str.split, lines):
             doubt = float(when) - float(earliest)
             record.receipts.append(Receipt(float(when), name, int(unit), bytes.fromhex(pdu), doubt))
     record.receipts.sort(key=lambda receipt: receipt.time)
+    for path in sorted(out.glob("*.events")):
+        record.events += map(json.loads, path.read_text().splitlines())
     for node in plant.hosts:
-        record.events += map(json.loads, (out / f"{node}.events").read_text().splitlines())
         for name, copies in (("raw", record.raw), ("jsonl", record.jsonl)):
             line = [str(qgate), "log", str(out / node), "--cell", cell, "--format", name]
-            copies[node] = subprocess.check_output(line, text=True).splitlines()
+            copies[node] = subprocess.run(
+                line, text=True, capture_output=True, check=True
+            ).stdout.splitlines()
     record.log = [read_logged(json.loads(line)) for line in next(iter(record.jsonl.values()))]
     return record
 
@@ -133,6 +142,7 @@ def read_logged(line: Json) -> Logged:
         hash=line["hash"],
         waited=line["waited_us"] / 1e6 if "waited_us" in line else None,
         answer=bytes.fromhex(line["answer"]) if line.get("answer") else None,
+        is_marked_late="late_us" in line,
     )
 
 
@@ -146,13 +156,14 @@ def read_stations(lines: Iterable[str], record: Record) -> None:
         if kind == "station":
             roles[station] = rest
         elif kind == "connect":
-            links[station] = (rest[0], int(rest[1]), number)
+            links[station] = (rest[0], int(rest[1]), number << 8 | station)
         elif kind == "answer":
             same_id = unanswered.get((links[station][2], int(rest[0])), [])
-            if int(rest[2]) != station or not attribute(bytes.fromhex(rest[1]), when, same_id):
+            is_own = rest[2] == roles[station][2]
+            if not (is_own and attribute(bytes.fromhex(rest[1]), when, same_id)):
                 record.strays.append(f"station {station} at {when}: {rest}")
         else:
-            (style, controller), (node, port, link) = roles[station], links[station]
+            (style, controller, _), (node, port, link) = roles[station], links[station]
             what = int(rest[0]), bytes.fromhex(rest[1]), rest[2] == "1"
             request = Request(when, kind, station, style, controller, node, port, link, *what)
             request.took = float(rest[3])
@@ -169,7 +180,7 @@ def note_held(stream: list[Request], count: int, when: float) -> None:
         if count <= 0:
             break
         request.held_at = when
-        count -= len(wire.Frame(0, 0, request.pdu).encode())
+        count -= wire.HEADER + len(request.pdu)
 
 
 def attribute(answer: bytes, when: float, same_id: list[Request]) -> bool:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from . import passages
 from .checks import CHECKS, resends_due_an_answer
 from .layout import Fault, read_plant
 from .outages import outages
@@ -55,8 +56,11 @@ def examine(run: Run, verify: tuple[int, str], cell: str) -> tuple[str, list[str
     longest: dict[str, float] = {}
     for outage in outages(trace):
         longest[outage.fault.kind] = max(outage.seconds, longest.get(outage.fault.kind, 0))
+    polls = sum(bool(request.answer) for request in record.requests if request.kind == "poll")
     summary = (
-        f"{cell}: {len(record.log)} writes logged and {len(record.receipts)} received; "
+        f"{cell}: {len(record.log)} writes logged, "
+        f"{sum(refusal.count for refusal in trace.refusals())} only counted and "
+        f"{len(record.receipts)} received; {polls} polls answered; {passages.summary(trace)}; "
         f"{sum(1 for _ in resends_due_an_answer(trace))} resends were due the first answer; "
         "the other stations' longest outages in ms: "
         + ", ".join(f"{kind} {seconds * 1e3:.0f}" for kind, seconds in longest.items())

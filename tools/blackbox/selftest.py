@@ -6,9 +6,11 @@ import struct
 import unittest
 from collections.abc import Callable
 from dataclasses import replace
+from typing import Any
 
-from . import checks, service, wire
+from . import checks, passages, service, wire
 from .layout import NODE_NAMES, Controller, Fault
+from .packets import Packets, Sighting, align_clocks, writes_in
 from .record import Logged, Receipt, Record, Request
 from .trace import Trace
 
@@ -157,6 +159,69 @@ def uncounted_write(record: Record) -> None:
     record.requests[0].answer = None
 
 
+def capture(record: Record) -> None:
+    """Adds the packets of each write that has been received, with `a` as their sender."""
+    packets, requests = record.packets, {request.pdu: request for request in record.requests}
+    for number, receipt in enumerate(record.receipts):
+        request = requests[receipt.pdu]
+        flow = bytes(8) + struct.pack(">HH", request.port, 6001)
+        write = Sighting("a", flow, number, request.transaction, receipt.unit, receipt.pdu)
+        for place, machine, when in (
+            (packets.arrived, request.node, request.time),
+            (packets.left, "a", request.time + 0.001),
+            (packets.received, "floor", receipt.time),
+        ):
+            place.append(replace(write, machine=machine, first=when, last=when))
+
+
+def change_packet(place: str, **values: Any) -> Spoiler:
+    def spoil(record: Record) -> None:
+        sightings = getattr(record.packets, place)
+        sightings[0] = replace(sightings[0], **values)
+
+    return spoil
+
+
+def span(kind: str, nodes: str, begin: float, end: float) -> Spoiler:
+    event = {"event": "span", "began": START + begin, "time": START + end}
+    return lambda record: record.events.append({**event, "kind": kind, "nodes": list(nodes)})
+
+
+def release(begin: float, end: float, *topics: int) -> Spoiler:
+    """Releases the cell on `a`, which logs notes with these topics."""
+
+    def spoil(record: Record) -> None:
+        for event, when in (("release", START + begin), ("undo", START + end)):
+            result = {"cell": "c", "code": 0, "out": "a has released c"}
+            record.events.append({"event": event, "began": when, "time": when, **result})
+        for topic in topics:
+            append(record, "note", bytes(25) + bytes([topic, 1]) + b"a")
+
+    return spoil
+
+
+def stalled_write(record: Record, nonce: int) -> None:
+    """The last write lies in a cable for 0.6 s, and a poll is answered without it."""
+    serial = wire.serial_of(record.requests[-1].pdu) or 0
+    pdu = wire.poll(2, serial + nonce)
+    record.receipts[-1].time += 0.6
+    span("stall", "a", 2.9, 3.6)(record)
+    poll(record, wire.poll_answer(pdu, 6001, serial - 1))
+    record.requests[-1].pdu, record.requests[-1].answered = pdu, START + 3.51
+
+
+def refuse_after_a_flood(record: Record, at: float) -> None:
+    fail(record, "flood", "a", 0.5, 0.5)
+    write = replace(record.requests[0], style="flood", time=START + at, answer=None)
+    record.requests.insert(round(at * 50), replace(write, pdu=wire.tagged_write(0, 2)))
+
+
+def floating_station_stops(record: Record) -> None:
+    fail(record, "kill", "a", 0.5, 2)
+    record.requests[0].style = "floating"
+
+
+LATE = [change("receipts", 0, time=START + 0.2), capture]
 GONE = {"event": "log", "cell": "c", "node": "a", "out": '{"index": 1}'}
 STALE = {**GONE, "began": START + 2, "time": START + 2, "code": 0}
 SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
@@ -218,6 +283,29 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (service.refused_writes_are_on_record, [uncounted_write]),
     (service.refused_writes_are_on_record, [lambda r: count_unlogged(r, 2, 3, 0)]),
     (service.logs_are_current, [lambda r: r.events.append(STALE)]),
+    (checks.on_time_or_never, [change("log", 0, waited=0.051)]),
+    (checks.on_time_or_never, [*LATE, span("stall", "a", 1, 2)]),
+    (checks.times_are_those_of_arrival, [capture, lambda r: delay_last(r, 0.2)]),
+    (checks.a_connection_takes_effect_in_order, [lambda r: stalled_write(r, 0)]),
+    (checks.no_answer_is_older_than_its_question, [lambda r: poll(r, bytes(10))]),
+    (passages.packets_leave_in_time, [capture, change_packet("left", last=START + 0.061)]),
+    (passages.packets_leave_in_time, [capture, change_packet("arrived", first=START - 0.04)]),
+    (passages.packets_leave_in_time, [capture, lambda r: r.packets.arrived.pop()]),
+    (passages.a_record_leaves_once_and_a_dropped_one_never, [capture, lambda r: drop(r, 0, 1)]),
+    (
+        passages.a_record_leaves_once_and_a_dropped_one_never,
+        [capture, lambda r: r.packets.left.append(r.packets.left[0])],
+    ),
+    (passages.only_its_appender_sends_a_write, [capture, change_packet("left", machine="b")]),
+    (passages.late_writes_are_marked, LATE),
+    (passages.late_writes_are_marked, [*LATE, span("cut-peers", "a", 0, 1)]),
+    (passages.nothing_passes_two_failed_nodes, [capture, span("slow-disk", "bc", 1, 1.02)]),
+    (service.refusals_end_with_their_cause, [lambda r: refuse_after_a_flood(r, 1.2)]),
+    (service.a_floating_address_follows_the_living, [floating_station_stops]),
+    (service.a_released_cell_is_left_alone, [release(1, 2)]),
+    (service.a_released_cell_is_left_alone, [capture, release(0.025, 0.04)]),
+    (service.a_release_is_on_record, [release(4, 5, service.RELEASED)]),
+    (service.a_release_is_on_record, [release(4, 5, service.RESUMED)]),
     (checks.the_plant_ends_healthy, [lambda r: drop(r, 40, 110)]),
 ]
 
@@ -234,6 +322,7 @@ class EachCheck(unittest.TestCase):
         for check in checks.CHECKS:
             with self.subTest(check.__name__):
                 self.assertEqual(findings(check), [])
+                self.assertEqual(findings(check, capture, release(4, 5, 10, 11)), [])
 
     def test_fails_a_spoiled_record(self) -> None:
         self.assertEqual({check for check, _ in SPOILERS}, set(checks.CHECKS))
@@ -281,3 +370,53 @@ class EachCheck(unittest.TestCase):
     def test_a_write_may_pass_a_poll_of_other_registers(self) -> None:
         check = checks.a_connection_takes_effect_in_order
         self.assertEqual(findings(check, lambda r: passed_poll(r, 128)), [])
+
+    def test_a_poll_may_pass_a_stalled_write_of_other_registers(self) -> None:
+        check = checks.a_connection_takes_effect_in_order
+        self.assertEqual(findings(check, lambda r: stalled_write(r, 128)), [])
+
+    def test_a_late_write_needs_no_mark_if_its_sender_was_paused(self) -> None:
+        check = passages.late_writes_are_marked
+        self.assertEqual(findings(check, *LATE, change("log", 0, is_marked_late=True)), [])
+        self.assertEqual(findings(check, *LATE, lambda r: fail(r, "pause", "a", 0.02, 1)), [])
+
+    def test_a_refusal_may_outlast_a_flood_by_three_deadlines(self) -> None:
+        check = service.refusals_end_with_their_cause
+        self.assertEqual(findings(check, lambda r: refuse_after_a_flood(r, 1.1)), [])
+
+
+def segment(sequence: int, payload: bytes, flags: int = 0) -> bytes:
+    tcp = struct.pack(">HHIIBB6x", 1, 2, sequence % 2**32, 0, 5 << 4, flags)
+    return bytes(20) + tcp + payload
+
+
+class Captures(unittest.TestCase):
+    FRAMES = b"".join(wire.Frame(n, 1, wire.plain_write(1, n)).encode() for n in range(3))
+
+    def times(self, *packets: tuple[float, bytes]) -> list[tuple[float, float]]:
+        return [(each.first, each.last) for each in writes_in("a", packets)]
+
+    def test_a_write_is_whole_once_all_before_it_is_and_its_last_copy_counts(self) -> None:
+        start, data = 2**32 - 10, self.FRAMES
+        times = self.times(
+            (0, segment(start - 1, b"", flags=2)),
+            (1, segment(start, data[:18])),
+            (2, segment(start + 24, data[24:])),
+            (3, segment(start + 6, data[6:24])),
+        )
+        self.assertEqual(times, [(1, 3), (3, 3), (3, 2)])
+
+    def test_a_new_connection_from_the_same_port_is_another_stream(self) -> None:
+        syn, write = segment(99, b"", flags=2), segment(100, self.FRAMES[:12])
+        again = segment(87, b"", flags=2), segment(88, self.FRAMES[:24])
+        times = self.times((0, syn), (1, write), (2, again[0]), (3, again[1]))
+        self.assertEqual(times, [(1, 1), (3, 3), (3, 3)])
+
+    def test_a_nodes_times_move_to_the_floors_clock(self) -> None:
+        def seen(machine: str, when: float) -> list[Sighting]:
+            return [Sighting(machine, b"", 0, 0, 0, b"", when, when)]
+
+        packets = Packets(seen("f", 1), seen("a", 1.031), seen("a", 1.04), seen("f", 1.011))
+        align_clocks(packets)
+        self.assertAlmostEqual(packets.arrived[0].first, 1.001)
+        self.assertAlmostEqual(packets.left[0].last, 1.01)

@@ -6,23 +6,27 @@ A gate that dropped every write would pass nearly all of checks.py.
 import json
 from bisect import bisect_left
 from collections import Counter
+from itertools import groupby
 
 from .checks import Findings, check, timed
 from .outages import EARLY, single_faults
 from .record import Request
 from .trace import MARGIN, Trace
 
+# The topics of two kinds of note.
+RELEASED, RESUMED = 10, 11
 
-def pipelined_writes(trace: Trace) -> list[Request]:
+
+def pipelined_writes(trace: Trace, styles: tuple[str, ...] = ("pipeline",)) -> list[Request]:
     requests = trace.record.requests
-    return [r for r in requests if r.kind == "write" and r.style == "pipeline" and r.sent]
+    return [r for r in requests if r.kind == "write" and r.style in styles and r.sent]
 
 
 @timed
 def harmless_faults_cost_nothing(trace: Trace) -> Findings:
     """A follower's fault, one stalled disk and a planned restart cost other stations no write."""
     record, writes = trace.record, pipelined_writes(trace)
-    for fault in single_faults(record.schedule):
+    for fault in single_faults(record):
         at = record.start + fault.at
         begin, end = at - EARLY, at + fault.seconds
         leaders = {trace.leader_of(it) for it in record.log if begin <= it.time < end}
@@ -68,7 +72,7 @@ def refused_writes_are_on_record(trace: Trace) -> Findings:
     counted = sum(refusal.count for refusal in trace.refusals())
     unlogged: Counter[int] = Counter()
     owed = 0
-    for request in pipelined_writes(trace):
+    for request in pipelined_writes(trace, ("pipeline", "flood")):
         if (request.station, request.pdu) not in trace.logged:
             unlogged[request.connection] += not trace.may_lose_count(request)
         elif request.answer and not request.refused and trace.calm(request.time):
@@ -76,6 +80,69 @@ def refused_writes_are_on_record(trace: Trace) -> Findings:
     possible = sum(map(len, trace.sent.values())) - len(trace.journeys)
     if not owed <= counted <= possible:
         yield f"the chain counts {counted} refusals, and should count {owed} to {possible}"
+
+
+@timed
+def refusals_end_with_their_cause(trace: Trace) -> Findings:
+    """Three deadlines after a flood's last request has been read, the node refuses no more."""
+    record = trace.record
+    for fault in (each for each in record.schedule if each.kind == "flood"):
+        end = record.start + fault.at + fault.seconds
+        others = (
+            record.start + f.at
+            for f in record.schedule
+            if f.at + f.seconds > end - record.start + 1e-3
+        )
+        until = min(others, default=record.requests[-1].time) - MARGIN
+        for node in fault.nodes:
+            writes = [w for w in pipelined_writes(trace, ("flood",)) if w.node == node]
+            read = max((w.held_at for w in writes if w.time < end), default=0)
+            after = [w for w in writes if max(end, read) + 3 * record.deadline < w.time < until]
+            if unlogged := [w for w in after if (w.station, w.pdu) not in trace.logged]:
+                yield f"{len(unlogged)} writes have no record, the last {unlogged[-1]}"
+
+
+@timed
+def a_floating_address_follows_the_living(trace: Trace) -> Findings:
+    """Within a second of one node's fault, a station that knows only that address writes again."""
+    record, writes = trace.record, pipelined_writes(trace, ("floating",))
+    served = sorted(w.time for w in writes if w.answer and not w.refused)
+    for fault in single_faults(record) if writes else ():
+        at = record.start + fault.at
+        # A holder keeps its address while it's cut off from the stations or its peers alone.
+        moves = fault.kind in ("pause", "kill", "restart", "power", "cut-all")
+        begin, end = at + 1, at + max(fault.seconds, 1.5)
+        if moves and bisect_left(served, begin) == bisect_left(served, end):
+            yield f"no write through the floating address in {fault}"
+
+
+@check
+def a_released_cell_is_left_alone(trace: Trace) -> Findings:
+    """A node that has said so answers no station and sends no write, even after a restart."""
+    record = trace.record
+    for release, undo in trace.releases():
+        begin, end = release["time"], undo["began"]
+        nodes = {node for node in record.raw if f"{node} has released" in release["out"]}
+        for sighting in record.packets.left:
+            if sighting.machine in nodes and begin < sighting.last < end:
+                yield f"left {sighting.last - begin:.3f} s into a release: {sighting}"
+        stations = nodes | {"any"} if nodes == set(record.raw) else nodes
+        for request in record.requests:
+            if request.node in stations and begin < request.time < request.answered < end:
+                yield f"answered {request.time - begin:.3f} s into a release: {request}"
+
+
+@check
+def a_release_is_on_record(trace: Trace) -> Findings:
+    """Each node that released the cell logs that, and logs its end."""
+    notes = [(note[25], chr(note[27])) for note in trace.bodies("note")]
+    for node in trace.record.raw:
+        due = sum(f"{node} has released" in release["out"] for release, _ in trace.releases())
+        topics = [topic for topic, name in notes if name == node and topic in (RELEASED, RESUMED)]
+        changes = [topic for topic, _ in groupby(topics)]
+        if changes != [RELEASED, RESUMED] * due:
+            yield f"{node} released the cell {due} times, and logged the topics {topics}"
+    yield from (str(undo) for _, undo in trace.releases() if undo["code"] != 0)
 
 
 @timed

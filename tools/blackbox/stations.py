@@ -10,7 +10,8 @@ from contextlib import suppress
 from typing import TextIO
 
 from . import wire
-from .layout import Controller, Plant
+from .capture import MODBUS_PORT
+from .layout import Controller, Fault, Plant
 
 # A station waits this many deadlines for an answer.
 PATIENCE = 2.4
@@ -19,6 +20,12 @@ RESENDS = 3
 RESENDERS = ("same-id", "new-id", "other-node")
 # How a station that connects for each command ends its connection.
 SCRIPTS = ("closes", "half-closes")
+# Stations that never wait for an answer.
+PIPELINES = ("pipeline", "floating", "flood")
+# The flood's stations have numbers from here on, and those that watch share the last as their unit.
+FIRST_FLOODER, SHARED_UNIT = 200, 247
+# A flood's station sends this many requests at a time, if its socket holds under so many bytes.
+FLOOD_BATCH, FLOOD_BACKLOG = 48, 8192
 
 # A station's behaviour is a generator, which yields the seconds until it wants to go on.
 Behaviour = Iterator[float]
@@ -27,13 +34,14 @@ Behaviour = Iterator[float]
 class Station:
     def __init__(self, floor: "Floor", style: str, node: str, controller: Controller) -> None:
         self.floor, self.style, self.node, self.controller = floor, style, node, controller
-        self.number = len(floor.stations) + 1
+        self.number = len(floor.stations) + (FIRST_FLOODER if style == "flood" else 1)
+        self.unit = SHARED_UNIT if style == "watch" else self.number
         self.reader: wire.Reader | None = None
         self.transaction = random.randrange(65536)
         self.answered: int | None = None
         self.retry_at = 0.0
         floor.stations.append(self)
-        self.note("station", style, controller.name)
+        self.note("station", style, controller.name, self.unit)
 
     def note(self, *fields: object, when: float | None = None) -> None:
         print(f"{when or time.time():.6f}", self.number, *fields, file=self.floor.record)
@@ -42,7 +50,12 @@ class Station:
         sock = socket.socket()
         self.reader = wire.Reader(sock)
         self.retry_at = time.time() + 0.05
-        sock.connect_ex((self.floor.addresses[self.node], self.controller.port))
+        if self.floor.host:
+            sock.bind((self.floor.host, 0))
+        if self.style == "floating":
+            sock.connect_ex((self.controller.floating, MODBUS_PORT))
+        else:
+            sock.connect_ex((self.floor.addresses[self.node], self.controller.port))
         self.floor.selector.register(sock, selectors.EVENT_READ, self)
         self.note("connect", self.node, sock.getsockname()[1])
 
@@ -57,7 +70,7 @@ class Station:
         self.answered = None
         if not self.reader and time.time() >= self.retry_at:
             self.connect()
-        data = wire.Frame(self.transaction, self.number, pdu).encode()
+        data = wire.Frame(self.transaction, self.unit, pdu).encode()
         when, sent, held = time.time(), 0, 0
         if self.reader:
             with suppress(OSError):
@@ -97,6 +110,27 @@ class Station:
                     # Half of the polls read the registers of the writes around them.
                     self.send("poll", wire.poll(self.number, serial + random.choice((0, 128))))
             yield random.uniform(0, 2) * 7 / 6 / rate
+
+    def flood(self, spans: list[tuple[float, float]], rate: float) -> Behaviour:
+        """Pipelines more than a controller can take, and a little before and afterwards."""
+        serial = 0
+        while True:
+            now = time.time()
+            is_on = any(begin < now < end for begin, end in spans)
+            is_blocked = self.reader and self.reader.unacknowledged() > FLOOD_BACKLOG
+            for _ in range(0 if is_blocked else FLOOD_BATCH if is_on else 1):
+                serial += 1
+                self.send("write", wire.tagged_write(self.number, serial))
+                if random.random() < 0.25:
+                    self.send("poll", wire.poll(self.number, serial + random.choice((0, 128))))
+            yield FLOOD_BATCH / rate if is_on else 0.1
+
+    def watch(self, watched: int) -> Behaviour:
+        """Sends the same poll as others do, so the gate may let them share a request."""
+        while True:
+            self.send("poll", wire.poll(watched, 0))
+            yield from self.await_answer()
+            yield 0.01
 
     def resend(self) -> Behaviour:
         """One request at a time: a write, again while it's unanswered, and then a poll."""
@@ -163,17 +197,23 @@ class Station:
 
 
 class Floor:
-    def __init__(self, plant: Plant, cell: str, rate: float, record: TextIO) -> None:
-        self.record, self.deadline = record, plant.deadline
+    def __init__(self, plant: Plant, record: TextIO, host: str | None = None) -> None:
+        self.record, self.deadline, self.host = record, plant.deadline, host
         self.selector = selectors.DefaultSelector()
         self.addresses = {name: socket.gethostbyname(host) for name, host in plant.hosts.items()}
         self.stations: list[Station] = []
         self.behaviours: list[Behaviour] = []
-        controllers = plant.cells[cell]
-        for place, node in enumerate(plant.hosts):
+
+    def add_stations(self, controllers: list[Controller], rate: float) -> None:
+        each = rate / len(controllers) / len(self.addresses)
+        for controller in (it for it in controllers if it.floating):
+            self.behaviours.append(Station(self, "floating", "any", controller).pipeline(3 * each))
+        for place, node in enumerate(self.addresses):
             for controller in controllers:
-                each = rate / len(controllers) / len(plant.hosts)
                 self.behaviours.append(Station(self, "pipeline", node, controller).pipeline(each))
+            watched = self.stations[0]
+            watcher = Station(self, "watch", node, watched.controller)
+            self.behaviours.append(watcher.watch(watched.number))
             for style in RESENDERS:
                 self.behaviours.append(Station(self, style, node, controllers[place]).resend())
             for style in SCRIPTS:
@@ -184,12 +224,24 @@ class Floor:
             babbled = [controllers[place], *telling][place % (1 + len(telling))]
             self.behaviours.append(Station(self, "babble", node, babbled).babble())
 
+    def add_flood(
+        self, controllers: list[Controller], schedule: list[Fault], start: float, rate: float
+    ) -> None:
+        """One controller of each kind gets `rate` writes a second through each flooded node."""
+        floods = [fault for fault in schedule if fault.kind == "flood"]
+        for node in self.addresses:
+            spans = [(start + f.at, start + f.at + f.seconds) for f in floods if node in f.nodes]
+            for controller in (it for it in controllers if it.name in ("dryer", "belt")):
+                self.behaviours.append(Station(self, "flood", node, controller).flood(spans, rate))
+
     def run(self, start: float, until: float) -> None:
         due = [(start + random.random() / 10, n) for n in range(len(self.behaviours))]
         heapq.heapify(due)
         while time.time() < until:
             self.listen(due[0][0] - time.time())
-            while due[0][0] <= (now := time.time()):
+            # However much is due, the answers must be read in between.
+            began = time.time()
+            while due[0][0] <= (now := time.time()) < began + 0.005:
                 when, number = due[0]
                 # After a stall of this process, don't make up for more than a moment.
                 when = max(when, now - 0.02) + next(self.behaviours[number])

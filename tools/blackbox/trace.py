@@ -2,13 +2,17 @@
 
 import json
 import struct
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import combinations, pairwise, product
+from functools import cache
+from itertools import accumulate, combinations, pairwise, product
+from math import inf
 
 from .layout import Fault
-from .record import Logged, Receipt, Record, Request
+from .packets import STEADY_CLOCKS
+from .record import Json, Logged, Receipt, Record, Request
 
 # Faults that others cause are known only by their place in the schedule, to within this time.
 SCHEDULE_SLACK = 1.0
@@ -16,8 +20,6 @@ SCHEDULE_SLACK = 1.0
 MARGIN = 0.1
 # After a fault and this time, the plant should be as good as new.
 RECOVERY = 2.0
-# Two machines' clocks drift apart by well under a millisecond in this time.
-STEADY_CLOCKS = 10
 
 # A write's unit and PDU. The unit is its station's number.
 Key = tuple[int, bytes]
@@ -65,6 +67,11 @@ class Trace:
         for key, journeys in self.logged.items():
             pair(journeys, self.received.get(key, []))
         self.changes = [event for event in record.events if event["event"] in ("up", "down")]
+        self.arrivals: dict[tuple[int, int, bytes], list[float]] = defaultdict(list)
+        for each in record.packets.arrived:
+            self.arrivals[each.port, each.transaction, each.pdu].append(each.first)
+        self.outages = cache(self.find_outages)
+        self.first_answers = {link: first_answers(each) for link, each in self.streams.items()}
         self.lead = self.clock_leads()
         lines = (line for line in next(iter(record.raw.values())) if '"term"' in line)
         terms = (line for line in map(json.loads, lines) if line["kind"] == "term")
@@ -73,7 +80,8 @@ class Trace:
 
     def leader_of(self, logged: Logged) -> str:
         """The node that appended a record."""
-        return max((term for term in self.terms if term[0] < logged.index), default=(0, ""))[1]
+        place = bisect_left(self.terms, (logged.index, ""))
+        return self.terms[place - 1][1] if place else ""
 
     def refusals(self) -> list[Refusal]:
         fields = (struct.unpack(">qqQ", body[-24:]) for body in self.bodies("refused"))
@@ -111,6 +119,11 @@ class Trace:
             return request.left_by
         return max(logged.time - self.lead.get(stretch(request), 0), request.time)
 
+    def seen_arriving(self, request: Request) -> float:
+        """When a capture saw it reach its node, or 0."""
+        times = self.arrivals.get((request.port, request.transaction, request.pdu), [])
+        return min((each for each in times if each > request.time - MARGIN), default=0)
+
     def calm(self, when: float) -> bool:
         """Whether this time is clear of the start, of every fault, and of TCP's back-off."""
         when -= self.record.start
@@ -124,9 +137,10 @@ class Trace:
 
     def read_by(self, request: Request) -> float:
         """When its node must have read a request. An overloaded one sets connections aside."""
-        later = [each for each in self.streams[request.connection] if each.time >= request.time]
-        answers = (each.answered for each in later if each.answer)
-        return min(answers, default=later[-1].left_by + SCHEDULE_SLACK)
+        stream = self.streams[request.connection]
+        place = bisect_left(stream, request.time, key=lambda each: each.time)
+        answered = self.first_answers[request.connection][place]
+        return answered if answered < inf else stream[-1].left_by + SCHEDULE_SLACK
 
     def may_lose_count(self, request: Request) -> bool:
         """Whether its node stopped so soon that a busy one may not have logged or counted it."""
@@ -144,7 +158,7 @@ class Trace:
             if not any(begin < r.time < at - MARGIN for r in self.record.receipts)
         )
 
-    def outages(self, node: str) -> list[tuple[float, float, str]]:
+    def find_outages(self, node: str) -> list[tuple[float, float, str]]:
         """When the node certainly counted for nothing in a quorum, and why."""
         changes = [e for e in self.changes if e["node"] == node]
         spans = [(a["time"], b["time"], a["kind"]) for a, b in pairwise(changes) if "kind" in a]
@@ -154,6 +168,23 @@ class Trace:
                 at = self.record.start + fault.at
                 spans.append((at + SCHEDULE_SLACK, at + fault.seconds, fault.kind))
         return spans
+
+    def exact(self, node: str) -> list[tuple[float, float, str]]:
+        """The faults of a node in namespaces, where every time is known and on one clock."""
+        spans = [e for e in self.record.events if e["event"] == "span"]
+        noted = [(e["began"], e["time"], e["kind"]) for e in spans if node in e["nodes"]]
+        return noted + [it for it in self.outages(node) if spans and it[2] in ("pause", "kill")]
+
+    def releases(self) -> Iterator[tuple[Json, Json]]:
+        """Each command that released this cell, with the one that undid it."""
+        cell, events = self.record.cell, self.record.events
+        orders = [e for e in events if e["event"] in ("release", "undo") and e["cell"] == cell]
+        return zip(orders[::2], orders[1::2], strict=True)
+
+    def stalled(self, receipt: Receipt) -> bool:
+        """Whether a cable was made to stall as it was on its way."""
+        stalls = (e for e in self.record.events if e.get("kind", "").startswith("stall"))
+        return any(e["began"] < receipt.time < e["time"] + 3 * MARGIN for e in stalls)
 
     def cut_from_stations(self, request: Request) -> Fault | None:
         """The cut that, with TCP's back-off after it, may have kept the request from its node."""
@@ -173,6 +204,11 @@ class Trace:
 
     def left_alone(self) -> Iterator[tuple[str, float, float]]:
         """Each running node that its stations can reach, while it has no quorum."""
+        for node, begin, end in self.without_peers():
+            if not any(a["began"] < end and begin < b["time"] for a, b in self.releases()):
+                yield node, begin, end
+
+    def without_peers(self) -> Iterator[tuple[str, float, float]]:
         spans = list(self.without_quorum())
         for absent, begin, end in spans:
             for node in set(self.record.raw) - absent:
@@ -184,6 +220,12 @@ class Trace:
                 told = any(a < end and begin < b for _, a, b in spans)
                 if kind == "cut-peers" and not told:
                     yield node, begin + MARGIN, end - MARGIN
+
+
+def first_answers(stream: list[Request]) -> list[float]:
+    """For each of a connection's requests, when it or any later one was first answered."""
+    times = (each.answered if each.answer else inf for each in reversed(stream))
+    return list(accumulate(times, min))[::-1]
 
 
 def stretch(request: Request) -> tuple[str, float]:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 READ, WRITE_ONE, WRITE_MANY, VENDOR = 3, 6, 16, 65
 NO_PATH = 10
+HEADER = 7
 # Linux's socket option, which Python doesn't name.
 SO_TIMESTAMPNS = 35
 
