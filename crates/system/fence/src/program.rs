@@ -20,13 +20,27 @@ pub(crate) struct Instruction {
 ///
 /// Acknowledgements and resets must still pass, or a late answer could not come back and the
 /// controller would never hear that the connection is gone.
+///
+/// A firewall may have rewritten a packet's mark, so a TCP socket's own tag counts too.
 pub(crate) fn instructions() -> Vec<Instruction> {
     assemble(&[
         Op::Copy(R6, R1), // Packet loads find the packet in r6.
         Op::Field(R7, SKB_MARK),
         Op::Copy(R0, R7),
         Op::Alu(RIGHT_SHIFT, R0, TICK_BITS),
+        Op::Jump(EQUAL, R0, TAG, Label::Tagged),
+        Op::Socket(R1),
+        Op::Jump(EQUAL, R1, 0, Label::Pass),
+        Op::Call(SK_FULLSOCK),
+        Op::Jump(EQUAL, R0, 0, Label::Pass),
+        Op::SocketField(R7, SOCKET_PROTOCOL),
+        Op::Jump(NOT_EQUAL, R7, libc::IPPROTO_TCP as u32, Label::Pass),
+        Op::SocketField(R7, SOCKET_MARK),
+        Op::Copy(R0, R7),
+        Op::Alu(RIGHT_SHIFT, R0, TICK_BITS),
         Op::Jump(NOT_EQUAL, R0, TAG, Label::Pass),
+        Op::SetField(SKB_MARK, R7), // For the fence under a tunnel.
+        Op::Here(Label::Tagged),
         // The packet is in time if 1 <= deadline - now <= HORIZON_TICKS, modulo the wrap-around.
         Op::Call(KTIME_GET_NS),
         Op::Alu(RIGHT_SHIFT, R0, TICK_SHIFT),
@@ -59,7 +73,13 @@ pub(crate) fn instructions() -> Vec<Instruction> {
         Op::Subtract(R7, R0),
         Op::Jump(NOT_EQUAL, R7, 0, Label::Drop),
         // Once a tunnel has wrapped the segment, the next fence could not tell that it is bare.
-        Op::SetField(SKB_MARK, R7),
+        // So it gets the latest deadline that there is.
+        Op::Call(KTIME_GET_NS),
+        Op::Alu(RIGHT_SHIFT, R0, TICK_SHIFT),
+        Op::Alu(ADD, R0, HORIZON_TICKS),
+        Op::Alu(AND, R0, TICK_MASK),
+        Op::Alu(OR, R0, TAG << TICK_BITS),
+        Op::SetField(SKB_MARK, R0),
         Op::Jump(ALWAYS, R0, 0, Label::Pass),
         Op::Here(Label::Drop),
         Op::Alu(MOVE, R0, TC_ACT_SHOT as u32),
@@ -81,6 +101,10 @@ enum Op {
     /// Loads a 32-bit field of the kernel's `struct __sk_buff`.
     Field(Register, i16),
     SetField(i16, Register),
+    /// Loads the pointer to the packet's socket, which may be null.
+    Socket(Register),
+    /// Loads a 32-bit field of the `struct bpf_sock` that r0 points to.
+    SocketField(Register, i16),
     /// Loads a big-endian number into r0, from an offset in the IP packet.
     Packet(u8, u32),
     /// Jumps forward if the register compares so with the constant.
@@ -91,6 +115,7 @@ enum Op {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Label {
+    Tagged,
     Ipv6,
     Tcp,
     Drop,
@@ -114,6 +139,8 @@ fn assemble(ops: &[Op]) -> Vec<Instruction> {
             Op::Alu(code, to, value) => (CLASS_ALU64 | code, to, R0, 0, value),
             Op::Field(to, offset) => (LOAD_WORD, to, R6, offset, 0),
             Op::SetField(offset, from) => (STORE_WORD, R6, from, offset, 0),
+            Op::Socket(to) => (LOAD_DOUBLE_WORD, to, R6, SKB_SOCKET, 0),
+            Op::SocketField(to, offset) => (LOAD_WORD, to, R0, offset, 0),
             Op::Packet(size, at) => (LOAD_PACKET | size, R0, R0, 0, libc::SKF_NET_OFF as u32 + at),
             Op::Jump(test, register, value, label) => {
                 (CLASS_JUMP | test, register, R0, distance(&ops[position + 1..], label), value)
@@ -144,11 +171,14 @@ const CLASS_ALU64: u8 = 0x07;
 const FROM_REGISTER: u8 = 0x08;
 const LOAD_PACKET: u8 = 0x20;
 const LOAD_WORD: u8 = 0x61;
+const LOAD_DOUBLE_WORD: u8 = 0x79;
 const STORE_WORD: u8 = 0x63;
 const HALF_WORD: u8 = 0x08;
 const BYTE: u8 = 0x10;
 
+const ADD: u8 = 0x00;
 const SUBTRACT: u8 = 0x10;
+const OR: u8 = 0x40;
 const AND: u8 = 0x50;
 const LEFT_SHIFT: u8 = 0x60;
 const RIGHT_SHIFT: u8 = 0x70;
@@ -162,8 +192,12 @@ const EXIT: u8 = 0x90;
 const LESS: u8 = 0xa0;
 
 const KTIME_GET_NS: u32 = 5;
+const SK_FULLSOCK: u32 = 95;
 const SKB_MARK: i16 = 8;
 const SKB_PROTOCOL: i16 = 16;
+const SKB_SOCKET: i16 = 168;
+const SOCKET_PROTOCOL: i16 = 12;
+const SOCKET_MARK: i16 = 16;
 const TC_ACT_SHOT: i32 = 2;
 /// No verdict: the interface's other filters still see the packet.
 const TC_ACT_UNSPEC: i32 = -1;

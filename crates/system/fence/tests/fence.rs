@@ -51,6 +51,22 @@ fn payload_passes_only_untagged_or_in_time() {
     assert!(node.run(installed).unwrap()[0].dropped_packets >= 4);
 }
 
+/// The test packet is UDP, so it shows nothing of such a rule.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_firewall_that_rewrites_only_the_marks_of_tcp_lets_no_late_write_out() {
+    let (node, controller) = Host::pair();
+    let rule = "type route hook output priority 0; meta l4proto tcp meta mark set 0;";
+    node.sh(&format!("nft 'table ip t {{ chain c {{ {rule} }}; }}'"));
+    raise(&node, CONTROLLER).unwrap();
+    for (deadline, passes) in [(now_ns() + 30_000 * MS, true), (now_ns(), false)] {
+        let (mut near, mut far) = connect(&node, &controller, CONTROLLER);
+        SockRef::from(&near).set_mark(Mark::until(deadline).bits()).unwrap();
+        near.write_all(b"w").unwrap();
+        assert_eq!(arrives(&mut far), passes);
+    }
+}
+
 /// Otherwise the socket of a paused process would live until its mark wraps around.
 #[test]
 #[ignore = "needs root, ip and nft"]
