@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use qgate_chain::{Outcome, Record};
+
+use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, outcome, pad, settle};
 use crate::site::{NODES, Output, Site, traffic};
 
 const WINDOW: &str = "--cell paint --from 2027-01-01T00:00:07Z --to 2027-01-01T00:00:09Z";
@@ -27,6 +30,27 @@ fn python_checks_an_export() {
     site.python(&format!("export --keys {}", other.path("keys").display()))
         .expect(1, "didn't sign");
     catches_every_edit(&site, || site.python("export"));
+}
+
+#[test]
+fn an_export_reaches_the_records_that_correct_its_writes() {
+    let late =
+        |of| Record::Late { origin: ORIGIN, time: after(0), of, late_us: 9, overtaken: true };
+    for is_late in [false, true] {
+        let (mut bodies, site) = (traffic(10), Site::new());
+        let end = if is_late { CONFIRMED } else { Outcome::InDoubt };
+        let write = settle(&mut bodies, command("oven", 8 * SECOND, &[6, 0, 1, 0, 1]), end);
+        pad(&mut bodies, 10_000);
+        let mut heads = site.sign(&NODES, &bodies[..100]);
+        bodies.push(if is_late { late(write).to_body() } else { outcome(write, CONFIRMED) });
+        heads.extend(site.sign(&NODES, &bodies));
+        site.fill("a", &bodies, &heads);
+        let export = site.qgate(&format!("export plant a {WINDOW}")).expect(0, "");
+        fs::write(site.path("export"), export.out).unwrap();
+        let log = |place| site.qgate(&format!("log {place} {WINDOW} --format jsonl")).json();
+        assert_eq!(log("export"), log("a"));
+        assert_eq!(log("a").len(), 1);
+    }
 }
 
 #[test]

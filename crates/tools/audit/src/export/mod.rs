@@ -2,7 +2,6 @@
 
 mod read;
 
-use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::Path;
@@ -141,28 +140,19 @@ fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     extent.ok_or_else(|| Error::Refused("the range holds no records".into()))
 }
 
-/// Where `records` end, if they go on until their last writes have an outcome.
+/// Where `records` end, if they go on to the last that tells what became of their writes.
 fn with_outcomes(chain: &Chain, records: Range<u64>) -> Result<u64, Error> {
     /// No write waits for its first outcome while so many other records are logged.
     const HORIZON: u64 = 16 * BLOCK_RECORDS;
-    let (mut open, mut end) = (BTreeSet::new(), records.end);
-    let from = records.start.max(records.end.saturating_sub(HORIZON));
-    for run in chain.walk(from..records.end + HORIZON) {
+    let mut end = records.end;
+    for run in chain.walk(records.end..records.end + HORIZON) {
         for linked in run?.iter() {
-            match linked.record() {
-                Record::Write(_) if records.contains(&linked.index) => {
-                    _ = open.insert(linked.index)
-                }
-                Record::Outcomes(outcomes) => {
-                    for _ in outcomes.filter(|(index, _)| open.remove(index)) {
-                        end = end.max(linked.index + 1);
-                    }
-                }
-                _ => {}
-            }
-            if linked.index >= records.end && open.is_empty() {
-                return Ok(end);
-            }
+            let is_about_them = match linked.record() {
+                Record::Outcomes(mut outcomes) => outcomes.any(|(of, _)| records.contains(&of)),
+                Record::Late { of, .. } => records.contains(&of),
+                _ => false,
+            };
+            end = end.max(if is_about_them { linked.index + 1 } else { 0 });
         }
     }
     Ok(end)
