@@ -49,6 +49,8 @@ pub(crate) enum Access {
     Write,
     /// A write that is only to be logged, as dropped for this reason.
     Forbidden(DropReason),
+    /// A write that the node has no time for. It's only counted, unless it's a resend.
+    Refused,
 }
 
 /// A [`Request`] that is kept.

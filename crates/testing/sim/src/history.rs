@@ -71,6 +71,8 @@ pub struct Request {
     pub pdu: Arc<[u8]>,
     /// Whether the process read it from its socket.
     pub taken: bool,
+    /// A script has its node refuse it, as in an overload.
+    pub finds_no_time: bool,
     /// The engine's replies. There should be one.
     pub replies: Vec<(Time, Reply)>,
     /// Whether an answer reached the station.

@@ -120,6 +120,16 @@ impl World {
         self.send(self.station_of(request), None, self.env.history.requests[request].pdu.clone())
     }
 
+    /// Has a request's station send another, with these bytes.
+    pub fn follow(&mut self, request: usize, pdu: &[u8]) -> Option<usize> {
+        self.send(self.station_of(request), None, pdu.into())
+    }
+
+    /// Has a request that was just sent be refused, as in an overload.
+    pub fn refuse(&mut self, request: usize) {
+        self.env.history.requests[request].finds_no_time = true;
+    }
+
     /// Has a request's station leave the connection that it was sent on.
     pub fn part(&mut self, request: usize, parting: Parting) {
         let connection = self.env.history.requests[request].connection();
@@ -291,6 +301,7 @@ impl World {
             is_write: pdu[0] != READ_REGISTERS,
             pdu,
             taken: false,
+            finds_no_time: false,
             replies: Vec::new(),
             heard: false,
             found_closed: false,

@@ -37,6 +37,19 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Takes a write that the node has no time for if it may be a resend, and says whether it did.
+    /// A resend that was refused would be taken for a new command when it came again.
+    pub fn offer_refused(&mut self, now: Now, request: Request<'_>) -> bool {
+        let cell = self.cells.get_mut(request.controller.cell.number);
+        let must_keep = cell.is_some_and(|Replica { consensus, gate, .. }| {
+            gate.ingress.must_keep(consensus, &gate.egress.controllers, &request)
+        });
+        if must_keep {
+            self.handle_request(now, Access::Refused, &request);
+        }
+        must_keep
+    }
+
     /// Reports that the connection of an [`Event::Resent`] is no longer open.
     pub fn handle_unheard(&mut self, now: Now, resend: LoggedResend) {
         self.control(now, resend.cell.id, |it, _| it.gate.ingress.handle_unheard(resend));

@@ -123,6 +123,10 @@ impl Stations {
                         at.instant,
                     ) =>
                 {
+                    if engine.offer_refused(now, request) {
+                        admitted += 1;
+                        return true;
+                    }
                     shed_writes += 1;
                     Exception::GATEWAY_NO_PATH
                 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
+use qgate_cell::Reply;
 use qgate_chain::{Answer, Outcome};
 
 use super::evidence::Logged;
@@ -90,15 +91,23 @@ fn key(request: &Request) -> Key<'_> {
 }
 
 fn may_be_resent(write: &Request) -> bool {
-    matches!(write.pdu[0], 5 | 6 | 15 | 16) && write.ticket.transaction != write.first_transaction
+    write.ticket.transaction != write.first_transaction
 }
 
+/// What came between a repeat that was dropped and its next try doesn't count.
 fn follows_only_repeats(history: &History, number: usize) -> bool {
     let connection = history.requests[number].connection();
-    let own = history.requests[..number].iter().filter(|it| it.connection() == connection);
     // A request that was held up can come after its own resend, and then counts as the repeat.
     let others = || history.requests.iter().filter(|it| it.connection() != connection);
-    own.into_iter().all(|own| own.is_write && others().any(|other| key(other) == key(own)))
+    let (mut is_in_run, mut dropped) = (true, Vec::new());
+    for own in history.requests[..=number].iter().filter(|it| it.connection() == connection) {
+        is_in_run = dropped.contains(&key(own))
+            || is_in_run && own.is_write && others().any(|other| key(other) == key(own));
+        if is_in_run && matches!(own.replies[..], [(_, Reply::Dropped(_))]) {
+            dropped.push(key(own));
+        }
+    }
+    is_in_run
 }
 
 /// Whether the chain had the controller's answer to `first` when `again` was logged.

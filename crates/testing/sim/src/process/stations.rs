@@ -104,12 +104,12 @@ impl Process {
             (sent.taken, age) = (true, now.since(arrival.instant));
             let (admission, at) = (&mut socket.admission, arrival.instant);
             let is_admitted = match sent.is_write {
+                _ if sent.finds_no_time => false,
                 true => admission.admit_write(now, reading, &timing, sent.ticket, at),
                 false => admission.admit_poll(reading, &timing, at),
             };
-            if is_admitted {
+            if self.submit(env, number, arrival, is_admitted) {
                 admitted += 1;
-                self.submit(env, number, arrival);
             } else {
                 self.refuse(env, number);
             }
@@ -120,7 +120,8 @@ impl Process {
         next.into_iter().for_each(|next| self.queue_to_read(env, next));
     }
 
-    fn submit(&mut self, env: &Env, number: usize, arrival: Now) {
+    /// Says whether the engine took the request.
+    fn submit(&mut self, env: &Env, number: usize, arrival: Now, is_admitted: bool) -> bool {
         let sent = &env.history.requests[number];
         let request = Request {
             ticket: sent.ticket,
@@ -136,13 +137,17 @@ impl Process {
             epoch: sent.epoch,
             pdu: &sent.pdu,
         };
+        if !(is_admitted || sent.is_write && self.engine.offer_refused(self.now, request)) {
+            return false;
+        }
         self.outstanding += 1;
         self.work(env, Work::Admit);
-        if sent.is_write {
-            self.engine.handle_write(self.now, request);
-        } else {
-            self.engine.handle_poll(self.now, request);
+        match (is_admitted, sent.is_write) {
+            (true, true) => self.engine.handle_write(self.now, request),
+            (true, false) => self.engine.handle_poll(self.now, request),
+            (false, _) => {}
         }
+        true
     }
 
     fn refuse(&mut self, env: &mut Env, number: usize) {

@@ -1,5 +1,7 @@
 //! Which frames are new commands, and which are resends.
 
+use qgate_cell::Reply;
+use qgate_chain::DropReason;
 use qgate_sim::{Fault, Ids, Load, Moment, NODES, Parting, Settings, World, ms, us};
 
 use crate::{
@@ -16,6 +18,10 @@ fn write_in_flight(world: &mut World) -> usize {
     world.poll(B, 0);
     world.run_for(ms(20));
     let request = world.write(B, 0).unwrap();
+    until_received(world, request)
+}
+
+fn until_received(world: &mut World, request: usize) -> usize {
     while deliveries(world.history(), request) == 0 {
         world.run_for(us(10));
     }
@@ -277,5 +283,107 @@ fn repeat_of_a_write_in_doubt_is_a_new_attempt_at_once() {
         let first = world.write(A, 0).unwrap();
         world.run_for(ms(1_500));
         assert_eq!(runs_after_resend(world, first), 2);
+    });
+}
+
+#[test]
+fn resend_of_a_vendors_function_is_carried_out_once() {
+    on_one_cell(|mut world| {
+        let poll = world.poll(B, 0).unwrap();
+        world.run_for(ms(20));
+        let first = world.follow(poll, &[0x41, 1, 2, 3]).unwrap();
+        until_received(&mut world, first);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        assert_eq!(runs_after_resend(world, first), 1);
+    });
+}
+
+/// A station that knows one address reaches its restarted node before that node's peers do.
+#[test]
+fn resend_that_is_dropped_for_want_of_a_leader_is_known_when_it_comes_again() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(50));
+        world.inject(Fault::Isolate(B), ms(500));
+        world.run_for(ms(200));
+        let dropped = world.resend_through(B, first).unwrap();
+        world.run_for(ms(2_000));
+        let again = world.resend(first).unwrap();
+        world.run_for(ms(100));
+        let history = passes(world);
+        let [dropped, again] = [dropped, again].map(|it| &history.requests[it]);
+        assert_eq!(dropped.ticket, again.ticket);
+        assert!(!dropped.heard && again.heard);
+        assert_eq!(deliveries(&history, first), 1);
+    });
+}
+
+#[test]
+fn resend_is_known_however_many_writes_its_node_answered_meanwhile() {
+    let settings =
+        Settings { controllers_per_cell: 2, controller_timeout: ms(1_000), ..Settings::default() };
+    let mut world = plant(Settings { service_time: us(100), ..settings }, 0);
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    world.inject(Fault::StallController(0), ms(900));
+    let first = world.write(B, 0).unwrap();
+    for _ in 0..1_200 {
+        world.write(B, 1);
+        world.run_for(us(700));
+    }
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(100));
+    assert_eq!(runs_after_resend(world, first), 1);
+}
+
+#[test]
+fn resend_is_known_however_many_requests_wait_behind_another() {
+    let settings =
+        Settings { controllers_per_cell: 2, controller_timeout: ms(1_000), ..Settings::default() };
+    let mut world = plant(settings, 0);
+    let firsts = [(0, ms(150)), (1, ms(50))].map(|(controller, stall)| {
+        world.poll(B, controller);
+        world.run_for(ms(20));
+        world.inject(Fault::StallController(controller), stall);
+        world.write(B, controller).unwrap()
+    });
+    world.run_for(ms(5));
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(30));
+    world.resend_through(C, firsts[0]);
+    for _ in 0..1_100 {
+        world.follow(firsts[0], &[3, 0, 0, 0, 20]);
+    }
+    world.run_for(ms(20));
+    world.resend_through(C, firsts[1]);
+    world.run_for(ms(300));
+    assert_eq!(deliveries(&passes(world), firsts[1]), 1);
+}
+
+#[test]
+fn resend_that_an_overloaded_node_has_no_time_for_is_carried_out_once() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        let refused = world.resend_through(C, first).unwrap();
+        world.refuse(refused);
+        world.run_for(ms(100));
+        if !world.history().requests[refused].heard {
+            world.resend(first);
+            world.run_for(ms(100));
+        }
+        assert_eq!(deliveries(&passes(world), first), 1);
+    });
+}
+
+#[test]
+fn new_command_that_an_overloaded_node_has_no_time_for_is_only_counted() {
+    on_one_cell(|mut world| {
+        let refused = world.write(C, 0).unwrap();
+        world.refuse(refused);
+        world.run_for(ms(100));
+        let history = passes(world);
+        assert_eq!(history.requests[refused].replies[0].1, Reply::Dropped(DropReason::Overload));
+        assert!(logged(&history, refused).is_none());
     });
 }

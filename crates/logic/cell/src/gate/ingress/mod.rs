@@ -8,10 +8,10 @@ mod order;
 mod relay;
 mod resends;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qgate_chain::{Origin, Record, Topic, WallTime, WriteRef};
+use qgate_chain::{DropReason, Origin, Record, Topic, WallTime, WriteRef};
 use qgate_consensus::wire::{self};
 use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, Log, PEERS, PeerIndex, micros};
 use qgate_prefetch::prefetch_all;
@@ -102,6 +102,22 @@ impl Ingress {
         } else {
             self.admit(host, controllers, access, request, now);
         }
+    }
+
+    /// Whether a write can't be refused until it's known not to be a resend.
+    pub(crate) fn must_keep(
+        &mut self,
+        consensus: &Consensus,
+        controllers: &Controllers,
+        write: &Request<'_>,
+    ) -> bool {
+        self.resends.must_screen(Access::Refused, write)
+            && (write.earlier == 0 && !self.is_informed(consensus)
+                || self.resends.is_repeat(
+                    consensus.log(),
+                    &controllers[write.controller.slot].config,
+                    write,
+                ))
     }
 
     /// Has a note put in the chain, once, as soon as there is a quorum.
@@ -253,35 +269,30 @@ impl Ingress {
         consensus: &Consensus,
         controllers: &Controllers,
     ) {
-        // A leader that has this node's status has told it of all unreported writes.
-        let is_informed = match self.route() {
-            Route::Leader { peer: Some(peer), .. } => {
-                consensus.member(peer).is_some_and(|status| status.has_yours)
-            }
-            route => route.has_leader(),
-        };
-        let mut blocked = BTreeSet::new();
-        for mut waiting in self.resends.take_waiting() {
-            let Request { ticket, controller, .. } = waiting.request();
-            let controller = &controllers[controller.slot].config;
-            let screening = if blocked.contains(&ticket.connection) {
-                Screening::Wait
-            } else {
-                self.resends.screen(host, consensus.log(), is_informed, controller, &mut waiting)
-            };
-            let (access, request) = (waiting.access, waiting.request());
-            match screening {
-                Screening::New => self.admit(host, controllers, access, &request, waiting.since),
-                Screening::Resend { of, answer } => {
-                    let handle = relay::keep_write(host, &request, controller);
-                    self.relay.push_resend(host, handle, of, answer);
+        let is_informed = self.is_informed(consensus);
+        let mut connections = BTreeMap::new();
+        self.resends.swap_waiting(&mut connections);
+        connections.retain(|_, requests| {
+            while let Some(waiting) = requests.front_mut() {
+                let controller = &controllers[waiting.request().controller.slot].config;
+                let screening =
+                    self.resends.screen(host, consensus.log(), is_informed, controller, waiting);
+                let (access, request) = (waiting.access, waiting.request());
+                match screening {
+                    Screening::New => {
+                        self.admit(host, controllers, access, &request, waiting.since)
+                    }
+                    Screening::Resend { of, answer } => {
+                        let handle = relay::keep_write(host, &request, controller);
+                        self.relay.push_resend(host, handle, of, answer);
+                    }
+                    Screening::Wait => return true,
                 }
-                Screening::Wait => {
-                    blocked.insert(ticket.connection);
-                    self.resends.wait_again(waiting);
-                }
+                requests.pop_front();
             }
-        }
+            false
+        });
+        self.resends.swap_waiting(&mut connections);
     }
 
     /// Has all that is under way sent again, since the old route may have lost it.
@@ -332,6 +343,16 @@ impl Ingress {
         next_sequence
     }
 
+    /// A leader that has this node's status has told it of all unreported writes.
+    fn is_informed(&self, consensus: &Consensus) -> bool {
+        match self.route() {
+            Route::Leader { peer: Some(peer), .. } => {
+                consensus.member(peer).is_some_and(|status| status.has_yours)
+            }
+            route => route.has_leader(),
+        }
+    }
+
     fn admit(
         &mut self,
         host: &mut Host,
@@ -340,6 +361,15 @@ impl Ingress {
         request: &Request<'_>,
         since: Instant,
     ) {
+        if access == Access::Refused {
+            self.relay.count_refused(host.now.wall, 1);
+            let reply = Reply::Dropped(DropReason::Overload);
+            return host.events.push_back(Event::Reply {
+                ticket: request.ticket,
+                reply,
+                waited: None,
+            });
+        }
         let (turn, controller) = (host.next_turn(), &controllers[request.controller.slot].config);
         if access != Access::Poll {
             let write = (turn, relay::keep_write(host, request, controller));

@@ -11,24 +11,23 @@
 mod peer_writes;
 mod screening;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros};
-use qgate_modbus::function::{WRITE_COIL, WRITE_COILS, WRITE_REGISTER, WRITE_REGISTERS};
 use qgate_prefetch::{prefetch, prefetch_all};
 
 use self::peer_writes::{PeerWrites, index_before, is_from};
 pub(super) use self::screening::Screening;
-use self::screening::Waiting;
+use self::screening::{NextResend, Waiting};
 use crate::request::LoggedResend;
 use crate::wire::UnreportedWrite;
 
-/// More than a cell has in flight. Past it, the oldest are forgotten.
-const UNREPORTED_MAX: usize = 1024;
+/// More than a cell forwards while one write awaits its answer. Past it, the oldest are forgotten.
+const UNREPORTED_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(in crate::gate) struct Resends {
@@ -36,18 +35,20 @@ pub(in crate::gate) struct Resends {
     /// Each lost node's first unreported write, and when its writes can no longer be resent.
     losses: Vec<(Origin, Instant)>,
     unreported: BTreeMap<WriteRef, Unreported>,
-    /// How many resends each of this node's connections has carried, while there are unreported writes.
-    resent_on: BTreeMap<u64, u32>,
+    /// This node's connections on which a later frame than the first may be a resend, and until when.
+    resending: BTreeMap<u64, (NextResend, Instant)>,
     /// How much of the log has been searched for unreported writes and their outcomes.
     searched: u64,
     /// The lowest index whose answer that search has found since the peers were told.
     first_answered: Option<u64>,
-    /// Frames that may be resends, and the requests behind them on their connections.
-    waiting: Vec<Waiting>,
+    /// By connection, a frame that may be a resend, and the requests behind it.
+    waiting: BTreeMap<u64, VecDeque<Waiting>>,
 }
 
 struct Unreported {
     body: Box<[u8]>,
+    /// Saves a search from decoding each body.
+    transaction: u16,
     /// The controller's, once the log has it.
     answer: Option<Box<[u8]>>,
     until: Instant,
@@ -61,7 +62,7 @@ struct Unreported {
 
 impl Resends {
     pub(super) fn prefetch(&self) {
-        prefetch_all!(self.waiting, self.resent_on);
+        prefetch_all!(self.waiting, self.resending);
     }
 
     pub(super) fn prefetch_reports(&self) {
@@ -103,14 +104,14 @@ impl Resends {
         now: Instant,
         told: UnreportedWrite<'_>,
     ) -> Result<(), PacketError> {
-        let Record::Write(_) = Record::decode(told.body)? else {
+        let Record::Write(Write { transaction, .. }) = Record::decode(told.body)? else {
             return Err(PacketError::Misbehaved("only a write can be unreported"));
         };
         let remaining = Duration::from_micros(told.remaining_us.into()).min(RESEND_WINDOW);
         if !self.unreported.contains_key(&told.write) {
             self.searched = self.searched.min(told.write.index);
         }
-        let known = self.remember(told.write, told.body, now + remaining);
+        let known = self.remember(told.write, told.body, transaction, now + remaining);
         known.answer = known.answer.take().or(told.answer.map(Into::into));
         known.unheard = known.unheard.max(told.unheard);
         Ok(())
@@ -159,7 +160,8 @@ impl Resends {
             match entry.record() {
                 Record::Write(write) => {
                     if let Some(until) = self.resendable_until(&write) {
-                        self.remember(WriteRef { index, tag: entry.hash.tag() }, entry.body, until);
+                        let at = WriteRef { index, tag: entry.hash.tag() };
+                        self.remember(at, entry.body, write.transaction, until);
                     }
                 }
                 Record::Outcomes(list) => list.for_each(|(of, it)| self.settle(log, of, it)),
@@ -199,8 +201,8 @@ impl Resends {
         while let Some(first) = self.unreported.first_entry().filter(|it| it.get().until <= now) {
             first.remove();
         }
-        if self.unreported.is_empty() {
-            self.resent_on.clear();
+        while let Some(first) = self.resending.first_entry().filter(|it| it.get().1 <= now) {
+            first.remove();
         }
     }
 
@@ -212,12 +214,19 @@ impl Resends {
         self.losses.iter().find(|&&(first, _)| is_resendable(write, first)).map(|&(_, until)| until)
     }
 
-    fn remember(&mut self, write: WriteRef, body: &[u8], until: Instant) -> &mut Unreported {
+    fn remember(
+        &mut self,
+        write: WriteRef,
+        body: &[u8],
+        transaction: u16,
+        until: Instant,
+    ) -> &mut Unreported {
         if self.unreported.len() == UNREPORTED_MAX && !self.unreported.contains_key(&write) {
             self.unreported.pop_first();
         }
         let anew = || Unreported {
             body: body.into(),
+            transaction,
             answer: None,
             until,
             last_resend: 0,
@@ -229,18 +238,22 @@ impl Resends {
 
     /// Takes the outcome of the log's write at `index`.
     fn settle(&mut self, log: &Log, index: u64, outcome: Outcome<&[u8]>) {
-        let Outcome::Forwarded { answer, .. } = outcome else { return };
-        for (&write, known) in self.unreported.range_mut(at_index(index)) {
-            // A peer's word can be about a record that another has since replaced.
-            let chain = log.applied();
-            let is_in_log = log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write);
-            if is_in_log
-                && known.answer.is_none()
-                && let Some(answer) = answer.pdu(known.record().pdu)
-            {
-                known.answer = Some(answer.into());
-                self.first_answered = Some(self.first_answered.map_or(index, |it| it.min(index)));
+        // A peer's word can be about a record that another has since replaced.
+        let chain = log.applied();
+        let is_in_log =
+            |write| log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write);
+        let mut listed = self.unreported.range_mut(at_index(index));
+        let Some((&write, known)) = listed.find(|it| is_in_log(*it.0)) else { return };
+        match outcome {
+            Outcome::Dropped(_) => _ = self.unreported.remove(&write),
+            Outcome::Forwarded { answer, .. } if known.answer.is_none() => {
+                known.answer = answer.pdu(known.record().pdu).map(Into::into);
+                if known.answer.is_some() {
+                    self.first_answered =
+                        Some(self.first_answered.map_or(index, |it| it.min(index)));
+                }
             }
+            _ => {}
         }
     }
 }
@@ -275,18 +288,13 @@ fn at_index(index: u64) -> RangeInclusive<WriteRef> {
 fn is_resendable(write: &Write<'_>, first: Origin) -> bool {
     // A client that starts its ids afresh repeats the first id in new commands.
     matches!(write.version, WriteVersion::V2 { resendable: true, .. })
-        && is_idempotent(write.pdu)
         && is_from(write.origin, first)
-}
-
-/// Whether carrying the write out twice in a row leaves the same values as once.
-fn is_idempotent(pdu: &[u8]) -> bool {
-    matches!(pdu[0], WRITE_COIL | WRITE_REGISTER | WRITE_COILS | WRITE_REGISTERS)
 }
 
 #[cfg(test)]
 mod tests {
     use qgate_chain::{Answer, Hash, Summary, WallTime};
+    use qgate_modbus::function::WRITE_REGISTER;
 
     use super::*;
 

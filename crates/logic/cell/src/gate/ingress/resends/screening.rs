@@ -1,15 +1,23 @@
 //! Tells whether a frame is a resend, and keeps it back while that can't be known.
 
-use qgate_chain::{Origin, Write, WriteRef};
-use qgate_consensus::{Instant, Log};
+use std::collections::{BTreeMap, VecDeque};
 
-use super::{Resends, is_idempotent};
+use qgate_chain::{Origin, Write, WriteRef};
+use qgate_consensus::{Instant, Log, RESEND_WINDOW};
+
+use super::Resends;
 use crate::config::ControllerConfig;
 use crate::host::Host;
 use crate::request::{Access, OwnedRequest, Request};
 
-/// Past this many waiting requests, a frame that may be a resend is a new attempt.
-const WAITING_MAX: usize = 1024;
+/// Which frame may be a resend, on a connection that is not known to have carried anything new.
+#[derive(Clone, Copy)]
+pub(super) enum NextResend {
+    /// The one that follows this many requests.
+    After(u32),
+    /// The one with this transaction id. Its first try ran out of time before it could be screened.
+    Again(u16),
+}
 
 /// A request that is kept back until it's known whether it, or one before it, is a resend.
 pub(in crate::gate) struct Waiting {
@@ -29,25 +37,21 @@ pub(in crate::gate) enum Screening {
 impl Resends {
     /// Whether a request must [`wait`](Self::wait) to be screened.
     pub(in crate::gate) fn must_screen(&self, access: Access, request: &Request<'_>) -> bool {
-        let connection = request.ticket.connection;
-        self.may_be_resend(access, request) && self.waiting.len() < WAITING_MAX
-            || self.waiting.iter().any(|it| it.request().ticket.connection == connection)
+        self.may_be_resend(access, request) || self.waiting.contains_key(&request.ticket.connection)
     }
 
     pub(in crate::gate) fn wait(&mut self, now: Instant, access: Access, request: &Request<'_>) {
-        self.waiting.push(Waiting { access, since: now, request: request.into(), original: None });
-    }
-
-    pub(in crate::gate) fn wait_again(&mut self, waiting: Waiting) {
-        self.waiting.push(waiting);
+        let waiting = Waiting { access, since: now, request: request.into(), original: None };
+        self.waiting.entry(request.ticket.connection).or_default().push_back(waiting);
     }
 
     pub(in crate::gate) fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }
 
-    pub(in crate::gate) fn take_waiting(&mut self) -> Vec<Waiting> {
-        std::mem::take(&mut self.waiting)
+    /// Exchanges the requests that wait for these.
+    pub(in crate::gate) fn swap_waiting(&mut self, waiting: &mut BTreeMap<u64, VecDeque<Waiting>>) {
+        std::mem::swap(&mut self.waiting, waiting);
     }
 
     /// Says what a request is, once those before it on its connection have been screened. A node
@@ -91,20 +95,45 @@ impl Resends {
         };
         let found = waiting.original.and_then(judge);
         let found = found.or_else(|| self.originals(log, controller, request).find_map(judge));
-        let Some((original, screening)) = found else { return Screening::New };
+        let Some((original, screening)) = found else {
+            match is_informed {
+                true => _ = self.resending.remove(&request.ticket.connection),
+                false => self.expect(now, request, NextResend::Again(request.ticket.transaction)),
+            }
+            return Screening::New;
+        };
         waiting.original = Some(original);
         if let Screening::Resend { .. } = screening {
-            *self.resent_on.entry(request.ticket.connection).or_default() += 1;
+            self.expect(now, request, NextResend::After(request.earlier + 1));
         }
         screening
     }
 
+    /// Whether it has the same id and bytes as a write that its node hasn't reported.
+    pub(in crate::gate) fn is_repeat(
+        &mut self,
+        log: &Log,
+        controller: &ControllerConfig,
+        request: &Request<'_>,
+    ) -> bool {
+        self.peers.iter_mut().for_each(|peer| peer.search(log));
+        self.originals(log, controller, request).next().is_some()
+    }
+
     /// Whether it's a write on a connection that has carried nothing but resends.
     fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
-        access == Access::Write
-            && is_idempotent(request.pdu)
+        let is_next = |&(next, _): &(NextResend, Instant)| match next {
+            NextResend::After(earlier) => request.earlier == earlier,
+            NextResend::Again(transaction) => request.ticket.transaction == transaction,
+        };
+        matches!(access, Access::Write | Access::Refused)
             && (request.earlier == 0
-                || self.resent_on.get(&request.ticket.connection) == Some(&request.earlier))
+                || self.resending.get(&request.ticket.connection).is_some_and(is_next))
+    }
+
+    fn expect(&mut self, now: Instant, request: &Request<'_>, next: NextResend) {
+        let entry = self.resending.entry(request.ticket.connection);
+        entry.or_insert((next, now + RESEND_WINDOW)).0 = next;
     }
 
     /// The writes that it repeats, of lost nodes and then of peers that have yet to report them.
@@ -115,7 +144,8 @@ impl Resends {
         request: &'a Request<'_>,
     ) -> impl Iterator<Item = (WriteRef, Origin)> {
         let transaction = request.ticket.transaction;
-        let of_lost = self.unreported.iter().map(|(&write, it)| (write, it.record()));
+        let of_lost = self.unreported.iter().filter(move |(_, it)| it.transaction == transaction);
+        let of_lost = of_lost.map(|(&write, it)| (write, it.record()));
         let of_peers = self.peers.iter().flat_map(move |it| it.with_transaction(log, transaction));
         let all = of_lost.chain(of_peers).filter(|(_, it)| repeats(request, &controller.name, it));
         all.map(|(at, write)| (at, write.origin))
