@@ -85,6 +85,7 @@ pub struct Permit {
     pub(crate) controller: ControllerId,
     pub(crate) write: WriteRef,
     pub(crate) deadline: Instant,
+    pub(crate) send_by: Instant,
     pub(crate) arrival: Instant,
     pub(crate) unit: u8,
     pub(crate) pdu: Pdu,
@@ -155,6 +156,11 @@ impl Permit {
     /// No byte of the write may leave the machine after this.
     pub fn deadline(&self) -> Instant {
         self.deadline
+    }
+
+    /// The same, or the end of its leases if that comes first.
+    pub fn send_by(&self) -> Instant {
+        self.send_by
     }
 
     /// The write's record.

@@ -51,6 +51,12 @@ impl Timing {
         self.deadline - self.wire_margin()
     }
 
+    /// How long a packet lets its receiver send leased writes. A successor's hold then ends in
+    /// time for a write that arrived just as the old leader fell silent.
+    pub fn lease(&self) -> Duration {
+        self.cutoff() - self.wire_margin() * 2
+    }
+
     /// A write with less time left than this isn't worth sending. If the fence stops it after all,
     /// only a reset of the connection gets it out of the socket.
     pub fn send_time(&self) -> Duration {

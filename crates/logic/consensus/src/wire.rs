@@ -38,6 +38,8 @@ pub struct Header {
     pub position: u64,
     pub(crate) sent_at: Instant,
     pub(crate) hears_you: bool,
+    /// The end of the receiver's lease, on its own clock.
+    pub(crate) leased_until: Instant,
 }
 
 /// What a packet must quote for its messages to be accepted.
@@ -123,6 +125,8 @@ pub struct StreamedRecord<'a> {
     /// The tag of its hash.
     #[serde(with = "postcard::fixint::le")]
     pub tag: u64,
+    /// Whether it's a write that the sender will send only while it holds the receiver's lease.
+    pub(crate) is_leased: bool,
     #[serde(borrow)]
     pub(crate) record: AppendedRecord<'a>,
 }

@@ -46,6 +46,10 @@ pub trait Sendable {
     fn pdu(&self) -> &[u8];
     /// No byte of it may leave after this. A read has [`Instant::NEVER`].
     fn deadline(&self) -> Instant;
+    /// Nor after this, which is earlier for a write whose lease ends first.
+    fn send_by(&self) -> Instant {
+        self.deadline()
+    }
 }
 
 impl<J: Journal> RequestSource for Engine<J> {
@@ -115,6 +119,10 @@ impl Sendable for Permit {
 
     fn deadline(&self) -> Instant {
         self.deadline()
+    }
+
+    fn send_by(&self) -> Instant {
+        self.send_by()
     }
 }
 

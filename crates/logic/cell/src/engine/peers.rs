@@ -28,6 +28,7 @@ impl<J: Journal> Engine<J> {
     ) -> Result<(), PacketError> {
         self.set_time(now);
         let (header, messages) = wire::take_header(packet)?;
+        let now = self.host.now;
         let reception =
             self.host.base.links[peer.0].receive(now.instant, &self.host.base.timing, &header);
         if let Some(incarnation) = reception.ended {

@@ -16,6 +16,7 @@ mod storage;
 mod streaming;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_chain::{Members, Origin, Summary, Topic};
@@ -49,6 +50,8 @@ pub struct Consensus {
     state: State,
     storage: Storage,
     upstream: Option<Upstream>,
+    /// The latest records that came over this link, none of which can be sent without its lease.
+    leased: Option<(PeerId, Range<u64>)>,
     /// The latest terms that a peer was seen to lead.
     leaders: VecDeque<(u64, PeerIndex)>,
     /// Elections in a row that this node stood in and that ran out of time.
@@ -139,6 +142,7 @@ impl Consensus {
             state: State::Follower,
             storage,
             upstream: None,
+            leased: None,
             leaders: VecDeque::new(),
             timeouts: 0,
             recovered_at: host.instant(),
@@ -229,7 +233,7 @@ impl Consensus {
     /// Starts loading what a steady cell's traffic uses, without following a pointer.
     pub fn prefetch(&self) {
         self.storage.prefetch();
-        prefetch_all!(self.cell, self.links, self.upstream, self.state);
+        prefetch_all!(self.cell, self.links, self.upstream, self.leased, self.state);
         self.peers.iter().for_each(|peer| prefetch_all!(peer.downstream, peer.acked));
     }
 
@@ -300,6 +304,11 @@ impl Consensus {
     pub fn appender_of(&self, index: u64) -> Option<PeerId> {
         let term = self.log().term_at(index)?;
         self.leaders.iter().find(|(led, _)| *led == term).map(|&(_, peer)| self.peer_id(peer))
+    }
+
+    /// The link whose lease the appender of the write at `index` needs to send it, if it needs one.
+    pub fn lease_for(&self, index: u64) -> Option<PeerId> {
+        self.leased.as_ref().filter(|(_, records)| records.contains(&index)).map(|it| it.0)
     }
 
     /// Whether no change of role is under way, so that only traffic can change anything.

@@ -56,6 +56,18 @@ impl Consensus {
         body: &[u8],
         expires: Instant,
     ) -> WriteRef {
+        self.propose_write(host, record, body, expires, false)
+    }
+
+    /// The same. If it `is_leased`, this process also won't send it without both peers' leases.
+    pub fn propose_write(
+        &mut self,
+        host: &mut Host,
+        record: &Record<'_>,
+        body: &[u8],
+        expires: Instant,
+        is_leased: bool,
+    ) -> WriteRef {
         let (index, hash) = (self.log().len(), self.log().head().link(body));
         let State::Leader(lead) = &mut self.state else { panic!("only a leader appends") };
         assert!(lead.successor.is_none(), "a handover has fixed the end of the log");
@@ -65,7 +77,7 @@ impl Consensus {
         }
         let entry = Entry { hash, expires, body };
         self.storage.append(host, record, entry);
-        PEERS.into_iter().for_each(|peer| self.stream(host, peer, index, entry));
+        PEERS.into_iter().for_each(|peer| self.stream(host, peer, index, entry, is_leased));
         WriteRef { index, tag: hash.tag() }
     }
 
@@ -344,6 +356,7 @@ impl Consensus {
     fn truncate(&mut self, host: &mut Host, len: u64) {
         assert!(!self.is_leader(), "a leader only appends");
         self.storage.truncate(host, len);
+        self.leased = None;
         for downstream in self.peers.iter_mut().filter_map(|peer| peer.downstream.as_mut()) {
             downstream.next = downstream.next.min(len);
         }
@@ -481,7 +494,9 @@ mod tests {
         follower.upstream =
             Some(Upstream { peer: 0, term: 2, fetch_at, matched, was_sealed: false, acked: 0 });
         let record = AppendedRecord { remaining_us: 0, body: &body };
-        let streamed = StreamedRecord { number: 0, term: 2, index: 2, uncommitted: 2, tag, record };
+        let (term, index, is_leased) = (2, 2, false);
+        let streamed =
+            StreamedRecord { number: 0, term, index, uncommitted: 2, tag, is_leased, record };
         follower.handle_streamed(host, 0, &streamed).expect("the leader is honest")
     }
 

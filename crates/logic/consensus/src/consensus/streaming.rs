@@ -21,7 +21,8 @@ impl Consensus {
         peer: PeerIndex,
         streamed: &StreamedRecord<'_>,
     ) -> Result<bool, PacketError> {
-        let &StreamedRecord { number, term, index, uncommitted, tag, ref record } = streamed;
+        let &StreamedRecord { number, term, index, uncommitted, tag, is_leased, ref record } =
+            streamed;
         let is_next = index == self.log().len() && self.may_promise(term);
         let Some(upstream) = upstream_for(&mut self.upstream, peer, term) else { return Ok(false) };
         // The length alone could be that of an older term's records.
@@ -41,9 +42,13 @@ impl Consensus {
         upstream.matched = Some(index + 1);
         self.storage.append_streamed(host, &record, entry);
         self.storage.commit(index.saturating_sub(uncommitted));
+        let link = self.peer_id(peer);
+        let run = self.leased.take().filter(|(over, run)| (*over, run.end) == (link, index));
+        self.leased = (is_leased || streamed.record.remaining_us == 0)
+            .then(|| (link, run.map_or(index, |(_, run)| run.start)..index + 1));
 
         let (flush, priority) = (host.disk.next_flush(), self.log().last_priority());
-        host.link_mut(self.peer_id(peer)).incoming.take(number, flush, self.cell.number, priority);
+        host.link_mut(link).incoming.take(number, flush, self.cell.number, priority);
         Ok(true)
     }
 
@@ -68,6 +73,7 @@ impl Consensus {
         peer: PeerIndex,
         index: u64,
         entry: Entry<'_>,
+        is_leased: bool,
     ) {
         let (term, committed) = (self.term(), self.log().commit_len());
         let (priority, record) =
@@ -83,7 +89,7 @@ impl Consensus {
         downstream.is_commit_due = false;
         let number = link.outgoing.push(Awaited { cell: self.cell.number, term, len: index + 1 });
         let (uncommitted, tag) = (index - committed, entry.hash.tag());
-        let streamed = StreamedRecord { number, term, index, uncommitted, tag, record };
+        let streamed = StreamedRecord { number, term, index, uncommitted, tag, is_leased, record };
         wire::put_log_message(link.outbox(priority), self.cell, LogMessage::Streamed(streamed));
     }
 }

@@ -9,6 +9,7 @@
 //! from an earlier incarnation is accepted once a later one is known.
 
 mod clock;
+mod lease;
 mod liveness;
 mod names;
 mod outbox;
@@ -20,6 +21,7 @@ use std::time::Duration;
 pub use self::clock::ClockBound;
 use serde::Serialize;
 
+use self::lease::Lease;
 use self::liveness::Liveness;
 use self::names::Names;
 use self::outbox::Outbox;
@@ -39,6 +41,8 @@ pub struct Link {
     pub liveness: Liveness,
     /// Whether its machine is.
     pub pings: PingTimes,
+    /// Until when each may send its leased writes.
+    pub lease: Lease,
     /// Cells that have something to say, each at most once.
     pub listed: VecDeque<CellNumber>,
     /// The peer's numbers for its cells.
@@ -88,6 +92,7 @@ impl Link {
             name: name.to_owned(),
             liveness: Liveness::default(),
             pings: PingTimes::default(),
+            lease: Lease::default(),
             listed: VecDeque::new(),
             names: Names::default(),
             outgoing: OutgoingStream::default(),
@@ -127,6 +132,7 @@ impl Link {
             _ => {
                 reception.ended = self.incarnation();
                 self.names = Names::default();
+                self.lease.handle_new_peer();
                 reception.starts_session = true;
                 self.end_session();
             }
@@ -149,6 +155,8 @@ impl Link {
         let addressed = header.to.is_some_and(|to| to.incarnation == self.nonce.incarnation);
         self.urgent |= !self.liveness.hears();
         self.liveness.heard(now, timing, addressed && header.hears_you);
+        let held_until = if addressed { header.leased_until } else { Instant::default() };
+        self.urgent |= self.lease.handle_packet(now, timing, header.sent_at, held_until);
 
         if header.to == Some(self.nonce) {
             if header.position == self.expected_position && follows {
@@ -271,6 +279,7 @@ impl Link {
             position: self.position,
             sent_at: now,
             hears_you: self.liveness.hears(),
+            leased_until: self.lease.given_until(),
         };
         wire::put(out, &header);
         let is_empty = self.outbox.take_piece(out);

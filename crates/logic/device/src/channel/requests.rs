@@ -67,7 +67,7 @@ impl<Q: RequestSource> Channel<Q> {
                 Some(Dispatch::Write(permit)) => {
                     let timing = step.queue.timing_of(step.key);
                     let head_start = connection.stream.head_start(step.sockets, &timing);
-                    let send_by = permit.deadline() - head_start;
+                    let send_by = permit.send_by() - head_start;
                     return Some(Job::Write(permit, send_by));
                 }
                 Some(Dispatch::Poll(poll)) => return Some(Job::Poll(poll)),

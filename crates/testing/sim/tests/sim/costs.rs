@@ -60,13 +60,13 @@ fn cost_ms(fault: Fault, faults: u64) -> (f64, f64) {
 #[test]
 fn paused_leader_costs_only_the_writes_in_flight() {
     let (median, worst) = cost_ms(Fault::Pause(A, Moment::Now), 9);
-    assert!(median <= 3.0 && worst <= 6.0, "{median:.1} ms at the median, and {worst:.1} at worst");
+    assert!(median <= 2.0 && worst <= 5.0, "{median:.1} ms at the median, and {worst:.1} at worst");
 }
 
 #[test]
 fn killed_leader_costs_only_the_writes_in_flight() {
     let (median, worst) = cost_ms(Fault::Kill(A, Moment::Now), 9);
-    assert!(median <= 3.0 && worst <= 6.0, "{median:.1} ms at the median, and {worst:.1} at worst");
+    assert!(median <= 2.0 && worst <= 5.0, "{median:.1} ms at the median, and {worst:.1} at worst");
 }
 
 #[test]

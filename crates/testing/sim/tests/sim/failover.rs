@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use qgate_cell::Timing;
 use qgate_chain::Record;
-use qgate_sim::{Fault, History, Load, Moment, NODES, Settings, Time, World, ms, us};
+use qgate_sim::{Fault, History, LinkQuality, Load, Moment, NODES, Settings, Time, World, ms, us};
 
 use crate::{
     A, B, C, FOR_GOOD, deliveries, forwards, lost_writes, on_loopback, on_one_cell,
@@ -247,6 +247,41 @@ fn deposed_leader_that_sends_until_the_last_moment_is_not_overtaken() {
         let sent = history.deliveries.iter().map(|got| got.sent - began);
         assert!(sent.into_iter().any(|after| (ms(42)..ms(45)).contains(&after)), "A ended early");
     });
+}
+
+/// Pauses the leader once it has streamed a leased write, and sends another write to that controller.
+/// Returns how often each of the two arrived.
+fn pause_with_a_leased_write(seed: u64, pause: Time) -> [usize; 2] {
+    let links = LinkQuality::clear(us(100));
+    let settings = Settings { links, flush_time: ms(1), wire_time: us(100), ..Settings::default() };
+    let mut world = plant(Settings { service_time: us(100), ..settings }, seed);
+    world.write(B, 0);
+    world.run_for(ms(5));
+    let first = world.write(B, 0).unwrap();
+    world.run_for(us(700));
+    world.inject(Fault::Pause(A, Moment::Now), pause);
+    world.run_for(ms(1));
+    let second = world.write(C, 0).unwrap();
+    world.run_for(pause + ms(50));
+    let history = passes(world);
+    [first, second].map(|write| deliveries(&history, write))
+}
+
+#[test]
+fn write_that_comes_just_after_a_silent_leaders_last_is_not_lost() {
+    (0..8).for_each(|seed| assert_eq!(pause_with_a_leased_write(seed, ms(100)), [0, 1]));
+}
+
+#[test]
+fn leader_that_wakes_before_any_hold_could_end_gets_its_lease_back() {
+    (0..8).for_each(|seed| assert_eq!(pause_with_a_leased_write(seed, ms(38)), [1, 1]));
+}
+
+#[test]
+fn leader_that_wakes_as_its_lease_lapses_overtakes_no_write() {
+    for step in 0..80 {
+        assert_eq!(pause_with_a_leased_write(step, ms(38) + us(100 * step))[1], 1);
+    }
 }
 
 #[test]

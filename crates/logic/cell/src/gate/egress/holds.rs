@@ -9,6 +9,8 @@
 //!    write expired. So neither the machine nor its cable has stalled.
 //! 3. The controller's `transit_max` has passed since the write's deadline.
 //!
+//! A leased write expires early if this node lets its appender's lease lapse.
+//!
 //! A write that was never answered may also lie unread in the device. The next one therefore waits
 //! until the device has answered a read.
 
@@ -54,7 +56,7 @@ pub(super) struct Hold {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Cause {
     /// An earlier leader appended it, and hasn't said what became of it.
-    Inherited { appender: Option<PeerId> },
+    Inherited { appender: Option<PeerId>, is_leased: bool },
     /// A peer sent it, and the controller didn't acknowledge it.
     StalledAtPeer,
     /// The same, from this process.
@@ -88,6 +90,20 @@ impl Hold {
         let in_transit = config.transit_max + config.timing().wire_margin();
         let expires = now + remaining - in_transit + drift(remaining.abs_diff(in_transit));
         Self { write, unit: Some(unit), expires, over_at, cause: Cause::StalledAtPeer }
+    }
+
+    /// Brings its expiry forward to the end of its appender's lease, once that can't be renewed in time.
+    fn follow_lease(&mut self, host: &mut Host) {
+        let Cause::Inherited { appender: Some(peer), is_leased: true } = self.cause else { return };
+        let lease = host.link(peer).lease;
+        let (ends_at, withheld) = (lease.ends_at(), lease.withheld(&host.timing));
+        if (ends_at..withheld.end).contains(&self.expires) {
+            // The ping can be on its way meanwhile.
+            host.has_stopped(peer, ends_at);
+            if host.has_come(withheld.start) {
+                self.expires = ends_at;
+            }
+        }
     }
 
     fn is_own(&self) -> bool {
@@ -226,10 +242,13 @@ impl Holds {
     /// Ends the holds that time or a ping has settled, and returns them.
     pub(super) fn advance(&mut self, host: &mut Host, config: &ControllerConfig) -> Vec<Hold> {
         let margin = config.timing().wire_margin();
+        self.holds.iter_mut().for_each(|hold| hold.follow_lease(host));
         self.end_where(|hold| {
             let has_stopped = match hold.cause {
                 _ if config.transit_max.is_zero() => false,
-                Cause::Inherited { appender: Some(peer) } => host.has_stopped(peer, hold.expires),
+                Cause::Inherited { appender: Some(peer), .. } => {
+                    host.has_stopped(peer, hold.expires)
+                }
                 _ => false,
             };
             host.has_come(hold.expires)

@@ -119,7 +119,9 @@ impl Egress {
                 continue;
             }
             let (record, expires) = (log.write_at(write.index), log.expires_at(write.index));
-            let cause = Cause::Inherited { appender: consensus.appender_of(write.index) };
+            let appender = consensus.appender_of(write.index);
+            let is_leased = consensus.lease_for(write.index) == appender;
+            let cause = Cause::Inherited { appender, is_leased };
             let mut over_at = expires;
             // Without its record, or under a name that is unknown here, it may be for any device.
             let target = record.and_then(|(_, it)| {

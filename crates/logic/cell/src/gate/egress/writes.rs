@@ -36,7 +36,8 @@ impl Egress {
             now,
             timing: config.timing(),
             committed: log.commit_len(),
-            is_held: queue.first_write().is_some_and(|write| holds.holds_back(write)),
+            is_held: queue.first_write().is_some_and(|it| holds.holds_back(it.write)),
+            leased_until: queue.first_write().map_or(Instant::NEVER, |it| it.leased_until(host)),
         };
         let dispatch = queue.next(ControllerId { cell: self.cell, slot }, readiness, accepts)?;
         if let Dispatch::Write(Permit { write, .. }) = dispatch {
@@ -188,6 +189,8 @@ impl Egress {
             } else if queued.came_late || now.since(queued.deadline) > host.timing.suspicion() {
                 // A node that had been running would have swept it up sooner.
                 DropReason::Late
+            } else if queued.leased_until(host) < queued.deadline {
+                DropReason::NoQuorum
             } else {
                 self.controllers[slot].queue.count_expired_write(now);
                 DropReason::ControllerBusy
@@ -222,7 +225,12 @@ impl Egress {
             if deadline > now { Ok((slot?, deadline.min(latest))) } else { Err(DropReason::Late) }
         });
         let expires = admitted.map_or(Instant::default(), |(_, deadline)| deadline);
-        let write = consensus.propose(host, &Record::Write(record), body, expires);
+        let links = PEERS.map(|peer| consensus.peer_id(peer));
+        let is_leased = expires <= now + host.timing.cutoff()
+            && slot
+                .is_ok_and(|slot| self.controllers[slot].queue.is_worth_a_lease(now, &host.timing))
+            && links.iter().all(|&link| host.link(link).lease.is_fresh(now, &host.timing));
+        let write = consensus.propose_write(host, &Record::Write(record), body, expires, is_leased);
         host.journal.note(self.cell, write, Progress::Queued);
 
         let queued = admitted.and_then(|(slot, deadline)| {
@@ -240,6 +248,7 @@ impl Egress {
                     pdu,
                     requester,
                     host: record.station.ip(),
+                    leases: is_leased.then_some(links),
                 },
             )
         });

@@ -12,12 +12,13 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use qgate_chain::{DropReason, WriteRef};
-use qgate_consensus::{Fifo, Instant, RETRY_GAP, Timing};
+use qgate_consensus::{Fifo, Instant, PeerId, RETRY_GAP, Timing};
 
 use self::in_flight::InFlight;
 use self::polls::{Returning, WaitingPoll};
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
+use crate::host::Host;
 use crate::request::Pdu;
 
 /// Writes waiting for one controller: a whole deadline's worth at 180,000 a second.
@@ -28,6 +29,8 @@ const WRITE_STREAK_MAX: u32 = 8;
 const LOOKAHEAD: usize = 16;
 /// How many of the last writes are looked at for a host that takes more than its share.
 const LOOKBACK: usize = 64;
+/// A write with this many ahead of it may need its last moments.
+const LEASED_MAX: usize = 8;
 /// A controller that answers sooner isn't worth making a poll wait for company.
 const SLOW: Duration = Duration::from_millis(4);
 
@@ -46,6 +49,8 @@ pub(super) struct Queue {
     /// Until then the controller counts as too busy for all its writes.
     busy_until: Instant,
     last_unit: Option<u8>,
+    /// That of the newest write.
+    last_deadline: Instant,
     /// How long an answer takes, if the controller is [`SLOW`].
     answer_time: Option<Duration>,
     /// Something may have become ready since the node was last told.
@@ -63,6 +68,16 @@ pub(super) struct QueuedWrite {
     pub(super) pdu: Pdu,
     pub(super) requester: Requester,
     pub(super) host: IpAddr,
+    /// The links whose leases it needs.
+    pub(super) leases: Option<[PeerId; 2]>,
+}
+
+impl QueuedWrite {
+    /// Until when its leases let it leave.
+    pub(super) fn leased_until(&self, host: &Host) -> Instant {
+        let ends = self.leases.iter().flatten().map(|&link| host.link(link).lease.held_until());
+        ends.fold(Instant::NEVER, Instant::min)
+    }
 }
 
 /// How far the cell has got, which decides what may leave.
@@ -74,6 +89,8 @@ pub(super) struct Readiness {
     pub(super) committed: u64,
     /// Whether an unresolved write on another connection holds back the first in the queue.
     pub(super) is_held: bool,
+    /// Until when its leases let that one leave.
+    pub(super) leased_until: Instant,
 }
 
 impl Queue {
@@ -115,8 +132,15 @@ impl Queue {
         self.writes.remove(place)
     }
 
-    pub(super) fn first_write(&self) -> Option<WriteRef> {
-        self.writes.front().map(|queued| queued.write)
+    pub(super) fn first_write(&self) -> Option<&QueuedWrite> {
+        self.writes.front()
+    }
+
+    /// Whether a hold would probably cost further writes, and a write seldom needs its last moments.
+    pub(super) fn is_worth_a_lease(&self, now: Instant, timing: &Timing) -> bool {
+        now < self.last_deadline + timing.deadline
+            && self.answer_time.is_none()
+            && self.writes.len() < LEASED_MAX
     }
 
     pub(super) fn is_in_flight(&self, write: WriteRef) -> bool {
@@ -141,7 +165,7 @@ impl Queue {
         if self.writes.len() == WRITES_MAX {
             return Err(DropReason::Overload);
         }
-        self.last_unit = Some(write.unit);
+        (self.last_unit, self.last_deadline) = (Some(write.unit), write.deadline);
         self.writes.push_back(write);
         Ok(())
     }
@@ -189,7 +213,7 @@ impl Queue {
         let may_write = self.is_write_free(at) && !matches!(accepts, Accepts::Polls(_));
         Some(match self.choose_poll(at, accepts) {
             Some(place) => Dispatch::Poll(self.take_poll(place, at.now, accepts.connection())),
-            None if may_write => Dispatch::Write(self.take_write(controller)?),
+            None if may_write => Dispatch::Write(self.take_write(controller, at)?),
             None => return None,
         })
     }
@@ -208,16 +232,21 @@ impl Queue {
         self.first_ready_poll(at.now, accepts.connection()).inspect(|_| self.write_streak = 0)
     }
 
-    fn take_write(&mut self, controller: ControllerId) -> Option<Permit> {
+    fn take_write(&mut self, controller: ControllerId, at: Readiness) -> Option<Permit> {
         let QueuedWrite { write, deadline, arrival, unit, pdu, requester, .. } =
             self.writes.pop_front()?;
         self.write_streak += 1;
         self.in_flight.push_write(write);
-        Some(Permit { controller, write, deadline, arrival, unit, pdu, requester })
+        let send_by = deadline.min(at.leased_until);
+        Some(Permit { controller, write, deadline, send_by, arrival, unit, pdu, requester })
     }
 
-    fn is_write_free(&self, at: Readiness) -> bool {
-        self.first_write().is_some_and(|write| write.index < at.committed && !at.is_held)
+    fn is_write_free(&mut self, at: Readiness) -> bool {
+        // No event tells of a lease's renewal.
+        let (leaves_at, retry_at) =
+            (at.now + at.timing.send_time(), at.now + at.timing.send_time() / 4);
+        self.first_write().is_some_and(|it| it.write.index < at.committed && !at.is_held)
+            && (leaves_at < at.leased_until || self.has_come(at.now, retry_at))
     }
 
     /// Whether a write is about to commit that couldn't wait out a poll on its connection. One that

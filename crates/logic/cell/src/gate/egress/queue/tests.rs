@@ -41,7 +41,13 @@ impl Rig {
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
         let (now, timing) = (self.now, Timing::new(50 * MS));
-        let at = Readiness { now, timing, committed: u64::MAX, is_held: false };
+        let at = Readiness {
+            now,
+            timing,
+            committed: u64::MAX,
+            is_held: false,
+            leased_until: Instant::NEVER,
+        };
         self.queue.next(ControllerId::default(), at, accepts)
     }
 
@@ -120,6 +126,7 @@ fn at_a_busy_controller_the_greediest_host_loses_its_newest_writes_to_another_ho
         let requester =
             Requester { peer: None, origin: Origin { incarnation: 1, sequence: index } };
         let write = QueuedWrite {
+            leases: None,
             write: WriteRef { index, tag: 0 },
             deadline: Instant::NEVER,
             arrival: Instant(0),
