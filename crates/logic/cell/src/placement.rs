@@ -96,14 +96,15 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
     }
 }
 
-/// The lead follows three quarters of the requests and stays for half, so it doesn't swing.
+/// The lead follows three quarters of the requests and stays for three fifths, so it doesn't swing.
+/// Half would keep it away from a node that has just come back, and has measured no load yet.
 impl Load {
     fn draws_the_lead_to(&self, peer: PeerIndex) -> bool {
         self.peers[peer] >= LOAD_MIN && 4 * u64::from(self.peers[peer]) >= 3 * self.total()
     }
 
     fn keeps_the_lead(&self) -> bool {
-        self.own >= LOAD_MIN / 4 && 2 * u64::from(self.own) > self.total()
+        self.own >= LOAD_MIN / 4 && 5 * u64::from(self.own) >= 3 * self.total()
     }
 
     fn total(&self) -> u64 {
@@ -148,6 +149,7 @@ mod tests {
     fn under_an_even_load_the_first_in_succession_leads() {
         assert_eq!(preferred_leader(&cell([0, 1, 2], [90, 100, 110])), None);
         assert_eq!(preferred_leader(&cell([1, 2, 0], [90, 100, 110])), Some(1));
+        assert_eq!(preferred_leader(&cell([1, 2, 0], [110, 100, 0])), Some(1));
     }
 
     #[test]
