@@ -19,7 +19,9 @@ pub(crate) const SEQUENCES: [u32; 2] = [0, 1 << 31];
 
 /// Tickles `to` for its connection with `from`. This needs `CAP_NET_RAW`, and doesn't block.
 pub fn tickle(from: SocketAddrV4, to: SocketAddrV4) -> io::Result<()> {
-    send(to, &SEQUENCES.map(|sequence| packet(from, to, sequence)))
+    let [first, second] = SEQUENCES.map(|sequence| packet(from, to, sequence));
+    // Linux lets a handshake that is half done see only a segment that has no wrong acknowledgement.
+    send(to, &[first, second, encode(segment(from, to, 0).fin())])
 }
 
 /// Resets a connection on which `to` expects `sequence` next.

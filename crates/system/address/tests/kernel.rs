@@ -1,11 +1,11 @@
 //! Addresses in real kernels, on a switch between network namespaces.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use qgate_address::{Addresses, State, Trouble, Watch, check};
+use qgate_address::{Addresses, State, Trouble, Watch, check, tickle};
 use qgate_cell::{Claim, Readiness, Tenure};
 use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_netlab::{Host, Switch};
@@ -102,6 +102,27 @@ fn a_successors_handshake_ends_the_old_connection_at_the_controller() {
     assert_eq!((second.read(&mut received).unwrap(), received[0]), (1, b'f'));
     second.write_all(b"a").unwrap();
     fresh.read_exact(&mut [0]).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_tickle_ends_a_handshake_that_an_earlier_leader_left_half_done() {
+    let (node, controller) = Host::pair();
+    let [from, to] =
+        ["10.0.0.1:20000", "10.0.0.2:502"].map(|it| it.parse::<SocketAddrV4>().unwrap());
+    let _device = controller.run(|| TcpListener::bind(to)).unwrap();
+    let dial = |wait| {
+        let socket = node.run(|| Socket::new(Domain::IPV4, Type::STREAM, None)).unwrap();
+        socket.bind(&from.into()).unwrap();
+        socket.connect_timeout(&to.into(), wait)
+    };
+    // The second SYN uses up the controller's one answer to such a segment.
+    node.lose("tcp sport 502");
+    (0..2).for_each(|_| assert!(dial(Duration::from_millis(25)).is_err()));
+    node.heal();
+    node.run(|| tickle(from, to)).unwrap();
+    assert_eq!(controller.sh("ss -Htn state syn-recv"), "");
+    dial(PATIENCE).unwrap();
 }
 
 #[test]
