@@ -4,7 +4,7 @@
 use qgate_sim::{Fault, History, Moment, Time, ms};
 use rayon::prelude::*;
 
-use crate::{A, HALL_CELLS, hall, lost_writes, passes};
+use crate::{A, B, C, FOR_GOOD, HALL_CELLS, hall, lost_writes, passes};
 
 /// One loop's half of a hall's flood.
 const WRITES_PER_SECOND: f64 = 8_300.0;
@@ -77,4 +77,22 @@ fn stalled_disk_costs_nothing() {
 #[test]
 fn planned_stop_costs_nothing() {
     assert_eq!(cost_ms(Fault::Shutdown(A), 2), (0.0, 0.0));
+}
+
+#[test]
+fn last_node_answers_its_polls_from_the_moment_that_the_quorum_goes() {
+    for (seed, fault) in (0..).zip([Fault::Kill, Fault::Pause]) {
+        let mut world = hall(seed, WRITES_PER_SECOND, 0.8, 1);
+        [A, B].into_iter().for_each(|node| world.inject(fault(node, Moment::Now), FOR_GOOD));
+        world.run_for(FAULT_TIME);
+        world.set_loaded(false);
+        // A poll waits for its connection's write, which may be in transit for a second.
+        world.run_for(ms(1_100));
+        let history = world.history();
+        let at_c = history.requests.iter().filter(|it| history.processes[it.process].node == C);
+        let polls = at_c.filter(|it| !it.is_write);
+        let (sent, lost) =
+            (polls.clone().count(), polls.filter(|it| it.answer().is_none()).count());
+        assert!(sent > 3_000 && lost * 1_000 < sent, "{lost} of {sent}");
+    }
 }
