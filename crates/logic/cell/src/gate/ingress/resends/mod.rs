@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
 use qgate_consensus::wire::PacketError;
-use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros};
+use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros, third};
 use qgate_prefetch::{prefetch, prefetch_all};
 
 use self::peer_writes::{PeerWrites, index_before, is_from};
@@ -32,8 +32,7 @@ const UNREPORTED_MAX: usize = 4096;
 #[derive(Default)]
 pub(in crate::gate) struct Resends {
     peers: [PeerWrites; 2],
-    /// Each lost node's first unreported write, and when its writes can no longer be resent.
-    losses: Vec<(Origin, Instant)>,
+    losses: Vec<Loss>,
     unreported: BTreeMap<WriteRef, Unreported>,
     /// This node's connections on which a later frame than the first may be a resend, and until when.
     resending: BTreeMap<u64, (NextResend, Instant)>,
@@ -43,6 +42,16 @@ pub(in crate::gate) struct Resends {
     first_answered: Option<u64>,
     /// By connection, a frame that may be a resend, and the requests behind it.
     waiting: BTreeMap<u64, VecDeque<Waiting>>,
+}
+
+/// A peer's process that has been lost.
+struct Loss {
+    /// Its first unreported write.
+    first: Origin,
+    /// The other peer's process at that time.
+    witness: Option<u64>,
+    /// When its writes can no longer be resent.
+    until: Instant,
 }
 
 struct Unreported {
@@ -72,10 +81,10 @@ impl Resends {
     pub(super) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
         // A peer that was running all along has seen any true loss, and tells of its writes. A node
         // that comes back from a cut would otherwise take all that it has missed for unreported.
-        if self.peers[peer].is_lost
-            && self.losses.iter().any(|it| it.0.incarnation == first_unreported.incarnation)
+        let process = first_unreported.incarnation;
+        if self.peers[peer].is_lost && self.losses.iter().any(|it| it.first.incarnation == process)
         {
-            self.losses.clear();
+            self.losses.retain(|it| it.first.incarnation != process && it.witness != Some(process));
         }
         self.peers[peer].handle_reported(first_unreported);
     }
@@ -88,11 +97,12 @@ impl Resends {
         peer: PeerIndex,
         process: u64,
     ) {
+        let witness = self.peers[third(peer)].first_unreported.map(|it| it.incarnation);
         let peer = &mut self.peers[peer];
         if let Some(first) = peer.first_unreported.filter(|it| it.incarnation == process)
             && !std::mem::replace(&mut peer.is_lost, true)
         {
-            self.losses.push((first, now + RESEND_WINDOW));
+            self.losses.push(Loss { first, witness, until: now + RESEND_WINDOW });
             self.searched = self.searched.min(index_before(log, first, 0));
             self.follow_log(now, log);
         }
@@ -193,7 +203,7 @@ impl Resends {
     /// Forgets what can no longer be resent. A lost process that `is_running` again replies to
     /// its later writes itself.
     pub(super) fn sweep(&mut self, now: Instant, is_running: impl Fn(u64) -> bool) {
-        self.losses.retain(|&(first, until)| now < until && !is_running(first.incarnation));
+        self.losses.retain(|it| now < it.until && !is_running(it.first.incarnation));
         for peer in &mut self.peers {
             peer.is_lost &= !peer.first_unreported.is_some_and(|it| is_running(it.incarnation));
         }
@@ -211,7 +221,7 @@ impl Resends {
     }
 
     fn resendable_until(&self, write: &Write<'_>) -> Option<Instant> {
-        self.losses.iter().find(|&&(first, _)| is_resendable(write, first)).map(|&(_, until)| until)
+        self.losses.iter().find(|it| is_resendable(write, it.first)).map(|it| it.until)
     }
 
     fn remember(
@@ -317,13 +327,28 @@ mod tests {
     fn a_node_that_was_cut_off_takes_nothing_that_it_missed_for_unreported() {
         let (mut resends, now) = (Resends::default(), Instant(0));
         let first = |incarnation| Origin { incarnation, sequence: 0 };
-        for (peer, process) in [(0, 1), (1, 2)] {
-            resends.handle_reported(peer, first(process));
+        let peers = [(0, 1), (1, 2)];
+        peers.into_iter().for_each(|(peer, process)| resends.handle_reported(peer, first(process)));
+        for (peer, process) in peers {
             resends.handle_lost(now, &Log::of([]), peer, process);
         }
         resends.handle_reported(1, first(2));
         resends.follow_log(now, &Log::of([write(0, 1), write(1, 2)]));
         assert!(resends.unreported.is_empty());
+    }
+
+    #[test]
+    fn a_peer_that_started_after_a_loss_does_not_take_it_back_by_returning_from_a_cut() {
+        let (mut resends, now) = (Resends::default(), Instant(0));
+        let first = |incarnation| Origin { incarnation, sequence: 0 };
+        resends.handle_reported(1, first(2));
+        for (peer, process) in [(0, 1), (1, 3)] {
+            resends.handle_reported(peer, first(process));
+            resends.handle_lost(now, &Log::of([]), peer, process);
+        }
+        resends.handle_reported(1, first(3));
+        resends.follow_log(now, &Log::of([write(0, 1)]));
+        assert_eq!(resends.unreported.len(), 1);
     }
 
     #[test]
