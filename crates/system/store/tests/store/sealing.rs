@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::WriteRef;
+use qgate_history::Snapshot;
 use qgate_store::Notice;
 
 use crate::disk::watch;
@@ -33,6 +34,9 @@ fn a_cell_that_left_the_plant_outlasts_the_reuse_of_files() {
         node.commit("busy", &busy[..len], len - 1000);
     }
     node.wait_for(|notice| matches!(notice, Notice::Sealed { len: 200_000.., .. }).then_some(()));
+    // That notice can come while the records are still in the log.
+    let history = machine.data().join("history/busy");
+    eventually(|| Snapshot::open(&history).unwrap().range().end >= 200_000);
     eventually(|| !first_file.exists());
     assert!(files_in(&machine.data().join("log")).len() <= 16);
     drop(node);
