@@ -128,3 +128,40 @@ connections at once, and the line counted each as a separate sign that the devic
 
 **Seed 31051996 ended with copies that differed, and the simulator was at fault.** One node was in the middle of a slow turn, with a truncation and two records in a batch that it hadn't yet closed. The run took an idle disk
 for a node at rest. It now waits until every journal is empty too. In return `OneChain` is stricter: the three copies must be equal, where a prefix used to pass.
+
+## The node's order in a turn
+The simulator's turn took inputs as they had come, served controllers before it flushed or sent packets, and gave stations their replies at once. The node takes inputs by source, flushes first, sends
+packets before it serves controllers, and replies last. So a crash could fall in gaps that no seed had, such as between a packet to the peers and a station's reply.
+
+| option | verdict |
+| --- | --- |
+| Run `EventLoop::turn` itself | Not done. It would need traits over the sockets, and a way to stop between any two calls. |
+| List the node's stages in one table, and step through that | Chosen. The lines' budget and order, and the leaving node that reads no requests, came with it. |
+
+The new order broke no promise in 300,000 seeds, but it shifted the dice of one scripted test onto a fault that both orders had. **In 4 of 200 cuts from the controllers, a floating address never moved.**
+The holder found one controller gone and handed over. Once that controller's address had moved, the holder no longer counted the failure, and so withdrew its word about the other address, which a hold had kept back
+for a few milliseconds. Each address now asks whether it was held at the time of any failure. All 200 then move within 44 ms.
+
+**Seed 40124783 left a write in doubt that a boot memo called dropped, and the checker was at fault.** The appender had never seen its record commit, and came back just as an operator accepted a loss.
+For all that it knew, a lost record had had the write forwarded, so it rightly kept quiet. `KnownOutcomes` excused only writes that were still open at the loss. It now also excuses a node that had not seen the record commit by then.
+
+## A hold that ends 10 ms early
+No seed caught this planted bug, and for a while it was planted as 30 ms. A hold lasts until 50 ms after a write's arrival, and the write can leave only until 43, so the bug shows for 3 ms.
+A paused leader doesn't get there, since a fence that is set early closes at about 41. It takes a deposed leader that is still running and has a queue.
+
+| fault | catches 10 ms |
+| --- | --- |
+| The earlier families | In none of 2,000 seeds |
+| A family that stalls a controller until just before the cutoff, and cuts its leader from the peers | In 19 of 20,000 seeds |
+| A script that gives such a leader 150 writes | Yes, and 8 ms too |
+
+## The bounds on a fault's cost can fail
+| change to the engine | what `costs.rs` then says |
+| --- | --- |
+| The suspicion is doubled | A pause costs 3.3 ms at the median, against a bound of 3. |
+| A commit needs the leader's own disk | A stalled disk loses writes. |
+| A commit needs all three disks | All four faults lose writes in cells that the node only followed. |
+| A stop doesn't drain | A request gets no reply. |
+
+Over 60 faults each, a pause cost 1.6 ms at the median and 4.9 at worst, and a kill 2.2 and 6.5. The last node of a flood answers its polls while it has no quorum. With all three nodes' stations on it,
+it gave up 275 polls in the 60 ms after the quorum had returned, which no test bounds.
