@@ -93,6 +93,11 @@ fn a_release_needs_no_quorum_and_its_end_needs_one() {
     });
     assert_eq!(rig.station(others[0], 0).ask(&write(7)), write(7));
     rig.await_snapshot(leader, |it| it.cells[0].status.writable);
+    let status = || Command::new(QGATE).arg("status").arg(rig.plant_file()).output().unwrap();
+    assert_eq!(status().status.code(), Some(1), "a node still refuses its stations");
     assert_eq!(release(&rig, &["--undo"]).0, Some(0));
     rig.station(leader, 0).set(8);
+    eventually(|| {
+        Some(status()).filter(|it| !it.status.success()).map_or(Ok(()), |it| Err(format!("{it:?}")))
+    });
 }

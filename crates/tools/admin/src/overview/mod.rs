@@ -151,7 +151,9 @@ impl Overview {
     pub fn delivers_all(&self) -> bool {
         let is_served = |it: &AddressOverview| it.controller.is_none() || it.holder.is_some();
         let delivers = |cell: &CellOverview| {
-            cell.controllers_down.is_empty() && cell.addresses.iter().all(is_served)
+            cell.released_on.is_empty()
+                && cell.controllers_down.is_empty()
+                && cell.addresses.iter().all(is_served)
         };
         self.is_writable() && self.cells.iter().all(delivers)
     }
