@@ -78,7 +78,8 @@ def parse() -> argparse.Namespace:
     node.add_argument("--node", required=True)
     node.add_argument("--data", type=Path, required=True)
     node.add_argument("--memo", type=Path, required=True, help="a folder for the boot memo")
-    stations.add_argument("--rate", type=float, default=400, help="pipelined writes a second")
+    for command in (stations, run, lab):
+        command.add_argument("--rate", type=float, default=400, help="pipelined writes a second")
     flood.add_argument("--rate", type=float, default=8000, help="writes a second on a connection")
     packets.add_argument("--name", required=True, help="a node's name, or any other")
     return parser.parse_args()
@@ -108,7 +109,8 @@ def run_here(args: argparse.Namespace) -> bool:
 
     parts = [command("stations", "operator", *given)]
     for cell in (f"--cell=c{n}" for n in range(args.cells)):
-        parts += [command(role, role, cell) for role in ("stations", "controllers")]
+        parts.append(command("stations", "stations", cell, f"--rate={args.rate}"))
+        parts.append(command("controllers", "controllers", cell))
     if any(fault.kind == "flood" for fault in faults):
         host = f"--host={FLOOD_HOST if lab else '127.0.3.1'}"
         parts.append(command("stations", "flood", "--cell=c0", given[1], host))

@@ -334,11 +334,14 @@ def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
 def refusals_are_true(trace: Trace) -> Findings:
     """Exception 10 says that the write never arrived.
 
-    Once an operator accepts a loss, the log rightly doubts the writes that it ended with.
+    The log rightly doubts the writes that it ended with once an operator accepts a loss, and
+    those whose leader lost its memory just afterwards.
     """
     for key, requests in trace.sent.items():
         doubts = (j.logged for j in trace.logged.get(key, []) if j.logged.outcome == "in_doubt")
-        doubted = any(not trace.precedes_accepted_loss(logged) for logged in doubts)
+        doubted = not all(
+            trace.precedes_accepted_loss(it) or trace.is_forgotten(it) for it in doubts
+        )
         if all(request.refused for request in requests) and (doubted or key in trace.received):
             yield f"refused, but arrived or in doubt: {requests}"
 

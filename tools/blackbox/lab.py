@@ -53,6 +53,8 @@ class Lab:
         self.out, self.events = out, Events(out, "lab")
         self.commands: dict[str, list[str]] = {}
         self.keepers: dict[str, subprocess.Popen[bytes]] = {}
+        # On a busy machine, a node may not be back from one power cut when the next is due.
+        self.switches = {node: threading.Lock() for node in NODE_NAMES}
         shell("mkdir -p /run/netns; mount -t tmpfs none /run/netns")
         shell("ip link add switch up type bridge")
         hosts = {node: [host] for node, host in zip(NODE_NAMES, NODE_HOSTS, strict=True)}
@@ -125,6 +127,12 @@ class Lab:
 
     @contextmanager
     def power(self, fault: Fault) -> Iterator[None]:
+        with ExitStack() as off:
+            for node in sorted(fault.nodes):
+                off.enter_context(self.switches[node])
+            yield from self.cycle_power(fault)
+
+    def cycle_power(self, fault: Fault) -> Iterator[None]:
         """The cables go first, so that no connection is seen to close."""
         with self.cut(Fault(0, "cut-all", fault.nodes, 0)):
             for node in fault.nodes:

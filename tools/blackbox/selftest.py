@@ -154,6 +154,14 @@ def doubted_refusal(record: Record, place: int, note: bytes) -> None:
     record.log[place].outcome = "in_doubt"
 
 
+def forgotten_refusal(record: Record, kind: str, node: str) -> None:
+    fail(record, "slow-disk", "c", 2.4, 1)
+    fail(record, kind, node, 2.6, 1)
+    drop(record, 125, 25)
+    record.requests[125].answer = bytes([0x90, wire.NO_PATH])
+    record.log[125].outcome = "in_doubt"
+
+
 def uncounted_write(record: Record) -> None:
     del record.log[0], record.receipts[0]
     record.requests[0].answer = None
@@ -261,6 +269,8 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
     (checks.refusals_are_true, [lambda r: doubted_refusal(r, 149, b"accepting the loss")]),
     (checks.refusals_are_true, [lambda r: doubted_refusal(r, 125, b"declared a lost")]),
+    (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "reboot", "b")]),
+    (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "kill", "a")]),
     (checks.times_are_those_of_arrival, [lambda r: delay_last(r, 0.2)]),
     (
         checks.times_are_those_of_arrival,
@@ -362,6 +372,10 @@ class EachCheck(unittest.TestCase):
     def test_an_accepted_loss_may_put_a_refused_write_in_doubt(self) -> None:
         check, note = checks.refusals_are_true, b"accepting the loss"
         self.assertEqual(findings(check, lambda r: doubted_refusal(r, 125, note)), [])
+
+    def test_a_leader_that_reboots_without_a_quorum_may_forget_a_refusal(self) -> None:
+        check = checks.refusals_are_true
+        self.assertEqual(findings(check, lambda r: forgotten_refusal(r, "reboot", "a")), [])
 
     def test_a_leaders_pause_may_cost_writes(self) -> None:
         check = service.harmless_faults_cost_nothing

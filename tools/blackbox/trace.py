@@ -158,6 +158,15 @@ class Trace:
             if not any(begin < r.time < at - MARGIN for r in self.record.receipts)
         )
 
+    def is_forgotten(self, logged: Logged) -> bool:
+        """Whether its leader lost its boot memo while another fault kept the outcome from the chain."""
+        start, leader = self.record.start, self.leader_of(logged)
+        near = [
+            f for f in self.record.schedule if f.at - 1 < logged.time - start < f.at + f.seconds
+        ]
+        forgets = (f for f in near if f.kind.startswith(("reboot", "power", "wipe")))
+        return len(near) > 1 and any(leader in fault.nodes for fault in forgets)
+
     def find_outages(self, node: str) -> list[tuple[float, float, str]]:
         """When the node certainly counted for nothing in a quorum, and why."""
         changes = [e for e in self.changes if e["node"] == node]
