@@ -252,8 +252,9 @@ fn deposed_leader_that_sends_until_the_last_moment_is_not_overtaken() {
 /// Pauses the leader once it has streamed a leased write, and sends another write to that controller.
 /// Returns how often each of the two arrived.
 fn pause_with_a_leased_write(seed: u64, pause: Time) -> [usize; 2] {
+    let usual = if seed.is_multiple_of(2) { Settings::default() } else { on_loopback() };
     let links = LinkQuality::clear(us(100));
-    let settings = Settings { links, flush_time: ms(1), wire_time: us(100), ..Settings::default() };
+    let settings = Settings { links, flush_time: ms(1), wire_time: us(100), ..usual };
     let mut world = plant(Settings { service_time: us(100), ..settings }, seed);
     world.write(B, 0);
     world.run_for(ms(5));

@@ -101,7 +101,8 @@ impl Hold {
             // The ping can be on its way meanwhile.
             host.has_stopped(peer, ends_at);
             if host.has_come(withheld.start) {
-                self.expires = ends_at;
+                (self.expires, self.over_at) =
+                    (ends_at, self.over_at - self.expires.since(ends_at));
             }
         }
     }
