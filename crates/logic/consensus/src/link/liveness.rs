@@ -8,6 +8,8 @@ use crate::timing::{FLAPPING_PROBATION, MEMORY, PATIENCE, RETRY_GAP, Timing};
 #[derive(Default)]
 pub struct Liveness {
     heard_at: Instant,
+    /// The longest gap between its latest packets, up to a beat.
+    spacing: Duration,
     hears: bool,
     hears_us: bool,
     alive_since: Option<Instant>,
@@ -35,7 +37,7 @@ impl Liveness {
         self.alive_since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
-    /// When the peer's absence began, if it's absent. A broken connection is no stall that might
+    /// The latest that the peer's absence began, if it's absent. A broken connection is no stall that might
     /// end, so that absence has always lasted.
     pub fn absent_since(&self) -> Option<Instant> {
         (!self.is_alive()).then(|| if self.was_reset { Instant::default() } else { self.lost_at })
@@ -51,6 +53,7 @@ impl Liveness {
         if !self.hears && (timing.suspicion()..timing.deadline).contains(&silence) {
             self.patient_until = now + MEMORY;
         }
+        self.spacing = (self.spacing * 15 / 16).max(silence).min(timing.beat());
         self.heard_at = now;
         (self.hears, self.was_reset) = (true, false);
         self.hears_us = hears_us;
@@ -84,7 +87,7 @@ impl Liveness {
         let changed = alive != self.is_alive();
         if changed {
             if !alive {
-                self.lost_at = self.heard_at;
+                self.lost_at = self.heard_at + self.spacing;
                 self.is_flapping = self.alive_for(now) < RETRY_GAP;
             }
             self.alive_since = alive.then_some(now);
@@ -96,6 +99,21 @@ impl Liveness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_absence_begins_when_the_next_packet_was_due() {
+        let (ms, timing) = (Duration::from_millis, Timing::new(Duration::from_millis(50)));
+        for gap in [ms(1), ms(5)] {
+            let (mut liveness, mut now) = (Liveness::default(), Instant(0) + MEMORY);
+            for _ in 0..100 {
+                now = now + gap;
+                liveness.heard(now, &timing, true);
+                liveness.judge(now, &timing);
+            }
+            liveness.judge(now + timing.deadline, &timing);
+            assert_eq!(liveness.absent_since(), Some(now + gap));
+        }
+    }
 
     #[test]
     fn false_alarms_leave_half_of_the_deadline_for_a_failover() {

@@ -375,8 +375,8 @@ impl Floating {
         ready: Readiness,
         is_served: bool,
     ) -> Instant {
-        // Its last beat may have left a beat before its stall began, and a shorter stall loses no write.
-        let grace = host.timing.cutoff() + host.timing.beat();
+        // A shorter stall loses no write.
+        let grace = host.timing.cutoff();
         let candidacy = match PEERS.into_iter().find(|&it| consensus.peer_name(host, it) == holder)
         {
             None if holder == host.identity.name => self.own.candidacy,
