@@ -35,3 +35,7 @@ The independent check saw late writes of up to 120 ms go unmarked, though the ma
 The line can't tell such a stall from a slow acknowledgement and learns from it, so after one of 55 ms the next goes unmarked up to 118 ms. Order is kept either way, since the
 hold starts at the deadline. We considered learning only from two slow acknowledgements in a row, and didn't build it. A device with one slow kind of write would then be pinged for each,
 and one that ignores a second SYN would get false marks. A mark must rest on evidence, so we corrected the manual's figure.
+
+A campaign under a flood later had a write that was held for over 70 ms and went unmarked. Its records were gone, but a script showed that this learning can do it: after a slow answer and a
+stall of 52 ms, one of 80 ms went unmarked. A quick device now counts as slow to acknowledge only if a ping was answered while its request stayed unacknowledged.
+That costs a device with one slow kind of write one ping. A device that has been slow from its first answer needs no ping.

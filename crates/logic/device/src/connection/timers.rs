@@ -173,8 +173,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             }
             _ => {}
         }
+        // A stall that was put down to a quick device would hide a longer one.
+        let clear_since = self.overdue.and_then(|it| it.clear_since);
+        let is_the_devices = device.speed.ack_patience() > ACK_DELAY_USUAL
+            || clear_since.is_some_and(|since| now >= since + ACK_POLL);
         for flight in self.flights.iter_mut().filter(|it| it.bytes.end > self.stream.acknowledged) {
-            flight.was_ack_delayed |= now >= flight.sent_at + ACK_DELAY_USUAL;
+            flight.was_ack_delayed |= is_the_devices && now >= flight.sent_at + ACK_DELAY_USUAL;
             flight.stalled_at = is_stalled.then_some(now).or(flight.stalled_at);
         }
     }

@@ -4,7 +4,9 @@ use qgate_cell::Reply;
 use qgate_chain::{DropReason, Record};
 use qgate_sim::{Fault, Load, Moment, Settings, World, ms};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, plant, records, write};
+use crate::{
+    A, B, C, FOR_GOOD, deliveries, forwards, logged, on_one_cell, passes, plant, records, write,
+};
 
 /// Has `A` send a write into a link that stalls at that very moment.
 pub(crate) fn write_into(world: &mut World, stall: Fault, span_ms: u64) -> usize {
@@ -53,6 +55,23 @@ fn write_that_comes_out_of_a_stall_late_is_marked() {
             let is_mark = |(_, record): &_| matches!(record, Record::Late { .. });
             assert_eq!(records(&passes(world)).filter(is_mark).count(), 1);
         });
+    }
+}
+
+/// The slow answer makes the line wait longer before it pings, so the first stall ends unnoticed.
+#[test]
+fn stall_that_went_unnoticed_does_not_hide_the_next() {
+    for first_ms in 50..60 {
+        let mut world = plant(Settings::default(), first_ms);
+        world.inject(Fault::StallController(0), ms(30));
+        write(&mut world, A);
+        write_into(&mut world, Fault::StallSide(0), first_ms);
+        world.run_for(ms(100));
+        let second = write_into(&mut world, Fault::StallSide(0), 80);
+        let history = passes(world);
+        let (index, _) = logged(&history, second).unwrap();
+        let marks = |(_, record)| matches!(record, Record::Late { of, .. } if of == index);
+        assert!(records(&history).any(marks), "after a stall of {first_ms} ms");
     }
 }
 
