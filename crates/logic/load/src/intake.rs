@@ -52,6 +52,9 @@ struct Turn {
     admitted: usize,
     has_read_late: bool,
     has_left_unread: bool,
+    reads_set_aside: bool,
+    /// It has read a connection that was set aside, and whose station is still sending.
+    has_met_sender: bool,
 }
 
 /// A connection's turn to be read.
@@ -131,8 +134,14 @@ impl Intake {
         }
     }
 
-    /// A connection to read until it's empty, at the end of the turn's reading.
+    /// A connection to read until it's empty, at the end of the turn's reading. Those whose stations
+    /// have stopped sending cost just this one read, and keep the overload in force until then.
     pub fn next_set_aside(&mut self, now: Instant) -> Option<Reading> {
+        let has_had_enough =
+            self.turn.has_met_sender || now.since(self.turn.began) >= READING_TIME_MAX;
+        if std::mem::replace(&mut self.turn.reads_set_aside, true) && has_had_enough {
+            return None;
+        }
         let (_, entry) = self.set_aside.pop()?;
         Some(self.reading(now, entry))
     }
@@ -151,9 +160,11 @@ impl Intake {
         self.pressure >= self.timing.deadline
     }
 
-    /// Notes how many requests a read has handed to the engine, and the age of its newest.
+    /// Notes how many requests a read has handed to the engine, and the age of its newest, if any.
     pub fn handle_read(&mut self, admitted: usize, age: Duration) {
         self.turn.admitted += admitted.min(COUNTED_PER_READ);
+        self.turn.has_met_sender |=
+            self.turn.reads_set_aside && !age.is_zero() && age < self.timing.deadline;
         self.turn.has_read_late |= age > self.timing.deadline * LATE_PERCENT / 100;
     }
 

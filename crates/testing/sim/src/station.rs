@@ -17,6 +17,8 @@ const READ_REGISTERS: u8 = 3;
 const WRITE_REGISTER: u8 = 6;
 const WRITE_REGISTERS: u8 = 16;
 const VENDOR_FUNCTION: u8 = 0x41;
+/// Each request has a source port of its own, and the end of a run needs some too.
+const OWN_REQUESTS_MAX: u16 = 65_000;
 
 /// How a station numbers its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,7 +170,7 @@ impl World {
 
     pub(crate) fn burst(&mut self, station: usize) {
         self.schedule_burst(station);
-        if !self.loaded {
+        if !self.is_sending(station) {
             return;
         }
         let Station { ids, parting, .. } = self.env.stations[station];
@@ -198,7 +200,7 @@ impl World {
     }
 
     pub(crate) fn give_up(&mut self, request: usize) {
-        if !self.awaits_answer(request) || !self.loaded {
+        if !self.awaits_answer(request) || !self.is_sending(self.station_of(request)) {
             return;
         }
         self.env.history.requests[request].given_up = true;
@@ -207,6 +209,10 @@ impl World {
         if self.env.chance(self.env.settings.load.resends) {
             self.resend(request);
         }
+    }
+
+    fn is_sending(&self, station: usize) -> bool {
+        self.loaded && self.env.stations[station].port < OWN_REQUESTS_MAX
     }
 
     fn awaits_answer(&self, request: usize) -> bool {

@@ -49,8 +49,9 @@ impl Stations {
             self.take_turn(engine, now, reading, 1);
             now = clock::now();
         }
-        if let Some(reading) = self.intake.next_set_aside(now.instant) {
+        while let Some(reading) = self.intake.next_set_aside(now.instant) {
             self.take_turn(engine, now, reading, EMPTYING_READS_MAX);
+            now = clock::now();
         }
     }
 

@@ -8,7 +8,7 @@ mod lines;
 mod stations;
 mod turn;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use qgate_backlog::NetworkContact;
@@ -57,6 +57,8 @@ pub(crate) struct Process {
     intake: Intake,
     /// By connection.
     sockets: HashMap<usize, StationSocket>,
+    /// For each controller, the connections with unread input, each after its station.
+    ports: Vec<BTreeSet<(usize, usize)>>,
     /// How many requests await their end.
     outstanding: usize,
     idle_turns: u32,
@@ -122,6 +124,7 @@ impl Process {
             pace: Pace::new(settings.timing.deadline),
             intake: Intake::new(now.instant, settings.timing.deadline),
             sockets: HashMap::new(),
+            ports: vec![BTreeSet::new(); settings.controllers()],
             outstanding: 0,
             idle_turns: 0,
             place: 0,

@@ -13,6 +13,8 @@ use crate::env::{Env, trace};
 
 /// About as many requests as fit one read.
 const READ_MAX: usize = 128;
+/// The connections that a controller's port takes. Only those with unread input are counted here.
+const PORT_CONNECTIONS_MAX: usize = 1024;
 
 /// A process's end of a station's connection.
 #[derive(Default)]
@@ -23,25 +25,40 @@ pub(super) struct StationSocket {
 }
 
 impl Process {
-    pub(super) fn handle_readable(&mut self, env: &Env, number: usize, arrival: Now) {
+    pub(super) fn handle_readable(&mut self, env: &mut Env, number: usize, arrival: Now) {
         self.reach.handle_heard(self.now.instant);
         let connection = env.history.requests[number].connection();
         let unread = &mut self.sockets.entry(connection).or_default().unread;
         unread.push_back((number, arrival));
         if unread.len() == 1 {
             self.queue_to_read(env, number);
+            self.make_room(env, env.history.requests[number].controller, connection);
+        }
+    }
+
+    /// Resets a station's oldest connection if its newest finds the port full.
+    fn make_room(&mut self, env: &mut Env, controller: usize, newest: usize) {
+        let (port, station) = (&mut self.ports[controller], env.connections[newest].station);
+        port.insert((station, newest));
+        if port.len() > PORT_CONNECTIONS_MAX
+            && let Some(&(_, oldest)) = port.range((station, 0)..(station, newest)).next()
+        {
+            port.remove(&(station, oldest));
+            env.connections[oldest].is_reset = true;
+            self.sockets.entry(oldest).and_modify(|socket| socket.unread.clear());
         }
     }
 
     /// Reads one connection, and says whether the turn may read another.
     pub(super) fn read_station(&mut self, env: &mut Env) -> bool {
         let next = self.intake.next(self.now.instant);
-        match next.or_else(|| self.intake.next_set_aside(self.now.instant)) {
-            Some(reading) if next.is_some() => self.read(env, reading, READ_MAX),
-            Some(reading) => self.read(env, reading, usize::MAX),
-            None => {}
-        }
-        next.is_some()
+        next.map(|reading| self.read(env, reading, READ_MAX)).is_some()
+    }
+
+    /// The same for the connections that have been set aside, which are read until they're empty.
+    pub(super) fn empty_station(&mut self, env: &mut Env) -> bool {
+        let next = self.intake.next_set_aside(self.now.instant);
+        next.map(|reading| self.read(env, reading, usize::MAX)).is_some()
     }
 
     pub(super) fn handle_reply(
@@ -85,9 +102,10 @@ impl Process {
 
     fn read(&mut self, env: &mut Env, reading: Reading, most: usize) {
         let (now, connection) = (self.now.instant, reading.connection as usize);
+        let Some(&(first, _)) = self.sockets[&connection].unread.front() else { return };
         let mut socket = self.sockets.remove(&connection).expect("it has input");
-        let controller = self.lines[env.history.requests[socket.unread[0].0].controller].id;
-        let timing = self.engine.timing_of(controller);
+        let controller = env.history.requests[first].controller;
+        let timing = self.engine.timing_of(self.lines[controller].id);
         let reading = socket.admission.begin_read(now, &timing, reading);
         let (mut admitted, mut age) = (0, Duration::ZERO);
         self.work(env, Work::Read);
@@ -117,7 +135,13 @@ impl Process {
         self.intake.handle_read(admitted, age);
         let next = socket.unread.front().map(|&(next, _)| next);
         self.sockets.insert(connection, socket);
-        next.into_iter().for_each(|next| self.queue_to_read(env, next));
+        match next {
+            Some(next) => self.queue_to_read(env, next),
+            None => {
+                _ = self.ports[controller]
+                    .remove(&(env.connections[connection].station, connection))
+            }
+        }
     }
 
     /// Says whether the engine took the request.

@@ -17,7 +17,7 @@ pub(super) const WAKE_LATENCY: Duration = us(40);
 const IDLE_TURNS_MAX: u32 = 200;
 
 /// The order of the node's `EventLoop::turn`. A change to either belongs in both.
-const TURN: [Stage; 18] = [
+const TURN: [Stage; 19] = [
     Stage::Wake,
     Stage::Take(Source::Readiness),
     Stage::ServeBusy,
@@ -26,6 +26,7 @@ const TURN: [Stage; 18] = [
     Stage::Take(Source::Peers),
     Stage::Answers,
     Stage::Stations,
+    Stage::SetAside,
     Stage::Take(Source::Addresses),
     Stage::Time,
     Stage::Flush,
@@ -48,6 +49,8 @@ enum Stage {
     Answers,
     /// Reads new requests.
     Stations,
+    /// Empties connections whose writes would be refused.
+    SetAside,
     Time,
     Flush,
     Events,
@@ -114,6 +117,7 @@ impl Process {
                 return has_more;
             }
             Stage::Stations => return self.reads_stations() && self.read_station(env),
+            Stage::SetAside => return self.reads_stations() && self.empty_station(env),
             Stage::Time => {
                 self.set_pace(env);
                 self.engine.handle_time(self.now);

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use qgate_cell::Reply;
-use qgate_sim::{History, Load, Settings, Time, World, ms, us};
+use qgate_chain::DropReason;
+use qgate_sim::{History, Load, Parting, Settings, Time, World, ms, us};
 
 use crate::{FOR_GOOD, hall, passes, plant};
 
@@ -47,6 +48,24 @@ fn ten_times_the_best_rate_gets_nine_tenths_of_it_through_and_leaves_no_trace() 
     assert!(answered > 0.9 * BEST_RATE, "{answered} of {BEST_RATE}");
     let (sent, answered) = served(&history, &afterwards, true);
     assert!(sent > 1_000.0 && answered == sent, "{answered} of {sent}");
+}
+
+/// Each command comes on a connection of its own, far faster than the loop turns.
+#[test]
+fn refusals_end_soon_after_a_flood_of_connections() {
+    let usual = Settings::default();
+    let load = Load { gap: us(100), polls: 0.0, partings: &[Parting::HalfCloses], ..usual.load };
+    let settings = Settings { controllers_per_cell: 1, cpu_cost: 20, load, ..usual };
+    let mut world = plant(settings, 0);
+    world.set_loaded(true);
+    world.run_for(ms(1_000));
+    world.set_loaded(false);
+    let ended = world.now();
+    let history = passes(world);
+    let replies = history.requests.iter().flat_map(|request| &request.replies);
+    let refusals = replies.filter(|(_, reply)| *reply == Reply::Dropped(DropReason::Overload));
+    let last = refusals.map(|&(at, _)| at).max().expect("the nodes were overloaded");
+    assert!(last < ended + ms(400), "a write was refused {:?} later", last - ended);
 }
 
 #[test]
