@@ -120,5 +120,6 @@ pub struct AddressStatus {
     /// Why this node can't use it, worded to follow the address.
     pub trouble: Option<String>,
     /// In a retrofit, its controller still answers for it on the stations' network.
+    #[serde(default)]
     pub awaits_cable: bool,
 }

@@ -62,6 +62,14 @@ fn the_independent_verifier_accepts_the_exports_of_each_release() {
     }
 }
 
+/// A plant is upgraded cell by cell, and `status` must not take the other cells' nodes for dead.
+#[test]
+fn the_report_of_a_released_node_is_understood() {
+    let text = include_str!("../released/b841f23/node-report.json");
+    let report: qgate_admin::Report = serde_json::from_str(text).unwrap();
+    assert_eq!(report.snapshot.cell("paint").unwrap().addresses.len(), 2);
+}
+
 #[test]
 fn a_released_segment_grows_without_a_write_to_its_last_sector() {
     let copy = copy_of("b841f23");
