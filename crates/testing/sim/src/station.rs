@@ -156,7 +156,15 @@ impl World {
         self.send(self.station_of(request), Some(first.ticket.transaction), first.pdu.clone())
     }
 
-    /// The same, over a new connection to `node`.
+    /// Has a request's station send other bytes under its transaction id, over a new connection.
+    pub fn reuse_id(&mut self, node: NodeIndex, request: usize, pdu: &[u8]) -> Option<usize> {
+        let (station, ticket) =
+            (self.station_of(request), self.env.history.requests[request].ticket);
+        self.env.stations[station].connection = Some(self.connect(station, node)?);
+        self.send(station, Some(ticket.transaction), pdu.into())
+    }
+
+    /// Like [`Self::resend`], over a new connection to `node`.
     pub fn resend_through(&mut self, node: NodeIndex, request: usize) -> Option<usize> {
         let station = self.station_of(request);
         self.env.stations[station].connection = Some(self.connect(station, node)?);

@@ -319,6 +319,21 @@ fn resend_that_is_dropped_for_want_of_a_leader_is_known_when_it_comes_again() {
 }
 
 #[test]
+fn new_command_that_is_dropped_for_want_of_a_leader_is_no_first_try_of_a_resend() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(50));
+        world.inject(Fault::Isolate(B), ms(500));
+        world.run_for(ms(200));
+        world.reuse_id(B, first, &[6, 0, 1, 0, 1]);
+        world.run_for(ms(2_000));
+        world.resend(first);
+        world.run_for(ms(100));
+        assert_eq!(deliveries(&passes(world), first), 2);
+    });
+}
+
+#[test]
 fn resend_is_known_however_many_writes_its_node_answered_meanwhile() {
     let settings =
         Settings { controllers_per_cell: 2, controller_timeout: ms(1_000), ..Settings::default() };

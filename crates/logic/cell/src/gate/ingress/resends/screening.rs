@@ -11,12 +11,11 @@ use crate::host::Host;
 use crate::request::{Access, OwnedRequest, Request};
 
 /// Which frame may be a resend, on a connection that is not known to have carried anything new.
-#[derive(Clone, Copy)]
 pub(super) enum NextResend {
     /// The one that follows this many requests.
     After(u32),
-    /// The one with this transaction id. Its first try ran out of time before it could be screened.
-    Again(u16),
+    /// The one with this id and PDU. Its first try ran out of time before it could be screened.
+    Again(u16, Box<[u8]>),
 }
 
 /// A request that is kept back until it's known whether it, or one before it, is a resend.
@@ -98,7 +97,11 @@ impl Resends {
         let Some((original, screening)) = found else {
             match is_informed {
                 true => _ = self.resending.remove(&request.ticket.connection),
-                false => self.expect(now, request, NextResend::Again(request.ticket.transaction)),
+                false => self.expect(
+                    now,
+                    request,
+                    NextResend::Again(request.ticket.transaction, request.pdu.into()),
+                ),
             }
             return Screening::New;
         };
@@ -122,9 +125,11 @@ impl Resends {
 
     /// Whether it's a write on a connection that has carried nothing but resends.
     fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
-        let is_next = |&(next, _): &(NextResend, Instant)| match next {
-            NextResend::After(earlier) => request.earlier == earlier,
-            NextResend::Again(transaction) => request.ticket.transaction == transaction,
+        let is_next = |(next, _): &(NextResend, Instant)| match next {
+            NextResend::After(earlier) => request.earlier == *earlier,
+            NextResend::Again(transaction, pdu) => {
+                request.ticket.transaction == *transaction && request.pdu == &pdu[..]
+            }
         };
         matches!(access, Access::Write | Access::Refused)
             && (request.earlier == 0
@@ -132,8 +137,9 @@ impl Resends {
     }
 
     fn expect(&mut self, now: Instant, request: &Request<'_>, next: NextResend) {
-        let entry = self.resending.entry(request.ticket.connection);
-        entry.or_insert((next, now + RESEND_WINDOW)).0 = next;
+        let connection = request.ticket.connection;
+        let until = self.resending.get(&connection).map_or(now + RESEND_WINDOW, |it| it.1);
+        self.resending.insert(connection, (next, until));
     }
 
     /// The writes that it repeats, of lost nodes and then of peers that have yet to report them.
