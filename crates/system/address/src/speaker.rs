@@ -260,15 +260,15 @@ impl Speaker {
     }
 
     /// Probes for what it waits for, or else announces the address. Another host on its network was
-    /// last heard at `heard_at`.
-    pub(crate) fn check(&mut self, now: Instant, heard_at: Option<Instant>) {
+    /// last heard at `heard_at`. A node that `may_be_cut_off` may have a successor, and announces nothing.
+    pub(crate) fn check(&mut self, now: Instant, heard_at: Option<Instant>, may_be_cut_off: bool) {
         self.asked_at = now;
         self.probe_isolated();
         if self.is_waiting() {
             self.rival.take_if(|rival| rival.has_gone(now, heard_at));
             self.stranger.take_if(|stranger| stranger.has_gone(now, heard_at));
             self.probe(0);
-        } else if let Some(holding) = &mut self.holding {
+        } else if let Some(holding) = self.holding.as_mut().filter(|_| !may_be_cut_off) {
             holding.remind(now);
         }
     }

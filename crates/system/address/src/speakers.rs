@@ -85,6 +85,7 @@ impl Speakers {
         let is_favoured =
             |address| self.favours_released && self.speakers[&address].follows_cable();
         due.sort_unstable_by_key(|&(at, address)| (!is_favoured(address), at, address));
+        let may_be_cut_off = !due.is_empty() && self.speakers.values().any(Speaker::is_urgent);
         let mut frames = Vec::new();
         for speaker in due.iter().map(|(_, address)| address) {
             let speaker = self.speakers.get_mut(speaker).expect("it was just listed");
@@ -98,7 +99,7 @@ impl Speakers {
                 self.check_from = now + CHECK_GAP;
                 self.favours_released ^= true;
             }
-            speaker.check(now, hearing.heard_at);
+            speaker.check(now, hearing.heard_at, may_be_cut_off);
             frames.extend(hearing.ask(now, link, speaker.witnesses()));
         }
         frames.extend(self.speakers.values_mut().flat_map(|speaker| speaker.advance(now)));

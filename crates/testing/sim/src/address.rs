@@ -135,6 +135,15 @@ impl World {
         self.env.addresses.floating_at.get(&controller).copied()
     }
 
+    /// Whether any process of `node` would speak for a cell's source address.
+    pub fn claims_source(&self, node: NodeIndex) -> bool {
+        self.env.addresses.claims.iter().any(|(&(address, process), it)| {
+            matches!(address, Shared::Source { .. })
+                && self.env.history.processes[process].node == node
+                && it.claim != Claim::None
+        })
+    }
+
     /// Keeps a node from holding the cells' source addresses, for good or for the moment.
     pub fn withhold_source(&mut self, node: NodeIndex, readiness: Readiness) {
         self.env.addresses.source_readiness[node] =

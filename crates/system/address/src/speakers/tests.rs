@@ -251,6 +251,24 @@ fn a_node_that_hears_nothing_is_no_fallback_holder() {
 }
 
 #[test]
+fn a_holder_that_has_lost_its_peers_and_hears_nothing_sends_no_reminder() {
+    let other = IpAddr::from([10, 0, 0, 51]);
+    let mut network =
+        Network::with(|node| [ADDRESS.into(), other].map(|it| (it, site(node))).into());
+    network.claim(0, Claim::Holder { epoch: 7 });
+    network.run(2000);
+    assert_eq!(network.speakers(), [0]);
+    network.deaf[0] = true;
+    network.nodes[0].set_claim(other, Claim::Fallback { rank: 1 }, Vec::new());
+    network.run(30_000);
+    assert_eq!(network.speakers(), []);
+
+    network.deaf[0] = false;
+    network.run(15_000);
+    assert_eq!(network.speakers(), [0]);
+}
+
+#[test]
 fn a_holder_wins_its_stations_back_from_a_former_holder_that_cannot_hear_it() {
     let mut network = Network::new();
     network.run(500);

@@ -44,6 +44,18 @@ fn a_successor_ends_a_stalled_connection_and_waits_for_no_transit() {
     }
 }
 
+/// Its next announcement would draw the answers to its successor's requests.
+#[test]
+fn leader_that_is_cut_off_gives_up_the_source_address_though_a_write_is_unanswered() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        write_into(&mut world, Fault::Isolate(A), 300);
+        assert!(world.claims_source(A));
+        world.run_for(ms(150));
+        assert!(!world.claims_source(A));
+        passes(world);
+    });
+}
+
 #[test]
 fn order_holds_through_a_long_stall_of_the_path_while_the_leader_stops() {
     for stop in [Fault::Pause(A, Moment::Now), Fault::Kill(A, Moment::Now)] {

@@ -16,6 +16,7 @@ use crate::address::{
     AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
 };
 use crate::gate::Controllers;
+use crate::gate::route::has_lost_both_peers;
 use crate::host::Host;
 
 /// No node can have such a name.
@@ -106,6 +107,10 @@ impl Source {
             _ if !is_in_use => Claim::None,
             true if !is_contested => Claim::Holder { epoch: consensus.term() },
             false if controllers.are_drained() => Claim::None,
+            // It may have a successor, and must not draw that one's answers when it comes back.
+            false if has_lost_both_peers(host, consensus) && !controllers.have_writes() => {
+                Claim::None
+            }
             _ => self.claim,
         };
         if let Some(address) = self.address

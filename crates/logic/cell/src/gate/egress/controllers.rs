@@ -328,6 +328,10 @@ impl Controllers {
         self.busy().all(|it| !it.queue.has_writes() && !it.queue.has_polls())
     }
 
+    pub(in crate::gate) fn have_writes(&self) -> bool {
+        self.busy().any(|it| it.queue.has_writes())
+    }
+
     pub(in crate::gate) fn are_drained(&self) -> bool {
         self.slots.iter().all(|it| !it.queue.has_writes() && it.permits_out == 0)
     }
