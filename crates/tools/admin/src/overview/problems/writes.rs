@@ -46,7 +46,7 @@ impl Found {
         let advice = "Their hosts belong to no [[station]]. The nodes' logs name them.";
         tally("poll", "denied in the last minute", advice, &|minute| minute.polls_denied);
         let what = "let through in the last minute that the rules forbid";
-        let advice = "These cells have rules = \"report\". `qgate log --plant PLANT --reported` \
+        let advice = "These cells had rules = \"report\". `qgate log --plant PLANT --reported` \
                       finds the writes, and `qgate draft-rules PLANT` prints the rules that would \
                       allow all of them.";
         tally("request", what, advice, &|minute| minute.reported);
@@ -67,7 +67,8 @@ impl Found {
 
         for views in cells.iter().filter(|v| v.minute.elections > ELECTIONS_PER_MINUTE_MAX) {
             let title = format!("Over {ELECTIONS_PER_MINUTE_MAX} leaders in a minute");
-            let advice = "Look for a lossy link, or a machine that is short of CPU.";
+            let advice = "That is normal just after controllers were cabled or released. If it \
+                          goes on, look for a lossy link, or a machine that is short of CPU.";
             self.add(Warning, &title, advice).cell(&views.cell.name);
         }
     }
