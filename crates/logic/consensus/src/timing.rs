@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::time::Instant;
+
 /// How long after its node was lost a write can be recognised in a resend.
 pub const RESEND_WINDOW: Duration = Duration::from_secs(10);
 
@@ -31,14 +33,20 @@ pub(crate) const FLAPPING_PROBATION: Duration = RETRY_GAP.saturating_mul(2);
 pub struct Timing {
     /// A write reaches its controller within this time of its arrival, or never.
     pub deadline: Duration,
-    /// The least time between two packets to one peer.
-    pub packet_gap: Duration,
+    /// The longest that a poll, or its answer, waits for others to share its packet.
+    pub poll_gap: Duration,
 }
 
 impl Timing {
-    /// Self-clocking packets under `deadline`.
+    /// The times under `deadline`, with no gap for polls.
     pub fn new(deadline: Duration) -> Self {
-        Self { deadline, packet_gap: Duration::ZERO }
+        Self { deadline, poll_gap: Duration::ZERO }
+    }
+
+    /// When the polls and answers that have gathered by `now` leave. All of a node's leave together,
+    /// so that the answers from several controllers can share a packet too.
+    pub fn polls_leave_at(&self, now: Instant) -> Instant {
+        Instant(now.0.checked_next_multiple_of(self.poll_gap.as_nanos() as u64).unwrap_or(now.0))
     }
 
     /// The part of the deadline that is left for the wire to the controller.

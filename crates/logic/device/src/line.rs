@@ -91,6 +91,12 @@ impl<Q: RequestSource> Line<Q> {
         self.wake_at = self.connections.drive(step);
     }
 
+    /// Whether the connection for writes must have an answer before it takes another request.
+    pub fn is_full(&self) -> bool {
+        let connection = self.connections.writes.connection.as_ref();
+        connection.is_some_and(|it| it.flights().count() >= self.device.settings.max_in_flight)
+    }
+
     /// When to call [`Self::drive`] if nothing else happens first.
     pub fn wake_at(&self) -> Instant {
         self.wake_at

@@ -4,7 +4,8 @@
 //! A write that is logged and then dropped costs nearly as much as one that is forwarded. Without
 //! this rule every write would wait out its deadline in some queue, and none would get through.
 //!
-//! - Polls must fit a far smaller part of the deadline than writes, so they give way first.
+//! - Polls must fit a far smaller part of the deadline than writes, and are judged sooner, so they
+//!   give way first.
 //! - The rule is in force only under a lasting overload, of the [loop](crate::Intake) or of the
 //!   connection's controller. At other times a late write is logged in full.
 //! - A fresh write with none ahead of it always fits, so the estimate can recover.
@@ -111,7 +112,7 @@ impl Admission {
                 self.losses.last.max(now - timing.deadline * (LOSS_GAP_DEADLINES - 1));
             return false;
         }
-        if is_slowed(reading, timing) && !fits(WRITE_PERCENT) {
+        if reading.may_refuse_writes && is_slowed(reading, timing) && !fits(WRITE_PERCENT) {
             self.has_lost_to_overload = true;
             return false;
         }
@@ -124,6 +125,7 @@ impl Admission {
     }
 
     /// Takes the end of a request, with how long it `waited` if it was a forwarded write.
+    /// Says whether it was a write.
     pub fn handle_reply(
         &mut self,
         intake: &mut Intake,
@@ -131,10 +133,12 @@ impl Admission {
         ticket: Ticket,
         reply: &Reply,
         waited: Option<Duration>,
-    ) {
+    ) -> bool {
         // A logged read has a poll's function, so only the search can tell them apart.
         let place = self.under_way.iter().position(|it| it.ticket == ticket);
-        let Some(write) = place.and_then(|place| self.under_way.remove(place)) else { return };
+        let Some(write) = place.and_then(|place| self.under_way.remove(place)) else {
+            return false;
+        };
         let waited = match (waited, reply) {
             (Some(waited), _) => waited,
             (_, Reply::Dropped(DropReason::ControllerBusy | DropReason::Late)) => {
@@ -143,13 +147,14 @@ impl Admission {
                 (timing.deadline * 2).max(write.age + intake.now().since(write.at))
             }
             // A failover, a hold or a dead controller is no overload.
-            _ => return,
+            _ => return true,
         };
         let took = waited.saturating_sub(write.age) / write.place;
         self.time_per_write = (self.time_per_write * 3 + took) / 4;
         if write.place == 1 {
             intake.handle_write_time(took);
         }
+        true
     }
 }
 

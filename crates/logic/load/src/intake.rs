@@ -4,8 +4,9 @@
 //! sockets, where waiting costs nothing. Hosts take turns, and so do each host's ports, so a flood
 //! delays others by one read at a time.
 //!
-//! A burst, a pause or a failover makes requests wait too, but not for long. The loop is *overloaded*
-//! only once they have been waiting for a deadline.
+//! A burst, a pause or a failover makes requests wait too, but not for long. The loop is *pressed*
+//! once they have been waiting for a while, and may then refuse polls. It's *overloaded*, and may refuse
+//! writes, only if that hasn't helped.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -24,6 +25,11 @@ const COUNTED_PER_READ: usize = 8;
 const READING_TIME_MAX: Duration = Duration::from_micros(500);
 /// A request that is read this many percent of the deadline after it came has waited for CPU.
 const LATE_PERCENT: u32 = 12;
+/// Requests have been waiting for this many percent of the deadline when the loop is pressed, and
+/// when it's overloaded. No more than the last is remembered.
+const PRESSED_PERCENT: u32 = 50;
+const OVERLOADED_PERCENT: u32 = 200;
+const PRESSURE_PERCENT_MAX: u32 = 300;
 /// After this many, the writes of a connection aren't worth hurrying for.
 const HOPELESS_PERCENT: u32 = 40;
 
@@ -62,8 +68,9 @@ struct Turn {
 pub struct Reading {
     /// The connection.
     pub connection: u64,
-    /// In an overload, its wait for this turn plus the time that writes now take. Otherwise zero.
+    /// Under pressure, its wait for this turn plus the time that writes now take. Otherwise zero.
     pub(crate) delay: Duration,
+    pub(crate) may_refuse_writes: bool,
     /// Its input is too old to be worth judging.
     pub(crate) is_hopeless: bool,
     pub(crate) woke_at: Instant,
@@ -106,7 +113,7 @@ impl Intake {
         self.pressure = if last.has_read_late || last.has_left_unread || !self.set_aside.is_empty()
         {
             // A stall of the machine counts for no more than a slow turn.
-            (self.pressure + passed.min(deadline / 5)).min(deadline * 2)
+            (self.pressure + passed.min(deadline / 5)).min(deadline * PRESSURE_PERCENT_MAX / 100)
         } else {
             self.pressure.saturating_sub(passed)
         };
@@ -147,17 +154,19 @@ impl Intake {
     }
 
     fn reading(&self, now: Instant, (connection, joined_at): (u64, Instant)) -> Reading {
-        let waited = Some(now.since(joined_at)).filter(|_| self.is_overloaded());
+        let (waited, deadline) = (now.since(joined_at), self.timing.deadline);
+        let is_pressed = self.pressure >= deadline * PRESSED_PERCENT / 100;
         Reading {
             connection,
-            delay: waited.map_or(Duration::ZERO, |waited| waited + self.write_time),
-            is_hopeless: waited > Some(self.timing.deadline * HOPELESS_PERCENT / 100),
+            delay: if is_pressed { waited + self.write_time } else { Duration::ZERO },
+            may_refuse_writes: self.is_overloaded(),
+            is_hopeless: self.is_overloaded() && waited > deadline * HOPELESS_PERCENT / 100,
             woke_at: self.woke_at,
         }
     }
 
     fn is_overloaded(&self) -> bool {
-        self.pressure >= self.timing.deadline
+        self.pressure >= self.timing.deadline * OVERLOADED_PERCENT / 100
     }
 
     /// Notes how many requests a read has handed to the engine, and the age of its newest, if any.

@@ -3,7 +3,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `pace` | How much work a turn, a packet and a flush gather |
+//! | `pace` | How much work a turn and a packet gather |
 //! | `intake` | Which connection is read next, and how many in one turn |
 //! | `admission` | Which of a connection's requests are taken on |
 
@@ -16,4 +16,4 @@ mod pace;
 
 pub use admission::Admission;
 pub use intake::{Intake, Reading};
-pub use pace::{Overhead, Pace};
+pub use pace::{CoreUse, Gaps, Pace};

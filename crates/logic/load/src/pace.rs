@@ -1,135 +1,178 @@
-//! The one rule by which a loop batches its work: a gap is worth its wait only where something is short.
+//! The one rule by which a loop batches its work: a gap is worth its wait only where cores are short.
 //!
-//! Waking up and sending a packet cost about the same however much work they carry, so the loop
-//! times both. With idle cores and a fast network, turns are short and packets leave in each. Turns
-//! lengthen as the loop has to wait for a core, and packets thin out where they are dear.
+//! Waking up and sending a packet cost about the same however much work they carry. A node that has
+//! its machine to itself spends its cores on short turns, and its turns lengthen by themselves once
+//! a loop is full. The more of the machine other work takes, the longer the gaps. That work may be
+//! other nodes, a tunnel that carries this node's packets, or a hypervisor's other guests.
 //!
-//! A gap pays only if something may join the batch, so there are none until requests overlap.
+//! A gap pays only if something may join the batch, so there are none until requests overlap, and no
+//! long ones until many do.
+//!
+//! A crowded loop also takes its turns ahead of the other work, which has its rests.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use qgate_cell::Instant;
+use qgate_cell::{Instant, Timing};
 
+/// The gaps grow while other work takes from the first to the last of these shares of the cores.
+/// `journal/crowded-machines.md` has the loads on either side.
+const CROWDING: Range<f32> = 0.33..0.4;
+/// With fewer connections busy at once, a long turn would gather too little to save anything.
+const MANY_CONNECTIONS: usize = 8;
 /// Shorter turns would save the writes little time for their CPU.
 const TURN_GAP_MIN: Duration = Duration::from_micros(200);
-/// Longer ones make writes so slow that polls have to give way.
-const TURN_GAP_MAX: Duration = Duration::from_millis(1);
-/// A sleep ends about this late even on an idle core.
-const IDLE_WAKE_UP: Duration = Duration::from_micros(50);
-/// The gap between turns, as a multiple of the wait for a core.
-const WAKE_UP_SPACING: u32 = 40;
-/// The gap between packets, as a multiple of the time that sending one takes.
-const PACKET_SPACING: u32 = 16;
-/// The same as a multiple of the round trip. What a packet costs a tunnel or a hypervisor doesn't
-/// show in `send`, but it does in the round trip.
-const ROUND_TRIPS_PER_PACKET: u32 = 4;
-/// No gap is longer than this fraction of the deadline. A write waits for about five.
-const GAPS_PER_DEADLINE: u32 = 25;
-/// A shorter gap between packets would delay every write, and save few packets.
-const PACKET_GAP_MIN: Duration = Duration::from_millis(1);
-const PACKET_GAP_MAX: Duration = Duration::from_millis(2);
+/// Longer ones would save little more. A write waits for about three of them.
+const TURN_GAP_MAX: Duration = Duration::from_millis(2);
+/// No gap between turns is longer than this fraction of the deadline.
+const TURN_GAPS_PER_DEADLINE: u32 = 25;
+/// Polls are most of the packets, and can wait for this many turns.
+const TURNS_PER_POLL_GAP: u32 = 5;
+/// A real-time loop keeps the kernel's own workers off its core, and a flush needs them. So it must
+/// leave this share of the cores idle, and rest after this many turns. Time would count a stall too.
+const IDLE_MIN: f32 = 0.05;
+const TURNS_WITHOUT_REST_MAX: u32 = 8;
 
-/// Something whose cost a batch shares.
-#[derive(Clone, Copy, Debug)]
-pub enum Overhead {
-    /// Its cost is how late a sleep ends, which includes any wait for a core.
-    WakeUp,
-    /// A packet to a peer.
-    Packet,
-}
-
-/// What each overhead costs on this machine, and the gaps that follow.
+/// The gaps that suit this machine and its load.
 #[derive(Debug)]
 pub struct Pace {
     deadline: Duration,
-    /// A moving average for each [`Overhead`].
-    costs: [Duration; 2],
-    round_trip: Duration,
-    batches_until: Instant,
+    cores: CoreUse,
+    /// Until when several connections count as busy at once, and until when many do.
+    several_until: Instant,
+    many_until: Instant,
+    turns_without_rest: u32,
+}
+
+/// The shares of the node's cores that have lately been out of its use.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CoreUse {
+    /// Taken by other work.
+    pub others: f32,
+    /// Idle.
+    pub idle: f32,
+}
+
+/// How long a loop lets work gather.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Gaps {
+    /// The least time from one turn to the next.
+    pub turn: Duration,
+    /// The [longest](qgate_cell::Timing::poll_gap) that a poll or its answer waits to share a packet.
+    pub poll: Duration,
+    /// The longest that a flush waits for more writes. A long turn has gathered them already.
+    pub flush: Duration,
 }
 
 impl Pace {
-    /// The pace for a plant with this deadline.
+    /// The pace for a plant with this deadline, on an idle machine.
     pub fn new(deadline: Duration) -> Self {
-        let (costs, round_trip, batches_until) = Default::default();
-        Self { deadline, costs, round_trip, batches_until }
+        let (cores, several_until, many_until, turns_without_rest) = Default::default();
+        Self { deadline, cores, several_until, many_until, turns_without_rest }
     }
 
-    /// Notes that several requests are under way at once.
-    pub fn handle_overlap(&mut self, now: Instant) {
-        self.batches_until = now + self.deadline;
+    /// Notes how many connections have requests under way. Those of one may be waiting for each other.
+    pub fn handle_busy(&mut self, now: Instant, connections: usize) {
+        if connections > 1 {
+            self.several_until = now + self.deadline;
+        }
+        if connections >= MANY_CONNECTIONS {
+            self.many_until = now + self.deadline;
+        }
     }
 
-    /// Whether anything might join a batch that waits.
-    pub fn is_batching(&self, now: Instant) -> bool {
-        now < self.batches_until
+    /// Notes how the cores are being used.
+    pub fn handle_cores(&mut self, cores: CoreUse) {
+        self.cores = cores;
     }
 
-    /// Notes how long one wake-up or packet took.
-    pub fn handle_cost(&mut self, overhead: Overhead, took: Duration) {
-        // One stall says little about the next call.
-        let (took, cost) = (took.min(TURN_GAP_MAX), &mut self.costs[overhead as usize]);
-        *cost = (*cost * 31 + took) / 32;
+    /// Notes that a turn begins, and whether the loop has slept since the last.
+    pub fn begin_turn(&mut self, has_slept: bool) {
+        self.turns_without_rest =
+            if has_slept { 0 } else { self.turns_without_rest.saturating_add(1) };
     }
 
-    /// Notes the shortest round trip to a peer.
-    pub fn handle_round_trip(&mut self, round_trip: Duration) {
-        self.round_trip = round_trip;
+    /// The gaps for a turn at this time.
+    pub fn gaps(&self, now: Instant) -> Gaps {
+        if now >= self.several_until {
+            return Gaps::default();
+        }
+        let longest = TURN_GAP_MAX.min(self.deadline / TURN_GAPS_PER_DEADLINE);
+        let shortage = if now < self.many_until { self.shortage() } else { 0.0 };
+        let gap = longest.mul_f32(shortage);
+        Gaps {
+            turn: gap.max(TURN_GAP_MIN.min(longest)),
+            poll: gap * TURNS_PER_POLL_GAP,
+            flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage),
+        }
     }
 
-    /// The least time from one wake-up or packet to the next.
-    pub fn gap(&self, now: Instant, overhead: Overhead) -> Duration {
-        let cost = self.costs[overhead as usize];
-        let gap = match overhead {
-            _ if !self.is_batching(now) => Duration::ZERO,
-            Overhead::WakeUp => {
-                let waited = cost.saturating_sub(IDLE_WAKE_UP);
-                (waited * WAKE_UP_SPACING).clamp(TURN_GAP_MIN, TURN_GAP_MAX)
-            }
-            Overhead::Packet => {
-                let gap = self.round_trip.saturating_mul(ROUND_TRIPS_PER_PACKET);
-                let gap = gap.max(cost * PACKET_SPACING);
-                if gap < PACKET_GAP_MIN { Duration::ZERO } else { gap.min(PACKET_GAP_MAX) }
-            }
-        };
-        gap.min(self.deadline / GAPS_PER_DEADLINE)
+    /// Whether the loop should run ahead of the machine's other work.
+    pub fn is_real_time(&self) -> bool {
+        self.shortage() > 0.0
+            && self.cores.idle >= IDLE_MIN
+            && self.turns_without_rest < TURNS_WITHOUT_REST_MAX
+    }
+
+    /// From 0 with cores to spare, to 1.
+    fn shortage(&self) -> f32 {
+        ((self.cores.others - CROWDING.start) / (CROWDING.end - CROWDING.start)).clamp(0.0, 1.0)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Overhead::*;
     use super::*;
 
     const NOW: Instant = Instant(1_000_000_000);
 
-    /// The gaps between turns and between packets in tenths of a millisecond, where a wake-up, a
-    /// packet and a round trip take this many microseconds.
-    fn gaps([wake_up, packet, round_trip]: [u64; 3], overlap_ms_ago: u64) -> [u128; 2] {
-        let mut pace = Pace::new(Duration::from_millis(50));
-        pace.handle_overlap(NOW - Duration::from_millis(overlap_ms_ago));
-        pace.handle_round_trip(Duration::from_micros(round_trip));
-        for (overhead, us) in [(WakeUp, wake_up), (Packet, packet)] {
-            (0..500).for_each(|_| pace.handle_cost(overhead, Duration::from_micros(us)));
-        }
-        [WakeUp, Packet].map(|overhead| (pace.gap(NOW, overhead).as_micros() + 50) / 100)
+    /// The gaps for turns, polls and flushes, in tenths of a millisecond.
+    fn gaps(deadline_ms: u64, others: f32, (busy, ms_ago): (usize, u64)) -> [u128; 3] {
+        let mut pace = Pace::new(Duration::from_millis(deadline_ms));
+        pace.handle_busy(NOW - Duration::from_millis(ms_ago), busy);
+        pace.handle_cores(CoreUse { others, idle: 0.0 });
+        let Gaps { turn, poll, flush } = pace.gaps(NOW);
+        [turn, poll, flush].map(|gap| (gap.as_micros() + 50) / 100)
     }
 
     #[test]
     fn a_lone_request_waits_for_nothing() {
-        assert_eq!(gaps([500, 200, 700], 60), [0, 0]);
+        assert_eq!([(1, 0), (100, 60)].map(|busy| gaps(50, 1.0, busy)), [[0; 3]; 2]);
     }
 
     #[test]
-    fn gaps_grow_only_with_what_the_machine_is_short_of() {
-        assert_eq!(gaps([55, 20, 150], 0), [2, 0]);
-        assert_eq!(gaps([150, 20, 150], 0), [10, 0]);
-        assert_eq!(gaps([55, 100, 150], 0), [2, 16]);
-        assert_eq!(gaps([55, 20, 300], 0), [2, 12]);
+    fn a_light_load_has_short_turns_on_any_machine() {
+        assert_eq!(gaps(50, 1.0, (7, 0)), [2, 0, 30]);
     }
 
     #[test]
-    fn no_machine_is_so_slow_that_the_gaps_pass_their_caps() {
-        assert_eq!(gaps([90_000, 90_000, u64::MAX], 0), [10, 20]);
+    fn turns_lengthen_only_as_other_work_takes_the_cores() {
+        let all = [0.0, 0.3, 0.365, 0.5].map(|others| gaps(50, others, (8, 0)));
+        assert_eq!(all, [[2, 0, 30], [2, 0, 30], [10, 50, 15], [20, 100, 0]]);
+    }
+
+    #[test]
+    fn a_short_deadline_shortens_the_gaps_and_a_long_one_leaves_them() {
+        assert_eq!(
+            [10, 5000].map(|deadline| gaps(deadline, 1.0, (8, 0))),
+            [[4, 20, 0], [20, 100, 0]]
+        );
+    }
+
+    #[test]
+    fn only_a_crowded_loop_that_leaves_time_for_the_kernel_runs_in_real_time() {
+        let cases = [
+            (0.5, 0.3, 7, true),
+            (0.2, 0.3, 0, false),
+            (0.5, 0.02, 0, false),
+            (0.5, 0.3, 8, false),
+        ];
+        for (others, idle, turns, is_real_time) in cases {
+            let mut pace = Pace::new(Duration::from_millis(50));
+            pace.handle_cores(CoreUse { others, idle });
+            [false; 20].into_iter().chain([true]).for_each(|it| pace.begin_turn(it));
+            (0..turns).for_each(|_| pace.begin_turn(false));
+            assert_eq!(pace.is_real_time(), is_real_time, "{others}, {idle}, {turns}");
+        }
     }
 }

@@ -124,8 +124,9 @@ fn a_late_loop_costs_no_poll_while_writes_are_quick() {
 #[test]
 fn polls_give_way_before_writes_and_no_refusal_outlasts_its_cause() {
     let (mut node, ms) = (Loop::new(), Duration::from_millis);
-    assert_eq!(node.run(0..50, 7, Ok(ms(25))), (0, 0));
-    assert_eq!(node.run(50..150, 7, Ok(ms(25))), (0, 100));
+    assert_eq!(node.run(0..25, 7, Ok(ms(25))), (0, 0));
+    assert_eq!(node.run(25..100, 30, Ok(ms(44))), (0, 75));
+    assert_eq!(node.run(100..150, 7, Ok(ms(25))), (0, 50));
     assert_eq!(node.run(150..250, 30, Ok(ms(44))), (100, 100));
     node.run(250..300, 0, Ok(ms(1)));
     assert_eq!(node.run(300..400, 0, Ok(ms(1))), (0, 0));
@@ -182,8 +183,8 @@ fn logged_reads_that_have_ended_are_no_longer_under_way() {
         assert!(node.admission.admit_write(now, reading, &node.timing, read, now));
         node.end(read, Ok(ms(1)));
     }
-    assert_eq!(node.run(1000..1050, 7, Ok(ms(25))), (0, 0));
-    assert_eq!(node.run(1050..1150, 7, Ok(ms(25))), (0, 100));
+    assert_eq!(node.run(1000..1025, 7, Ok(ms(25))), (0, 0));
+    assert_eq!(node.run(1025..1150, 7, Ok(ms(25))), (0, 125));
     assert_eq!(node.run(1150..1250, 30, Ok(ms(44))), (100, 100));
 }
 

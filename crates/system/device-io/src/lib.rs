@@ -10,7 +10,7 @@ mod sys;
 use qgate_config::{FencePolicy, Plant};
 use qgate_fence::{Fence, Policy};
 pub use sockets::TcpSockets;
-pub use sys::{least_round_trip, set_handshake_retries, tcp_info, unacknowledged_bytes};
+pub use sys::{set_handshake_retries, tcp_info, unacknowledged_bytes};
 
 /// Raises the fence on the way to each controller that `node` guards. This blocks.
 ///

@@ -43,7 +43,7 @@ fn set_tcp_option(socket: impl AsFd, option: libc::c_int, value: libc::c_int) ->
 }
 
 /// The shortest round trip that TCP has seen of late, starting with its handshake.
-pub fn least_round_trip(socket: impl AsFd) -> Duration {
+pub(crate) fn least_round_trip(socket: impl AsFd) -> Duration {
     // Without a measurement, the kernel gives the largest number.
     Duration::from_micros(tcp_info(socket).tcpi_min_rtt.into())
 }

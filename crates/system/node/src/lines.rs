@@ -23,8 +23,6 @@ use slab::Slab;
 use crate::source::EventSource;
 use crate::{Engine, clock};
 
-/// A controller is busy with this many requests waiting. One may be a write that awaits its commit.
-const BUSY_BACKLOG: usize = 2;
 /// A line looks at the clock itself before it sends a write, so the loop's time can be a little old.
 const DRIVES_PER_CLOCK_READ: u32 = 8;
 
@@ -150,12 +148,12 @@ impl Lines {
 
     /// Drives the lines that have something to do, for no longer than `budget`.
     ///
-    /// Says whether any controller that has just answered has a queue left.
-    pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> bool {
+    /// Returns the most requests that are left ready for a controller which has just answered.
+    pub(crate) fn drive(&mut self, engine: &mut Engine, budget: Duration) -> usize {
         if self.ready.is_empty() && self.to_drive.is_empty() {
-            return false;
+            return 0;
         }
-        let (mut now, mut any_is_busy) = (clock::now(), false);
+        let (mut now, mut longest_queue) = (clock::now(), 0);
         self.prefetch_ready(engine);
         for slot in self.ready.drain(..) {
             let due_at = engine.serve_by(now, self.lines[slot].controller);
@@ -170,9 +168,9 @@ impl Lines {
             entry.line.drive(now, &mut entry.sockets, engine);
             self.timers[slot] = entry.line.wake_at();
             self.timers_from = self.timers_from.min(self.timers[slot]);
-            let backlog = engine.backlog(entry.controller);
-            let is_busy = backlog.writes + backlog.polls >= BUSY_BACKLOG;
-            any_is_busy |= std::mem::take(&mut entry.has_input) && is_busy;
+            if std::mem::take(&mut entry.has_input) && entry.line.is_full() {
+                longest_queue = engine.ready_requests(entry.controller).max(longest_queue);
+            }
             if driven.is_multiple_of(DRIVES_PER_CLOCK_READ) {
                 now = clock::now();
             }
@@ -180,7 +178,7 @@ impl Lines {
                 break;
             }
         }
-        any_is_busy
+        longest_queue
     }
 
     /// Whether the last turn's budget left lines undriven.

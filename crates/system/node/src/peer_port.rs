@@ -18,9 +18,9 @@ use crate::setup::SharedSetup;
 use crate::throttle::Throttle;
 use crate::transport::PeerChannel;
 use crate::transport::handshake::{self, HandshakeError, Inbound, Purpose};
-use crate::{clock, crowd};
+use crate::{clock, eviction};
 
-/// Handshakes at once. One more displaces another: see [`crowd::most_expendable`].
+/// Handshakes at once. One more displaces another: see [`eviction::most_expendable`].
 const HANDSHAKES_MAX: usize = 64;
 /// History connections at once, from all peers.
 const HISTORIES_MAX: usize = 256;
@@ -92,7 +92,7 @@ impl PeerPort {
             return;
         }
         let all = unauthenticated.iter().enumerate().map(|(i, s)| (i, s.from.ip(), s.arrived));
-        let index = crowd::most_expendable(all).expect("the list is not empty");
+        let index = eviction::most_expendable(all).expect("the list is not empty");
         // This wakes the connection's thread. It fails only if the connection has already ended.
         let _ = unauthenticated.swap_remove(index).socket.shutdown(Shutdown::Both);
         drop(unauthenticated);

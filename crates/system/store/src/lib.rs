@@ -46,9 +46,3 @@ pub use stats::{CellStats, Scrubs, Stats};
 pub use store::{MEMO_DIR_VARIABLE, Options, Store};
 pub use tail::{Tail, read_tail};
 pub use writer::LogWriter;
-
-/// Puts the calling thread behind the event loop and the flush thread when a core is contended.
-fn lower_priority(niceness: i32) {
-    // On Linux this affects one thread. Failing only leaves the thread as eager as it was.
-    let _ = rustix::process::setpriority_process(None, niceness);
-}

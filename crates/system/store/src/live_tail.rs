@@ -20,7 +20,7 @@ impl TailCopier {
     pub(crate) fn start() -> Self {
         let (sender, requests) = channel::<(Arc<Shared>, CellId, Sender<LiveTail>)>();
         let work = move || {
-            crate::lower_priority(crate::sealer::NICENESS);
+            qgate_priority::lower(crate::sealer::NICENESS);
             for (shared, cell, answer) in requests {
                 let tail = copy(&shared, cell);
                 // Once its caller has the answer, this thread must not keep the folder locked.

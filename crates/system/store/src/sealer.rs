@@ -88,7 +88,7 @@ impl Sealer {
     }
 
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        crate::lower_priority(NICENESS);
+        qgate_priority::lower(NICENESS);
         let mut thorough_at = Instant::now() + ROUND_INTERVAL;
         let (mut round, mut pause) = (None, LOOK_INTERVAL);
         loop {

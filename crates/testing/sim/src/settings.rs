@@ -23,8 +23,10 @@ pub struct Settings {
     pub cells: usize,
     /// How many controllers each cell has. They are numbered through the whole plant.
     pub controllers_per_cell: usize,
-    /// The deadline, and the pacing of packets.
+    /// The deadline.
     pub timing: Timing,
+    /// The share of each machine's cores that goes to other work, by which the nodes set their pace.
+    pub crowding: f32,
     /// How many times as long as on a server's core a process's work takes. From 1 up, the nodes
     /// set their own pace.
     pub cpu_cost: u32,
@@ -104,6 +106,7 @@ impl Default for Settings {
             cells: 1,
             controllers_per_cell: 2,
             timing: Timing::new(ms(50)),
+            crowding: 0.0,
             cpu_cost: 0,
             load: Load {
                 gap: us(7_500),
@@ -148,16 +151,14 @@ impl Settings {
         let (cells, controllers_per_cell) = pick(rng, &[(1, 1), (1, 1), (1, 2), (2, 1), (3, 1)]);
         let controllers = u32::try_from(cells * controllers_per_cell).expect("a small plant");
         // Now and then a flood, to fill queues and split packets.
-        let crowding = if rng.u16(..2_000) == 0 { 100 } else { 1 };
+        let flood = if rng.u16(..2_000) == 0 { 100 } else { 1 };
         Self {
             cells,
             controllers_per_cell,
-            timing: Timing {
-                packet_gap: pick(rng, &[ms(0), ms(0), us(500)]),
-                ..Timing::new(ms(50))
-            },
+            timing: Timing::new(ms(50)),
+            crowding: pick(rng, &[0.0, 0.0, 0.35]),
             load: Load {
-                gap: between(rng, ms(8), ms(40)) * controllers / crowding,
+                gap: between(rng, ms(8), ms(40)) * controllers / flood,
                 burst: pick(rng, &[1, 2, 5]),
                 polls: pick(rng, &[0.0, 0.3, 0.6]),
                 resends: pick(rng, &[0.0, 0.5, 0.9]),
@@ -231,6 +232,7 @@ impl Settings {
                 deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
                 transit_max: self.transit_max,
                 timeout: self.controller_timeout,
+                max_in_flight: self.window,
                 polls_without_leader: !self.one_connection,
             })
             .collect()

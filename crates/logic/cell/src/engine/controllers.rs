@@ -42,6 +42,12 @@ impl<J: Journal> Engine<J> {
         self.cells.get(cell.number).map(backlog).unwrap_or_default()
     }
 
+    /// How many polls and committed writes wait for a controller.
+    pub fn ready_requests(&self, ControllerId { cell, slot }: ControllerId) -> usize {
+        let ready = |it: &Replica| it.gate.controllers().ready_requests(slot, it.consensus.log());
+        self.cells.get(cell.number).map_or(0, ready)
+    }
+
     /// How urgent a controller is: the deadline of its next write, or else of one that came now.
     pub fn serve_by(&self, now: Now, ControllerId { cell, slot }: ControllerId) -> Instant {
         let next =

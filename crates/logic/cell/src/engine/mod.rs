@@ -50,9 +50,9 @@ impl<J: Journal> Engine<J> {
         self.host.base.timing
     }
 
-    /// Sets [`Timing::packet_gap`], which the caller fits to its load.
-    pub fn set_packet_gap(&mut self, gap: Duration) {
-        self.host.base.timing.packet_gap = gap;
+    /// Sets [`Timing::poll_gap`], which the caller fits to its load.
+    pub fn set_poll_gap(&mut self, gap: Duration) {
+        self.host.base.timing.poll_gap = gap;
     }
 
     /// The journal, for the caller to flush.

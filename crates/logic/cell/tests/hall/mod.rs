@@ -131,6 +131,7 @@ fn config(cell: usize) -> CellConfig {
         deadline: DEADLINE,
         transit_max: Duration::ZERO,
         timeout: Duration::from_secs(1),
+        max_in_flight: 1,
         polls_without_leader: true,
     };
     CellConfig {

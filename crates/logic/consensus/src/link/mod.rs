@@ -261,12 +261,8 @@ impl Link {
 
     /// When to send the next packet.
     pub fn due_at(&self, timing: &Timing) -> Instant {
-        let wait = match self.urgent {
-            _ if self.outbox.has_full_piece() => Duration::ZERO,
-            true => timing.packet_gap,
-            false => Duration::MAX,
-        };
-        self.sent_at + wait.min(timing.beat())
+        let is_due = self.urgent || self.outbox.has_full_piece();
+        self.sent_at + if is_due { Duration::ZERO } else { timing.beat() }
     }
 
     /// Writes a packet's header and posted messages, and says whether more messages may follow.

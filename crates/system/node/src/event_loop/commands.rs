@@ -215,6 +215,7 @@ fn engine_controller(
         deadline: plant.deadline_of(controller),
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
         timeout: controller.timeout,
+        max_in_flight: controller.max_in_flight,
         polls_without_leader: controller.max_connections != Some(1),
     }
 }

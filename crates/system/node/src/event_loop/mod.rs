@@ -15,14 +15,16 @@ use qgate_address::Addresses;
 use qgate_cell::{CellId, Event, Identity, Instant, Now};
 use qgate_config::Cell;
 use qgate_fence::Fence;
-use qgate_load::{Overhead, Pace};
+use qgate_load::{Gaps, Pace};
 use qgate_paths::Paths;
+use qgate_priority::Class;
 use qgate_store::{Notice, Store};
 use qgate_tally::Step;
 
 use crate::addresses::CellAddresses;
 use crate::clock;
 use crate::command::{Command, LoopHandle};
+use crate::cores::CoreWatch;
 use crate::history::HistoryServices;
 use crate::journal::MeteredLog;
 use crate::lines::Lines;
@@ -50,18 +52,21 @@ pub(crate) struct Surroundings {
     pub(crate) addresses: Addresses,
     pub(crate) fence: Fence,
     pub(crate) history: HistoryServices,
+    pub(crate) cores: CoreWatch,
 }
 
 pub(crate) struct EventLoop {
     poll: Poll,
     events: Events,
     pace: Pace,
+    cores: CoreWatch,
+    class: Class,
     /// `epoll` has reported everything that happened before this.
     quiet_at: Now,
     /// The next turn starts no earlier, unless this one leaves work undone.
     rests_until: Instant,
-    /// A controller that has just answered has more requests waiting.
-    has_busy_controller: bool,
+    /// The most requests that were left ready for a controller which had just answered.
+    longest_queue: usize,
     /// Events have been taken from `epoll` that only the next turn will act on.
     has_events: bool,
     sweep_at: Instant,
@@ -94,7 +99,7 @@ impl EventLoop {
     /// A loop without cells, and the way to reach it.
     pub(crate) fn new(
         lane: Lane,
-        Surroundings { setup, store, addresses, fence, history }: Surroundings,
+        Surroundings { setup, store, addresses, fence, history, cores }: Surroundings,
         connections_max: usize,
     ) -> io::Result<(Self, LoopHandle)> {
         let (poll, now) = (Poll::new()?, clock::now());
@@ -110,9 +115,11 @@ impl EventLoop {
         let event_loop = Self {
             events: Events::with_capacity(EVENTS_MAX),
             pace: Pace::new(timing.deadline),
+            cores,
+            class: Class::Ordinary,
             quiet_at: now,
             rests_until: now.instant,
-            has_busy_controller: false,
+            longest_queue: 0,
             has_events: false,
             sweep_at: now.instant,
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
@@ -134,7 +141,7 @@ impl EventLoop {
 
     /// Runs until the loop has left its cells, or the disk has failed.
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        // A rest should end on time, and its lateness tells what waking costs.
+        // A rest should end on time.
         rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN)).map_err(io::Error::from)?;
         loop {
             self.turn()?;
@@ -157,25 +164,23 @@ impl EventLoop {
         Step::Turn.count();
         let began = clock::instant();
         // A busy controller would otherwise stand idle from its answer until the next turn.
-        let has_busy_controller = std::mem::take(&mut self.has_busy_controller);
+        let has_busy_controller = std::mem::take(&mut self.longest_queue) > 0;
         if has_busy_controller {
             self.serve_controllers();
         }
         self.take_input()?;
 
         let now = clock::now();
-        self.engine.set_packet_gap(self.pace.gap(now.instant, Overhead::Packet));
+        let gaps = self.set_pace(now.instant);
         self.engine.handle_time(now);
         self.lines.handle_time(now.instant);
         if let Some(urgency) = self.engine.poll_flush(now) {
-            let wait_max =
-                self.pace.is_batching(now.instant).then(|| self.engine.timing().flush_wait());
-            self.engine.journal().flush(urgency, wait_max.unwrap_or_default());
+            self.engine.journal().flush(urgency, gaps.flush);
         }
         // A peer must get a leaving node's connections along with its word that it has left.
         self.handle_events();
         // Writes wait for the peers several times, and for a controller once.
-        self.peers.write(&mut self.engine, clock::now(), &mut self.pace);
+        self.peers.write(&mut self.engine, clock::now());
         if has_busy_controller {
             self.poll_sockets()?;
         }
@@ -184,13 +189,28 @@ impl EventLoop {
         self.stations.write();
         self.engine.handle_replies_sent();
 
-        self.rests_until = began + self.pace.gap(now.instant, Overhead::WakeUp);
+        self.rests_until = began + gaps.turn;
         self.keep_house(now.instant);
         Ok(())
     }
 
+    /// Fits the turn to how the cores are being used.
+    fn set_pace(&mut self, now: Instant) -> Gaps {
+        self.pace.handle_busy(now, self.stations.busy());
+        self.pace.handle_cores(self.cores.latest());
+        let class = if self.pace.is_real_time() { Class::RealTime } else { Class::Ordinary };
+        if std::mem::replace(&mut self.class, class) != class {
+            class.enter();
+        }
+        let gaps = self.pace.gaps(now);
+        self.engine.set_poll_gap(gaps.poll);
+        self.stations.handle_time(now, self.engine.timing());
+        gaps
+    }
+
     fn serve_controllers(&mut self) {
-        self.has_busy_controller |= self.lines.drive(&mut self.engine, SERVING_TIME_MAX);
+        let queue = self.lines.drive(&mut self.engine, SERVING_TIME_MAX);
+        self.longest_queue = self.longest_queue.max(queue);
     }
 
     /// Commits and answers come first, and new requests last.
@@ -210,9 +230,6 @@ impl EventLoop {
             self.stations.read(&mut self.engine);
         }
         let now = clock::now();
-        if self.stations.has_overlap() {
-            self.pace.handle_overlap(now.instant);
-        }
         self.addresses.report(&mut self.engine, now);
         while let Some(StationChange { controller, station, is_open }) = self.stations.poll_change()
         {
@@ -312,7 +329,6 @@ impl EventLoop {
             tracing::debug!(turns, clock_reads, late_reads, locks, "tally");
         }
         self.stations.sweep(now);
-        self.pace.handle_round_trip(self.peers.least_round_trip());
         self.pings.forget_before(now - SWEEP_GAP);
         // Changes are logged here and not as they happen, when a failover is racing the deadline.
         for (&id, guarded) in self.cells.iter_mut().filter(|(_, guarded)| guarded.changed) {

@@ -5,7 +5,6 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use qgate_cell::Instant;
-use qgate_load::Overhead;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
@@ -14,41 +13,40 @@ use crate::clock;
 use crate::pings::Ping;
 use crate::source::EventSource;
 
-/// A rest is broken this often for a controller with a queue. Most take one request at a time.
+/// A rest is broken this often for a controller with a long queue. Most take one request at a time.
 const REST_STEP: Duration = Duration::from_micros(200);
+/// A shorter queue is gone after the next turn.
+const LONG_QUEUE: usize = 2;
 
 impl EventLoop {
     /// Returns once there is something to do, having told each ready socket's owner.
     pub(super) fn wait(&mut self) -> io::Result<()> {
-        let (reads, mut sleep) = (self.leave_by.is_none(), Duration::ZERO);
+        let (reads, mut sleep, mut has_rested) = (self.leave_by.is_none(), Duration::ZERO, false);
         if !(self.lines.is_behind() || reads && self.stations.is_behind()) {
-            let now = self.rest()?;
+            has_rested = self.rest()?;
             if !(self.has_events || reads && self.stations.has_input()) {
-                sleep = self.wake_at().since(now);
+                sleep = self.wake_at().since(clock::instant());
             }
         }
         self.await_sockets(sleep)?;
+        self.pace.begin_turn(has_rested || !sleep.is_zero());
         self.has_events = false;
         Ok(())
     }
 
     /// Ignores the sockets until the next turn is due. Whoever sends to a resting loop doesn't pay
-    /// for waking it. Returns the time.
-    fn rest(&mut self) -> io::Result<Instant> {
-        while self.has_busy_controller
-            && self.rests_until.since(clock::instant()) > REST_STEP * 3 / 2
-        {
+    /// for waking it. Says whether there was any time left.
+    fn rest(&mut self) -> io::Result<bool> {
+        let mut left = self.rests_until.since(clock::instant());
+        let has_time = !left.is_zero();
+        while self.longest_queue >= LONG_QUEUE && left > REST_STEP * 3 / 2 {
             std::thread::sleep(REST_STEP);
             self.poll_sockets()?;
             self.serve_controllers();
+            left = self.rests_until.since(clock::instant());
         }
-        let mut now = clock::instant();
-        if now < self.rests_until {
-            std::thread::sleep(self.rests_until.since(now));
-            now = clock::instant();
-            self.pace.handle_cost(Overhead::WakeUp, now.since(self.rests_until));
-        }
-        Ok(now)
+        std::thread::sleep(left);
+        Ok(has_time)
     }
 
     fn wake_at(&self) -> Instant {

@@ -7,13 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
 use qgate_admin::PeerSnapshot;
 use qgate_cell::{CellId, Instant, Now, PeerId};
-use qgate_load::Pace;
 
 use self::dialer::PeerDialer;
 use self::peer::Peer;
@@ -145,16 +143,11 @@ impl Peers {
     }
 
     /// Sends the packets that are due, and dials where a connection is missing or silent.
-    pub(crate) fn write(&mut self, engine: &mut Engine, now: Now, pace: &mut Pace) {
+    pub(crate) fn write(&mut self, engine: &mut Engine, now: Now) {
         for link in self.links.values_mut() {
-            link.write(engine, now, pace, &mut self.outgoing);
+            link.write(engine, now, &mut self.outgoing);
             link.handle_time(now.instant, self.setup.patience());
         }
-    }
-
-    /// The round trip to the nearest peer, which is the one that commits.
-    pub(crate) fn least_round_trip(&self) -> Duration {
-        self.links.values().filter_map(Peer::least_round_trip).min().unwrap_or_default()
     }
 
     pub(crate) fn wake_at(&self, engine: &Engine) -> Instant {

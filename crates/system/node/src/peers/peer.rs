@@ -13,7 +13,6 @@ use mio::event::Event;
 use qgate_admin::PeerSnapshot;
 use qgate_cell::{Instant, Now, PeerId};
 use qgate_config::Fingerprint;
-use qgate_load::{Overhead, Pace};
 
 use super::dialer::PeerDialer;
 use crate::placement::Lane;
@@ -127,10 +126,6 @@ impl Peer {
         Some(address)
     }
 
-    pub(super) fn least_round_trip(&self) -> Option<Duration> {
-        self.current.as_deref().map(PeerChannel::least_round_trip)
-    }
-
     /// Hands the engine what the peer has sent, and says whether there was anything.
     pub(super) fn read(&mut self, engine: &mut Engine, setup: &Setup, scratch: &mut [u8]) -> bool {
         let heard_at = self.heard_at;
@@ -160,13 +155,7 @@ impl Peer {
     }
 
     /// Sends the engine's packets, if the connection has room for them.
-    pub(super) fn write(
-        &mut self,
-        engine: &mut Engine,
-        now: Now,
-        pace: &mut Pace,
-        out: &mut Vec<u8>,
-    ) {
+    pub(super) fn write(&mut self, engine: &mut Engine, now: Now, out: &mut Vec<u8>) {
         let Some(channel) = &mut self.current else { return };
         let result = channel.flush().and_then(|()| {
             out.clear();
@@ -174,12 +163,7 @@ impl Peer {
                 && out.len() < SEND_BYTES_MAX
                 && wire::put_packet(out, |out| engine.poll_packet(now, self.id, out))
             {}
-            if !out.is_empty() {
-                let began = clock::instant();
-                channel.send(out)?;
-                pace.handle_cost(Overhead::Packet, clock::instant().since(began));
-            }
-            Ok(())
+            if out.is_empty() { Ok(()) } else { channel.send(out) }
         });
         self.check(engine, result);
     }

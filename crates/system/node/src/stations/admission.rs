@@ -13,12 +13,12 @@ use qgate_config::Grant;
 
 use super::{Connection, Port, PortPlan, SLOT_BITS, Stations};
 use crate::source::EventSource;
-use crate::{clock, crowd};
+use crate::{clock, eviction};
 
-/// Connections on one port. One more displaces another: see [`crowd::most_expendable`].
+/// Connections on one port. One more displaces another: see [`eviction::most_expendable`].
 const PORT_CONNECTIONS_MAX: usize = 1024;
 /// What one port may accept before the next socket has its turn.
-const ACCEPTS_MAX: usize = 4;
+pub(super) const ACCEPTS_MAX: usize = 4;
 
 impl Stations {
     /// Serves exactly these ports from now on. Connections stay open unless their port is gone, or
@@ -151,90 +151,12 @@ impl Stations {
             .clone()
             .find(|(_, c)| c.identity.as_ref().is_some_and(|it| it.grant == Grant::Nothing));
         let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.active_at));
-        let slot = unknown.map(|(slot, _)| slot).or_else(|| crowd::most_expendable(rivals));
+        let slot = unknown.map(|(slot, _)| slot).or_else(|| eviction::most_expendable(rivals));
         let Some(slot) = slot else { return };
         if let Some(count) = self.crowding_log.admit(now) {
             let station = self.connections[slot].station;
             tracing::warn!(%station, count, "too many station connections; closed the idlest");
         }
         self.close(slot);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::Write;
-    use std::time::Duration;
-
-    use qgate_cell::{
-        CellConfig, ControllerConfig, ControllerId, Engine, Identity, NoDisk, Restored, Timing,
-    };
-
-    use super::super::connection::Arrived;
-    use super::super::port::{Listener, listen};
-    use super::*;
-
-    const DEADLINE: Duration = Duration::from_millis(50);
-
-    /// Only an engine can number a controller.
-    fn some_controller() -> ControllerId {
-        let identity = Identity { name: "a".to_owned(), incarnation: 1, boot: 1 };
-        let mut engine = Engine::new(clock::now(), identity, Timing::new(DEADLINE), NoDisk);
-        let controllers = vec![ControllerConfig {
-            name: "oven".into(),
-            device: "oven".to_owned(),
-            deadline: DEADLINE,
-            transit_max: DEADLINE,
-            timeout: DEADLINE,
-            polls_without_leader: true,
-        }];
-        let members = ["a", "b", "c"].map(str::to_owned);
-        let config = CellConfig { name: "cell".to_owned(), members, controllers };
-        let cell = engine.add_cell(clock::now(), config, Restored::default());
-        engine.controller(cell, "oven").unwrap()
-    }
-
-    /// The backlog takes several turns to accept, and `epoll` reports the port again in each.
-    #[test]
-    fn writes_that_wait_to_be_accepted_are_dated_no_later_than_they_came() {
-        let (poll, opened_at) = (mio::Poll::new().unwrap(), clock::now());
-        let socket = listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
-        let address = socket.local_addr().unwrap();
-        let registry = poll.registry().try_clone().unwrap();
-        let mut node = Stations::new(registry, DEADLINE, 100);
-        let plan = PortPlan {
-            is_released: false,
-            listener: Arc::new(Listener { socket, is_floating: false, opened_at }),
-            cell: "cell".to_owned(),
-            controller: some_controller(),
-            settings: qgate_config::Controller::default(),
-            plant: Arc::default(),
-        };
-        node.set_ports(vec![plan]).unwrap();
-        node.accept(0, opened_at);
-
-        let quiet_at = clock::now();
-        let stations = [(); 3 * ACCEPTS_MAX].map(|()| {
-            let mut station = std::net::TcpStream::connect(address).unwrap();
-            station.write_all(&[0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1].repeat(2)).unwrap();
-            station
-        });
-        let sent_by = clock::instant();
-        node.handle_port_event(0, quiet_at);
-        while node.connections.len() < stations.len() {
-            node.handle_port_event(0, clock::now());
-            node.accept(0, clock::now());
-        }
-        for (_, connection) in &mut node.connections {
-            assert!(connection.queued_to_read, "the first read waits for no event");
-            connection.handle_readable(clock::now(), false);
-            while connection.outstanding < 2 {
-                let is_early = |Arrived { at, .. }: Arrived<'_>| {
-                    assert!(at.instant <= sent_by);
-                    true
-                };
-                connection.read(clock::now(), &mut node.reader, is_early).unwrap();
-            }
-        }
     }
 }

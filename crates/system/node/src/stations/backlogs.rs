@@ -44,7 +44,8 @@ impl Stations {
 
     /// When to call [`Self::poll_pings`] next.
     pub(crate) fn wake_at(&self) -> Instant {
-        self.reach.wake_at()
+        let answers_at = self.gathers_until.filter(|_| !self.gathering.is_empty());
+        self.reach.wake_at().min(answers_at.unwrap_or(Instant::NEVER))
     }
 
     pub(super) fn reset_where(

@@ -73,6 +73,8 @@ pub(super) struct Connection {
     frames: u32,
     first_transaction: u16,
     unsent: Vec<u8>,
+    /// Whether that is to leave now. Answers to polls may be gathering in it instead.
+    must_send: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,6 +156,7 @@ impl Connection {
             frames: 0,
             first_transaction: 0,
             unsent: Vec::new(),
+            must_send: false,
         })
     }
 
@@ -175,9 +178,7 @@ impl Connection {
 
     /// Whether it has input, and has kept up with its replies well enough to be given more.
     pub(super) fn wants_read(&self) -> bool {
-        self.input == Input::Readable
-            && self.outstanding < OUTSTANDING_MAX
-            && self.unsent.is_empty()
+        self.input == Input::Readable && self.outstanding < OUTSTANDING_MAX && !self.must_send
     }
 
     /// Reads once, and hands each whole frame to `take`, which says whether a reply will follow.
@@ -225,8 +226,7 @@ impl Connection {
         self.admission.prefetch();
     }
 
-    /// Adds a reply to what the next [`Self::write`] sends.
-    /// Returns by how many bytes that has grown.
+    /// Adds a reply to what is unsent, and returns by how many bytes that has grown.
     pub(super) fn push_reply(&mut self, frame: Frame<'_>) -> usize {
         let before = self.unsent.len();
         self.framing.expect("a request has come").encode(frame, &mut self.unsent);
@@ -244,7 +244,17 @@ impl Connection {
         };
         self.unsent.drain(..sent);
         self.unsent.shrink_to(4096);
+        self.must_send = !self.unsent.is_empty();
         Ok(())
+    }
+
+    /// Has its replies so far leave with the next [`Self::write`].
+    pub(super) fn send_soon(&mut self) {
+        self.must_send = !self.unsent.is_empty();
+    }
+
+    pub(super) fn must_send(&self) -> bool {
+        self.must_send
     }
 
     pub(super) fn unsent_bytes(&self) -> usize {

@@ -10,6 +10,8 @@ mod port;
 mod presence;
 mod readers;
 mod requests;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +20,7 @@ use foldhash::HashMap;
 use mio::Registry;
 use mio::event::Event;
 use qgate_backlog::NetworkContact;
-use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket};
+use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket, Timing};
 use qgate_chain::DropReason;
 use qgate_config::OnDrop;
 use qgate_load::Intake;
@@ -50,6 +52,9 @@ pub(crate) struct Stations {
     /// How many connections have requests that await their end.
     busy: usize,
     to_write: Vec<u64>,
+    /// The connections whose answers to polls are gathering, and when those leave.
+    gathering: Vec<u64>,
+    gathers_until: Option<Instant>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
     reach: NetworkContact,
@@ -81,6 +86,8 @@ impl Stations {
             intake: Intake::new(clock::instant(), deadline),
             busy: 0,
             to_write: Vec::new(),
+            gathering: Vec::new(),
+            gathers_until: None,
             unsent_bytes: 0,
             changes: VecDeque::new(),
             reach: NetworkContact::new(clock::instant()),
@@ -123,14 +130,32 @@ impl Stations {
         self.schedule(slot);
     }
 
-    /// Takes the end of a request. What the station gets leaves with the next [`Self::write`].
+    /// Has the answers that have gathered sent, if their time has come.
+    pub(crate) fn handle_time(&mut self, now: Instant, timing: Timing) {
+        if self.gathers_until.is_none_or(|until| now >= until) {
+            self.gathers_until = Some(timing.polls_leave_at(now)).filter(|&until| now < until);
+            while let Some(id) = self.gathering.pop() {
+                let Some(slot) = self.slot_of(id) else { continue };
+                self.connections[slot].send_soon();
+                self.schedule(slot);
+            }
+        }
+    }
+
+    /// Takes the end of a request. What the station gets leaves with the next [`Self::write`], but
+    /// the answer to a poll may wait for those of the connection's other requests.
     pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply, waited: Option<Duration>) {
         let Some(slot) = self.slot_of(ticket.connection) else { return };
         let connection = &mut self.connections[slot];
         connection.outstanding -= 1;
         self.busy -= usize::from(connection.outstanding == 0);
         let timing = self.ports[connection.port].timing();
-        connection.admission.handle_reply(&mut self.intake, &timing, ticket, reply, waited);
+        let was_write =
+            connection.admission.handle_reply(&mut self.intake, &timing, ticket, reply, waited);
+        let may_gather = self.gathers_until.is_some() && !was_write && connection.outstanding > 0;
+        if may_gather && connection.unsent_bytes() == 0 {
+            self.gathering.push(connection.id);
+        }
         let refusal = match reply {
             Reply::Dropped(DropReason::Denied) => Exception::ILLEGAL_FUNCTION,
             _ => Exception::GATEWAY_NO_PATH,
@@ -145,6 +170,9 @@ impl Stations {
             // A station that has sent its FIN still gets the answer, in case it only half closed.
             let frame = Frame { transaction: ticket.transaction, unit: ticket.unit, pdu };
             self.unsent_bytes += connection.push_reply(frame);
+        }
+        if !may_gather {
+            connection.send_soon();
         }
         self.schedule(slot);
     }
@@ -208,7 +236,7 @@ impl Stations {
     /// Queues a connection for whatever it now needs.
     fn schedule(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
-        let needs_write = connection.unsent_bytes() > 0 || connection.is_finished();
+        let needs_write = connection.must_send() || connection.is_finished();
         if needs_write && !std::mem::replace(&mut connection.queued_to_write, true) {
             self.to_write.push(connection.id);
         }

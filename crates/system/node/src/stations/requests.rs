@@ -30,9 +30,9 @@ impl Stations {
         self.intake.has_input() || !self.to_accept.is_empty()
     }
 
-    /// Whether several connections have requests under way. Those of one may be waiting for each other.
-    pub(crate) fn has_overlap(&self) -> bool {
-        self.busy > 1
+    /// How many connections have requests under way.
+    pub(crate) fn busy(&self) -> usize {
+        self.busy
     }
 
     /// Accepts and reads one turn's worth.
@@ -163,6 +163,7 @@ impl Stations {
         for (Ticket { transaction, unit, .. }, pdu) in refusals {
             let frame = Frame { transaction, unit, pdu: &pdu };
             self.unsent_bytes += connection.push_reply(frame);
+            connection.send_soon();
         }
         match result {
             _ if has_backlog => self.reset(now.instant, slot),

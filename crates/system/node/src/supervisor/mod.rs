@@ -23,6 +23,7 @@ use self::releases::Releases;
 use crate::backend::AdminBackend;
 use crate::clock::{self, StepWatch};
 use crate::command::{CellPlan, Command, LoopPlan};
+use crate::cores::CoreWatch;
 use crate::event_loop::Surroundings;
 use crate::history::HistoryServices;
 use crate::loops::Loops;
@@ -90,7 +91,9 @@ impl Supervisor {
         })?;
         let shared = SharedSetup::new(setup.clone());
         let history = HistoryServices::start(&store, shared.clone());
-        let surroundings = Surroundings { setup: shared, store, addresses, fence, history };
+        let cores_used = CoreWatch::start()?;
+        let surroundings =
+            Surroundings { setup: shared, store, addresses, fence, history, cores: cores_used };
 
         let (loops, threads) = Loops::start(count, &surroundings, connections_max, fail)?;
         let backend = Arc::new(AdminBackend::new(surroundings.clone(), loops.clone(), orders));

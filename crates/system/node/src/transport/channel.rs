@@ -1,7 +1,6 @@
 //! An authenticated connection to a peer, once it belongs to an event loop.
 
 use std::io::{self, BufRead, Read, Write};
-use std::time::Duration;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -43,10 +42,6 @@ impl PeerChannel {
     /// The address of the far end.
     pub(crate) fn remote(&self) -> io::Result<std::net::SocketAddr> {
         self.socket.peer_addr()
-    }
-
-    pub(crate) fn least_round_trip(&self) -> Duration {
-        qgate_device_io::least_round_trip(&self.socket)
     }
 
     /// Whether the key that the far end proved is still `peer`'s.

@@ -103,7 +103,7 @@ impl Services {
 
     /// Answers `peer` until the connection ends. It lowers the calling thread's priority for good.
     pub fn serve(&self, peer: &str, stream: impl Stream) {
-        crate::lower_priority(NICENESS);
+        qgate_priority::lower(NICENESS);
         let Err(error) = server::serve(&self.context, peer, wire::HistoryConnection(stream));
         tracing::debug!(peer, "a history connection ended: {error}");
     }
@@ -125,7 +125,7 @@ impl ServiceState {
     ) -> JoinHandle<()> {
         let context = Arc::clone(self);
         self.shared.spawn(name, move || {
-            crate::lower_priority(NICENESS);
+            qgate_priority::lower(NICENESS);
             work(&context)
         })
     }

@@ -14,8 +14,6 @@ use crate::line::Step;
 
 /// How long one pass may serve controllers.
 const SERVING_TIME_MAX: Duration = ms(2);
-/// A controller is busy with this many requests waiting.
-const BUSY_BACKLOG: usize = 2;
 
 #[derive(Default)]
 pub(super) struct LineAgenda {
@@ -99,9 +97,8 @@ impl Process {
         let has_output =
             line.drive(Step { env, engine: &mut self.engine, caller: self.caller, now });
         agenda.sending = has_output.then_some(number);
-        let (backlog, has_input) =
-            (self.engine.backlog(line.id), agenda.with_input.remove(&number));
-        agenda.has_busy_controller |= has_input && backlog.writes + backlog.polls >= BUSY_BACKLOG;
+        agenda.has_busy_controller |=
+            agenda.with_input.remove(&number) && self.engine.ready_requests(line.id) > 0;
         let has_dialled = line.sockets().count() != sockets;
         self.work(env, if has_dialled { Work::Dial } else { Work::Drive });
         true

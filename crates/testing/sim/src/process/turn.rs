@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_load::Overhead;
+use qgate_load::CoreUse;
 
 use super::Process;
 use super::cpu::Work;
@@ -189,27 +189,23 @@ impl Process {
             {
                 self.links_to_write.start = link;
                 self.work(env, Work::Packet(bytes));
-                let took = Work::Packet(0).cost() * env.settings.cpu_cost;
-                self.pace.handle_cost(Overhead::Packet, took);
                 return true;
             }
         }
         false
     }
 
-    /// Sets the gaps as the node does. Where work is free, they would buy nothing.
+    /// Sets the gaps as the node does. With free work on an idle machine, they would buy nothing.
     fn set_pace(&mut self, env: &mut Env) {
-        if env.settings.cpu_cost == 0 {
+        if env.settings.cpu_cost == 0 && env.settings.crowding == 0.0 {
             return;
         }
         let now = self.now.instant;
-        if self.outstanding > 1 {
-            self.pace.handle_overlap(now);
-        }
-        self.pace.handle_cost(Overhead::WakeUp, env.about(WAKE_LATENCY));
-        self.pace.handle_round_trip(env.settings.links.latency);
-        self.engine.set_packet_gap(self.pace.gap(now, Overhead::Packet));
-        self.rests_until = self.turn_began + self.pace.gap(now, Overhead::WakeUp);
+        // Its plants are small, and must still meet the long gaps.
+        self.pace.handle_busy(now, if self.outstanding > 1 { usize::MAX } else { 0 });
+        self.pace.handle_cores(CoreUse { others: env.settings.crowding, idle: 0.0 });
+        self.engine.set_poll_gap(self.pace.gaps(now).poll);
+        self.rests_until = self.turn_began + self.pace.gaps(now).turn;
     }
 
     fn sleep(&mut self, env: &mut Env) {

@@ -2,7 +2,6 @@
 
 use std::collections::{HashMap, HashSet};
 
-use qgate_cell::Timing;
 use qgate_chain::Record;
 use qgate_sim::{Fault, History, LinkQuality, Load, Moment, NODES, Settings, Time, World, ms, us};
 
@@ -92,9 +91,8 @@ fn isolated_leader() {
 fn elections_during_a_short_freeze_lose_no_write() {
     let usual = Settings::default();
     let load = Load { gap: us(6_072), polls: 0.8, ..usual.load };
-    let timing = Timing { packet_gap: ms(1), ..usual.timing };
-    let usual = Settings { flush_wait: ms(1), ..usual };
-    let mut world = plant(Settings { cells: 6, controllers_per_cell: 4, load, timing, ..usual }, 1);
+    let usual = Settings { flush_wait: ms(1), crowding: 0.365, ..usual };
+    let mut world = plant(Settings { cells: 6, controllers_per_cell: 4, load, ..usual }, 1);
     world.set_loaded(true);
     world.run_for(ms(50));
     world.inject(Fault::Pause(A, Moment::Now), ms(26));

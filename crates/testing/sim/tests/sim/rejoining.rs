@@ -38,10 +38,9 @@ fn resend_at_the_restart_is_carried_out_once(settings: Settings, count: usize, s
 #[test]
 fn no_status_overtakes_a_list_that_fills_several_packets() {
     let usual = Settings::default();
-    let timing = qgate_cell::Timing { packet_gap: us(500), ..usual.timing };
     for seed in 0..4 {
         resend_at_the_restart_is_carried_out_once(
-            Settings { timing, ..usual.clone() },
+            Settings { crowding: 0.35, ..usual.clone() },
             1_000,
             seed,
         );

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 
-use super::priority::{NICE_QUERY, lower_priority};
+use super::NICE_QUERY;
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
 use crate::BackendError;
@@ -85,7 +85,7 @@ pub(super) async fn stream(
     let (finish, finished) = oneshot::channel();
     let writer = SyncIoBridge::new(writer);
     let search = move || {
-        lower_priority(NICE_QUERY);
+        qgate_priority::lower(NICE_QUERY);
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, writer);
         let result = answer(&mut out);
         // This fails, like the next step, only if the caller has gone.

@@ -14,8 +14,8 @@ use qgate_config::Cell;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::NICE_QUERY;
 use super::counts::Counts;
-use super::priority::{NICE_QUERY, lower_priority};
 use super::refusal::Refusal;
 use super::search;
 use super::shared::{Channel, Node, Shared};
@@ -170,7 +170,7 @@ fn counts(shared: &Arc<Shared>, cell: Option<&str>, samples: i64) -> Option<Arc<
         tokio::spawn(async move {
             let mut remote = search::remote(&shared).await;
             std::thread::spawn(move || {
-                lower_priority(NICE_QUERY);
+                qgate_priority::lower(NICE_QUERY);
                 shared.counter.count(&mut remote, cell, samples);
             });
         });

@@ -8,7 +8,6 @@ mod counts;
 mod identity;
 mod listener;
 mod monitor;
-mod priority;
 mod refusal;
 mod routes;
 mod search;
@@ -27,9 +26,12 @@ use crate::Backend;
 use identity::Identity;
 pub use identity::StartError;
 use monitor::Monitor;
-use priority::{NICE_HTTP, lower_priority};
 use shared::Shared;
 
+/// A tenth of the event loop's share of a busy core: enough to answer health checks during a flood.
+const NICE_HTTP: i32 = 10;
+/// A query can keep a core busy for minutes, so it gets only what nothing else wants.
+const NICE_QUERY: i32 = 19;
 /// For calls into the backend, and for looking up other nodes' names.
 const BLOCKING_THREADS_MAX: usize = 16;
 
@@ -98,7 +100,7 @@ fn spawn(
         tags: Arc::default(),
     });
     thread::Builder::new().name("admin".into()).spawn(move || {
-        lower_priority(NICE_HTTP);
+        qgate_priority::lower(NICE_HTTP);
         runtime.block_on(async {
             tokio::select! {
                 () = listener::serve(socket, shared.clone()) => {}

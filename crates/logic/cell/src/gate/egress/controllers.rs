@@ -185,6 +185,10 @@ impl Controllers {
         self.slots[slot].queue.backlog()
     }
 
+    pub(crate) fn ready_requests(&self, slot: usize, log: &Log) -> usize {
+        self.slots[slot].queue.ready_requests(log.commit_len())
+    }
+
     pub(crate) fn next_deadline(&self, slot: usize) -> Option<Instant> {
         self.slots[slot].queue.next_deadline()
     }

@@ -63,7 +63,9 @@ impl Egress {
         let controller = &mut self.controllers[slot];
         let expires = host.instant() + controller.config.timeout;
         if let Some(refused) = controller.queue.push_poll(poll, expires) {
-            self.reply_to_poll(host, refused, None);
+            return self.reply_to_poll(host, refused, None);
         }
+        let leave_at = host.timing.polls_leave_at(host.instant());
+        controller.queue.gather_polls(leave_at, controller.config.max_in_flight);
     }
 }

@@ -40,6 +40,8 @@ pub(super) struct Queue {
     polls: Fifo<WaitingPoll>,
     in_flight: InFlight,
     returning: Returning,
+    /// Until then the polls wait for others to share their packet.
+    polls_gather_until: Instant,
     /// When something that waits for no event will be ready, if that is still to come.
     due_at: Instant,
     /// The round of the latest poll that was sent.
@@ -112,6 +114,10 @@ impl Queue {
         let Self { expired_writes, last_unit, due_at, .. } = *self;
         let (writes, polls) = (self.writes.len(), self.polls.len());
         Backlog { writes, polls, expired_writes, last_unit, due_at, ..Backlog::default() }
+    }
+
+    pub(super) fn ready_requests(&self, committed: u64) -> usize {
+        self.writes.partition_point(|it| it.write.index < committed) + self.polls.len()
     }
 
     /// Counts a write that ran out of time for no reason but the requests before it.
@@ -236,6 +242,7 @@ impl Queue {
         let QueuedWrite { write, deadline, arrival, unit, pdu, requester, .. } =
             self.writes.pop_front()?;
         self.write_streak += 1;
+        self.polls_gather_until = Instant::default();
         self.in_flight.push_write(write);
         let send_by = deadline.min(at.leased_until);
         Some(Permit { controller, write, deadline, send_by, arrival, unit, pdu, requester })

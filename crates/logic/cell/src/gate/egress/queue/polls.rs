@@ -55,6 +55,15 @@ impl Queue {
         self.polls.pop_back_if(|_| is_full).map(|it| it.poll.asker)
     }
 
+    /// Keeps the polls back `until` then, unless a write leaves first or they fill a packet.
+    pub(in crate::gate) fn gather_polls(&mut self, until: Instant, per_packet: usize) {
+        match self.polls.len() {
+            len if len >= per_packet => self.polls_gather_until = Instant::default(),
+            1 => self.polls_gather_until = until,
+            _ => {}
+        }
+    }
+
     pub(in crate::gate) fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
         self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.poll.asker)
     }
@@ -88,6 +97,7 @@ impl Queue {
     /// The first poll that may go on `connection` now.
     pub(super) fn first_ready_poll(&mut self, now: Instant, connection: usize) -> Option<usize> {
         if self.polls.is_empty()
+            || !self.has_come(now, self.polls_gather_until)
             || !self.returning.stations.is_empty()
                 && !self.has_come(now, self.returning.awaited_until)
         {

@@ -144,3 +144,19 @@ fn at_a_busy_controller_the_greediest_host_loses_its_newest_writes_to_another_ho
     assert_eq!(push(&mut queue, 1), [0; 0]);
     assert_eq!(push(&mut queue, 3), [8, 6, 5]);
 }
+
+#[test]
+fn polls_gather_until_their_time_has_come_or_they_fill_a_packet() {
+    for (polls, waited, leave) in [(2, 7 * MS, false), (2, 8 * MS, true), (3, Duration::ZERO, true)]
+    {
+        let mut rig = Rig::default();
+        for station in 0..polls {
+            rig.poll(station, &BLOCK);
+            // A later poll doesn't prolong the wait of the first.
+            rig.queue.gather_polls(rig.now + (8 + u32::from(station)) * MS, 3);
+        }
+        rig.now = rig.now + waited;
+        assert_eq!(rig.next(Accepts::Anything).is_some(), leave, "{polls} after {waited:?}");
+        assert!(leave || rig.queue.backlog().due_at == rig.now + MS);
+    }
+}
