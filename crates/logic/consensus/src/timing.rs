@@ -140,9 +140,15 @@ impl Timing {
         self.deadline * 2 / 5
     }
 
-    /// A false alarm raises that to this. More would leave too little of the deadline for a failover.
-    pub fn suspicion_max(&self) -> Duration {
-        self.suspicion() + self.beat()
+    /// The most that false alarms add to that. A longer stall costs writes even without an election.
+    pub(crate) fn allowance_max(&self) -> Duration {
+        self.beat() * 4
+    }
+
+    /// How long a bound on a peer's clock is kept. It must outlast a stall, after which all packets
+    /// are old and give loose bounds.
+    pub(crate) fn clock_memory(&self) -> Duration {
+        self.deadline
     }
 
     /// A flush or a commit that takes this long has stalled. A leader's slow disk costs nothing

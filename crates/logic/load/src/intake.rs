@@ -18,11 +18,11 @@ use crate::admission::Admission;
 use crate::fair_queue::{Queue, RoundRobin};
 
 /// What one turn admits.
-const ADMITTED_PER_TURN: usize = 32;
+const ADMITTED_PER_TURN: usize = 48;
 /// One read counts as no more than this, since its requests share their system calls.
 const COUNTED_PER_READ: usize = 8;
 /// How long one turn may read. It bounds what heartbeats and commits wait for.
-const READING_TIME_MAX: Duration = Duration::from_micros(500);
+const READING_TIME_MAX: Duration = Duration::from_micros(750);
 /// A request that is read this many percent of the deadline after it came has waited for CPU.
 const LATE_PERCENT: u32 = 12;
 /// Requests have been waiting for this many percent of the deadline when the loop is pressed, and

@@ -8,7 +8,7 @@
 //! A gap pays only if something may join the batch, so there are none until requests overlap, and no
 //! long ones until many do.
 //!
-//! A crowded loop also takes its turns ahead of the other work, which has its rests.
+//! Where no whole core is free for it, a crowded loop also takes its turns ahead of the other work.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -28,10 +28,11 @@ const TURN_GAP_MAX: Duration = Duration::from_millis(2);
 const TURN_GAPS_PER_DEADLINE: u32 = 25;
 /// Polls are most of the packets, and can wait for this many turns.
 const TURNS_PER_POLL_GAP: u32 = 5;
-/// A real-time loop keeps the kernel's own workers off its core, and a flush needs them. So it must
-/// leave this share of the cores idle, and rest after this many turns. Time would count a stall too.
-const IDLE_MIN: f32 = 0.05;
-const TURNS_WITHOUT_REST_MAX: u32 = 8;
+/// A loop runs in real time with this many cores idle. With more, it would find a core anyway. With
+/// fewer, it would starve the kernel's own workers, which a flush needs.
+const REAL_TIME_IDLE_CORES: Range<f32> = 0.1..1.5;
+/// For their sake it must also rest after this many turns. A limit in time would count a stall too.
+const TURNS_WITHOUT_REST_MAX: u32 = 16;
 
 /// The gaps that suit this machine and its load.
 #[derive(Debug)]
@@ -44,12 +45,12 @@ pub struct Pace {
     turns_without_rest: u32,
 }
 
-/// The shares of the node's cores that have lately been out of its use.
+/// What has lately become of the cores that the node didn't use.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CoreUse {
-    /// Taken by other work.
+    /// The share of all its cores that other work took.
     pub others: f32,
-    /// Idle.
+    /// How many were idle, on average.
     pub idle: f32,
 }
 
@@ -110,7 +111,7 @@ impl Pace {
     /// Whether the loop should run ahead of the machine's other work.
     pub fn is_real_time(&self) -> bool {
         self.shortage() > 0.0
-            && self.cores.idle >= IDLE_MIN
+            && REAL_TIME_IDLE_CORES.contains(&self.cores.idle)
             && self.turns_without_rest < TURNS_WITHOUT_REST_MAX
     }
 
@@ -160,12 +161,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_crowded_loop_that_leaves_time_for_the_kernel_runs_in_real_time() {
+    fn a_loop_runs_in_real_time_only_if_it_lacks_a_core_and_leaves_time_for_the_kernel() {
         let cases = [
-            (0.5, 0.3, 7, true),
+            (0.5, 0.3, 15, true),
             (0.2, 0.3, 0, false),
-            (0.5, 0.02, 0, false),
-            (0.5, 0.3, 8, false),
+            (0.5, 0.05, 0, false),
+            (0.5, 3.0, 0, false),
+            (0.5, 0.3, 16, false),
         ];
         for (others, idle, turns, is_real_time) in cases {
             let mut pace = Pace::new(Duration::from_millis(50));

@@ -31,8 +31,8 @@ struct Sample {
 impl CoreWatch {
     /// Measures until the last copy is dropped.
     pub(crate) fn start() -> io::Result<Self> {
-        let (shares, mut before) = (Arc::default(), Sample::take()?);
-        let weak = Arc::downgrade(&shares);
+        let (latest, mut before) = (Arc::default(), Sample::take()?);
+        let weak = Arc::downgrade(&latest);
         thread::Builder::new().name("qgate-cores".into()).spawn(move || {
             // It's this thread that tells real-time loops when they have filled the machine.
             Class::Brief.enter();
@@ -44,7 +44,7 @@ impl CoreWatch {
                 before = after;
             }
         })?;
-        Ok(Self(shares))
+        Ok(Self(latest))
     }
 
     pub(crate) fn latest(&self) -> CoreUse {
@@ -69,10 +69,10 @@ impl Sample {
     }
 
     fn use_since(&self, before: &Self) -> CoreUse {
-        let all = (self.at - before.at) * self.cores;
-        let idle = self.idle.saturating_sub(before.idle).div_duration_f32(all);
-        let own = self.own.saturating_sub(before.own).div_duration_f32(all);
-        CoreUse { others: (1.0 - idle - own).max(0.0), idle }
+        let span = self.at - before.at;
+        let idle = self.idle.saturating_sub(before.idle).div_duration_f32(span);
+        let own = self.own.saturating_sub(before.own).div_duration_f32(span);
+        CoreUse { others: (1.0 - (idle + own) / self.cores as f32).max(0.0), idle }
     }
 }
 
@@ -105,7 +105,7 @@ mod tests {
         let (at, second) = (Instant::now(), Duration::from_secs(1));
         let before = Sample { at, cores: 4, idle: second, own: second };
         let after = Sample { at: at + second, cores: 4, idle: 3 * second, own: 2 * second };
-        assert_eq!(after.use_since(&before), CoreUse { others: 0.25, idle: 0.5 });
+        assert_eq!(after.use_since(&before), CoreUse { others: 0.25, idle: 2.0 });
     }
 
     #[test]

@@ -38,7 +38,6 @@ pub(crate) struct Flusher {
 
 impl Flusher {
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        qgate_priority::Class::Brief.enter();
         let (mut flush, mut check_at) = (Flush::default(), Instant::now() + MEMO_CHECK_INTERVAL);
         loop {
             match self.shared.queue.wait(&mut flush, check_at) {

@@ -18,8 +18,9 @@ pub struct Liveness {
     lost_at: Instant,
     /// The link last broke soon after coming up.
     is_flapping: bool,
-    /// A false alarm buys the peer more patience until then.
-    patient_until: Instant,
+    /// What false alarms have added to the silence that it's allowed, and until when.
+    allowance: Duration,
+    allowed_until: Instant,
 }
 
 impl Liveness {
@@ -50,8 +51,13 @@ impl Liveness {
 
     pub fn heard(&mut self, now: Instant, timing: &Timing, hears_us: bool) {
         let silence = now.since(self.heard_at);
-        if !self.hears && (timing.suspicion()..timing.deadline).contains(&silence) {
-            self.patient_until = now + MEMORY;
+        if (timing.suspicion()..timing.deadline).contains(&silence) {
+            self.allowed_until = now + MEMORY;
+            if !self.hears {
+                self.allowance = (2 * self.allowance).clamp(timing.beat(), timing.allowance_max());
+            }
+        } else if now >= self.allowed_until {
+            self.allowance = Duration::ZERO;
         }
         self.spacing = (self.spacing * 15 / 16).max(silence).min(timing.beat());
         self.heard_at = now;
@@ -72,12 +78,13 @@ impl Liveness {
     }
 
     pub fn suspect_at(&self, timing: &Timing) -> Instant {
-        if self.hears {
-            let is_patient = self.heard_at < self.patient_until;
-            self.heard_at + if is_patient { timing.suspicion_max() } else { timing.suspicion() }
-        } else {
-            Instant::NEVER
-        }
+        if self.hears { self.heard_at + self.patience(timing) } else { Instant::NEVER }
+    }
+
+    /// The silence after which the peer is taken for lost. It grows while a machine keeps stalling,
+    /// since a needless election then costs more writes than a late one.
+    pub fn patience(&self, timing: &Timing) -> Duration {
+        timing.suspicion() + self.allowance
     }
 
     /// Weighs what has been heard, and says whether [`Self::is_alive`] changed.
@@ -116,10 +123,13 @@ mod tests {
     }
 
     #[test]
-    fn false_alarms_leave_half_of_the_deadline_for_a_failover() {
+    fn false_alarms_raise_the_patience_until_the_stalls_have_ended() {
         let (ms, mut liveness) = (Duration::from_millis, Liveness::default());
         let (timing, mut now) = (Timing::new(ms(50)), Instant(0) + MEMORY);
-        for (silence, patience) in [(ms(40), 20), (ms(40), 25), (MEMORY * 2, 25), (ms(1), 20)] {
+        let stalls = [20, 25, 30, 40].map(|patience| (ms(45), patience));
+        let calm =
+            [(MEMORY * 2 / 3, 40), (ms(30), 40), (MEMORY * 2 / 3, 40), (MEMORY, 40), (ms(1), 20)];
+        for (silence, patience) in stalls.into_iter().chain(calm) {
             liveness.heard(now, &timing, true);
             assert_eq!(liveness.suspect_at(&timing), now + ms(patience));
             now = now + silence;

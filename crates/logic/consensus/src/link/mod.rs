@@ -127,7 +127,7 @@ impl Link {
                 if header.serial <= remote.serial {
                     return reception;
                 }
-                clock = remote.clock.update(clock, timing.suspicion());
+                clock = remote.clock.update(clock, timing.clock_memory());
             }
             _ => {
                 reception.ended = self.incarnation();

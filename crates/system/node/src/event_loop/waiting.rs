@@ -15,8 +15,8 @@ use crate::source::EventSource;
 
 /// A rest is broken this often for a controller with a long queue. Most take one request at a time.
 const REST_STEP: Duration = Duration::from_micros(200);
-/// A shorter queue is gone after the next turn.
-const LONG_QUEUE: usize = 2;
+/// A shorter queue is gone after the next two turns.
+const LONG_QUEUE: usize = 4;
 
 impl EventLoop {
     /// Returns once there is something to do, having told each ready socket's owner.

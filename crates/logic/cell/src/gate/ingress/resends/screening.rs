@@ -1,5 +1,7 @@
 //! Tells whether a frame is a resend, and keeps it back while that can't be known.
 
+use std::time::Duration;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use qgate_chain::{Origin, Write, WriteRef};
@@ -83,7 +85,7 @@ impl Resends {
                 Some(Some(answer)) => Screening::Resend { of: write.index, answer: answer.clone() },
                 Some(None) if now < request.reply_by(controller) => Screening::Wait,
                 // The station may have noticed the loss of the original's node before this one has.
-                None if now < arrival + host.timing.suspicion_max()
+                None if now < arrival + time_to_notice_loss(host)
                     && self.peers.iter().any(|peer| peer.may_report(origin)) =>
                 {
                     Screening::Wait
@@ -168,4 +170,10 @@ fn repeats(request: &Request<'_>, controller: &str, write: &Write<'_>) -> bool {
     let (station, ticket) = (request.station, request.ticket);
     (station.ip(), controller, ticket.unit, ticket.transaction, request.pdu)
         == (write.station.ip(), write.controller, write.unit, write.transaction, write.pdu)
+}
+
+/// How long this node may take to notice that a peer is gone.
+fn time_to_notice_loss(host: &Host) -> Duration {
+    let patience = host.links.iter().map(|link| link.liveness.patience(&host.timing)).max();
+    patience.unwrap_or_default() + host.timing.beat()
 }
