@@ -19,7 +19,8 @@ fn no_election_and_no_loss_when_healthy() {
     world.run_for(ms(20_000));
     assert_eq!(terms(&world), before);
     let history = passes(world);
-    assert!(history.requests.iter().all(|request| request.answer().is_some()));
+    let lost = history.requests.iter().find(|request| request.answer().is_none());
+        assert!(lost.is_none(), "{lost:?}");
 }
 
 #[test]
