@@ -61,6 +61,10 @@ impl Line {
         Self { id, line: qgate_device::Line::new(id, settings, sockets), table, writes: Vec::new() }
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.line.is_full()
+    }
+
     pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
         self.table.open.into_iter().flatten()
     }

@@ -97,8 +97,9 @@ impl Process {
         let has_output =
             line.drive(Step { env, engine: &mut self.engine, caller: self.caller, now });
         agenda.sending = has_output.then_some(number);
-        agenda.has_busy_controller |=
-            agenda.with_input.remove(&number) && self.engine.ready_requests(line.id) > 0;
+        agenda.has_busy_controller |= agenda.with_input.remove(&number)
+            && line.is_full()
+            && self.engine.ready_requests(line.id) > 0;
         let has_dialled = line.sockets().count() != sockets;
         self.work(env, if has_dialled { Work::Dial } else { Work::Drive });
         true

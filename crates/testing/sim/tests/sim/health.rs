@@ -20,7 +20,7 @@ fn no_election_and_no_loss_when_healthy() {
     assert_eq!(terms(&world), before);
     let history = passes(world);
     let lost = history.requests.iter().find(|request| request.answer().is_none());
-        assert!(lost.is_none(), "{lost:?}");
+    assert!(lost.is_none(), "{lost:?}");
 }
 
 #[test]
