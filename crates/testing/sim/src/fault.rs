@@ -10,7 +10,7 @@ use crate::field::Controller;
 use crate::history::Stop;
 use crate::machine::Machine;
 use crate::moves::first_members;
-use crate::network::{Link, LinkQuality, Network, REORDERED_BY_MAX};
+use crate::network::{Link, LinkQuality, REORDERED_BY_MAX};
 use crate::process::Input;
 use crate::world::World;
 use crate::{NODES, NodeIndex, others};
@@ -241,7 +241,7 @@ impl World {
         trace!(self.env, "ALL FAULTS END");
         self.env.history.healed_at = self.env.now;
         self.scrap_replaced();
-        self.env.network = Network::default();
+        self.env.network.heal(self.env.now + self.env.settings.links.latency);
         self.env.field.controllers.iter_mut().for_each(Controller::heal);
         for node in NODES {
             let machine = &mut self.machines[node];

@@ -62,6 +62,14 @@ impl LinkQuality {
 }
 
 impl Network {
+    /// Ends all its faults. A packet that arrives by `due_at` is not overtaken, which would be a new one.
+    pub(crate) fn heal(&mut self, due_at: Time) {
+        let old = std::mem::take(self);
+        for (link, old) in self.links.iter_mut().flatten().zip(old.links.iter().flatten()) {
+            link.last_arrival = old.last_arrival.min(due_at);
+        }
+    }
+
     pub(crate) fn link(&mut self, from: NodeIndex, to: NodeIndex) -> &mut Link {
         &mut self.links[from][to]
     }
