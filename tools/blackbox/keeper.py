@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from itertools import cycle
 from pathlib import Path
 
 from .layout import NODE_NAMES, Fault, read_plant
@@ -151,10 +152,9 @@ class Keeper:
 
     def watch(self, start: float, until: float) -> None:
         """Notes the newest record that the node calls committed, which must never go away."""
-        cells = read_plant(self.plant).cells
+        cells = cycle(read_plant(self.plant).cells)
         sleep_until(start)
         while time.time() < until:
-            for cell in cells:
-                with self.folder:
-                    self.ask("log", self.data, "--format", "raw", "--last", "1", cell=cell)
-                time.sleep(0.5)
+            with self.folder:
+                self.ask("log", self.data, "--format", "raw", "--last", "1", cell=next(cells))
+            time.sleep(0.5)
