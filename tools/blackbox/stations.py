@@ -90,7 +90,9 @@ class Station:
             return
         for frame in frames:
             self.note("answer", frame.transaction, frame.pdu.hex(), frame.unit, when=when)
-            self.answered = frame.transaction
+            # An earlier poll's answer may follow that of the write which it's waiting for.
+            if frame.transaction == self.transaction:
+                self.answered = frame.transaction
 
     def await_answer(self) -> Behaviour:
         give_up = time.time() + PATIENCE * self.floor.deadline
