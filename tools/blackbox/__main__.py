@@ -12,8 +12,8 @@ from .capture import capture
 from .checks import CHECKS, TIMED
 from .controllers import Controllers
 from .keeper import Keeper, operate
-from .lab import FLOOD_HOST, FLOOR, NODE_HOSTS, Lab, cell_hosts, inside
-from .layout import NODE_NAMES, plant_text, read_plant, read_schedule
+from .lab import FLOOR, NODE_HOSTS, STATION_HOSTS, Lab, cell_hosts, inside
+from .layout import NODE_NAMES, plant_text, read_plant, read_schedule, rules_text
 from .report import Run, report
 from .stations import Floor
 
@@ -80,6 +80,7 @@ def parse() -> argparse.Namespace:
     node.add_argument("--memo", type=Path, required=True, help="a folder for the boot memo")
     for command in (stations, run, lab):
         command.add_argument("--rate", type=float, default=400, help="pipelined writes a second")
+    stations.add_argument("--ruled", nargs=2, default=[], metavar=("LIMITED", "UNLISTED"))
     flood.add_argument("--rate", type=float, default=8000, help="writes a second on a connection")
     packets.add_argument("--name", required=True, help="a node's name, or any other")
     return parser.parse_args()
@@ -96,7 +97,9 @@ def run_here(args: argparse.Namespace) -> bool:
     else:
         nodes, free = [f"127.0.1.{n}" for n in (1, 2, 3)], None
         cells = [f"127.0.2.{n + 1}" for n in range(args.cells)]
-    plant.write_text(plant_text(nodes, cells, 7400, args.deadline_ms, free))
+    rules = rules_text(STATION_HOSTS[:2], STATION_HOSTS[2], args.cells) if lab else ""
+    ruled = ["--ruled", *STATION_HOSTS[2:]] if lab else []
+    plant.write_text(plant_text(nodes, cells, 7400, args.deadline_ms, free) + rules)
     subprocess.run([args.qgate, "init", plant], check=True, stdout=subprocess.DEVNULL)
     seconds = max(fault.at + fault.seconds for fault in faults) + TAIL
     start = time.time() + 2 + WARM_UP
@@ -109,10 +112,10 @@ def run_here(args: argparse.Namespace) -> bool:
 
     parts = [command("stations", "operator", *given)]
     for cell in (f"--cell=c{n}" for n in range(args.cells)):
-        parts.append(command("stations", "stations", cell, f"--rate={args.rate}"))
+        parts.append(command("stations", "stations", cell, *ruled, f"--rate={args.rate}"))
         parts.append(command("controllers", "controllers", cell))
     if any(fault.kind == "flood" for fault in faults):
-        host = f"--host={FLOOD_HOST if lab else '127.0.3.1'}"
+        host = f"--host={STATION_HOSTS[1] if lab else '127.0.3.1'}"
         parts.append(command("stations", "flood", "--cell=c0", given[1], host))
     for place, name in enumerate(NODE_NAMES):
         data = lab.disk(name) / "data" if lab else out / f"live-{name}"
@@ -156,6 +159,7 @@ def play(args: argparse.Namespace) -> None:
                 floor.add_flood(controllers, read_schedule(args.schedule), args.start, args.rate)
             else:
                 floor.add_stations(controllers, args.rate)
+                floor.add_ruled(controllers[0], args.ruled)
             floor.run(args.start - WARM_UP, end)
 
 

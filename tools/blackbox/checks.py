@@ -9,9 +9,10 @@ from itertools import combinations
 
 from . import wire
 from .keeper import STOPS
+from .layout import ALLOWED
 from .outages import outages
 from .record import Receipt, Request
-from .stations import PATIENCE, PIPELINES
+from .stations import PATIENCE, PIPELINES, RULED
 from .trace import MARGIN, Journey, Trace, stretch
 
 # The shortest cuts after which a node must refuse what the stations' TCP then delivers.
@@ -55,6 +56,27 @@ def only_what_stations_wrote(trace: Trace) -> Findings:
     for key, journeys in trace.logged.items():
         if len(journeys) > len(trace.sent.get(key, [])):
             yield f"logged more often than sent: {journeys}"
+
+
+@check
+def the_station_rules_hold(trace: Trace) -> Findings:
+    """What they forbid gets nowhere, and what they allow gets through at least once."""
+    ruled = [request for request in trace.record.requests if request.style in RULED]
+    served = 0
+    for request in ruled:
+        is_through = request.answer or (request.station, request.pdu) in trace.received
+        if is_through and not is_allowed(request):
+            yield str(request)
+        served += bool(is_through) and request.kind == "write"
+    if ruled and not served:
+        yield "the limited station never wrote"
+
+
+def is_allowed(request: Request) -> bool:
+    if request.style == "unlisted" or request.pdu[0] == wire.VENDOR:
+        return False
+    first, count = int.from_bytes(request.pdu[1:3]), int.from_bytes(request.pdu[3:5])
+    return request.kind == "poll" or (first in ALLOWED and first + count - 1 in ALLOWED)
 
 
 @check

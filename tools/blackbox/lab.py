@@ -16,7 +16,8 @@ from .layout import NODE_NAMES, Fault
 
 SUBNET = "10.9.0"
 NODE_HOSTS = [f"{SUBNET}.{n}" for n in (1, 2, 3)]
-FLOOD_HOST = f"{SUBNET}.11"
+# Of most stations, of the flood, of a station with few rights, and of one with none.
+STATION_HOSTS = [f"{SUBNET}.{n}" for n in (10, 11, 12, 13)]
 FLOOR = ("stations", "controllers")
 # EXT4_IOC_SHUTDOWN, with the flag that writes nothing more.
 SHUT_DOWN = (0x8004587D, struct.pack("I", 2))
@@ -58,7 +59,7 @@ class Lab:
         shell("mkdir -p /run/netns; mount -t tmpfs none /run/netns")
         shell("ip link add switch up type bridge")
         hosts = {node: [host] for node, host in zip(NODE_NAMES, NODE_HOSTS, strict=True)}
-        hosts |= {"stations": [f"{SUBNET}.10", FLOOD_HOST], "controllers": cell_hosts(cells)}
+        hosts |= {"stations": STATION_HOSTS, "controllers": cell_hosts(cells)}
         for name, addresses in hosts.items():
             # A cable has a bridge in its middle, so that it can stall beyond the machine's capture.
             shell(f"""

@@ -14,6 +14,10 @@ SETTINGS = {
     "belt": 'on_drop = "exception"\nmax_in_flight = 4\n',
 }
 
+# The numbers of a station that may write only these registers, and of one that no rule lists.
+LIMITED, UNLISTED = 190, 191
+ALLOWED = range(LIMITED << 8, (LIMITED << 8) + 128)
+
 Address = tuple[str, int]
 
 
@@ -96,3 +100,11 @@ def plant_text(
                 text += f'floating_address = "{next(free_hosts)}"\n'
             text += SETTINGS.get(name, "") + "\n"
     return text
+
+
+def rules_text(trusted: list[str], limited: str, cells: int) -> str:
+    rules = [f"c{n}/oven holding {ALLOWED[0]}-{ALLOWED[-1]}" for n in range(cells)]
+    return (
+        f'[[station]]\nname = "trusted"\nhosts = {trusted}\nwrite = ["*/*"]\n\n'
+        f'[[station]]\nname = "limited"\nhosts = ["{limited}"]\nwrite = {rules}\n'
+    )

@@ -8,6 +8,7 @@ from math import inf
 
 from .layout import Fault
 from .record import Record, Request
+from .stations import RULED
 from .trace import MARGIN, Trace
 
 OUTAGE_DEADLINES = 2
@@ -36,7 +37,7 @@ def outages(trace: Trace) -> Iterator[Outage]:
     """
     record = trace.record
     writes = [r for r in record.requests if r.kind == "write" and r.sent]
-    writes = [write for write in writes if write.style not in ("floating", "flood")]
+    writes = [write for write in writes if write.style not in ("flood", *RULED)]
     allowed = OUTAGE_DEADLINES * record.deadline
     times = [request.time for request in writes]
     for fault in single_faults(record):
@@ -44,6 +45,8 @@ def outages(trace: Trace) -> Iterator[Outage]:
         until = record.start + min((f.at for f in record.schedule if f.at > fault.at), default=inf)
         during = writes[bisect_left(times, at - EARLY) : bisect_left(times, until)]
         held = held_controllers(trace, fault, during)
+        # A floating address may be on any node.
+        during = [write for write in during if write.node != "any"]
         others = [write for write in during if write.node not in fault.nodes]
         groups: dict[tuple[str, str], list[Request]] = defaultdict(list)
         for write in during if fault.kind == "cut-link" else others:
@@ -78,7 +81,9 @@ def held_controllers(trace: Trace, fault: Fault, writes: list[Request]) -> set[s
     failed_at = min((w.time for w in writes if not arrived_in_time(trace, w)), default=inf)
 
     def is_resolved(write: Request) -> bool:
-        is_known = write.node not in fault.nodes or write.answered < failed_at - TOLD_WITHIN
+        is_known = (
+            write.node not in (*fault.nodes, "any") or write.answered < failed_at - TOLD_WITHIN
+        )
         return answered_in_time(trace, write) and is_known
 
     return {

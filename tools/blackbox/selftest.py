@@ -9,7 +9,7 @@ from dataclasses import replace
 from typing import Any
 
 from . import checks, passages, service, wire
-from .layout import NODE_NAMES, Controller, Fault
+from .layout import LIMITED, NODE_NAMES, Controller, Fault
 from .packets import Packets, Sighting, align_clocks, writes_in
 from .record import Logged, Receipt, Record, Request
 from .trace import Trace
@@ -224,6 +224,11 @@ def refuse_after_a_flood(record: Record, at: float) -> None:
     record.requests.insert(round(at * 50), replace(write, pdu=wire.tagged_write(0, 2)))
 
 
+def limited_write(record: Record, register: int) -> None:
+    pdu = wire.tagged_write(LIMITED, register)
+    send(record, replace(record.requests[-1], style="limited", station=LIMITED, pdu=pdu))
+
+
 def floating_station_stops(record: Record) -> None:
     fail(record, "kill", "a", 0.5, 2)
     record.requests[0].style = "floating"
@@ -293,6 +298,8 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (service.refused_writes_are_on_record, [uncounted_write]),
     (service.refused_writes_are_on_record, [lambda r: count_unlogged(r, 2, 3, 0)]),
     (service.logs_are_current, [lambda r: r.events.append(STALE)]),
+    (checks.the_station_rules_hold, [change("requests", 0, style="unlisted")]),
+    (checks.the_station_rules_hold, [lambda r: limited_write(r, 127)]),
     (checks.on_time_or_never, [change("log", 0, waited=0.051)]),
     (checks.on_time_or_never, [*LATE, span("stall", "a", 1, 2)]),
     (checks.times_are_those_of_arrival, [capture, lambda r: delay_last(r, 0.2)]),
@@ -393,6 +400,10 @@ class EachCheck(unittest.TestCase):
         check = passages.late_writes_are_marked
         self.assertEqual(findings(check, *LATE, change("log", 0, is_marked_late=True)), [])
         self.assertEqual(findings(check, *LATE, lambda r: fail(r, "pause", "a", 0.02, 1)), [])
+
+    def test_a_write_may_end_at_its_rules_last_register(self) -> None:
+        check = checks.the_station_rules_hold
+        self.assertEqual(findings(check, lambda r: limited_write(r, 126)), [])
 
     def test_a_refusal_may_outlast_a_flood_by_three_deadlines(self) -> None:
         check = service.refusals_end_with_their_cause

@@ -11,7 +11,7 @@ from typing import TextIO
 
 from . import wire
 from .capture import MODBUS_PORT
-from .layout import Controller, Fault, Plant
+from .layout import LIMITED, UNLISTED, Controller, Fault, Plant
 
 # A station waits this many deadlines for an answer.
 PATIENCE = 2.4
@@ -22,6 +22,7 @@ RESENDERS = ("same-id", "new-id", "other-node")
 SCRIPTS = ("closes", "half-closes")
 # Stations that never wait for an answer.
 PIPELINES = ("pipeline", "floating", "flood")
+RULED = {"limited": LIMITED, "unlisted": UNLISTED}
 # The flood's stations have numbers from here on, and those that watch share the last as their unit.
 FIRST_FLOODER, SHARED_UNIT = 200, 247
 # A flood's station sends this many requests at a time, if its socket holds under so many bytes.
@@ -35,7 +36,9 @@ class Station:
     def __init__(self, floor: "Floor", style: str, node: str, controller: Controller) -> None:
         self.floor, self.style, self.node, self.controller = floor, style, node, controller
         self.number = len(floor.stations) + (FIRST_FLOODER if style == "flood" else 1)
+        self.number = RULED.get(style, self.number)
         self.unit = SHARED_UNIT if style == "watch" else self.number
+        self.host = floor.host
         self.reader: wire.Reader | None = None
         self.transaction = random.randrange(65536)
         self.answered: int | None = None
@@ -50,8 +53,8 @@ class Station:
         sock = socket.socket()
         self.reader = wire.Reader(sock)
         self.retry_at = time.time() + 0.05
-        if self.floor.host:
-            sock.bind((self.floor.host, 0))
+        if self.host:
+            sock.bind((self.host, 0))
         if self.style == "floating":
             sock.connect_ex((self.controller.floating, MODBUS_PORT))
         else:
@@ -225,6 +228,13 @@ class Floor:
             telling = [each for each in controllers if each.on_drop == "exception"]
             babbled = [controllers[place], *telling][place % (1 + len(telling))]
             self.behaviours.append(Station(self, "babble", node, babbled).babble())
+
+    def add_ruled(self, controller: Controller, hosts: list[str]) -> None:
+        """Stations that try what the rules forbid. Only `lab` has hosts for them."""
+        for style, node, host in zip(RULED, self.addresses, hosts, strict=False):
+            station = Station(self, style, node, controller)
+            station.host = host
+            self.behaviours.append(station.pipeline(15))
 
     def add_flood(
         self, controllers: list[Controller], schedule: list[Fault], start: float, rate: float
