@@ -174,7 +174,9 @@ class Station:
             yield 0.02
             self.send("poll", wire.poll(self.number, 0))
             yield from self.await_answer()
-            self.send("write", wire.plain_write(self.number, value // 2))
+            # As the first frame of another connection, the write would be a resend by the rules.
+            if self.reader:
+                self.send("write", wire.plain_write(self.number, value // 2))
             if self.reader and self.style == "half-closes":
                 with suppress(OSError):
                     self.reader.sock.shutdown(socket.SHUT_WR)
