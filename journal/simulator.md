@@ -165,3 +165,16 @@ A paused leader doesn't get there, since a fence that is set early closes at abo
 
 Over 60 faults each, a pause cost 1.6 ms at the median and 4.9 at worst, and a kill 2.2 and 6.5. The last node of a flood answers its polls while it has no quorum. With all three nodes' stations on it,
 it gave up 275 polls in the 60 ms after the quorum had returned, which no test bounds.
+
+## Sweeps of the rare kinds of seed
+One seed in 2,000 is a flood and one in 30 is long, and most failures came from those. So we forced each kind in a private build. Four of the first 600 floods failed, where 600,000 ordinary seeds had passed.
+
+| how often | fault | fix |
+| --- | --- | --- |
+| 3 in 600 floods, and 1 long seed | A turn read one connection that had been set aside, and the overload lasted until none was left. A flood of short connections left thousands. | A turn goes on until it meets one whose station is still sending. In a script, refusals had outlasted the flood by 2.7 s, and now end within 0.4 s. |
+| 1 in 600 floods | A simulated station ran out of source ports. | It stops first. A port also takes only 1,024 connections, as on a node. That limit alone didn't cure the first fault. |
+| 4 in 30,000 long seeds | A dropped command let other bytes with its transaction id pass for a resend's next try. | The bytes must match too. |
+| 1 in 800 floods | Each change of leader had every node send its whole list of unreported writes again. On a slow node 190 KB took 75 ms, so it seemed silent, and the leader changed again. | The list goes again only if it has gained something, or in a new session. |
+
+We didn't let a turn empty every connection that had waited long, since that would add reads in a lasting overload. So connections whose stations go on sending still return one in each turn.
+The last of these seeds now passes with little to spare. Its nodes are twenty times too slow, and still have turns of 400 ms for two seconds after the flood. We didn't trace what those send.

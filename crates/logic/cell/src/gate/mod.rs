@@ -235,6 +235,7 @@ impl Gate {
         let link = consensus.peer_id(peer);
         host.report(link, self.cell.number, self.ingress.relay.reported());
         self.addresses.resynchronise(host.link_mut(link), peer);
+        self.ingress.untold.restart([peer]);
         self.retell([peer]);
     }
 
@@ -344,9 +345,11 @@ impl Gate {
         self.egress.reroute();
     }
 
-    /// Has `peers` told again of all the writes that went wrong.
+    /// Has `peers` told again of the writes that went wrong. The list of unreported ones can take so
+    /// long to send that a peer seems silent, which would lead here again, so it goes only with news.
     fn retell<const N: usize>(&mut self, peers: [PeerIndex; N]) {
-        self.ingress.untold.restart(peers);
+        let Ingress { resends, untold, .. } = &mut self.ingress;
+        untold.restart(peers.into_iter().filter(|&peer| resends.take_news(peer)));
         self.egress.untold.restart(peers);
     }
 }

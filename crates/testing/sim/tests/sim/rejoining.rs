@@ -63,3 +63,25 @@ fn cell_that_is_added_to_a_running_node_hears_of_unreported_writes() {
         resend_at_the_restart_is_carried_out_once(settings, 1, seed);
     }
 }
+
+/// A slow node that sent the list would seem silent, and so cause the next election.
+#[test]
+fn an_election_has_no_list_sent_again() {
+    let usual = Settings::default();
+    let mut world = plant(Settings { cpu_cost: 12, controller_timeout: ms(1_500), ..usual }, 0);
+    kill_with_unreported_writes(&mut world, 1, 1_000);
+    world.run_for(ms(2_000));
+    let long_turns = |world: &World| {
+        world.history().faults.iter().filter(|(it, _)| matches!(it, Fault::Isolate(_))).count()
+    };
+    let mut after_each = [0; 3];
+    for count in &mut after_each {
+        let before = long_turns(&world);
+        world.inject(Fault::Pause(world.leader(0).unwrap(), Moment::Now), ms(60));
+        world.run_for(ms(500));
+        *count = long_turns(&world) - before;
+    }
+    // Each node passes on once what it has been told.
+    assert_eq!(after_each[1..], [0, 0]);
+    passes(world);
+}

@@ -40,6 +40,8 @@ pub(in crate::gate) struct Resends {
     searched: u64,
     /// The lowest index whose answer that search has found since the peers were told.
     first_answered: Option<u64>,
+    /// For each peer, whether `unreported` has gained anything since it was last told all of it.
+    has_news: [bool; 2],
     /// By connection, a frame that may be a resend, and the requests behind it.
     waiting: BTreeMap<u64, VecDeque<Waiting>>,
 }
@@ -122,8 +124,11 @@ impl Resends {
             self.searched = self.searched.min(told.write.index);
         }
         let known = self.remember(told.write, told.body, transaction, now + remaining);
+        let is_news =
+            known.answer.is_none() && told.answer.is_some() || known.unheard < told.unheard;
         known.answer = known.answer.take().or(told.answer.map(Into::into));
         known.unheard = known.unheard.max(told.unheard);
+        self.has_news = self.has_news.map(|had| had || is_news);
         Ok(())
     }
 
@@ -191,7 +196,12 @@ impl Resends {
         self.first_answered.take()
     }
 
+    pub(in crate::gate) fn take_news(&mut self, peer: PeerIndex) -> bool {
+        std::mem::take(&mut self.has_news[peer])
+    }
+
     pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
+        self.has_news = [true; 2];
         self.searched = self.searched.min(len);
         self.peers.iter_mut().for_each(|it| it.handle_truncated(len));
         self.unreported.retain(|write, it| write.index < len || it.answer.is_some());
@@ -231,8 +241,11 @@ impl Resends {
         transaction: u16,
         until: Instant,
     ) -> &mut Unreported {
-        if self.unreported.len() == UNREPORTED_MAX && !self.unreported.contains_key(&write) {
-            self.unreported.pop_first();
+        if !self.unreported.contains_key(&write) {
+            self.has_news = [true; 2];
+            if self.unreported.len() == UNREPORTED_MAX {
+                self.unreported.pop_first();
+            }
         }
         let anew = || Unreported {
             body: body.into(),
