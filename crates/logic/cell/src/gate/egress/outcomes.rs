@@ -9,9 +9,9 @@ use qgate_consensus::{CellKey, Fifo, Instant, Log};
 
 use crate::wire::Message;
 
-/// More than a cell's queues hold. Only a node far behind with its log gets here, and the oldest
-/// outcomes, which it then forgets, were committed long ago.
-const KNOWN_MAX: usize = 1 << 15;
+/// How many outcomes are kept of writes beyond the log's end. Only a node far behind gets here, and
+/// the oldest, which it then forgets, were committed long ago. The log itself bounds the others.
+const AHEAD_MAX: usize = 1 << 15;
 /// Outcomes told to the leader in one packet.
 const TOLD_AT_ONCE: usize = 16;
 
@@ -45,8 +45,10 @@ impl KnownOutcomes {
             Ok(place) => self.known[place].1 = outcome.owned(),
             Err(place) => self.known.insert(place, (write, outcome.owned())),
         }
-        if self.known.len() > KNOWN_MAX {
-            self.known.pop_front();
+        if let Some(place) = self.known.len().checked_sub(AHEAD_MAX + 1)
+            && self.known[place].0.index >= log.len()
+        {
+            self.known.remove(place);
         }
         if tell {
             self.untold.push(write);
@@ -138,5 +140,23 @@ impl KnownOutcomes {
             Some(&(last, _)) if last >= write => self.known.binary_search_by_key(&write, |it| it.0),
             _ => Err(self.known.len()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qgate_chain::Record;
+
+    use super::*;
+
+    #[test]
+    fn only_outcomes_beyond_the_log_are_forgotten_for_room() {
+        let (log, mut outcomes) =
+            (Log::of([Record::Genesis { version: 1, cell: "oven" }]), KnownOutcomes::default());
+        let at = |index| WriteRef { index, tag: 0 };
+        for index in 0..AHEAD_MAX as u64 + 2 {
+            outcomes.learn(&log, at(index), Outcome::InDoubt, false);
+        }
+        assert_eq!([0, 1, 2].map(|index| outcomes.get(at(index)).is_some()), [true, false, true]);
     }
 }
