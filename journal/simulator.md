@@ -175,6 +175,8 @@ One seed in 2,000 is a flood and one in 30 is long, and most failures came from 
 | 1 in 600 floods | A simulated station ran out of source ports. | It stops first. A port also takes only 1,024 connections, as on a node. That limit alone didn't cure the first fault. |
 | 4 in 30,000 long seeds | A dropped command let other bytes with its transaction id pass for a resend's next try. | The bytes must match too. |
 | 1 in 800 floods | Each change of leader had every node send its whole list of unreported writes again. On a slow node 190 KB took 75 ms, so it seemed silent, and the leader changed again. | The list goes again only if it has gained something, or in a new session. |
+| 2 in 2,500 floods | A leader with over 32,768 uncommitted outcomes forgot the oldest, and logged a write that it had forwarded as in doubt. | The limit counts only writes beyond the log's end. |
+| 1 in 2,500 floods | A cut-off leader left 4,864 writes in doubt, and the chain's summary lets only the newest 4,096 be amended. | None, since stored summaries rest on that. The manual now gives the limit, and `KnownOutcomes` allows for it. |
 
 We didn't let a turn empty every connection that had waited long, since that would add reads in a lasting overload. So connections whose stations go on sending still return one in each turn.
-The last of these seeds now passes with little to spare. Its nodes are twenty times too slow, and still have turns of 400 ms for two seconds after the flood. We didn't trace what those send.
+The seed with the lists now passes with little to spare. Its nodes are twenty times too slow, and still have turns of 400 ms for two seconds after the flood. We didn't trace what those send.
