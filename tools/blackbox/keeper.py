@@ -22,6 +22,12 @@ def sleep_until(when: float) -> None:
     time.sleep(max(when - time.time(), 0))
 
 
+def copy_durably(source: str, target: str) -> None:
+    """A later power cut would otherwise empty the copy."""
+    with open(shutil.copy2(source, target), "rb") as file:
+        os.fsync(file.fileno())
+
+
 @dataclass
 class Events:
     out: Path
@@ -143,7 +149,7 @@ class Keeper:
             if fault.kind == "save":
                 shutil.copytree(self.data, saved)
             if fault.kind.startswith("rollback"):
-                shutil.copytree(saved, self.data)
+                shutil.copytree(saved, self.data, copy_function=copy_durably)
         sleep_until(until)
         self.launch()
 

@@ -148,6 +148,8 @@ def exactly_without_quorum(trace: Trace) -> Iterator[tuple[float, float]]:
 
 def summary(trace: Trace) -> str:
     every, overdue = passages(trace), late(trace)
+    if not every:
+        return "no packets were captured"
     verdicts = Counter(verdict(each.logged) for each in overdue)
     marks = sum(logged.is_marked_late for logged in trace.record.log)
     return (
