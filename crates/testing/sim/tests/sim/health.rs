@@ -115,6 +115,26 @@ fn with_two_disks_stalled_a_write_costs_its_connection_no_poll() {
     }
 }
 
+/// The leader hands over to the one sound node, whose voters can't flush their votes.
+#[test]
+fn candidate_that_cannot_win_serves_polls_without_the_source_address() {
+    for (stalled, sound) in [(B, C), (C, B)] {
+        let mut world = plant(Settings { source_addresses: true, ..Settings::default() }, 0);
+        [A, stalled].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), FOR_GOOD));
+        world.set_loaded(true);
+        world.run_for(ms(600));
+        world.set_loaded(false);
+        world.run_for(ms(100));
+        assert_eq!(world.leader(0), None);
+        for _ in 0..30 {
+            let poll = world.poll(sound, 0).unwrap();
+            world.run_for(ms(50));
+            assert!(world.history().requests[poll].answer().is_some());
+        }
+        passes(world);
+    }
+}
+
 #[test]
 fn polls_go_on_without_a_quorum() {
     let mut world = plant(Settings::default(), 0);

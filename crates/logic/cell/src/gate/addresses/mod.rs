@@ -150,7 +150,7 @@ impl Addresses {
                     .propose_record(host, &Record::Exemption { origin, time, is_exempt, device });
             }
         }
-        if self.source.advance(host, consensus, controllers) {
+        if self.source.advance(host, consensus, controllers, ingress.route()) {
             controllers.attend_all(host);
         }
         if !self.floating.is_empty() {

@@ -16,7 +16,7 @@ use crate::address::{
     AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
 };
 use crate::gate::Controllers;
-use crate::gate::route::has_lost_both_peers;
+use crate::gate::route::{Route, has_lost_both_peers};
 use crate::host::Host;
 
 /// No node can have such a name.
@@ -87,6 +87,7 @@ impl Source {
         host: &mut Host,
         consensus: &Consensus,
         controllers: &Controllers,
+        route: Route,
     ) -> bool {
         let now = host.instant();
         let is_outranked = consensus.is_leader() && self.is_outranked();
@@ -121,8 +122,9 @@ impl Source {
         }
 
         let is_ready = is_in_use && self.standing.readiness >= Readiness::Ready;
-        let is_due =
-            new_claim == Claim::None && (consensus.is_leader() || consensus.is_candidate());
+        // An election that has outlasted the wait for it may never end, and polls must go on.
+        let may_win = consensus.is_candidate() && route != Route::Direct;
+        let is_due = new_claim == Claim::None && (consensus.is_leader() || may_win);
         self.taking_until = match self.taking_until {
             _ if is_ready && is_due => Some(Instant::NEVER),
             Some(until) if is_ready && until != Instant::NEVER && !self.is_held() => {
