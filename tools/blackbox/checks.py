@@ -309,8 +309,10 @@ def a_healthy_cell_logs_every_frame(trace: Trace) -> Findings:
 
 @timed
 def a_cell_with_time_to_spare_logs_every_frame(trace: Trace) -> Findings:
+    """Denied writes have a budget of bytes, past which they are only counted."""
     for journeys, requests in short_of_records(trace):
-        yield f"{len(journeys)} records for {requests}"
+        if requests[0].style not in RULED or is_allowed(requests[0]):
+            yield f"{len(journeys)} records for {requests}"
 
 
 def short_of_records(trace: Trace) -> Iterator[tuple[list[Journey], list[Request]]]:

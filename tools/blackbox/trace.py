@@ -128,7 +128,8 @@ class Trace:
         """Whether this time is clear of the start, of every fault, and of TCP's back-off."""
         when -= self.record.start
         for fault in self.record.schedule:
-            backoff = fault.seconds if fault.kind in ("cut-all", "cut-floor") else 0
+            is_silent = fault.kind.startswith(("cut-all", "cut-floor", "power"))
+            backoff = fault.seconds if is_silent else 0
             slack = SCHEDULE_SLACK if fault.kind.startswith(("cut", "power", "slow")) else 0
             over = fault.at + fault.seconds + backoff + slack + RECOVERY
             if fault.at - 3 * MARGIN < when < over:
