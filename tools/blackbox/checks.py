@@ -264,20 +264,20 @@ def may_pass(trace: Trace, poll: Request, write: Request, receipt: Receipt) -> b
 
 @check
 def no_answer_is_older_than_its_question(trace: Trace) -> Findings:
-    """A poll sees every write that its controller had received before the poll was sent."""
-    written: dict[tuple[str, int], list[tuple[float, int]]] = defaultdict(list)
+    """A poll sees what its controller held at some moment between its sending and its answer."""
+    held: dict[tuple[str, int], list[tuple[float, int]]] = defaultdict(lambda: [(0, 0)])
     for receipt in trace.record.receipts:
         if serial := wire.serial_of(receipt.pdu):
-            written[receipt.controller, receipt.unit].append((receipt.time, serial))
+            held[receipt.controller, receipt.unit].append((receipt.time, serial))
     for request in trace.record.requests:
         if request.kind == "poll" and request.answer and not request.refused:
-            writes = written[request.controller, request.pdu[1]]
-            place, seen = (
-                bisect_left(writes, (request.time, 0)),
+            states, seen = (
+                held[request.controller, request.pdu[1]],
                 int.from_bytes(request.answer[-4:]),
             )
-            if place and seen < writes[place - 1][1]:
-                yield f"saw write {seen}, not {writes[place - 1][1]}: {request}"
+            first, last = (bisect_left(states, (at, 0)) for at in (request.time, request.answered))
+            if seen not in (serial for _, serial in states[first - 1 : last]):
+                yield f"saw write {seen}, not {states[first - 1][1]}: {request}"
 
 
 @check
