@@ -45,6 +45,8 @@ A connection that overloads its controller must fit half the deadline. At 70%, t
 
 ## Gaps
 
+[A later rule](crowded-machines.md) has replaced this one, and has polls give way sooner.
+
 | µs between turns; between packets | half a hall on idle cores: p50, ms | twelve nodes on six cores: writes lost; p99.9, ms |
 | --- | --- | --- |
 | The old rule, about 320; 70 when idle and 800; 160 when crowded | 1.9 to 2.2 | up to 0.08%; 25 to 37 |
