@@ -88,7 +88,7 @@ These are runs of commit 69896be and the builds just before it, in turn with the
 
 | lost | qgate | 0.2.0 | the model gate |
 | --- | --- | --- | --- |
-| Twice the density: writes | 0.008 to 0.08%, and 1.0% in one run of seven | 0.96% | 0 to 0.04%, and up to 0.07% late |
+| Twice the density: writes | 0 to 0.08%, and 1.0% in one run of seven | 0.96% | 0 to 0.04%, and up to 0.07% late |
 | Its polls | 0 to 0.007%, and 1.9% in that run | 0.96% | none |
 | Four times: writes | 8.9 to 11.6%, and 1 to 2% late | 27 and 40% | 0.01 to 0.2%, and 0.3 to 1.2% late |
 | Its polls | 5 to 11% | 23 and 37% | none |
