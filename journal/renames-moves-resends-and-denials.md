@@ -28,3 +28,6 @@ A limit of 100 writes a second for each cell let long vendor frames add 2.2 TB a
 The records that counted the rest had no limit but one in each sweep, which is up to 100 a second.
 One budget for each node's own stations would not bound a disk, since that also holds the records of all the node's peers, and a flood at one cell would hide attempts at the others.
 So each node has a share for each cell, worked out from the plant file, and the counts are paid for from it too.
+
+Comparing data folders after floods of 20 and 40 s gave 0.8, 1.1 and 1.5 GB a day in three runs. All of that was in the tail files, whose padding is discarded at 512 KiB,
+and one more round of sealing 42 cells alone counts as 0.7 GB a day there. Floods of 85 and 170 s gave 0.1 GB a day.
