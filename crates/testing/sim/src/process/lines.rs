@@ -29,8 +29,8 @@ pub(super) struct LineAgenda {
     received: usize,
     /// When the pass that is under way must end.
     stop_at: Option<Instant>,
-    /// A controller that has just answered has more requests waiting.
-    pub(super) has_busy_controller: bool,
+    /// The most requests that were left ready for a controller which had just answered.
+    pub(super) longest_queue: usize,
     /// The line whose outbox the next step hands to the kernel.
     pub(super) sending: Option<usize>,
 }
@@ -97,9 +97,9 @@ impl Process {
         let has_output =
             line.drive(Step { env, engine: &mut self.engine, caller: self.caller, now });
         agenda.sending = has_output.then_some(number);
-        agenda.has_busy_controller |= agenda.with_input.remove(&number)
-            && line.is_full()
-            && self.engine.ready_requests(line.id) > 0;
+        if agenda.with_input.remove(&number) && line.is_full() {
+            agenda.longest_queue = agenda.longest_queue.max(self.engine.ready_requests(line.id));
+        }
         let has_dialled = line.sockets().count() != sockets;
         self.work(env, if has_dialled { Work::Dial } else { Work::Drive });
         true

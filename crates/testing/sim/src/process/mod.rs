@@ -21,7 +21,7 @@ use self::cpu::Work;
 pub(crate) use self::input::Input;
 use self::lines::LineAgenda;
 use self::stations::StationSocket;
-use self::turn::WAKE_LATENCY;
+use self::turn::{Rest, WAKE_LATENCY};
 use crate::clock::Time;
 use crate::disk::Journal;
 use crate::env::{Action, Env};
@@ -53,6 +53,7 @@ pub(crate) struct Process {
     /// When the turn began, and how soon the next may.
     turn_began: Time,
     rests_until: Time,
+    rest: Rest,
     pace: Pace,
     intake: Intake,
     /// By connection.
@@ -121,6 +122,7 @@ impl Process {
             busy_until: Time::ZERO,
             turn_began: env.now,
             rests_until: env.now,
+            rest: Rest::Due,
             pace: Pace::new(settings.timing.deadline),
             intake: Intake::new(now.instant, settings.timing.deadline),
             sockets: HashMap::new(),

@@ -13,11 +13,14 @@ use crate::fault::{Fault, Interruption, Moment};
 
 /// The longest from when a process could run until it does. Inputs gather meanwhile.
 pub(super) const WAKE_LATENCY: Duration = us(40);
+/// A rest is broken this often for a controller with a queue of at least `LONG_QUEUE`.
+const REST_STEP: Duration = us(200);
+const LONG_QUEUE: usize = 4;
 /// After this many turns in a row without sleep or input, the engine is spinning.
 const IDLE_TURNS_MAX: u32 = 200;
 
 /// The order of the node's `EventLoop::turn`. A change to either belongs in both.
-const TURN: [Stage; 19] = [
+const TURN: [Stage; 20] = [
     Stage::Wake,
     Stage::Take(Source::Readiness),
     Stage::ServeBusy,
@@ -36,6 +39,7 @@ const TURN: [Stage; 19] = [
     Stage::Serve,
     Stage::Events,
     Stage::Replies,
+    Stage::Rest,
     Stage::Sleep,
 ];
 
@@ -63,7 +67,17 @@ enum Stage {
     PollBusy,
     /// Writes to the stations.
     Replies,
+    /// Serves controllers with long queues until the next turn is nearly due.
+    Rest,
     Sleep,
+}
+
+/// Where a process is in one step of a rest.
+#[derive(Clone, Copy)]
+pub(super) enum Rest {
+    Due,
+    Asleep,
+    Serving,
 }
 
 impl Process {
@@ -137,6 +151,7 @@ impl Process {
             Stage::PollBusy => {}
             Stage::Replies if self.write_reply(env) => return true,
             Stage::Replies => self.engine.handle_replies_sent(),
+            Stage::Rest => return self.rest(env),
             Stage::Sleep => self.sleep(env),
         }
         false
@@ -144,7 +159,7 @@ impl Process {
 
     fn wake(&mut self, env: &mut Env) {
         self.read.append(&mut self.unread);
-        self.serves_busy = std::mem::take(&mut self.agenda.has_busy_controller);
+        self.serves_busy = std::mem::take(&mut self.agenda.longest_queue) > 0;
         self.turn_began = env.now;
         self.work(env, Work::Turn);
     }
@@ -208,6 +223,29 @@ impl Process {
         self.rests_until = self.turn_began + self.pace.gaps(now).turn;
     }
 
+    fn is_behind(&self) -> bool {
+        self.agenda.is_behind() || self.reads_stations() && self.intake.is_behind()
+    }
+
+    fn rest(&mut self, env: &mut Env) -> bool {
+        let has_time = !self.is_behind() && env.now + REST_STEP * 3 / 2 < self.rests_until;
+        let rest = self.rest;
+        self.rest = match rest {
+            Rest::Due if has_time && self.agenda.longest_queue >= LONG_QUEUE => {
+                self.busy_until = env.now + REST_STEP;
+                Rest::Asleep
+            }
+            Rest::Due => return false,
+            Rest::Asleep => {
+                self.poll_sockets(env);
+                Rest::Serving
+            }
+            Rest::Serving if self.drive_line(env) => Rest::Serving,
+            Rest::Serving => Rest::Due,
+        };
+        true
+    }
+
     fn sleep(&mut self, env: &mut Env) {
         if self.reach.poll_ping(self.now.instant) {
             env.ping_surroundings(self.caller);
@@ -220,7 +258,7 @@ impl Process {
             let fault = Fault::Isolate(self.caller.node);
             env.history.faults.push((fault, self.turn_began..env.now));
         }
-        if self.agenda.is_behind() || self.reads_stations() && self.intake.is_behind() {
+        if self.is_behind() {
             self.rests_until = env.now;
         }
         let clock = self.caller.clock;
