@@ -84,3 +84,39 @@ as large as the effect. We kept one step of patience for machines that stall. Th
 
 Only a lease that the followers acknowledge would shorten the hold. It would change the vote, so we left it.
 A node that wakes now drops its stale polls where they are. Its stale writes are paced only by what each turn admits, which in the simulator costs the others nothing.
+
+## A lease for the last writes
+A run on a busy machine had cost 15 to 22 ms at the median, and we suspected a regression. There was none: on an idle machine, the same code cost 2.4 ms for a pause and 3.7 for a kill.
+We laid each lost write's reason against the time since its fault, and against each loop's CPU time.
+
+| part | its size | what we did |
+| --- | --- | --- |
+| Writes that the old leader had appended and not sent | 1.5 ms, which is most of a write's time | Nothing. Only the appender may send them, so this is the floor. |
+| Writes that came up to 9 ms later, for a controller with one of those | As much again | A lease ends the hold 9 ms sooner. |
+| Writes that a full loop refused, also in cells that the node only followed | None on an idle machine, and up to 55 ms on a busy one | Polls now give way well before writes. The first rule began to refuse both at the same moment. |
+
+The 9 ms are the wire's margin, the time to send, the clocks' drift and the probe. We weighed these ways to shorten them.
+
+| option | verdict |
+| --- | --- |
+| Drop the wire's margin once a ping has been answered | It would weaken P4. |
+| Trim the time to send and the drift | By our arithmetic it gains only a sixth. |
+| Have every prompt write expire at 70% of the deadline | A stall of 35 to 43 ms would then lose writes that now get through. |
+| A lease that each committed record renews | A quiet cell would need records that say nothing. |
+| **A lease in each packet's header, needed from both peers** | Chosen. A successor then knows its end without asking the third node, so the vote doesn't change. |
+
+A write is leased only if its controller is prompt, has a short queue and has just had another write. A lone command keeps all its time.
+The lease has two costs. A leader that stalls for 40 to 43 ms loses the writes that it had in hand. A write that is leased just as a follower fails has 25 to 35 ms in place of 45.
+
+Each row is one run of 15 faults of each kind on an idle 32-core machine. It gives the median and the worst, in ms of the other stations' writes. No followed cell lost a write.
+
+| | pause | kill | writes lost to holds |
+| --- | --- | --- | --- |
+| 15d28f7 | 2.4; 3.4 | 3.7; 5.6 | 177 |
+| The same with three loops | 2.8; 3.8 | 2.9; 4.5 | 176 |
+| The same with four | 2.2; 5.0 | 2.6; 6.0 | 165 |
+| b4a2d3e, with the lease | 1.6; 2.7 | 1.3; 4.6 | 1 |
+| The same with source addresses | 1.3; 3.7 | 1.4; 2.6 | 2 |
+
+Our first version left a hold on loopback as long as before, because that hold ends by a second time that we hadn't moved. A run on loopback showed it.
+The lead also came back a second late to a restarted node. That node had measured no load yet, so each survivor seemed to have half of the stations.

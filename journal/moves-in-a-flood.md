@@ -28,3 +28,23 @@ A pause can't cost much under 90 ms. The wait is 50, the commit and the reset ta
 - In the gap of 557 ms the lead changed three times in 18 ms, and no node could then connect to one controller for half a second. We suspect a handshake
   that was left half done there. Linux answers a second SYN for it only twice a second, and a tickle doesn't end it. We have no capture.
 - A node that comes back after a second away still costs the others some writes while it catches up.
+
+## On an idle machine
+A capture of a pause showed the first reset after 52 ms and the last after 65. The simulated station then took 20 to 33 ms to connect again.
+
+| sign | cause | change |
+| --- | --- | --- |
+| The move always allowed a whole beat for the holder's last packet. | In a flood, packets are a millisecond apart. | It allows their recent spacing. |
+| The gap of 557 ms | Probably the half-done handshake. A test in namespaces showed that Linux ignores a tickle with a wrong acknowledgement in that state. | A third tickle has no acknowledgement, and ends the handshake. |
+| One cell stalled for 160 ms as an unplugged node came back. | That node still claimed the source address, and its routine announcement drew the controllers' answers. They were repeated after 200 ms. | A node that has lost both peers gives up the source address, and sends no reminders. |
+
+A capture of 60 partitions had five such announcements, and four of them stalled a cell. After the change, 60 more had none of either.
+
+These are the worst gaps in ms, in single runs of 15 faults of each kind on an idle 32-core machine.
+
+| | pause | kill | unplug | cut from the controllers |
+| --- | --- | --- | --- | --- |
+| 15d28f7 | 96 | 79 | 101 | 83 |
+| b4a2d3e, with the first two changes | 91 | 73 | 167, and 92 apart from the two stalls on return | 86 |
+
+We have no such run with the third change.
