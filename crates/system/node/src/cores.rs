@@ -17,7 +17,8 @@ const SPAN: Duration = Duration::from_millis(125);
 const FALL_WEIGHT: f32 = 0.125;
 
 /// The latest measurement. It's taken on a thread of its own, since the kernel may be slow to answer.
-#[derive(Clone)]
+/// The default measures nothing, and finds no other work.
+#[derive(Clone, Default)]
 pub(crate) struct CoreWatch(Arc<[AtomicU32; 2]>);
 
 /// How the cores have spent their time so far.
@@ -110,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_rise_counts_at_once_and_a_fall_by_degrees() {
-        let watch = CoreWatch(Arc::default());
+        let watch = CoreWatch::default();
         for (others, believed) in [(0.5, 0.5), (0.0, 0.4375), (0.75, 0.75)] {
             watch.note(CoreUse { others, idle: 0.25 });
             assert_eq!(watch.latest(), CoreUse { others: believed, idle: 0.25 });

@@ -91,7 +91,8 @@ impl Supervisor {
         })?;
         let shared = SharedSetup::new(setup.clone());
         let history = HistoryServices::start(&store, shared.clone());
-        let cores_used = CoreWatch::start()?;
+        // Several loops mean that the node has cores for its load, whatever else runs beside it.
+        let cores_used = if count == 1 { CoreWatch::start()? } else { CoreWatch::default() };
         let surroundings =
             Surroundings { setup: shared, store, addresses, fence, history, cores: cores_used };
 
