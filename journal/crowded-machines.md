@@ -53,7 +53,10 @@ and takes away its own CPU. What remains is *other work*, and one number then se
 | Two-core machines behind the tunnel | 45 to 70% | 2 ms |
 
 **The ramp from 33% to 40% is fitted to these loads,** and isn't derived. It trades the wait for CPU: on a crowded machine the median rises from about 3 ms to 6.5.
-A hall's flood with its simulators on only eight cores counts as crowded too. A light load would pay that wait and save nothing, so long turns need eight busy connections.
+A light load would pay that wait and save nothing, so long turns need eight busy connections.
+
+**The ramp alone was wrong for a hall at 140,000 writes a second.** Its peers and simulators took two fifths of 32 cores, and turns of 2 ms lost 0.1 to 0.8% of its writes, against 0.005% before.
+A node with several loops has cores for its load, so it now keeps short turns.
 
 A poll waits for company only at a controller that takes several requests at once, and an answer only while its connection has others under way. A station that asks one thing
 at a time never waits for its answer. Our first patch also stopped reading a connection while its answers gathered, which cost its writes up to 10 ms.
@@ -70,7 +73,7 @@ at a time never waits for its answer. Our first patch also stopped reading a con
 | Twice the density: writes; polls lost | 0.27%; 1.5% | 0.01 to 0.05%; none |
 
 So a loop takes that priority only while between 0.1 and 1.5 cores are idle, and drops it after 16 turns without a rest. The first limit was 10 ms without a rest, but a stall of the
-machine used that up just when the priority was needed. The flush thread stays ordinary. Commit 2d91724 has the version in which it doesn't.
+machine used that up just when the priority was needed. The flush thread stays ordinary. Commit 2d91724 has the version with a real-time flush thread and no upper limit.
 
 ## Stalls
 
