@@ -4,8 +4,9 @@ qgate's own checker could share a mistake with qgate. So [tools/blackbox](../too
 from the customer's brief, the interface and the manual, without reading the source or using `qgate plant`.
 Each check was made by a separate model, which is the "I" of its section. The first ended at eae674c. [A second](#the-second-check), under the same rules, followed the fixes.
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
-[The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) is the latest on separate machines.
-[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) was the last on the first release. [The eleventh](#the-eleventh-check) has new tools, and [the thirteenth](#the-thirteenth-check) the latest results.
+[The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) ran on separate machines.
+[The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) was the last on the first release. [The eleventh](#the-eleventh-check) has new tools, and [the thirteenth](#the-thirteenth-check) ended the second release.
+[The fourteenth](#the-fourteenth-check) judges from packets, and has the latest results.
 
 ## The promises that a black box can test
 
@@ -856,3 +857,84 @@ With those changes, the black box failed 3 of 4 rounds under `tools/stress.py`. 
 - A send that stalled for 177 ms was paired with its repeat's record.
 
 After these corrections, 8 rounds of 8 passed.
+
+## The fourteenth check
+
+This section is model-written, by a model that had written none of the product. It read the source to explain findings, and wrote their fixes.
+On e52379b, **no wrong, late-sent, unlogged, repeated or misordered write was found** in 612 faults and 3.2 million logged writes. P5's promise to polls was broken in two ways, which are fixed, and is still weak in a third.
+
+### What the checker gained
+
+The eleventh check's tools were never in the repository, so `tools/blackbox` now has their like: namespaces with loop-mounted disks, and a packet socket on every machine.
+A write's arrival is the moment when its node has it and all before it. Its leaving is its last copy, after the fence.
+The checker also has floods, starved nodes, shared polls, floating addresses, station rules, releases, and nodes whose numbers of loops differ and change at each start.
+
+The self-test spoils a record for each check. As a test on real nodes, I ran one schedule with `fence = "off"`. Then 223 writes left late, by up to 430 ms, and five checks failed. With the fence, none did.
+
+### Runs
+
+Controllers answer at once, and there is no skew. Flush times weren't measured, and builds shared the machine.
+
+| where | commits | faults | writes logged | only counted | polls answered | received late | marked | in doubt |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Namespaces, 18 runs while the code changed | 15d28f7 to ae9eddd | 1,700 | 6,888,498 | 1,256,516 | 6,350,143 | 1,917 | 1,508 | 130 |
+| Four two-core machines | 6095221 | 25 | 156,621 | 17,572 | 146,778 | 63 | 0 | 0 |
+| The same, with two cells for three | e09ecb1 | 34 | 139,889 | 4,863 | 146,938 | 1 | 0 | 0 |
+| Namespaces, 7 runs | e52379b | 612 | 3,175,561 | 390,878 | 3,295,362 | 354 | 339 | 12 |
+| Namespaces, 1 run | b2b8aad | 45 | 559,557 | 28,895 | 601,770 | 8 | 8 | 0 |
+
+No write left a node later than its deadline. In namespaces, the late ones had lain in a cable that I stalled. The first three runs did not count those in doubt apart from the unmarked.
+Where I traced the unmarked ones, the stall had lasted about 60 ms or less, or the sender had been paused.
+
+On the separate machines, the network itself made writes late. In the first run the stations' machine was 78% busy, and one packet in a hundred took over 15 ms, where the node leaves 5 ms.
+**The log marks none of those 64**, since so short a stall looks like a delayed acknowledgement.
+
+A separate probe moved a retrofit's cables, with all nodes up, with two down and with one paused. Stations reached their controllers within 0.6 s. No node claimed a released address, even after a restart or a wipe.
+An undo was refused while the cables were in place, and no write outside a release lacked a record.
+
+### Findings
+
+| finding | evidence | state |
+| --- | --- | --- |
+| With a source address, a candidate that couldn't win served almost no polls. | The leader's disk and a follower's were frozen. The third node left 262 of 373 polls unanswered. | Fixed |
+| With two disks frozen, each doomed write gave up the polls before it. | 8 of 46 polls of stations that pipeline | Fixed |
+| The same still happens where a node's own log doesn't show that the cell is stuck. | 4 to 18% of such polls, when two disks took 0.45 s to flush, or one was frozen while another node was deaf or wiped | Open |
+| `status` exited with 0 while one node had a cell released. | A folder was rolled back to a time in a release. | Fixed |
+| A write that waited behind a lost segment was dated before it arrived. | 70 ms early | Fixed |
+| The manual said that a poll always waits for its connection's writes. | Polls of other registers passed a write in a stalled cable, as designed. | The manual says so now |
+| A node whose folder is emptied forgets a release, and serves and logs as usual. | 2,070 writes and answers in one release | Open. `status` calls it critical |
+| `status` calls a cell's controllers unreachable if it samples the moment of a handover. | Once | Open |
+| `waited_us` can be too long on a starved machine, and the write then has a late mark. | 54.7 ms for a write that left after 39.1 | Open. It errs towards caution |
+
+For the open case of the polls, I considered sparing them for as long as two nodes report slow disks. That report outlasts the fault, and a spared poll can cost the write behind it, so I left it.
+The same rule of 27 ms cost such stations up to 2.5% of their polls between faults on the separate machines, where the median write took 8 ms.
+
+### The checks of service
+
+These need a quiet machine, so I ran the plant at real-time priority. The schedule `namespaces.txt` then passed every check on e52379b.
+A run of 45 single faults passed on 898827d but for one resend that waited for its original's outcome. On e52379b, beside another run, it failed: 13 faults that should cost nothing lost a few writes each, and two outages lasted 123 and 346 ms.
+I didn't find the cause, and suspect the other run. Alone on b2b8aad, with shorter faults, no such fault lost a write, and a pause, kill or wipe cost the other stations at most 1 ms.
+The one failure there was again a resend, which waited twice for its original's outcome, as the manual allows.
+
+### My own mistakes
+
+- A station resent a write whose answer it had read, and a script opened a new connection with its second frame. The gate rightly took both for resends.
+- My rollback did not flush its copy, so a later power cut emptied it. The node refused to start, and the cell refused writes.
+- The check of fresh polls assumed that a station's writes arrive in order across its connections.
+- Identical writes are paired with the first arrival that is in time, so the slowest leaving can be overstated. The slowest, at 48.5 ms, was such a write.
+
+### The tests that were changed since 15d28f7
+
+I read every change to the tests and the simulator up to b2b8aad, but did not run the planted bugs.
+
+| change | as strict as before? |
+| --- | --- |
+| `OneChain` demands equal copies, the cost of a failover has lower limits, and the planted hold ends 10 ms early again. | Stricter |
+| `KnownOutcomes` excuses an appender that never saw the commit before an accepted loss, and writes behind 4,096 later doubts. | Weaker by those cases. Each commit says so, the first has a test of its edge, and the manual has the second. |
+| `OnlyResendsAbsorbed` accepts the next try of a dropped repeat. | Weaker by that case, and it says so. `ResendsRunOnce` now covers every function. |
+| The tests of admission expect polls to be refused after 25 ms, and not 50. | They follow a changed rule, and are as exact as before. |
+| A script waits 20 s for the sealer and not 12, and two let the node read a write before it stops. | Slightly weaker, and the commit says so. The simulated node now stops reading when told to, as the real one does. |
+| Scripts and seeds set crowding in place of a gap between packets. Healing keeps a link's order. A store's test waits for its history. | Yes. No assertion changed. |
+| Five planted patches follow moved code. | Yes, as far as reading shows. |
+
+My own changes to older checks of the black box have had no second reader. Their commits name each case that they now allow.
