@@ -28,56 +28,63 @@ The model's middle fifth took 0.42 to reach the leader, 1.05 to commit and 0.16 
 Packets now leave before the controllers are served, since a write waits for the peers three times and for its controller once. Answers are read before that, so polls lose no turn.
 Sending first, without that early read, took 0.1 to 0.2 ms off a flood's median in three pairs of runs. With it, a normal day gained 0.03 to 0.13 ms, and crowded nodes nothing.
 
-## Against the targets
+## The slowest writes, beside the model's
 
-Commit 3fb5160 ran three times on an idle 32-core machine, in turn with the model and 0.2.0. The figures are medians, and [performance.md](../docs/performance.md) has the ranges.
+Commit ae9eddd and the model each ran a hall's flood twice on an idle 32-core machine, with the same stamps. Each figure is a mean in ms, and a pair is the two runs.
+[The figures of 0.3.0](figures-of-0.3.0.md) has the untraced results.
 
-| | qgate | the model gate | target |
-| --- | --- | --- | --- |
-| A hall's flood: p50; p99, ms | 1.46; 2.8 | 1.28; 2.4 | 1.25 times: met |
-| Its p99.9, ms; cores | 8.4; 5.2 | 6.2; 4.1 | 1.25 times: **missed**, at 1.37 and 1.26 |
-| A normal hall: p50; cores | 1.8; 2.5 | 0.85; 1.5 | 1.5 and 1.25 times: **missed** |
-| 140,000 writes, and 500,000 pipelined: p99.9 | 22; 26 | 45; 10 | 50: met |
-| 27 nodes: cores for writes; for the normal load | 15.4; 15.4 | 8.6; 7.3 | 1.25 times: **missed** |
-| Their writes lost | 0.3%; 0.014% | 0.005%; none | 0.01% more: **missed** |
-| One core: writes; polls lost | 0.6%; 28% | none | 0.1%: **missed** |
+| | in the socket | to the leader | to the commit | to the send | in all |
+| --- | --- | --- | --- | --- | --- |
+| qgate, middle fifth | 0.19 | 0.14 | 1.13; 1.10 | 0.10 | 1.56; 1.52 |
+| The model, middle fifth | 0.16 | 0.12 | 0.91; 0.92 | 0.09 | 1.27; 1.29 |
+| qgate, slowest 0.1% | 2.7; 3.9 | 1.9; 3.4 | 10.1; 9.9 | 8.6; 7.2 | 23.3; 24.4 |
+| The model, slowest 0.1% | 1.1; 0.8 | 1.7; 1.0 | 7.3; 7.8 | 3.4; 1.7 | 13.5; 11.3 |
 
-The 27 nodes took these µs for each of 150,000 writes a second.
+- **The commit is three quarters of the middle write's gap,** at 0.2 of 0.26 ms. Waiting for a station's earlier writes cost nothing.
+- **The slowest writes come in a few spells.** They fell in 6 to 11 of a run's 200 spans of 50 ms, for both gates, and the commit was their longest stage.
+- **We recover from a spell more slowly.** Of the 11.4 ms between the tails, 5.4 were spent waiting for the controller, 2.4 in the socket, 2.4 on the commit and 1.3 on the way to the leader.
+  A slow write's round trip to its controller then took us 3.0 ms and the model 1.2, against 0.3 at other times. That points to full loops.
 
-| | qgate | the model gate |
-| --- | --- | --- |
-| The loops, in the kernel | 51.6 | 47.7, with its flushes |
-| The loops, in user code | 34.4 | 7.3 |
-| The flush thread | 8.2 | |
-| Sealing, signing, handshakes and the rest | 4.0 | |
+These tails are worse than the untraced ones, which are under 8 ms for both gates. The traced qgate also lost 2 and 144 writes, which the table leaves out. We didn't find out whether the
+tracing or the machine was the cause, so the table shows a bad spell and not the usual one.
 
-About a sixth of our user time is TLS and its allocations, and no other file has a twentieth. [Prefetching](cache-misses.md) took a quarter off it at equal gaps.
-The shorter turns and the more frequent flushes then spent that again, because each wake-up begins with a cold cache. The model is told to batch for 2 ms in this load, and we have to find that out.
+## The CPU, beside the model's
 
-## Against the alternatives
+`perf` sampled 3 s of the 27 nodes, once for each load and gate. qgate was ae9eddd with thin LTO, which costs about a tenth more user time than a release. The figures are µs for each request.
+Samples are grouped by their symbol's name, so inlined code counts for its caller.
 
-Commit 7f836db ran three times on another such machine, in turn with the others.
+| | 150,000 writes: qgate | the model | normal load: qgate | the model |
+| --- | --- | --- | --- | --- |
+| **In all** | 89.1 | 54.3 | 73.0 | 54.1 |
+| **The kernel** | 56.7 | 47.2 | 51.5 | 48.1 |
+| The network | 22.8 | 22.1 | 19.6 | 22.6 |
+| Scheduling, wake-ups and timers | 15.1 | 8.8 | 14.5 | 8.3 |
+| The disk | 2.5 | 2.4 | 2.9 | 2.6 |
+| The rest of it | 16.3 | 13.8 | 14.5 | 14.6 |
+| **User code** | 32.4 | 7.0 | 21.5 | 6.0 |
+| The gate, or all the model's own code | 5.4 | 2.5 | 3.0 | 2.1 |
+| The node's loop and sockets | 4.1 | | 3.1 | |
+| TLS, hashes and signatures | 3.2 | 2.6 | 2.9 | 2.0 |
+| Encoding and decoding | 3.2 | | 1.5 | |
+| The engine | 2.7 | | 1.7 | |
+| The standard library's generic code | 2.5 | | 1.6 | |
+| Consensus | 2.3 | | 1.2 | |
+| Copying | 2.0 | 0.6 | 1.0 | 0.5 |
+| Devices | 1.8 | | 1.4 | |
+| The allocator | 1.3 | 0.2 | 0.7 | 0.1 |
+| The rest of libc | 1.2 | 0.9 | 1.2 | 1.0 |
+| The store | 0.9 | | 0.7 | |
+| Clock reads | 0.8 | 0.2 | 0.8 | 0.2 |
+| Admission, pacing and the rest | 1.0 | | 0.7 | |
 
-| | flood: p50; p99.9, ms; cores | normal load | writes for each CPU second |
-| --- | --- | --- | --- |
-| qgate | 1.49; 7.1; 5.2 | 1.77; 4.3; 2.3 | 17,100 at 200,000 a second |
-| The first working version, d639862 | 2.06; 9.1; 4.8 | 1.45; 3.9; 2.7 | |
-| HAProxy | 0.09; 1.9; 3.2 | 0.11; 2.9; 1.0 | |
-| The etcd gate | 5.41; 27.5; 8.3 | | 7,200 at 60,000 a second |
+By thread, the loops took 74.5 µs of a write, the flusher 10.2, asking peers for their heads 1.6, sealing 1.3, handshakes 0.7 and signing 0.4. At the normal load they took 57.1, 11.7, 1.7, 1.0, 0.8 and 0.5.
 
-That is 2.35 times the etcd gate's writes for each CPU second, where the target is 4. The etcd gate missed the deadline at 75,000. We tried no rate above 200,000, at which qgate lost 0.02 to 0.06%.
+User code is 25 of the 35 µs between the gates, and no function has more than 1.8. [Prefetching](cache-misses.md) had already taken a quarter off it. In the kernel, the network costs
+both the same, and two thirds of the gap is scheduling. We suspect the hand-over to the flusher, but didn't separate it.
 
-## Failover in the same flood
+The profiled qgate lost 1.7% of the 150,000 writes. At the normal load it lost 0.03% of the writes and 0.3% of the polls. The model lost 0.004% and nothing.
 
-Commit 78d0991 had cost the other stations 3 to 4 ms of their writes for each paused or killed leader. Commit c1f1f20 cost 15 to 22 ms in a run of 15 each, so we ran it beside 0.2.0.
-Each row is one run with three faults of each kind.
+## A wrong guess about failover
 
-| | p50 between faults, ms | pause: median; worst | kill: median; worst |
-| --- | --- | --- | --- |
-| 0.2.0 | 8.1 | 48; 126 | 90; 97 |
-| c1f1f20 | 4.1 | 3.4; 38 | 6.6; 50 |
-| A build near de1236d | 3.7 | 47; 62 | 22; 42 |
-| The same without a gap between packets | 5.0 | 7.5; 17 | 13; 14 |
-
-Release 0.2.0 was nine times worse than in its earlier runs too, so the machine explains much of it. We didn't run 78d0991 again, and can't rule out a regression.
-The packet gap is the suspect, since a packet is dear in a namespace and the gap then jumps to 1 ms or more.
+Commit c1f1f20 cost 15 to 22 ms of the other stations' writes for each paused or killed leader, where 78d0991 had cost 3 to 4. We suspected the gap between packets.
+[The cause](failover-cost.md#a-lease-for-the-last-writes) was a busy machine, on which full loops refused writes.
