@@ -56,7 +56,9 @@ and takes away its own CPU. What remains is *other work*, and one number then se
 A light load would pay that wait and save nothing, so long turns need eight busy connections.
 
 **The ramp alone was wrong for a hall at 140,000 writes a second.** Its peers and simulators took two fifths of 32 cores, and turns of 2 ms lost 0.1 to 0.8% of its writes, against 0.005% before.
-A node with several loops has cores for its load, so it now keeps short turns.
+A node with several loops has cores for its load, so it now keeps short turns. Commit 569d539 then lost nothing in four runs of six, with a p99.9 of 7 to 11 ms.
+In the other two, other work had the machine, and the model gate lost as much as our 2 to 5%. One of them had a finding of the checker, whose kind we didn't keep.
+With 500,000 pipelined writes it lost 0 to 0.6% in six runs, and two had a p99.9 inside the deadline.
 
 A poll waits for company only at a controller that takes several requests at once, and an answer only while its connection has others under way. A station that asks one thing
 at a time never waits for its answer. Our first patch also stopped reading a connection while its answers gathered, which cost its writes up to 10 ms.

@@ -46,5 +46,6 @@ These are the worst gaps in ms, in single runs of 15 faults of each kind on an i
 | --- | --- | --- | --- | --- |
 | 15d28f7 | 96 | 79 | 101 | 83 |
 | b4a2d3e, with the first two changes | 91 | 73 | 167, and 92 apart from the two stalls on return | 86 |
+| 569d539, with all three | 87 | 74 | 97 | 84, but 163 in a cell that the node only followed |
 
-We have no such run with the third change.
+The 163 ms misses the target of 100, and isn't traced.
