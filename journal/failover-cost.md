@@ -117,6 +117,7 @@ Each row is one run of 15 faults of each kind on an idle 32-core machine. It giv
 | The same with four | 2.2; 5.0 | 2.6; 6.0 | 165 |
 | b4a2d3e, with the lease | 1.6; 2.7 | 1.3; 4.6 | 1 |
 | The same with source addresses | 1.3; 3.7 | 1.4; 2.6 | 2 |
+| 569d539, on another machine | 1.9; 2.9 | 2.0; 2.9 | not counted |
 
 Our first version left a hold on loopback as long as before, because that hold ends by a second time that we hadn't moved. A run on loopback showed it.
 The lead also came back a second late to a restarted node. That node had measured no load yet, so each survivor seemed to have half of the stations.

@@ -34,7 +34,7 @@ Some figures are worse than those of 0.2.0. A hall takes 23% more CPU in a flood
 
 ## What the new pace did
 
-Commit 3fb5160 ran the same loads on another such machine, before [turns grew with crowding](one-rule-for-overload.md#gaps).
+Commit 3fb5160 ran the same loads on another such machine, before [turns grew with crowding](crowded-machines.md).
 
 | | 3fb5160 | ae9eddd |
 | --- | --- | --- |
@@ -44,7 +44,7 @@ Commit 3fb5160 ran the same loads on another such machine, before [turns grew wi
 | 140,000 writes, and 500,000 pipelined: p99.9, ms | 22; 26 | Both miss the deadline. |
 
 In the last row the median write took 7 ms with cores to spare, so we think that the nodes took the simulated plant for a crowd. Commit 569d539 keeps short turns on a node with
-several loops. These loads weren't run on the idle machine again after it.
+several loops. [Its figures](crowded-machines.md#the-rule) are from another machine.
 
 ## Ten minutes of flood
 
