@@ -46,6 +46,13 @@ Commit 3fb5160 ran the same loads on another such machine, before [turns grew wi
 In the last row the median write took 7 ms with cores to spare, so we think that the nodes took the simulated plant for a crowd. Commit 569d539 keeps short turns on a node with
 several loops. [Its figures](crowded-machines.md#the-rule) are from another machine.
 
+Commit a92e909 has the same code, and had three more rounds on a benchmark machine that stalled often. A hall's flood took 1.50, 3.0 and 8.0 ms on 5.27 cores, which is 1.33 times the model's.
+At 140,000 writes it lost 0.3, 0.3 and 21%, and the model lost 1.0, 5.5 and 0.02%, so that run is void. Of 500,000 pipelined writes it lost 6.4%, none and 68%, where the model lost next to none.
+The worst round had 42 findings of the checker, and the script doesn't keep their kind. So the pipelined load has no room for a slow machine.
+
+One core forwarded at best 16,700 writes a second there, and 5,900 of 180,000, with none late. That is 36% of its best, so the target of 90% is **missed**. On another machine the same overload
+gave 6,000 and 10,800, against 6,700 to 6,800 for 15d28f7 and 3,200 for 0.2.0.
+
 ## Ten minutes of flood
 
 One run of ae9eddd, built with thin LTO, had four cores for each node. It fetched every cell's last 100 writes each 20 s, and changed the station rules each 30 s.
