@@ -78,6 +78,8 @@ pub struct LogEnd {
 pub struct RecoveryReport {
     pub round: u64,
     pub end: LogEnd,
+    /// The sender was a full member at the time, so its log held all that it had ever promised.
+    pub is_active: bool,
 }
 
 /// How good a leader a node would make. No promise depends on it.

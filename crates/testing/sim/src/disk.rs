@@ -86,6 +86,10 @@ impl Disk {
         }
     }
 
+    pub(crate) fn lose_log(&mut self) {
+        *self = Self { sealed: std::mem::take(&mut self.sealed), ..Self::default() };
+    }
+
     /// Flips one bit of the log.
     pub(crate) fn corrupt(&mut self, rng: &mut Rng) {
         if let Some(at) = rng.choice(0..self.flushed.position.offset as usize) {

@@ -225,6 +225,16 @@ impl World {
         NODES.into_iter().for_each(|node| self.give_to_machine(node, Input::AcceptLoss));
     }
 
+    /// Has an operator tell the other two nodes to go on without `lost`, whatever their disks lack.
+    pub fn declare_lost_with_loss(&mut self, lost: NodeIndex) {
+        self.tell_survivors(lost, true);
+    }
+
+    /// Has a node come back after `span` with its sealed history, and no log.
+    pub fn restore_from_archive(&mut self, node: NodeIndex, span: Duration) {
+        self.lose_data(node, span).disk.lose_log();
+    }
+
     /// Copies a node's disk, for [`Fault::RollBack`].
     pub fn back_up(&mut self, node: NodeIndex) {
         let machine = &mut self.machines[node];
@@ -269,11 +279,15 @@ impl World {
 
     pub(crate) fn declare(&mut self, lost: NodeIndex, during: Range<Time>) {
         if self.env.now < during.end && self.env.history.healed_at < during.start {
-            let name = self.machines[lost].name;
-            others(lost)
-                .into_iter()
-                .for_each(|node| self.give_to_machine(node, Input::Declare { lost: name }));
+            self.tell_survivors(lost, false);
             self.env.after(ms(15), Action::Declare { lost, during });
+        }
+    }
+
+    fn tell_survivors(&mut self, lost: NodeIndex, accepts_loss: bool) {
+        let name = self.machines[lost].name;
+        for node in others(lost) {
+            self.give_to_machine(node, Input::Declare { lost: name, accepts_loss });
         }
     }
 

@@ -321,7 +321,7 @@ impl Replica {
             Message::Status(status) => {
                 self.disturb(host);
                 self.told[peer].take_if(|_| !status.has_yours);
-                if status.accepts_loss {
+                if self.consensus.tells_of_loss(&status) {
                     self.gate.handle_possible_loss(host, self.consensus.log());
                 }
                 self.consensus.handle_status(host, peer, status);

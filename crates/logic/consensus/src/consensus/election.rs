@@ -150,7 +150,8 @@ impl Consensus {
             let until = host.instant() + host.timing.suspicion() * (1 << self.timeouts);
             host.advance_at(until);
             self.state = State::Candidate { until };
-            self.enter_term(host, self.term().saturating_add(1), Vote::Spent);
+            let term = self.next_term(host);
+            self.enter_term(host, term, Vote::Spent);
         }
     }
 

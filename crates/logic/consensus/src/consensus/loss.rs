@@ -3,6 +3,10 @@
 //! The chain must show an accepted loss, even if the node that was told of it dies. So each node
 //! that hears of one *owes a note*, in its ballot and in its status, until its leader has committed
 //! one in its own term. An older note could be about an earlier loss.
+//!
+//! The lost disks may come back, with terms that no survivor has seen. So a node that owes a note
+//! stands in a new *era*: the upper bits of a term, which it takes from its clock. The abandoned
+//! chain then loses every election, and a node that was away can tell that it has missed a loss.
 
 use qgate_chain::Topic;
 
@@ -12,7 +16,14 @@ use crate::host::Host;
 use crate::journal::PeerRecoveryId;
 use crate::names::{PEERS, PeerIndex, third};
 use crate::report::{DeclareError, Phase};
-use crate::status::LossNote;
+use crate::status::{LossNote, Status};
+
+/// The bits of a term below its era. Terms stay under 2^53, which JSON readers hold exactly.
+const ERA_SHIFT: u32 = 20;
+
+pub(super) fn era_of(term: u64) -> u64 {
+    term >> ERA_SHIFT
+}
 
 impl Consensus {
     /// The peer that an operator declared lost, until it comes back.
@@ -25,10 +36,8 @@ impl Consensus {
     pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
         let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
         let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole, it.term));
-        let ballot = self.storage.ballot();
-        let own_term = ballot.term.max(self.log().end().term);
         let nodes: Vec<_> =
-            peers.chain([(&*host.identity.name, ballot.flags.is_whole, own_term)]).collect();
+            peers.chain([(&*host.identity.name, self.is_whole(), self.term())]).collect();
         let mut names = Vec::from_iter(nodes.iter().filter(|it| !it.1).map(|it| it.0));
         // Nothing commits before the first election, so a new cell has nothing to lose.
         let has_history = self.members.since > 0 || nodes.iter().any(|&(.., term)| term > 0);
@@ -39,9 +48,28 @@ impl Consensus {
         names
     }
 
+    /// Whether this disk has lost nothing, and holds the cell's chain, as far as anyone can tell.
+    pub(super) fn is_whole(&self) -> bool {
+        self.storage.ballot().flags.is_whole && self.phase() != Phase::Halted
+    }
+
     /// Whether this node is going on after a loss that an operator accepted.
     pub fn accepts_loss(&self) -> bool {
         self.accepts_loss
+    }
+
+    /// Whether a status that has yet to be handled says that committed records may be lost.
+    pub fn tells_of_loss(&self, status: &Status) -> bool {
+        status.accepts_loss || era_of(status.term) > self.era_heard.max(era_of(self.term()))
+    }
+
+    /// The term in which this node would stand for election.
+    pub(super) fn next_term(&self, host: &Host) -> u64 {
+        if !self.storage.ballot().flags.owes_loss_note {
+            return self.term().saturating_add(1);
+        }
+        let seconds = u64::try_from(host.now.wall.0 / 1_000_000).unwrap_or(0);
+        seconds.max(era_of(self.term()) + 1).saturating_mul(1 << ERA_SHIFT)
     }
 
     /// Takes an operator's word that the cell is to go on without what two disks held.
@@ -69,7 +97,7 @@ impl Consensus {
         let survivor_name = || self.peer_name(host, third(lost)).to_owned();
         let survivor = self.known(third(lost)).filter(|_| self.is_alive(host, third(lost)));
         let survivor = survivor.ok_or_else(|| DeclareError::NoSurvivor(survivor_name()))?;
-        match (self.storage.ballot().flags.is_whole, survivor.is_whole) {
+        match (self.is_whole(), survivor.is_whole) {
             _ if accept_loss => Ok(lost),
             (false, _) => Err(DeclareError::SurvivorBehind(host.identity.name.clone())),
             (_, false) => Err(DeclareError::SurvivorBehind(survivor_name())),

@@ -59,6 +59,8 @@ pub struct Consensus {
     recovered_at: Instant,
     /// An operator has agreed to go on without records that may be lost.
     accepts_loss: bool,
+    /// The latest [era](loss) that a peer has been heard in.
+    era_heard: u64,
     /// This node is about to stop guarding this one cell.
     is_leaving: bool,
     changes: VecDeque<Change>,
@@ -147,6 +149,7 @@ impl Consensus {
             timeouts: 0,
             recovered_at: host.instant(),
             accepts_loss: false,
+            era_heard: 0,
             is_leaving: false,
             changes: VecDeque::new(),
         };
@@ -172,6 +175,7 @@ impl Consensus {
     /// Takes a peer's newest status.
     pub fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
         self.peers[peer].status = Some(status);
+        self.era_heard = self.era_heard.max(loss::era_of(status.term));
         self.heed_recovery_ids(host, peer, &status);
         if self.member(peer).is_some() {
             self.observe_term(host, status.term);
@@ -211,7 +215,7 @@ impl Consensus {
                 PeerRecoveryId::Unknown | PeerRecoveryId::Revoked => None,
             },
             third_is_lost: self.flushed_recovery_id(third(peer)) == PeerRecoveryId::Revoked,
-            is_whole: ballot.flags.is_whole,
+            is_whole: self.is_whole(),
             accepts_loss: self.accepts_loss,
             loss_note: self.loss_note(),
             report: self.peers[peer].report,

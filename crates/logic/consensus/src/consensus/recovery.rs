@@ -12,6 +12,10 @@
 //!
 //! If two of the three disks have lost something, the best log may lack committed records. The
 //! node then waits until an operator [accepts that](super::loss).
+//!
+//! If both peers are full members, one of them has every committed record. The node's own log then
+//! counts for nothing until its hashes have been compared with theirs, since it may be a chain that
+//! the cell has abandoned.
 
 use qgate_chain::Topic;
 
@@ -27,6 +31,8 @@ pub(super) enum Recovery {
     Joining,
     Asking {
         round: u64,
+        /// How many records this node knew to be committed before it asked.
+        committed: u64,
     },
     Copying {
         source: PeerIndex,
@@ -34,6 +40,8 @@ pub(super) enum Recovery {
         /// The highest term that a peer reported.
         term: u64,
         target: LogEnd,
+        /// Both peers answered as full members.
+        is_authority: bool,
     },
     Flushing,
 }
@@ -50,7 +58,7 @@ impl Recovery {
     pub(super) fn role(self) -> Role {
         match self {
             Self::Joining => Role::Joining,
-            Self::Asking { round } => Role::Asking { round },
+            Self::Asking { round, .. } => Role::Asking { round },
             Self::Copying { .. } | Self::Flushing => Role::Copying,
         }
     }
@@ -61,7 +69,10 @@ impl Consensus {
         self.state = State::Recovering(Recovery::Joining);
         self.upstream = None;
         let recovery_id = host.draw();
+        // Peers tell a new cell by its term, and a disk may have lost its ballot or all its records.
+        let term = self.log().end().term.max((!is_intact).into());
         self.storage.change_ballot(host, |ballot| {
+            ballot.term = ballot.term.max(term);
             ballot.recovery_id = recovery_id;
             ballot.recovered_in = None;
             ballot.flags.is_whole &= is_intact;
@@ -117,12 +128,14 @@ impl Consensus {
         if held != claimed && (is_unsettled || status.role == Role::Joining) {
             self.set_peer_recovery_id(host, peer, claimed);
         }
-        let (end, answers) = (self.log().end(), self.phase() != Phase::Halted);
+        // A halted node answers as one with an empty disk, so that its peers can recover.
+        let end = if self.phase() == Phase::Halted { LogEnd::default() } else { self.log().end() };
+        let is_active = self.phase() == Phase::Active;
         let report = &mut self.peers[peer].report;
         *report = match status.role {
-            Role::Asking { round } if answers => report
+            Role::Asking { round } => report
                 .filter(|report| report.round == round)
-                .or(Some(RecoveryReport { round, end })),
+                .or(Some(RecoveryReport { round, end, is_active })),
             _ => None,
         };
     }
@@ -153,13 +166,25 @@ impl Consensus {
         match step {
             // Drawn at random, so that no answer to an earlier round can pass for this one's.
             Recovery::Joining if self.witnesses().all(has_joined) => {
-                Some(Recovery::Asking { round: host.draw() })
+                let round = host.draw();
+                Some(Recovery::Asking { round, committed: self.log().commit_len() })
             }
             Recovery::Joining => None,
             Recovery::Asking { .. } if !self.witnesses().all(has_joined) => Some(Recovery::Joining),
             Recovery::Asking { .. } if !self.incomplete_disks(host).is_empty() => None,
-            Recovery::Asking { round } => self.choose_source(round),
-            Recovery::Copying { term, target, .. } if self.log().end() >= target => {
+            Recovery::Asking { round, committed } => match self.choose_source(round)? {
+                // No hash can be compared beyond the end of a log, but the cell's chain is shorter.
+                Recovery::Copying { source, target, is_authority, .. }
+                    if target.len < committed && (is_authority || target > self.log().end()) =>
+                {
+                    self.halt(host, source, target.len);
+                    None
+                }
+                copying => Some(copying),
+            },
+            Recovery::Copying { term, target, is_authority, .. }
+                if self.log().end() >= target && (!is_authority || self.has_compared(target)) =>
+            {
                 self.enter_term(
                     host,
                     term.max(self.term()).max(self.log().end().term),
@@ -192,7 +217,7 @@ impl Consensus {
     }
 
     fn choose_source(&self, round: u64) -> Option<Recovery> {
-        let mut answers = Vec::new();
+        let (mut answers, mut full_members) = (Vec::new(), 0);
         for peer in self.witnesses() {
             let status = self.known(peer)?;
             let report = status.report.filter(|report| report.round == round)?;
@@ -201,10 +226,19 @@ impl Consensus {
                 return None;
             }
             answers.push((report.end, status.term, peer));
+            full_members += usize::from(report.is_active);
         }
         let term = answers.iter().map(|&(_, term, _)| term).max()?;
         let (target, source_term, source) = answers.into_iter().max()?;
-        Some(Recovery::Copying { source, source_term, term, target })
+        let is_authority = full_members == PEERS.len();
+        Some(Recovery::Copying { source, source_term, term, target, is_authority })
+    }
+
+    /// Whether a peer's hashes have shown that this log is the cell's, as far as `target`.
+    fn has_compared(&self, target: LogEnd) -> bool {
+        let matched = self.upstream.as_ref().and_then(|upstream| upstream.matched);
+        matched.is_some_and(|matched| matched >= target.len.min(self.log().len()))
+            || self.log().commit_len() > target.len
     }
 
     /// Whether the third node knows this peer by another id. Then this may be a replaced machine

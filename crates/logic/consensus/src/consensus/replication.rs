@@ -413,7 +413,7 @@ impl Consensus {
     }
 
     /// Stops for good rather than give up a committed record.
-    fn halt(&mut self, host: &mut Host, peer: PeerIndex, index: u64) {
+    pub(super) fn halt(&mut self, host: &mut Host, peer: PeerIndex, index: u64) {
         self.state = State::Halted;
         self.upstream = None;
         self.changes.push_back(Change::Halted { peer: self.peer_id(peer), index });

@@ -27,7 +27,7 @@ pub(crate) enum Input {
     Flushed,
     Sealed { cell: CellId, len: u64 },
     Installed { cell: CellId, summary: Summary },
-    Declare { lost: Name },
+    Declare { lost: Name, accepts_loss: bool },
     AcceptLoss,
     Leave,
     LeaveCell,
@@ -110,11 +110,11 @@ impl Process {
                 trace!(env, "{name} installs history of {} records", summary.len());
                 self.engine.handle_installed(now, cell, summary);
             }
-            Input::Declare { lost } => {
+            Input::Declare { lost, accepts_loss } => {
                 for cell in env.cell_ids.clone() {
                     // This operator knows that no disk was swapped for an older copy.
                     let check = self.engine.check_lost(cell, lost.as_str(), false);
-                    let accepts = matches!(check, Err(DeclareError::Unvouched(_)));
+                    let accepts = accepts_loss || matches!(check, Err(DeclareError::Unvouched(_)));
                     let result = self.engine.declare_lost(now, cell, lost.as_str(), accepts);
                     if accepts && result.is_ok() {
                         self.record_loss(env, cell);

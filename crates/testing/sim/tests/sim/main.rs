@@ -1,5 +1,6 @@
 //! Scripted faults, a fixed set of random ones, and proof that each checker can fail.
 
+mod abandoned;
 mod addresses;
 mod backlogs;
 mod checkers;

@@ -357,3 +357,17 @@ fn replaced_leader_does_not_serve_a_poll_after_the_write_that_followed_it() {
         passes(world);
     });
 }
+
+#[test]
+fn history_without_a_log_beside_two_empty_disks_waits_for_an_operator() {
+    on_one_loopback_cell(|mut world| {
+        world.set_loaded(true);
+        world.run_for(ms(3_000));
+        world.set_loaded(false);
+        world.restore_from_archive(A, ms(10));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::Wipe(node), ms(10)));
+        world.run_for(ms(1_000));
+        assert!(NODES.into_iter().all(|node| !forwards(&mut world, node)));
+        assert_eq!(world.status(B, 0).unwrap().incomplete_disks, ["a", "b", "c"]);
+    });
+}
