@@ -53,11 +53,16 @@ impl Plant {
         for (c, cell) in self.cells.iter().enumerate() {
             self.check_cell(c, cell)?;
         }
-        self.check_ports()?;
-        self.check_moving_addresses()?;
+        self.check_sharing()?;
         unique_names("station", self.stations.iter().map(|s| &s.name), Section::Station)?;
         let mut stations = self.stations.iter().enumerate();
         stations.try_for_each(|(s, station)| self.check_station(Section::Station(s), station))
+    }
+
+    /// The rules that depend on which nodes each cell is on.
+    pub(crate) fn check_sharing(&self) -> Checked {
+        self.check_ports()?;
+        self.check_moving_addresses()
     }
 
     fn check_station(&self, at: Section, station: &Station) -> Checked {

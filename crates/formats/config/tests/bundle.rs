@@ -19,9 +19,7 @@ fn plant_file(folder: &Path, settings: &str) -> (PathBuf, Plant) {
 }
 
 fn publish_roster(plant: &Plant) {
-    let mut roster = Roster::default();
-    roster.admit(&mut plant.clone(), None).unwrap();
-    roster.publish(plant).unwrap();
+    Roster::update(plant, |roster| roster.admit(&mut plant.clone(), None).map(drop)).unwrap();
 }
 
 /// Loads all that node `a` and `qgate status` need from a bundle.

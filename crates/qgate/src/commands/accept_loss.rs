@@ -25,7 +25,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let plant = Plant::load(&args.plant)?;
+    let plant = Plant::load(&args.plant)?.placed()?;
     for name in &args.cell {
         plant.cell(name).with_context(|| format!("the plant file has no cell named {name:?}"))?;
     }

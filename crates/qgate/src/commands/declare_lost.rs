@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use qgate_admin::Client;
 use qgate_config::Plant;
 
@@ -27,12 +27,13 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (plant, lost) = (Plant::load(&args.plant)?, &*args.node);
+    let (plant, lost) = (Plant::load(&args.plant)?.placed()?, &*args.node);
     plant.named_node(lost)?;
     let mut cells: Vec<_> = plant.cells_of(lost).collect();
     if let Some(name) = args.cell.iter().find(|name| !cells.iter().any(|c| c.name == **name)) {
         bail!("{lost} guards no cell named {name:?}");
     }
+    ensure!(!cells.is_empty(), "{lost} guards no cell");
     cells.retain(|cell| args.cell.is_empty() || args.cell.contains(&cell.name));
 
     let client = Client::admin(&plant)?;

@@ -126,9 +126,11 @@ impl Move<'_> {
             let others = before.former.keys().chain(&self.cell.nodes).filter(|it| !before.has(it));
             before.nodes.iter().chain(others).for_each(|node| self.learn_from(node));
             if self.placement == before {
-                let mut roster = Roster::load(&self.plant.keys)?.unwrap_or_default();
-                roster.note_placement(&self.cell.name, before);
-                return Ok(roster.publish(self.plant).map(drop)?);
+                Roster::update(self.plant, |roster| {
+                    roster.note_placement(&self.cell.name, before);
+                    Ok(())
+                })?;
+                return Ok(());
             }
         }
     }

@@ -30,7 +30,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { plant, cell: name, undo }: Args) -> anyhow::Result<ExitCode> {
-    let plant = Plant::load(&plant)?;
+    let plant = Plant::load(&plant)?.placed()?;
     let cell =
         plant.cell(&name).with_context(|| format!("the plant has no cell named {name:?}"))?;
     let client = Client::admin(&plant)?;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use qgate_config::{Node, Plant};
+use qgate_config::{Cell, Node, Plant};
 
 use crate::rig::{QGATE, Rig, Running, await_snapshot, eventually};
 
@@ -143,6 +143,109 @@ fn a_name_starts_on_a_new_machine_only_once_the_old_one_has_stopped() {
     await_snapshot(&plant, 0, |it| it.cells.len() == 1);
 }
 
+#[test]
+fn a_device_stays_with_a_cell_whose_nodes_cannot_be_asked() {
+    let mut rig = Rig::start();
+    let (removed, passed_on) = pass_on_a_device(&rig.plant);
+    assert_succeeds(qgate("init", &write(&rig, &removed)));
+    let file = write(&rig, &passed_on);
+    assert_succeeds(Command::new(QGATE).args(["key", "replace-read"]).arg(&file));
+    assert_refused(qgate("init", &file), "can't be asked (the keys don't match");
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    assert_refused(qgate("init", &file), "can't be asked (it is stopped");
+}
+
+#[test]
+fn the_former_address_of_a_controller_can_go_to_another_cell() {
+    let mut rig = Rig::start();
+    let (_, mut passed_on) = pass_on_a_device(&rig.plant);
+    let controller = &mut rig.plant.cells[0].controllers[1];
+    (controller.address.port, controller.port) = (controller.address.port + 7, controller.port + 7);
+    passed_on.cells[0] = rig.plant.cells[0].clone();
+    change(&rig, &[]);
+    assert_succeeds(qgate("init", &write(&rig, &passed_on)));
+}
+
+#[test]
+fn a_cell_that_awaits_its_move_keeps_its_ports() {
+    let mut rig = Rig::start();
+    let mut newcomer = rig.plant.cells[0].clone();
+    newcomer.name = "newcomer".into();
+    newcomer.controllers.iter_mut().for_each(|controller| controller.address.port += 7);
+    let elsewhere = [0, 1, 2].map(|place| add_node(&mut rig.plant, place));
+    rig.plant.cells[0].nodes = elsewhere;
+    assert_succeeds(qgate("init", &write(&rig, &rig.plant)));
+    rig.plant.cells.push(newcomer);
+    rig.save();
+    assert_refused(qgate("init", &rig.plant_file()), "keeps its ports");
+
+    rig.signal_reload();
+    for node in 0..3 {
+        rig.await_snapshot(node, |it| it.reload_error.is_some());
+        rig.station(node, 0).set(node as u16);
+    }
+    assert_eq!(rig.devices[0].values(), [0, 1, 2]);
+}
+
+#[test]
+fn nodes_follow_a_cell_that_is_forgotten_and_planned_anew() {
+    let mut rig = Rig::start();
+    let (removed, mut planned) = pass_on_a_device(&rig.plant);
+    let absent = add_node(&mut planned, 0);
+    let third = std::mem::replace(&mut planned.cells[1].nodes[2], absent);
+    let without = Plant { cells: removed.cells.clone(), ..planned.clone() };
+    for plant in [removed, planned.clone(), without] {
+        rig.plant = plant;
+        change(&rig, &[]);
+    }
+    planned.cells[1].nodes[2] = third;
+    rig.plant = planned;
+    change(&rig, &["--forget", "other"]);
+    (0..3).for_each(|node| {
+        rig.await_snapshot(node, |it| it.cell("other").is_some_and(|it| it.status.writable))
+    });
+    rig.station(0, 1).set(1);
+
+    // Now it has run, which the roster remembers when no node can say so.
+    rig.plant.cells.pop();
+    change(&rig, &[]);
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    assert_refused(qgate("init", &rig.plant_file()).args(["--forget", "other"]), "has run");
+}
+
+/// The plant without its second controller, and then with that in a cell named `other`.
+fn pass_on_a_device(plant: &Plant) -> (Plant, Plant) {
+    let mut removed = plant.clone();
+    let controllers = Vec::from_iter(removed.cells[0].controllers.pop());
+    let mut passed_on = removed.clone();
+    passed_on.cells.push(Cell { name: "other".into(), controllers, ..plant.cells[0].clone() });
+    (removed, passed_on)
+}
+
+/// Lists a node that never starts, and returns its name.
+fn add_node(plant: &mut Plant, place: usize) -> String {
+    let (name, like) = (format!("added{place}"), plant.nodes[place].clone());
+    let host = format!("{}.{}", like.host.rsplit_once('.').unwrap().0, 200 + place);
+    plant.nodes.push(Node { name: name.clone(), bind: host.parse().unwrap(), host, ..like });
+    name
+}
+
+/// Saves the rig's plant, runs `init` with `options`, and has the first three nodes reload.
+pub(crate) fn change(rig: &Rig, options: &[&str]) {
+    rig.save();
+    assert_succeeds(qgate("init", &rig.plant_file()).args(options));
+    rig.signal_reload();
+    let digest = rig.plant.fingerprint().to_string();
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.plant_digest == digest));
+}
+
+#[track_caller]
+pub(crate) fn assert_succeeds(mut command: impl std::borrow::BorrowMut<Command>) -> String {
+    let output = command.borrow_mut().output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 /// The same node, on other ports.
 fn moved(node: &Node) -> Node {
     Node { peer_port: node.peer_port + 10, admin_port: node.admin_port + 10, ..node.clone() }
@@ -163,7 +266,7 @@ fn without_roster(plant: &Plant, check: impl FnOnce()) {
     fs::rename(&aside, &roster).unwrap();
 }
 
-fn qgate(command: &str, file: &Path) -> Command {
+pub(crate) fn qgate(command: &str, file: &Path) -> Command {
     let mut qgate = Command::new(QGATE);
     qgate.arg(command).arg(file).env("QGATE_MEMO_DIR", file.with_file_name("memos of edits"));
     qgate

@@ -1,5 +1,6 @@
 //! The node as its admin port sees it.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -107,12 +108,19 @@ impl Backend for AdminBackend {
             flushes,
             peers,
             cells,
+            removed_cells: Vec::new(),
         };
         for cell in &mut snapshot.cells {
             let history = stats.cells.get(&cell.name).cloned().unwrap_or_default();
             (cell.signed, cell.damage) = (history.signed, Vec::from_iter(history.trouble));
         }
         snapshot.cells.sort_by(|one, other| one.name.cmp(&other.name));
+        snapshot.removed_cells =
+            snapshot.cells.extract_if(.., |cell| setup.is_removed(&cell.name)).collect();
+        // A node that shares only removed cells with this one may be switched off for good.
+        let served = setup.served();
+        let needed = HashSet::<_>::from_iter(served.peers_of(&setup.name).map(|it| &it.name));
+        snapshot.peers.retain(|peer| peer.connected || needed.contains(&peer.name));
         Ok(snapshot)
     }
 

@@ -1,12 +1,13 @@
 //! The evidence against a second chain that a roster can't give.
 
-use std::io;
 use std::net::TcpStream;
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 use qgate_config::keys::Roster;
 use qgate_config::{Address, Plant, Tls};
+use qgate_durable::if_present;
 use qgate_history::Snapshot;
 use rustls::ClientConnection;
 
@@ -34,6 +35,13 @@ pub(crate) fn check_signers(plant: &Plant, node: &str, data: &Path) -> Result<()
         }
     }
     Ok(())
+}
+
+/// Whether an operator has copied histories into a new folder. A cell that was left out of that
+/// may well have had a chain too.
+pub(crate) fn is_restored(data: &Path) -> io::Result<bool> {
+    let histories = if_present(fs::read_dir(data.join("history")))?;
+    Ok(histories.is_some_and(|mut cells| cells.next().is_some()) && !data.join("log").exists())
 }
 
 /// Three new machines under the old names would begin a chain of their own. So a node on a new

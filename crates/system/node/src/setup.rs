@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use qgate_cell::{CellId, Timing};
 use qgate_config::keys::{PendingMove, Roster};
-use qgate_config::{Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
+use qgate_config::{Cell, Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
 
 use crate::{Error, Options, roster};
 
@@ -16,8 +16,12 @@ use crate::{Error, Options, roster};
 pub(crate) struct Setup {
     /// This node's name.
     pub(crate) name: String,
-    /// Each of its cells is on the nodes that hold the chain, whichever the file names.
+    /// Each of its cells is on the nodes that hold the chain, whichever the file names. A cell that
+    /// has left the file stays here without controllers, so that its last writes get their outcomes
+    /// and signatures, and a new disk gets its chain.
     pub(crate) plant: Arc<Plant>,
+    /// The same, without the cells that have left the file.
+    served: Arc<Plant>,
     /// The plant as its file has it.
     pub(crate) file: Arc<Plant>,
     pub(crate) roster: Roster,
@@ -43,20 +47,14 @@ impl Setup {
         let (secret, fingerprint) = (NodeSecret::load(&plant, &name)?, plant.fingerprint());
         let (file, left) = (Arc::new(plant.clone()), BTreeMap::new());
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
-        let moves = roster.admit(&mut plant, Some(&name))?.moves;
+        roster.admit(&mut plant, Some(&name))?;
         roster::check_signers(&plant, &name, &options.data)?;
-        Ok(Self {
-            name,
-            fingerprint,
-            plant: Arc::new(plant),
-            file,
-            roster,
-            left,
-            moves,
-            keys,
-            secret,
-            tls,
-        })
+        if roster::is_restored(&options.data)? {
+            plant.cells_of(&name).for_each(|cell| roster.note_run(&cell.name));
+        }
+        let (plant, served, moves) = (file.clone(), file.clone(), Vec::new());
+        Self { name, fingerprint, plant, served, file, roster, left, moves, keys, secret, tls }
+            .placed()
     }
 
     /// Puts the cells where a changed `roster` and `left` say that they are.
@@ -66,14 +64,32 @@ impl Setup {
         self.left
             .retain(|cell, _| self.roster.placement(cell).is_some_and(|it| it.has(&self.name)));
         plant.cells.retain(|cell| !self.left.contains_key(&cell.name));
-        Ok(Self { plant: Arc::new(plant), ..self })
+        let served = Arc::new(plant.clone());
+        let has_quorum =
+            |cell: &Cell| cell.nodes.iter().filter_map(|node| self.file.node(node)).count() > 1;
+        plant.cells.extend(self.roster.removed_cells(&self.file).into_iter().filter(has_quorum));
+        Ok(Self { plant: Arc::new(plant), served, ..self })
     }
 
     /// The same, without those of this node's cells that aren't among `cells`.
     pub(crate) fn with_only(&self, cells: &HashSet<CellId>) -> Self {
-        let mut plant = (*self.plant).clone();
-        plant.cells.retain(|it| !it.has_node(&self.name) || cells.contains(&CellId::of(&it.name)));
-        Self { plant: Arc::new(plant), ..self.clone() }
+        let is_kept = |it: &Cell| !it.has_node(&self.name) || cells.contains(&CellId::of(&it.name));
+        let [plant, served] = [&self.plant, &self.served].map(|plant| {
+            let mut plant = Plant::clone(plant);
+            plant.cells.retain(is_kept);
+            Arc::new(plant)
+        });
+        Self { plant, served, ..self.clone() }
+    }
+
+    /// The plant without its removed cells.
+    pub(crate) fn served(&self) -> &Arc<Plant> {
+        &self.served
+    }
+
+    /// Whether one of the cells of [`Self::plant`] has left the file.
+    pub(crate) fn is_removed(&self, cell: &str) -> bool {
+        self.file.cell(cell).is_none()
     }
 
     /// This node's cells.

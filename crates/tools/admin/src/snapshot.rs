@@ -4,6 +4,7 @@
 //! default. Counts run from the start of the process.
 
 use qgate_cell::{AddressStatus, CellStatus};
+use qgate_config::Address;
 use qgate_paths::Path;
 use serde::{Deserialize, Serialize};
 
@@ -37,12 +38,19 @@ pub struct Snapshot {
     pub peers: Vec<PeerSnapshot>,
     /// The cells that it guards.
     pub cells: Vec<CellSnapshot>,
+    /// The cells that have left the plant file. It still copies, signs and repairs their chains.
+    pub removed_cells: Vec<CellSnapshot>,
 }
 
 impl Snapshot {
     /// The cell of this name.
     pub fn cell(&self, name: &str) -> Option<&CellSnapshot> {
         self.cells.iter().find(|cell| cell.name == name)
+    }
+
+    /// The same, even if it has been removed.
+    pub fn chain(&self, name: &str) -> Option<&CellSnapshot> {
+        self.cells.iter().chain(&self.removed_cells).find(|cell| cell.name == name)
     }
 }
 
@@ -129,6 +137,8 @@ pub struct CellSnapshot {
 pub struct ControllerSnapshot {
     /// The controller's name.
     pub name: String,
+    /// Its device's address, by the plant file that the node runs on.
+    pub address: Option<Address>,
     /// This node's connection to it.
     pub line: LineState,
     /// This node's path to its machine, which is known without a connection.

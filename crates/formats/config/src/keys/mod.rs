@@ -12,6 +12,7 @@
 mod access;
 mod bundle;
 mod node;
+mod placed;
 mod placement;
 mod roster;
 

@@ -4,18 +4,19 @@
 //! file can't start a second chain. `qgate init` keeps a roster in the key folder, and each node
 //! keeps one in its data folder.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::Permissions;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::SystemTime;
 use std::{fmt, fs};
 
 use qgate_durable::{self as durable, if_present};
 use serde::{Deserialize, Serialize};
 
-use super::{KeyError, PUBLIC, Placement, PlantId, node};
-use crate::{Address, Plant};
+use super::{Folder, KeyError, PUBLIC, Placement, PlantId, node};
+use crate::{Address, Cell, Plant};
 
 /// What is known of a plant beyond its file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +26,13 @@ pub struct Roster {
     plant: String,
     /// Rises with each change to the key folder's roster.
     revision: u64,
+    /// The cells that are known to have a chain, so that empty disks mean a loss.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    started: BTreeSet<String>,
+    /// When each cell was last forgotten, in seconds of Unix time. That outdates all that other
+    /// rosters say of it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    forgotten: BTreeMap<String, u64>,
     /// Every address that each node's peer port has had.
     nodes: BTreeMap<String, Vec<Address>>,
     /// Every cell that the plant has had, since a removed cell's chain stays on its disks.
@@ -66,7 +74,7 @@ pub struct PendingMove {
     pub to: [String; 3],
 }
 
-/// Why a plant file would start a second chain.
+/// Why a plant file can't be run with the cells where they are.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum RosterError {
@@ -83,6 +91,16 @@ pub enum RosterError {
          every node, and then add it to {claimant}"
     )]
     DeviceTaken { address: Address, owner: String, claimant: String },
+    #[error(
+        "a cell keeps its ports on its old nodes until `qgate move` has moved it, and meanwhile {0}"
+    )]
+    Clash(String),
+    #[error("cell {0} has run, so it can't be forgotten; `qgate move` takes it to other nodes")]
+    HasRun(String),
+    #[error("the roster has no cell named {0:?}")]
+    UnknownCell(String),
+    #[error(transparent)]
+    Key(#[from] KeyError),
 }
 
 pub(super) const FILE: &str = "roster";
@@ -131,13 +149,54 @@ impl Roster {
         durable::replace(&path, PUBLIC, fill).map(drop).map_err(KeyError::io(&path))
     }
 
-    /// Replaces the roster in the key folder, and says whether that changed it.
-    pub fn publish(mut self, plant: &Plant) -> Result<bool, KeyError> {
-        if Self::load(&plant.keys)?.as_ref() == Some(&self) {
+    /// Changes the roster in the key folder under its lock, and says whether it now differs.
+    pub fn update(
+        plant: &Plant,
+        change: impl FnOnce(&mut Self) -> Result<(), RosterError>,
+    ) -> Result<bool, RosterError> {
+        let _lock = Folder::lock(plant)?;
+        let stored = Self::load(&plant.keys)?;
+        let mut roster = stored.clone().unwrap_or_default();
+        change(&mut roster)?;
+        if stored.as_ref() == Some(&roster) {
             return Ok(false);
         }
-        self.revision += 1;
-        self.save_in(&plant.keys, PlantId::load(plant)?).map(|()| true)
+        roster.revision += 1;
+        roster.save_in(&plant.keys, PlantId::load(plant)?)?;
+        Ok(true)
+    }
+
+    /// Every cell that the plant has had, with its place.
+    pub fn cells(&self) -> impl Iterator<Item = (&str, &Placement)> {
+        self.cells.iter().map(|(cell, placement)| (&**cell, placement))
+    }
+
+    /// The cells that `plant` no longer lists, without controllers and on their last nodes. It may
+    /// no longer list those either.
+    pub fn removed_cells(&self, plant: &Plant) -> Vec<Cell> {
+        let listed: HashSet<_> = plant.cells.iter().map(|cell| &*cell.name).collect();
+        let removed = self.cells().filter(|(name, _)| !listed.contains(name));
+        let cell = |(name, placement): (&str, &Placement)| Cell {
+            name: name.to_owned(),
+            nodes: placement.nodes.clone(),
+            ..Cell::default()
+        };
+        removed.map(cell).collect()
+    }
+
+    /// Whether a cell is known to have a chain.
+    pub fn has_run(&self, cell: &str) -> bool {
+        self.started.contains(cell) || self.placement(cell).is_some_and(|it| it.since > 0)
+    }
+
+    /// Notes that a cell has a chain.
+    pub fn note_run(&mut self, cell: &str) {
+        self.started.insert(cell.to_owned());
+    }
+
+    /// When a cell was last [forgotten](Self::forget), if ever.
+    pub fn forgotten_at(&self, cell: &str) -> Option<u64> {
+        self.forgotten.get(cell).copied()
     }
 
     /// The nodes that hold a cell's chain, if the cell is known.
@@ -156,9 +215,23 @@ impl Roster {
         known.merge(placement);
     }
 
-    /// Forgets a cell that runs nowhere, so that its name and devices are free again.
-    pub fn forget(&mut self, cell: &str) {
+    /// Forgets a cell that has never run, so that its name and devices are free again.
+    pub fn forget(&mut self, cell: &str) -> Result<(), RosterError> {
+        if self.members(cell).is_none() {
+            return Err(RosterError::UnknownCell(cell.to_owned()));
+        } else if self.has_run(cell) {
+            return Err(RosterError::HasRun(cell.to_owned()));
+        }
+        // A count would start again in a key folder whose roster was made afresh.
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        self.forget_as_of(cell, now.max(self.forgotten_at(cell).unwrap_or(0) + 1));
+        Ok(())
+    }
+
+    fn forget_as_of(&mut self, cell: &str, time: u64) {
+        self.forgotten.insert(cell.to_owned(), time);
         self.cells.remove(cell);
+        self.started.remove(cell);
         let devices = self.devices.iter_mut().filter(|device| device.cell == cell);
         devices.for_each(|device| device.removed = true);
     }
@@ -176,6 +249,9 @@ impl Roster {
         node: Option<&str>,
     ) -> Result<Admitted, RosterError> {
         let moves = self.place_cells(plant, node)?;
+        if !moves.is_empty() {
+            plant.check_placement(node)?;
+        }
         let passed_on = self.assign_devices(plant, node)?;
         for node in &plant.nodes {
             let known = self.nodes.entry(node.name.clone()).or_default();
@@ -248,8 +324,17 @@ impl Roster {
 
     /// Adds what the key folder's roster knows better than this one, which is a node's own.
     fn merge(mut self, shared: Self) -> Self {
-        for (cell, placement) in shared.cells {
-            self.note_placement(&cell, placement);
+        for (cell, &time) in &shared.forgotten {
+            if Some(time) > self.forgotten_at(cell) {
+                self.forget_as_of(cell, time);
+            }
+        }
+        for (cell, placement) in shared.cells() {
+            // A cell that has moved has run, so that placement was never forgotten.
+            if placement.since > 0 || shared.forgotten_at(cell) == self.forgotten_at(cell) {
+                self.note_placement(cell, placement.clone());
+                self.started.extend(shared.started.get(cell).cloned());
+            }
         }
         // The node may have missed a plant file, as one does that was switched off.
         if shared.revision > self.revision {

@@ -170,6 +170,7 @@ impl EventLoop {
         let (report, stations) = (self.lines.report(id), stations[&id]);
         ControllerSnapshot {
             name: settings.name.clone(),
+            address: Some(settings.address.canonical()),
             line: match report.state {
                 qgate_device::LineState::Idle => LineState::Idle,
                 qgate_device::LineState::Up => LineState::Up,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use qgate_address::Addresses;
 use qgate_cell::CellId;
 use qgate_chain::Topic;
-use qgate_config::{Cell, Controller, FLOATING_PORT};
+use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_store::Store;
 
 use self::releases::Releases;
@@ -71,6 +71,7 @@ impl Supervisor {
         let floats = |cell: &&Cell| cell.controllers.iter().any(|it| it.floating_address.is_some());
         let floating = setup.plant.cells_of(&setup.name).filter(floats).count();
         let count = options.loops.unwrap_or(qgate_config::default_loops(cells, floating, cores));
+        let is_restored = roster::is_restored(&options.data)?;
         let store = Store::open(qgate_store::Options {
             dir: options.data.clone(),
             plant: setup.keys.plant_id().to_string(),
@@ -78,6 +79,10 @@ impl Supervisor {
             memo_dir: None,
             writers: count.into(),
         })?;
+        // What a restored folder shows must outlast a start that fails from here on.
+        if is_restored {
+            setup.roster.save_in(&options.data, setup.keys.plant_id())?;
+        }
         let releases = Releases::load(&options.data)?;
         // This comes first, since it adds the routes to controllers that share a floating address.
         let addresses = Addresses::start()?;
@@ -98,7 +103,8 @@ impl Supervisor {
 
         let (loops, threads) = Loops::start(count, &surroundings, connections_max, fail)?;
         let backend = Arc::new(AdminBackend::new(surroundings.clone(), loops.clone(), orders));
-        let admin = qgate_admin::Server::start(setup.plant.clone(), &setup.name, backend.clone())?;
+        let admin =
+            qgate_admin::Server::start(setup.served().clone(), &setup.name, backend.clone())?;
 
         let _path_checks = path_checks::start(
             surroundings.setup.clone(),
@@ -183,6 +189,10 @@ impl Supervisor {
     /// Checks that the node could open the ports of a cell that it doesn't guard yet.
     pub(crate) fn check_ports(&self, setup: &Setup, cell: &str) -> Result<(), Error> {
         let Some(cell) = setup.file.cell(cell) else { return Ok(()) };
+        let mut plant = Plant::clone(&setup.plant);
+        plant.cells.retain(|other| other.name != cell.name);
+        plant.cells.push(cell.clone());
+        plant.check_placement(Some(&setup.name))?;
         let listen = |it| self.listen(setup, cell, it, &mut Listeners::new()).map(drop);
         cell.controllers.iter().try_for_each(listen)
     }
@@ -224,10 +234,28 @@ impl Supervisor {
         room_for_stations(new, crate::make_room_for_files()?)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
+        self.close_forgotten_cells(new)?;
         self.apply(new)?;
         self.set_move_error(None);
-        if let Err(error) = self.admin.reload(new.plant.clone()) {
+        if let Err(error) = self.admin.reload(new.served().clone()) {
             tracing::error!("the admin port keeps its old keys: {error}");
+        }
+        Ok(())
+    }
+
+    /// A running cell changes its nodes only by a record, so one that `new` starts afresh on other
+    /// nodes is closed first.
+    fn close_forgotten_cells(&mut self, new: &Setup) -> Result<(), Error> {
+        let old = self.setup();
+        let is_kept = |cell: &&Cell| {
+            old.roster.forgotten_at(&cell.name) == new.roster.forgotten_at(&cell.name)
+        };
+        let kept = old.plant.cells_of(&old.name).filter(is_kept);
+        let kept: HashSet<_> = kept.map(|cell| CellId::of(&cell.name)).collect();
+        if !self.cells.is_subset(&kept) {
+            let noted = NotedRules::load(&self.options.data);
+            let (plan, listeners) = self.plan(&Arc::new(old.with_only(&kept)), &noted)?;
+            self.run_plan(plan, listeners);
         }
         Ok(())
     }
@@ -260,12 +288,12 @@ impl Supervisor {
             setup.cell_ids().difference(&self.cells).for_each(|&cell| store.release(cell));
         })?;
         self.run_plan(plan, listeners);
-        if let Err(error) = noted.replace(&self.options.data, &setup.plant) {
+        if let Err(error) = noted.replace(&self.options.data, setup.served()) {
             tracing::warn!(
                 "can't remember the station rules, so they will be noted again: {error}"
             );
         }
-        setup.plant.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+        setup.served().warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
         setup.moves.iter().for_each(|pending| tracing::warn!("{pending}"));
         Ok(())
     }
@@ -300,7 +328,10 @@ impl Supervisor {
             let restore = || self.surroundings.store.restore(&cell.name);
             let is_new = !self.cells.contains(&CellId::of(&cell.name));
             let restored = is_new.then(restore).transpose()?;
-            let rule_notes = noted.notes(&setup.plant, &cell.name);
+            let rule_notes = match setup.is_removed(&cell.name) {
+                true => Vec::new(),
+                false => noted.notes(setup.served(), &cell.name),
+            };
             let (cell, is_released) = (cell.clone(), self.releases.contains(&cell.name));
             plan.cells.push(CellPlan { cell, restored, rule_notes, listeners, is_released });
         }
@@ -330,7 +361,9 @@ impl Supervisor {
                     Arc::new(Listener { socket, is_floating: floating, opened_at })
                 }
             };
-            open.insert(address, listener.clone());
+            if open.insert(address, listener.clone()).is_some() {
+                return Err(Error::SharedPort(address));
+            }
             listeners.push(listener);
         }
         Ok(listeners)

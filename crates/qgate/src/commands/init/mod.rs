@@ -1,15 +1,17 @@
 //! `qgate init`
 
-use std::net::TcpStream;
+mod survey;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use qgate_admin::{Client, ClientError, Snapshot};
+use qgate_admin::Snapshot;
 use qgate_audit::log::Labels;
-use qgate_config::keys::{self, Admitted, Roster};
-use qgate_config::{AccessKeys, Node, Plant, PublicKeys};
+use qgate_config::keys::{self, Admitted, Roster, RosterError};
+use qgate_config::{AccessKeys, Plant, PublicKeys};
+
+use self::survey::Survey;
 
 /// Check a plant file and make the keys that are missing
 #[derive(clap::Args)]
@@ -31,13 +33,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     warn_about(&plant);
     check_tags(&plant)?;
-    let roster = next_roster(&plant, &args.forget)?;
+    let change = Change::checked(&plant, &args.forget)?;
     let written = match (args.check, args.no_node_keys) {
         (true, _) => Vec::new(),
         (false, true) => keys::init_shared(&plant)?,
         (false, false) => keys::init(&plant)?,
     };
-    let roster_changed = !args.check && roster.publish(&plant)?;
+    let roster_changed =
+        !args.check && Roster::update(&plant, |roster| change.make(roster).map(drop))?;
     let keyed = if args.no_node_keys { with_keyed_nodes(&plant) } else { plant.clone() };
     PublicKeys::load(&keyed)?;
     AccessKeys::load(&plant)?;
@@ -79,37 +82,54 @@ fn check_tags(plant: &Plant) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The key folder's roster with what is new in `plant`, unless that could start a second chain.
-fn next_roster(plant: &Plant, forgotten: &[String]) -> anyhow::Result<Roster> {
-    let stored = Roster::load(&plant.keys)?;
-    if stored.is_none() {
-        check_first_roster(plant)?;
-    }
-    let mut roster = stored.unwrap_or_default();
-    for cell in forgotten {
-        ensure!(roster.members(cell).is_some(), "the roster has no cell named {cell:?}");
-        roster.forget(cell);
-    }
-    let Admitted { moves, passed_on } = roster.admit(&mut plant.clone(), None)?;
-    moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
-    if forgotten.is_empty() && passed_on.is_empty() {
-        return Ok(roster);
-    }
-    for Snapshot { name: node, cells, .. } in running_nodes(plant)? {
-        for cell in cells {
-            let name = &cell.name;
-            ensure!(!forgotten.contains(name), "{node} runs cell {name}, so it can't be forgotten");
-            for device in passed_on.iter().filter(|device| device.cell == *name) {
-                ensure!(
-                    cell.controllers.iter().all(|controller| controller.name != device.name),
-                    "{node} still guards the device at {} in cell {name}; reload it with a plant \
-                     file that lacks the device before giving that to another cell",
-                    device.address
-                );
-            }
+/// What the command does to the key folder's roster.
+struct Change<'a> {
+    plant: &'a Plant,
+    forgotten: &'a [String],
+    /// The cells that a node says have run.
+    started: Vec<String>,
+}
+
+impl<'a> Change<'a> {
+    /// Fails if the change could start a second chain.
+    fn checked(plant: &'a Plant, forgotten: &'a [String]) -> anyhow::Result<Self> {
+        let stored = Roster::load(&plant.keys)?;
+        if stored.is_none() {
+            check_first_roster(plant)?;
         }
+        let stored = stored.unwrap_or_default();
+        let mut change = Self { plant, forgotten, started: Vec::new() };
+        let Admitted { moves, passed_on } = change.make(&mut stored.clone())?;
+        moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
+        let survey = if !forgotten.is_empty() || !passed_on.is_empty() {
+            Survey::patient(plant)
+        } else if stored.cells().any(|(cell, _)| !stored.has_run(cell)) {
+            Survey::quick(plant)
+        } else {
+            return Ok(change);
+        };
+        change.started = survey.cells_that_have_run().map(str::to_owned).collect();
+        change.make(&mut stored.clone())?;
+        for (cell, placement) in stored.cells().filter(|(it, _)| forgotten.iter().any(|f| f == it))
+        {
+            if let Some(node) = survey.running().find(|node| node.cell(cell).is_some()) {
+                let cure = "first remove it from the file, and reload that node";
+                bail!("{} runs cell {cell}, so it can't be forgotten; {cure}", node.name);
+            }
+            survey.require_quorum(cell, &placement.nodes)?;
+        }
+        for device in passed_on.iter().filter(|device| !forgotten.contains(&device.cell)) {
+            survey.require_unguarded(device)?;
+            survey.require_answers(plant, &stored, device)?;
+        }
+        Ok(change)
     }
-    Ok(roster)
+
+    fn make(&self, roster: &mut Roster) -> Result<Admitted, RosterError> {
+        self.started.iter().for_each(|cell| roster.note_run(cell));
+        self.forgotten.iter().try_for_each(|cell| roster.forget(cell))?;
+        roster.admit(&mut self.plant.clone(), None)
+    }
 }
 
 /// A key folder from a release without rosters can't say where the cells are. So this looks for
@@ -123,45 +143,18 @@ fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
         let adds_nodes = keyed.nodes.len() < plant.nodes.len();
         ensure!(!adds_nodes, "the file adds nodes and gives {idle} no cell; {CURE}");
     }
-    let running = running_nodes(plant)?;
+    let survey = Survey::patient(plant);
+    plant.cells.iter().try_for_each(|cell| survey.require_quorum(&cell.name, &cell.nodes))?;
+    let running = Vec::from_iter(survey.running());
     let is_running = |cell: &str| running.iter().any(|node| node.cell(cell).is_some());
     let adds_cells = plant.cells.iter().any(|cell| !is_running(&cell.name));
-    for Snapshot { name: node, cells, .. } in &running {
+    for Snapshot { name: node, cells, .. } in running {
         for name in cells.iter().map(|cell| &cell.name) {
             let agrees = plant.cell(name).map_or(!adds_cells, |cell| cell.nodes.contains(node));
             ensure!(agrees, "{node} runs cell {name}, which the file takes from it; {CURE}");
         }
     }
     Ok(())
-}
-
-/// What the running nodes say about themselves.
-fn running_nodes(plant: &Plant) -> anyhow::Result<Vec<Snapshot>> {
-    let plant = with_keyed_nodes(plant);
-    let Ok(client) = Client::new(&plant) else { return Ok(Vec::new()) };
-    std::thread::scope(|scope| {
-        let client = &client;
-        let ask = |node| scope.spawn(move || snapshot_if_running(client, node));
-        let asked: Vec<_> = plant.nodes.iter().map(ask).collect();
-        asked
-            .into_iter()
-            .filter_map(|it| it.join().expect("asking doesn't panic").transpose())
-            .collect()
-    })
-}
-
-/// A node that is busy or paused still has its cells. Its port then takes connections in silence.
-fn snapshot_if_running(client: &Client, node: &Node) -> anyhow::Result<Option<Snapshot>> {
-    const TRIES: usize = 5;
-    let connect = |address| TcpStream::connect_timeout(&address, Duration::from_secs(1));
-    for _ in 0..TRIES {
-        match client.report(&node.name) {
-            Err(ClientError::Silent)
-                if node.address(node.admin_port).resolve().and_then(connect).is_ok() => {}
-            other => return Ok(other.ok().map(|report| report.snapshot)),
-        }
-    }
-    bail!("{} is running but doesn't say which cells it has; resume it or stop it", node.name)
 }
 
 fn with_keyed_nodes(plant: &Plant) -> Plant {

@@ -1,0 +1,27 @@
+//! The plant as it is, which differs from its file while a move is pending or a cell is removed.
+
+use super::{Roster, RosterError};
+use crate::Plant;
+
+impl Plant {
+    /// Puts each cell on the nodes that hold its chain, by the key folder's roster.
+    pub fn placed(mut self) -> Result<Self, RosterError> {
+        Roster::load(&self.keys)?.unwrap_or_default().place_cells(&mut self, None)?;
+        Ok(self)
+    }
+
+    /// Adds the [cells that have left the file](Roster::removed_cells), by the same roster.
+    pub fn with_removed_cells(mut self) -> Result<Self, RosterError> {
+        let removed = Roster::load(&self.keys)?.unwrap_or_default().removed_cells(&self);
+        self.cells.extend(removed);
+        Ok(self)
+    }
+
+    /// Checks that the cells can share their nodes, now that some aren't where the file has them.
+    /// Given a `node`, only its cells count, since its roster may be old for others.
+    pub fn check_placement(&self, node: Option<&str>) -> Result<(), RosterError> {
+        let mut plant = self.clone();
+        plant.cells.retain(|cell| node.is_none_or(|node| cell.has_node(node)));
+        plant.check_sharing().map_err(|mistake| RosterError::Clash(mistake.message))
+    }
+}

@@ -1,0 +1,149 @@
+//! What the nodes say that they run. A node that can't be asked may run anything.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use qgate_admin::{Client, ClientError, ControllerSnapshot, Snapshot};
+use qgate_config::keys::{Device, Roster};
+use qgate_config::{Address, Plant};
+
+/// How often a node is asked that is busy or paused, when its answer is needed.
+const TRIES: usize = 5;
+const CONNECT_TIME_MAX: Duration = Duration::from_millis(1500);
+
+/// One answer for each node that has a key. No other can have run.
+pub(super) struct Survey(BTreeMap<String, Answer>);
+
+enum Answer {
+    Running(Box<Snapshot>),
+    /// Its machine refuses connections, and no peer hears it.
+    Stopped,
+    Unknown(String),
+}
+
+impl Survey {
+    /// Asks each node once.
+    pub(super) fn quick(plant: &Plant) -> Self {
+        Self::with_tries(plant, 1)
+    }
+
+    /// Gives a slow node more time.
+    pub(super) fn patient(plant: &Plant) -> Self {
+        Self::with_tries(plant, TRIES)
+    }
+
+    fn with_tries(plant: &Plant, tries: usize) -> Self {
+        let plant = super::with_keyed_nodes(plant);
+        let client = match Client::new(&plant) {
+            Ok(client) => client,
+            Err(error) => {
+                let unknown = |name: &String| (name.clone(), Answer::Unknown(error.to_string()));
+                return Self(plant.nodes.iter().map(|node| unknown(&node.name)).collect());
+            }
+        };
+        let mut reports = client.reports();
+        for _ in 1..tries {
+            if reports.values().any(|it| matches!(it, Err(ClientError::Silent))) {
+                reports.extend(client.reports().into_iter().filter(|(_, it)| it.is_ok()));
+            }
+        }
+        let links = reports.values().flatten().flat_map(|report| &report.snapshot.peers);
+        let heard = Vec::from_iter(links.filter(|it| it.connected).map(|it| it.name.clone()));
+        let answers = reports.into_iter().map(|(node, report)| {
+            let answer = match report {
+                Ok(report) => Answer::Running(Box::new(report.snapshot)),
+                Err(ClientError::Unreachable(cause))
+                    if cause.kind() == ErrorKind::ConnectionRefused && !heard.contains(&node) =>
+                {
+                    Answer::Stopped
+                }
+                Err(error) => Answer::Unknown(error.to_string()),
+            };
+            (node, answer)
+        });
+        Self(answers.collect())
+    }
+
+    /// The nodes that answered.
+    pub(super) fn running(&self) -> impl Iterator<Item = &Snapshot> {
+        self.0.values().filter_map(|answer| match answer {
+            Answer::Running(snapshot) => Some(&**snapshot),
+            _ => None,
+        })
+    }
+
+    /// The cells that some node has seen elect a leader or holds records of.
+    pub(super) fn cells_that_have_run(&self) -> impl Iterator<Item = &str> {
+        let cells = self.running().flat_map(|node| node.cells.iter().chain(&node.removed_cells));
+        cells.filter(|it| it.status.term > 0 || it.status.len > 0).map(|it| &*it.name)
+    }
+
+    /// Fails if enough of a cell's `nodes` to run it couldn't be asked.
+    pub(super) fn require_quorum(&self, cell: &str, nodes: &[String; 3]) -> anyhow::Result<()> {
+        let mut unknown = nodes.iter().filter_map(|node| match self.0.get(node)? {
+            Answer::Unknown(why) => Some((node, why)),
+            _ => None,
+        });
+        let Some((node, why)) = unknown.nth(1) else { return Ok(()) };
+        bail!(
+            "{node} may be running cell {cell}, but can't be asked ({why}); resume it or stop it, \
+             and see that this computer reaches it. If no node of the plant has ever been started, \
+             delete the key folder instead"
+        )
+    }
+
+    /// Fails if a node has `device` in its old cell, whose chain could then write to it.
+    pub(super) fn require_unguarded(&self, device: &Device) -> anyhow::Result<()> {
+        let Device { address, cell, .. } = device;
+        let is_it = |it: &ControllerSnapshot| it.address.as_ref().is_none_or(|it| it == address);
+        for node in self.running() {
+            ensure!(
+                !node.cell(cell).is_some_and(|cell| cell.controllers.iter().any(is_it)),
+                "{} still guards the device at {address} in cell {cell}; reload it with a plant \
+                 file that lacks the device before giving that to another cell",
+                node.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails unless all nodes of the old cell of `device` have answered. One that is stopped would
+    /// guard it again if it started on an old file.
+    pub(super) fn require_answers(
+        &self,
+        plant: &Plant,
+        roster: &Roster,
+        Device { address, cell, .. }: &Device,
+    ) -> anyhow::Result<()> {
+        for node in roster.members(cell).into_iter().flatten() {
+            let why = match self.0.get(node) {
+                Some(Answer::Running(_)) => continue,
+                Some(Answer::Stopped) => "it is stopped",
+                Some(Answer::Unknown(why)) => why,
+                None if plant.node(node).is_none() && still_listens(plant, roster, node) => {
+                    "the file no longer lists it, but it still runs"
+                }
+                None => continue,
+            };
+            bail!(
+                "{node} may still guard the device at {address} in cell {cell}, and can't be asked \
+                 ({why}); have it run on a plant file that lacks the device. If it's gone for good, \
+                 stop it and take it out of the file, and if {cell} has never run, use --forget {cell}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Whether something takes connections at the last address of a node that has left the file.
+fn still_listens(plant: &Plant, roster: &Roster, node: &str) -> bool {
+    let is_free = |address: &&Address| {
+        plant.nodes.iter().all(|other| other.address(other.peer_port).canonical() != **address)
+    };
+    let connect = |address| TcpStream::connect_timeout(&address, CONNECT_TIME_MAX);
+    let last = roster.addresses_of(node).last().filter(is_free);
+    last.is_some_and(|address| address.resolve().and_then(connect).is_ok())
+}

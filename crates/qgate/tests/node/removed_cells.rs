@@ -1,0 +1,73 @@
+//! A cell that has left the plant file keeps its one chain.
+
+use std::fs;
+use std::process::Command;
+
+use qgate_config::Cell;
+
+use crate::one_chain::{assert_succeeds, change, qgate};
+use crate::rig::{QGATE, Rig, eventually, write};
+
+/// Two cells of one controller, on the same three nodes.
+fn two_cells() -> Rig {
+    let mut rig = Rig::prepare_for("--cells 2 --controllers 1");
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    rig.cluster.wait_until_ready().unwrap();
+    rig
+}
+
+fn remove_second_cell(rig: &mut Rig) -> Cell {
+    let cell = rig.plant.cells.pop().unwrap();
+    change(rig, &[]);
+    cell
+}
+
+/// Waits until a node's folder has all of the second device's writes, with outcomes and signatures.
+fn await_whole_chain(rig: &Rig, node: usize, cell: &str) {
+    let data = &rig.cluster.nodes[node].data;
+    eventually(|| {
+        let mut log = Command::new(QGATE);
+        let output = log.arg("log").arg(data).args(["--cell", cell, "--format", "jsonl"]).output();
+        let lines = String::from_utf8(output.unwrap().stdout).unwrap();
+        let is_whole = lines.matches("\"forwarded\"").count() == rig.devices[1].values().len()
+            && !lines.contains("\"pending\"");
+        is_whole.then_some(()).ok_or(lines)?;
+        let verdict =
+            assert_succeeds(qgate("verify", &rig.plant_file()).arg(data).args(["--cell", cell]));
+        verdict.contains("all signed by two nodes").then_some(()).ok_or(verdict)
+    });
+}
+
+#[test]
+fn the_last_writes_of_a_removed_cell_get_their_outcomes_and_signatures() {
+    let mut rig = two_cells();
+    let mut station = rig.station(0, 1);
+    station.set(1);
+    // The device takes the next write and never answers, so it's open as the cell goes.
+    rig.devices[1].set_mute(true);
+    (2..5).for_each(|value| _ = station.send(&write(value)));
+    eventually(|| (rig.devices[1].values().len() > 1).then_some(()).ok_or("not yet".into()));
+    let cell = remove_second_cell(&mut rig);
+    (0..3).for_each(|node| await_whole_chain(&rig, node, &cell.name));
+}
+
+#[test]
+fn new_disks_get_the_chain_of_a_removed_cell() {
+    let mut rig = two_cells();
+    rig.station(0, 1).set(1);
+    let cell = remove_second_cell(&mut rig);
+    for node in 0..3 {
+        rig.cluster.nodes[node].stop().unwrap();
+        fs::remove_dir_all(&rig.cluster.nodes[node].data).unwrap();
+        rig.cluster.nodes[node].start().unwrap();
+        rig.await_snapshot(node, |it| {
+            let mut cells = it.cells.iter().chain(&it.removed_cells);
+            it.cells.len() == 1 && cells.all(|it| it.status.phase == qgate_cell::Phase::Active)
+        });
+    }
+    let name = cell.name.clone();
+    rig.plant.cells.push(cell);
+    change(&rig, &[]);
+    rig.station(0, 1).set(2);
+    await_whole_chain(&rig, 0, &name);
+}
