@@ -4,16 +4,22 @@
 //! [`Reason`]. Consensus carries the move out, and is safe whatever is decided here.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
-use qgate_consensus::{Connectivity, Fitness, Health, PEERS, PeerIndex};
+use qgate_consensus::{Connectivity, Fitness, Health, PEERS, PeerIndex, RETRY_GAP};
 
 /// Fewer requests a second than this aren't worth moving the lead for.
 const LOAD_MIN: u32 = 20;
+/// Nodes measure at different moments, and need two measurements to agree on the load. So a node
+/// that is given the lead straight back keeps it for that long, unless something is wrong.
+const HANDOVER_GAP: Duration = RETRY_GAP.saturating_mul(2);
 
 /// What the leader knows of its cell.
 pub(crate) struct Situation {
     pub(crate) leader: Health,
     pub(crate) is_leaving: bool,
+    /// How long ago this node last handed the lead over.
+    pub(crate) since_handover: Duration,
     /// A floating address has left the first in succession, and so have its stations, whatever the load shows.
     pub(crate) addresses_are_away: bool,
     /// The peers that could take over at once.
@@ -83,6 +89,8 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         Some(Reason::ReachesMoreControllers)
     } else if ours.fitness == Fitness::SlowDisk && theirs.connectivity >= Connectivity::Both {
         Some(Reason::HasABetterDisk)
+    } else if cell.since_handover < HANDOVER_GAP {
+        None
     } else if is_steady && cell.load.draws_the_lead_to(peer) {
         Some(Reason::HasTheStations)
     } else if is_steady
@@ -139,6 +147,7 @@ mod tests {
         Situation {
             leader: healthy(leader),
             is_leaving: false,
+            since_handover: Duration::MAX,
             addresses_are_away: false,
             followers,
             load: Load { own, peers },

@@ -450,6 +450,7 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             is_leaving: host.is_leaving || self.consensus.is_leaving(),
+            since_handover: host.instant().since(self.handed_over_at),
             addresses_are_away: self.gate.addresses.are_away(host, &self.consensus),
             followers: PEERS.map(follower),
             load: self.load,

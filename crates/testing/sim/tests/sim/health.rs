@@ -23,6 +23,32 @@ fn no_election_and_no_loss_when_healthy() {
     assert!(lost.is_none(), "{lost:?}");
 }
 
+/// Nodes measure their load at different moments, so for a while they disagree on where it is.
+#[test]
+fn the_lead_does_not_swing_when_the_load_shifts() {
+    for seed in 0..20 {
+        let mut world = plant(Settings::default(), seed);
+        // A restart shifts the moment at which a node measures.
+        for (node, down_ms) in [(B, 300), (C, 130 * seed)] {
+            world.inject(Fault::Kill(node, Moment::Now), ms(down_ms));
+            world.run_for(ms(4_000));
+        }
+        let [writer, screen] = if seed % 2 == 0 { [B, C] } else { [C, B] };
+        let before = terms(&world)[A];
+        for step in 0..300 {
+            world.write(writer, 0);
+            for _ in 0..if step < 150 + seed { 0 } else { 2 } {
+                world.poll(screen, 0);
+            }
+            world.run_for(ms(40));
+        }
+        world.run_for(ms(5_000));
+        let handovers = terms(&world)[A] - before;
+        assert!((2..=4).contains(&handovers), "{handovers} handovers with seed {seed}");
+        passes(world);
+    }
+}
+
 #[test]
 fn follower_that_comes_back_starts_no_election() {
     for fault in [
