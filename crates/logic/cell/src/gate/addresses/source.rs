@@ -148,14 +148,16 @@ impl Source {
         controllers: &Controllers,
         slot: usize,
     ) -> WriteSource {
-        let Some(&Holder { address, .. }) = in_use(consensus.log().applied()) else {
+        let chain = consensus.log().applied();
+        let is_between_two = self.address.is_some() && has_given_one_up(chain);
+        if in_use(chain).is_none() && !is_between_two {
             return WriteSource::Own;
-        };
-        let exemption =
-            exemptions::latest(consensus.log().applied(), &controllers[slot].config.device);
+        }
+        let exemption = exemptions::latest(chain, &controllers[slot].config.device);
         if let Some(exemption) = exemption.filter(|it| it.is_exempt) {
             return self.exemptions.write_source(exemption);
         }
+        let Some(&Holder { address, .. }) = in_use(chain) else { return WriteSource::Pending };
         if self.address != Some(address) || !self.is_held() {
             return WriteSource::Pending;
         }
@@ -204,4 +206,8 @@ impl Source {
 
 fn in_use(chain: &Summary) -> Option<&Holder> {
     chain.holders().iter().find(|holder| holder.node == LEADER)
+}
+
+fn has_given_one_up(chain: &Summary) -> bool {
+    chain.holders().iter().any(|holder| holder.node == NOBODY)
 }
