@@ -94,7 +94,7 @@ fn a_successor_takes_over_an_embedded_controller_that_has_many_connections_or_on
 }
 
 /// A controller on the stations' network, and an isolated switch that every node is plugged into.
-fn retrofit() -> (Rig, Recorder, Host, Host) {
+pub(crate) fn retrofit() -> (Rig, Recorder, Host, Host) {
     let (lan, plc) = (Lan::new(), Host::new());
     let isolated = lan.isolated_switch();
     attach(&plc, &lan.floor);
@@ -102,7 +102,7 @@ fn retrofit() -> (Rig, Recorder, Host, Host) {
     (addressed(lan, GATE), device, plc, isolated)
 }
 
-fn attach(plc: &Host, switch: &Host) {
+pub(crate) fn attach(plc: &Host, switch: &Host) {
     plc.plug("wire", switch, "plc");
     switch.sh("ip link set plc master switch");
     plc.sh(&format!(
@@ -450,7 +450,7 @@ fn plug(rig: &Rig, node: usize, state: &str) {
     rig.lan().floor.sh(&format!("ip link set port{node} {state}"));
 }
 
-fn status(rig: &Rig) -> Value {
+pub(crate) fn status(rig: &Rig) -> Value {
     let output = rig.lan().floor.run(|| rig.command(&["status", PLANT_FILE, "--json"]).output());
     serde_json::from_slice(&output.unwrap().stdout).unwrap()
 }
@@ -464,6 +464,6 @@ pub(crate) fn holder(rig: &Rig, address: IpAddr) -> usize {
     })
 }
 
-fn await_problem(rig: &Rig, words: &str) {
+pub(crate) fn await_problem(rig: &Rig, words: &str) {
     eventually(words, || status(rig)["problems"].to_string().contains(words).then_some(()));
 }

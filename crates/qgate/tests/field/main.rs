@@ -1,16 +1,19 @@
 //! The program as a plant meets it: real processes, other people's Modbus software, an operator's
 //! changes, and the installed package.
 
+mod access;
 mod addresses;
 mod changes;
 mod clients;
 mod commands;
 mod frames;
 mod health;
+mod names;
 mod networks;
 mod package;
 mod recorder;
 mod rig;
 mod rollout;
+mod routes;
 mod rules;
 mod station;

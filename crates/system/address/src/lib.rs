@@ -27,6 +27,7 @@ mod survey;
 mod tickle;
 mod trial;
 mod trouble;
+mod ways;
 
 pub use repair::{Parked, adopt, park, silence};
 pub use service::{Addresses, Watch, check};
@@ -34,3 +35,4 @@ pub use speaker::State;
 pub use tickle::tickle;
 pub use trial::{TrialError, try_takeover};
 pub use trouble::Trouble;
+pub use ways::{Way, Ways};

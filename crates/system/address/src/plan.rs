@@ -11,11 +11,13 @@ pub(crate) enum Purpose {
     Floating,
     /// The same, and the controller has it too, on a network of its own.
     Retrofit,
+    /// One of those two, but the controller's name has yet to resolve.
+    Unresolved,
     /// A cell's leader reaches these controllers from it.
     Source { controllers: Vec<IpAddr> },
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Plan {
     pub(crate) addresses: Vec<(IpAddr, Purpose)>,
     /// Other nodes' hosts. Stations reach those too, so the way there is the stations' interface.
@@ -25,9 +27,9 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// This looks names up, so it can block. A name that doesn't resolve is left out.
+    /// The plan as far as its names are known now.
     pub(crate) fn of(plant: &Plant, node: &str) -> Self {
-        let ip = |address: &Address| Some(address.resolve().ok()?.ip().to_canonical());
+        let ip = |address: &Address| Some(qgate_names::known(address).ok()?.ip().to_canonical());
         let mut plan = Self::default();
         for cell in plant.cells_of(node) {
             for controller in &cell.controllers {
@@ -39,8 +41,11 @@ impl Plan {
                 }
                 let Some(floating) = controller.floating_address else { continue };
                 let floating = floating.to_canonical();
-                let is_shared = device == Some(floating);
-                let purpose = if is_shared { Purpose::Retrofit } else { Purpose::Floating };
+                let purpose = match device {
+                    Some(device) if device == floating => Purpose::Retrofit,
+                    Some(_) => Purpose::Floating,
+                    None => Purpose::Unresolved,
+                };
                 plan.addresses.push((floating, purpose));
             }
             // This comes after the routes that a retrofit adds.

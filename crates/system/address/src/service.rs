@@ -14,10 +14,9 @@ use qgate_cell::{Claim, Readiness};
 use qgate_config::{Cell, Plant};
 
 use crate::knocks::Knocks;
-use crate::plan::Plan;
 use crate::responder::{Order, Responder};
 use crate::survey::Surveyor;
-use crate::{State, Trouble};
+use crate::{State, Trouble, Ways};
 
 /// How often interfaces are looked at. The kernel's own reports of a lost carrier can take a second.
 const LOOK_GAP: Duration = Duration::from_millis(40);
@@ -50,6 +49,7 @@ struct Shared {
 pub(crate) struct Board {
     states: Mutex<BTreeMap<IpAddr, State>>,
     version: AtomicU64,
+    pub(crate) ways: Ways,
     knocks: Mutex<BTreeMap<IpAddr, Knocks>>,
     watchers: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
@@ -70,10 +70,10 @@ impl Addresses {
 
     /// Prepares the kernel for the addresses that `plant` gives `node`, and gives up all others.
     ///
-    /// This blocks. Once it returns, a plain socket reaches a controller that shares its address
-    /// with the gate. What goes wrong with an address is reported in its [`State`].
+    /// This waits for the kernel, but for no name server. Once it returns, a plain socket reaches a
+    /// controller that shares its address with the gate. What goes wrong with an address is reported in its [`State`].
     pub fn set_plant(&self, plant: &Plant, node: &str) {
-        self.0.set_plan(Plan::of(plant, node));
+        self.0.set_node(Some((plant.clone(), node.to_owned())));
     }
 
     /// Has these floating addresses answer no ping, as their controllers wouldn't. This blocks.
@@ -90,7 +90,7 @@ impl Addresses {
         if self.0.surveyor.lock().has_addresses() {
             thread::sleep(LINGER);
         }
-        self.0.set_plan(Plan::default());
+        self.0.set_node(None);
     }
 
     /// Says what this node now wants of `address`, without blocking. If it comes to hold it, the
@@ -106,6 +106,11 @@ impl Addresses {
             cell.controllers.iter().filter_map(|it| it.floating_address).chain(cell.source_address)
         });
         self.0.order(Order::Release(addresses.map(|address| address.to_canonical()).collect()));
+    }
+
+    /// How this node's own sockets may reach its addresses, now and from now on.
+    pub fn ways(&self) -> Ways {
+        self.0.board.ways.clone()
     }
 
     /// Has `wake` called, on another thread, whenever a state changes.
@@ -139,10 +144,11 @@ impl Watch {
 /// This claims nothing, so it is safe beside a running node. The settings stay in the kernel, where
 /// they do nothing until a node holds an address.
 pub fn check(plant: &Plant, node: &str) -> io::Result<Vec<(IpAddr, State)>> {
-    let (addresses, plan) = (Addresses::start()?, Plan::of(plant, node));
+    let addresses = Addresses::start()?;
     let (wake, woken) = mpsc::channel();
     let watch = addresses.watch(move || _ = wake.send(()));
-    addresses.0.set_plan(plan.clone());
+    addresses.set_plant(plant, node);
+    let plan = addresses.0.surveyor.lock().plan.clone();
     loop {
         let states = Vec::from_iter(plan.addresses.iter().map(|&(ip, _)| (ip, watch.state(ip))));
         let is_known =
@@ -155,9 +161,10 @@ pub fn check(plant: &Plant, node: &str) -> io::Result<Vec<(IpAddr, State)>> {
 }
 
 impl Shared {
-    fn set_plan(&self, plan: Plan) {
+    fn set_node(&self, node: Option<(Plant, String)>) {
         let mut surveyor = self.surveyor.lock();
-        surveyor.set_plan(plan);
+        surveyor.set_node(node);
+        self.board.ways.set_planned(surveyor.plan.addresses.iter().map(|&(address, _)| address));
         self.order(Order::Sites(surveyor.survey()));
     }
 
@@ -194,6 +201,7 @@ impl Board {
         if old == new {
             return;
         }
+        self.ways.set_isolated(|address| new.get(address)?.isolated_by);
         self.version.fetch_add(1, Ordering::Release);
         self.watchers.lock().iter().for_each(|wake| wake());
         // One cause often concerns all of a node's addresses.
@@ -220,16 +228,21 @@ impl Board {
 /// Follows changes to interfaces and routes. Netlink calls can wait for a lock of the kernel's, so
 /// they get a thread of their own.
 fn keep_up(shared: &Weak<Shared>) {
-    let mut surveyed_at = Instant::now();
+    let (mut surveyed_at, mut names) = (Instant::now(), qgate_names::changes());
     loop {
         thread::sleep(LOOK_GAP);
         let Some(shared) = shared.upgrade() else { return };
         let mut surveyor = shared.surveyor.lock();
+        let is_due = surveyed_at.elapsed() >= SURVEY_GAP;
+        let has_new_name = std::mem::replace(&mut names, qgate_names::changes()) != names;
+        let has_new_plan = (is_due || has_new_name) && surveyor.follow_names();
         let has_news = surveyor.has_addresses()
             && (surveyor.set_joined(shared.board.joined()) || surveyor.is_outdated());
         let is_in_use = surveyor.has_addresses() || surveyor.has_controllers();
-        if has_news || is_in_use && surveyed_at.elapsed() >= SURVEY_GAP {
+        if has_new_plan || has_news || is_in_use && is_due {
             shared.order(Order::Sites(surveyor.survey()));
+        }
+        if has_new_plan || has_news || is_due {
             surveyed_at = Instant::now();
         }
     }

@@ -36,6 +36,8 @@ pub struct State {
     pub standing: Standing,
     /// What the operator should know, even if the node holds the address all the same.
     pub trouble: Option<Trouble>,
+    /// In a retrofit, the isolated interface, once the controller has answered there.
+    pub isolated_by: Option<u32>,
 }
 
 pub(crate) struct Speaker {
@@ -57,9 +59,13 @@ pub(crate) struct Speaker {
     /// An operator has released its cell, so it isn't held whatever is claimed.
     is_released: bool,
     hand_back: Option<HandBack>,
+    /// Since when it has waited to hear any host. Its first probes would prove nothing before that.
+    listens_since: Option<Instant>,
+    /// That wait has been long.
+    is_deaf: bool,
     first_probes_left: u32,
     is_probed: bool,
-    /// When the next of the first probes is due.
+    /// When the next probe is due, until it is probed.
     probe_at: Instant,
     /// When it last probed or reminded the network.
     asked_at: Instant,
@@ -90,6 +96,8 @@ impl Speaker {
             is_the_cells: false,
             is_released: false,
             hand_back: None,
+            listens_since: Some(now),
+            is_deaf: false,
             first_probes_left: FIRST_PROBES,
             is_probed: false,
             probe_at: now,
@@ -213,6 +221,19 @@ impl Speaker {
         }
     }
 
+    /// Notes when another host on its network was last heard.
+    pub(crate) fn handle_hearing(&mut self, now: Instant, heard_at: Option<Instant>) {
+        if self.listens_since.take_if(|since| heard_at >= Some(*since)).is_some() {
+            self.probe_at = now;
+        }
+        self.is_deaf = self.listens_since.is_some_and(|at| now >= at + MISSED_PROBES * PROBE_GAP);
+    }
+
+    /// Whether it has yet to hear a host on its network.
+    pub(crate) fn is_listening(&self) -> bool {
+        self.port().is_some() && self.listens_since.is_some()
+    }
+
     /// Acts on what has been heard, and gives the packets to send.
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
         if self.is_probing() && now >= self.probe_at {
@@ -253,7 +274,8 @@ impl Speaker {
     /// When [`Self::check`] is next due.
     pub(crate) fn check_at(&self) -> Option<Instant> {
         let is_isolated = self.isolation.as_ref().is_none_or(|it| it.controller.is_some());
-        match self.port().filter(|_| self.is_probed)? {
+        match self.port().filter(|_| !self.is_probing())? {
+            _ if self.is_listening() => Some(self.probe_at),
             _ if self.is_waiting() || !is_isolated => Some(self.asked_at + PROBE_GAP),
             _ => self.holding.as_ref().map(|_| self.asked_at + REMINDER_GAP),
         }
@@ -262,7 +284,7 @@ impl Speaker {
     /// Probes for what it waits for, or else announces the address. Another host on its network was
     /// last heard at `heard_at`. A node that `may_be_cut_off` may have a successor, and announces nothing.
     pub(crate) fn check(&mut self, now: Instant, heard_at: Option<Instant>, may_be_cut_off: bool) {
-        self.asked_at = now;
+        (self.asked_at, self.probe_at) = (now, now + PROBE_GAP);
         self.probe_isolated();
         if self.is_waiting() {
             self.rival.take_if(|rival| rival.has_gone(now, heard_at));
@@ -314,7 +336,10 @@ impl Speaker {
             absent => taken.or(absent.filter(|_| self.is_probed)),
         };
         let trouble = self.site.port.clone().err().filter(|_| !self.site.is_assigned).or(trouble);
-        State { standing: Standing { readiness: self.readiness(), tenure }, trouble }
+        let trouble = trouble.or(self.is_deaf.then_some(Trouble::HearsNothing));
+        let isolation = self.isolation.as_ref().filter(|it| it.controller.is_some());
+        let isolated_by = isolation.map(|it| it.port.link.interface);
+        State { standing: Standing { readiness: self.readiness(), tenure }, trouble, isolated_by }
     }
 
     fn readiness(&self) -> Readiness {
@@ -322,7 +347,9 @@ impl Speaker {
         match &self.site.port {
             _ if self.is_released => Readiness::Waiting,
             _ if self.site.is_assigned => Readiness::Assigned,
-            Err(Trouble::NoCarrier(_) | Trouble::NoRoute) => Readiness::Waiting,
+            Err(Trouble::NoCarrier(_) | Trouble::NoRoute | Trouble::Unresolved) => {
+                Readiness::Waiting
+            }
             Err(_) => Readiness::Unable,
             Ok(_) if self.stranger.is_some() && !self.is_the_cells => Readiness::Unable,
             Ok(_) if isolation.is_some_and(Isolation::is_joined) => Readiness::Unable,
@@ -333,12 +360,15 @@ impl Speaker {
     }
 
     fn is_probing(&self) -> bool {
-        self.port().is_some() && !self.is_probed
+        self.port().is_some() && !self.is_probed && !self.is_listening()
     }
 
-    /// Whether it wants to know when another user of the address has come or gone.
+    /// Whether it wants to know when another user of the address has come or gone, or if there is one.
     fn is_waiting(&self) -> bool {
-        self.stranger.is_some() || self.is_outranked() || self.follows_cable()
+        self.is_listening()
+            || self.stranger.is_some()
+            || self.is_outranked()
+            || self.follows_cable()
     }
 
     fn claimed_epoch(&self) -> Option<u64> {
@@ -362,6 +392,7 @@ impl Speaker {
     fn probe_afresh(&mut self, now: Instant) {
         self.first_probes_left = if self.is_the_cells { 1 } else { FIRST_PROBES };
         (self.is_probed, self.probe_at) = (false, now);
+        self.listens_since = (!self.is_the_cells).then_some(now);
     }
 
     fn probe(&mut self, epoch: u64) {

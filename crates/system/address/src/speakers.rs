@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use qgate_cell::Claim;
 
-use crate::arp::{Arp, Frame};
+use crate::arp::{Arp, Frame, Link};
 use crate::hearing::Hearing;
 use crate::speaker::{PROBE_GAP, Speaker, State};
 use crate::survey::Sites;
@@ -80,13 +80,13 @@ impl Speakers {
 
     /// Acts on what has been heard, and gives the packets to send.
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
+        let mut frames = self.listen(now);
         let due = self.speakers.iter().filter_map(|(&address, it)| Some((it.check_at()?, address)));
         let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
         let is_favoured =
             |address| self.favours_released && self.speakers[&address].follows_cable();
         due.sort_unstable_by_key(|&(at, address)| (!is_favoured(address), at, address));
         let may_be_cut_off = !due.is_empty() && self.speakers.values().any(Speaker::is_urgent);
-        let mut frames = Vec::new();
         for speaker in due.iter().map(|(_, address)| address) {
             let speaker = self.speakers.get_mut(speaker).expect("it was just listed");
             let link = speaker.port().expect("only a speaker with a port has checks").link;
@@ -104,6 +104,23 @@ impl Speakers {
         }
         frames.extend(self.speakers.values_mut().flat_map(|speaker| speaker.advance(now)));
         frames
+    }
+
+    /// Tells each speaker what has been heard, and asks the witnesses of those that need more.
+    fn listen(&mut self, now: Instant) -> Vec<Frame> {
+        let mut witnesses = BTreeMap::<u32, (Link, Vec<Ipv4Addr>)>::new();
+        for speaker in self.speakers.values_mut() {
+            let Some(link) = speaker.port().map(|port| port.link) else { continue };
+            speaker.handle_hearing(now, self.hearing.entry(link.interface).or_default().heard_at);
+            if speaker.is_listening() {
+                let (_, known) = witnesses.entry(link.interface).or_insert((link, Vec::new()));
+                known.extend(speaker.witnesses());
+            }
+        }
+        let ask = |(interface, (link, witnesses)): (u32, (Link, Vec<_>))| {
+            self.hearing.entry(interface).or_default().ask(now, link, witnesses.into_iter())
+        };
+        witnesses.into_iter().flat_map(ask).collect()
     }
 
     /// When [`Self::advance`] is next due, if there are any addresses. Checks wait for `at_latest`.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 
+use qgate_config::Plant;
 use qgate_netlink::address::{AddressAttribute, AddressMessage};
 use qgate_netlink::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use qgate_netlink::{LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
@@ -45,7 +46,9 @@ pub(crate) type Sites = BTreeMap<IpAddr, Site>;
 
 pub(crate) struct Surveyor {
     netlink: Netlink,
-    plan: Plan,
+    /// The plant file and this node's name, from which the plan follows.
+    node: Option<(Plant, String)>,
+    pub(crate) plan: Plan,
     /// What this process has put in the kernel.
     settings: BTreeSet<Setting>,
     /// The interfaces as the last survey found them.
@@ -71,11 +74,26 @@ struct Interface {
 impl Surveyor {
     pub(crate) fn new() -> io::Result<Self> {
         let (plan, settings, interfaces, joined, silent) = Default::default();
-        Ok(Self { netlink: Netlink::open()?, plan, settings, interfaces, joined, silent })
+        Ok(Self {
+            netlink: Netlink::open()?,
+            node: None,
+            plan,
+            settings,
+            interfaces,
+            joined,
+            silent,
+        })
     }
 
-    pub(crate) fn set_plan(&mut self, plan: Plan) {
-        self.plan = plan;
+    pub(crate) fn set_node(&mut self, node: Option<(Plant, String)>) {
+        self.node = node;
+        self.follow_names();
+    }
+
+    /// Works the plan out again, and says whether it has changed.
+    pub(crate) fn follow_names(&mut self) -> bool {
+        let plan = self.node.as_ref().map(|(plant, node)| Plan::of(plant, node));
+        std::mem::replace(&mut self.plan, plan.unwrap_or_default()) != self.plan
     }
 
     pub(crate) fn has_addresses(&self) -> bool {
@@ -161,10 +179,11 @@ impl Surveyor {
         let mut neighbours = Vec::new();
         let interface = match purpose {
             Purpose::Floating => self.on_link(address)?,
+            Purpose::Unresolved => return Err(Trouble::Unresolved),
             Purpose::Retrofit => {
+                ensure(Setting::NowhereElse(address))?;
                 let interface = self.isolated_port(address)?.link.interface;
                 let route = Setting::Device { address, interface };
-                ensure(Setting::NowhereElse(address))?;
                 // By that interface the node would reach the gate, and take it for the controller.
                 match self.joined.contains_key(&address.into()) {
                     true => route.remove(&self.netlink),
@@ -253,7 +272,7 @@ impl Surveyor {
                 neighbours.push(neighbour);
             }
         }
-        found.ok_or(Trouble::NoRoute)
+        found.ok_or(if controllers.is_empty() { Trouble::Unresolved } else { Trouble::NoRoute })
     }
 
     /// The interface that leads to `host`, and the next hop there.

@@ -66,6 +66,15 @@ pub enum Trouble {
          to ufw-not-local in /etc/ufw/before.rules"
     )]
     Firewalled(Ipv4Addr),
+    #[error(
+        "can't be used until its controller's host name resolves. Check the name and the name server"
+    )]
+    Unresolved,
+    #[error(
+        "can't be taken, since the node hears no other host on that network, and so can't tell \
+         whether the address is free. Check its port on the switch"
+    )]
+    HearsNothing,
     #[error("can't be used, since the node has no route to the cell's controllers. Add one")]
     NoRoute,
     #[error(

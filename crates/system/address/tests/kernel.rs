@@ -44,8 +44,8 @@ fn a_move_resets_the_stations_of_the_former_holder() {
 #[ignore = "needs root, ip and nft"]
 fn a_dead_holder_refuses_its_stations_and_answers_no_arp() {
     let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let (station, _peer) = (host(&mut switch, 20), host(&mut switch, 2));
     let node = Node::start(host(&mut switch, 1), &plant(FLOATING, None));
-    let station = host(&mut switch, 20);
     node.hold(FLOATING, 1, Vec::new());
     let attempt = || station.run(|| connect(FLOATING)).unwrap_err().kind();
     assert_eq!(attempt(), ErrorKind::ConnectionRefused);

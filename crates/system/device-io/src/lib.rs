@@ -7,6 +7,8 @@ mod resolver;
 mod sockets;
 mod sys;
 
+use std::net::IpAddr;
+
 use qgate_config::{FencePolicy, Plant};
 use qgate_fence::{Fence, Policy};
 pub use sockets::TcpSockets;
@@ -21,7 +23,15 @@ pub fn raise_fence(plant: &Plant, node: &str) -> Result<Fence, qgate_fence::Erro
         FencePolicy::On => Policy::On,
         FencePolicy::Off => Policy::Off,
     };
+    Fence::raise(policy, known_controllers(plant, node))
+}
+
+/// Extends `fence` to the addresses that the names of `node`'s controllers have come to stand for.
+pub fn follow_names(fence: &Fence, plant: &Plant, node: &str) {
+    known_controllers(plant, node).for_each(|address| drop(fence.cover(address)));
+}
+
+fn known_controllers<'a>(plant: &'a Plant, node: &'a str) -> impl Iterator<Item = IpAddr> + 'a {
     let controllers = plant.cells_of(node).flat_map(|cell| &cell.controllers);
-    let addresses = controllers.filter_map(|controller| controller.address.resolve().ok());
-    Fence::raise(policy, addresses.map(|address| address.ip()))
+    controllers.filter_map(|it| Some(qgate_names::known(&it.address).ok()?.ip()))
 }

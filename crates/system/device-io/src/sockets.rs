@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use qgate_address::{Way, Ways};
 use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
@@ -37,6 +38,7 @@ pub struct TcpSockets {
     open: Vec<Option<Open>>,
     /// The interface to leave by, whatever the routes say.
     interface: Option<NonZeroU32>,
+    ways: Ways,
     /// The last handshake from the cell's source address has had no answer.
     is_shared_unanswered: bool,
 }
@@ -67,6 +69,7 @@ impl TcpSockets {
             timeout,
             open,
             interface: None,
+            ways: Ways::default(),
             is_shared_unanswered: false,
         }
     }
@@ -74,6 +77,11 @@ impl TcpSockets {
     /// Has sockets that no fence guards leave by `interface`, if one is given.
     pub fn with_interface(self, interface: Option<NonZeroU32>) -> Self {
         Self { interface, ..self }
+    }
+
+    /// Keeps the sockets from reaching the gate at an address that it shares with the controller.
+    pub fn with_ways(self, ways: Ways) -> Self {
+        Self { ways, ..self }
     }
 
     /// Starts loading what a request on the connection for writes will use.
@@ -90,6 +98,12 @@ impl TcpSockets {
             Route::Unknown => return Err(DialError::NoRoute),
             Route::Broken(why) => return Err(DialError::FenceDown(why.clone())),
         };
+        let interface = match (self.ways.to(address.ip()), &route) {
+            (Way::Any, _) => self.interface,
+            (Way::Only(isolated), Route::Unfenced) => Some(isolated),
+            (Way::Only(isolated), &Route::Fenced(fenced)) if fenced == isolated => Some(isolated),
+            _ => return Err(DialError::NoRoute),
+        };
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         self.set_options(&socket)?;
         let mut retransmit_after = None;
@@ -97,8 +111,8 @@ impl TcpSockets {
             socket.bind_device_by_index_v4(Some(interface))?; // On Linux this serves IPv6 too.
             retransmit_after =
                 Some(RETRANSMIT_AFTER).filter(|&it| sys::retransmit_after(&socket, it));
-        } else if self.interface.is_some() {
-            socket.bind_device_by_index_v4(self.interface)?;
+        } else if interface.is_some() {
+            socket.bind_device_by_index_v4(interface)?;
         }
         if dial.is_ping {
             socket.set_tcp_quickack(false)?; // This holds back the handshake's last segment.

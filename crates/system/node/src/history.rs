@@ -10,6 +10,7 @@ use qgate_store::{Network, Services, Store, Stream};
 use socket2::SockRef;
 
 use crate::setup::SharedSetup;
+use crate::transport::Trusted;
 use crate::transport::handshake::{self, Inbound, Purpose};
 
 /// Bounds the history that is on its way to a peer, and so what a live packet can queue behind:
@@ -20,11 +21,14 @@ const SEND_SEGMENTS_MIN: usize = 4;
 
 /// Catch-up, the exchange of signed heads, and scrubbing.
 #[derive(Clone)]
-pub(crate) struct HistoryServices(Arc<Services>);
+pub(crate) struct HistoryServices {
+    services: Arc<Services>,
+    setup: SharedSetup,
+}
 
 impl HistoryServices {
     pub(crate) fn start(store: &Store, setup: SharedSetup) -> Self {
-        Self(Arc::new(Services::start(store, setup)))
+        Self { services: Arc::new(Services::start(store, setup.clone())), setup }
     }
 
     /// Serves a peer's connection until it ends, on the caller's thread.
@@ -32,13 +36,13 @@ impl HistoryServices {
         let socket = SockRef::from(&stream.sock);
         let bytes = |segment| SEND_BUFFER_BYTES.max(SEND_SEGMENTS_MIN * segment as usize);
         if socket.tcp_mss().and_then(|mss| socket.set_send_buffer_size(bytes(mss))).is_ok() {
-            self.0.serve(peer, stream);
+            self.services.serve(peer, Trusted::new(stream, peer, &self.setup));
         }
     }
 
     /// Starts copying a cell's history from a peer. This doesn't wait.
     pub(crate) fn fetch(&self, cell: CellId, peer: &str) {
-        self.0.fetch(cell, peer);
+        self.services.fetch(cell, peer);
     }
 }
 
@@ -55,7 +59,7 @@ impl Network for SharedSetup {
 
     fn connect(&self, peer: &str) -> io::Result<Box<dyn Stream>> {
         let stream = handshake::connect(&self.current(), peer, Purpose::History);
-        Ok(Box::new(stream.map_err(io::Error::other)?))
+        Ok(Box::new(Trusted::new(stream.map_err(io::Error::other)?, peer, self)))
     }
 
     fn sign(&self, cell: &str, len: u64, hash: Hash) -> SignedHead {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use mio::Registry;
 use mio::event::Event;
+use qgate_address::Ways;
 use qgate_cell::{ControllerId, Instant};
 use qgate_config::Controller;
 use qgate_device::{Line, Report, SocketId};
@@ -30,6 +31,7 @@ const DRIVES_PER_CLOCK_READ: u32 = 8;
 pub(crate) struct Lines {
     registry: Arc<Registry>,
     fence: Fence,
+    ways: Ways,
     lines: Slab<Box<DrivenLine>>,
     /// The slot of each controller's line, by its [position](ControllerId::position).
     slots: Vec<Vec<Option<usize>>>,
@@ -53,10 +55,20 @@ struct DrivenLine {
 }
 
 impl Lines {
-    pub(crate) fn new(registry: Registry, fence: Fence) -> Self {
+    pub(crate) fn new(registry: Registry, fence: Fence, ways: Ways) -> Self {
         let (lines, slots, timers, ready, to_drive) = Default::default();
         let registry = Arc::new(registry);
-        Self { registry, fence, lines, slots, timers, ready, to_drive, timers_from: Instant::NEVER }
+        Self {
+            registry,
+            fence,
+            ways,
+            lines,
+            slots,
+            timers,
+            ready,
+            to_drive,
+            timers_from: Instant::NEVER,
+        }
     }
 
     /// Keeps lines for exactly these controllers from now on.
@@ -81,7 +93,8 @@ impl Lines {
                 let first = self.lines.vacant_key() * SocketId::COUNT_MAX;
                 let token_of = move |SocketId(socket)| EventSource::Line(first + socket).into();
                 let mut sockets =
-                    TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of);
+                    TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of)
+                        .with_ways(self.ways.clone());
                 let line = Line::new(id, settings.clone(), &mut sockets);
                 let entry =
                     DrivenLine { controller: id, line, sockets, queued: false, has_input: false };

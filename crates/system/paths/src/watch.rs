@@ -14,8 +14,6 @@ use crate::{Path, PingResult, ping};
 /// So many pings in a row must go unanswered, since any packet can be lost.
 const MISSES_MAX: u8 = 3;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
-/// How often host names are looked up again.
-const LOOKUP_GAP: Duration = Duration::from_secs(60);
 /// How soon a reload that turns the checks on is noticed.
 const IDLE_GAP: Duration = Duration::from_secs(1);
 
@@ -68,33 +66,29 @@ struct Pinger {
     plant: Arc<Plant>,
     /// By each controller's host, as the plant file spells it.
     addresses: HashMap<String, IpAddr>,
-    looked_up_at: Instant,
     evidence: HashMap<IpAddr, Evidence>,
 }
 
 impl Pinger {
     fn new(node: String, plant: Arc<Plant>) -> Self {
         let (addresses, evidence) = Default::default();
-        let mut pinger = Self { node, plant, addresses, looked_up_at: Instant::now(), evidence };
-        pinger.look_up();
-        pinger
+        Self { node, plant, addresses, evidence }
     }
 
     /// Takes up `plant`, and says whether it is a new one.
     fn follow(&mut self, plant: Arc<Plant>) -> bool {
         let is_new = !Arc::ptr_eq(&plant, &self.plant);
         self.plant = plant;
-        if is_new || self.looked_up_at.elapsed() > LOOKUP_GAP {
-            self.look_up();
-        }
+        self.look_up();
         is_new
     }
 
     fn look_up(&mut self) {
         let cells = self.plant.cells_of(&self.node).filter(|_| !self.plant.path_check.is_zero());
         let addresses = cells.flat_map(|cell| &cell.controllers).map(|it| &it.address);
-        let found = addresses.filter_map(|it| Some((it.host.clone(), it.resolve().ok()?.ip())));
-        (self.addresses, self.looked_up_at) = (found.collect(), Instant::now());
+        let found =
+            addresses.filter_map(|it| Some((it.host.clone(), qgate_names::known(it).ok()?.ip())));
+        self.addresses = found.collect();
         let remote = self.addresses.values().filter(|&&ip| !qgate_netlink::stays_on_loopback(ip));
         let kept = remote.map(|&ip| (ip, self.evidence.get(&ip).copied().unwrap_or_default()));
         self.evidence = kept.collect();

@@ -14,6 +14,7 @@ mod retrofit;
 mod takeover;
 
 use std::path::Path;
+use std::time::Duration;
 
 use qgate_admin::ClientError;
 use qgate_config::{AccessKeys, Node, Plant, Tls};
@@ -22,6 +23,9 @@ pub use self::disk::flush_times;
 pub use self::finding::{Finding, Verdict};
 use self::network::in_parallel;
 use self::retrofit::Held;
+
+/// Long enough for the resolver to try a second name server.
+const NAME_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// Checks a running plant through its nodes, with the read token.
 pub fn examine_plant(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
@@ -32,6 +36,7 @@ pub fn examine_plant(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
 
 /// Runs every check for `node`, which keeps its data in `data`. This takes a few seconds.
 pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
+    qgate_names::learn(plant, &node.name, NAME_TIME_MAX);
     let mut findings = plant_file(plant);
     let tls = AccessKeys::load(plant).and_then(|_| Tls::load(plant, &node.name));
     findings.push(match &tls {

@@ -4,7 +4,7 @@ use qgate_cell::Tenure;
 
 use super::*;
 use crate::Trouble;
-use crate::arp::{Link, Mac, Operation, Packet};
+use crate::arp::{Mac, Operation, Packet};
 use crate::survey::{IsolatedPort, Port, Site};
 
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 50);
@@ -221,6 +221,22 @@ fn an_address_in_use_is_left_alone_until_its_host_has_gone() {
     network.other_host = None;
     network.run(4000);
     assert_eq!((network.holders(), network.state(0).trouble), (vec![0], None));
+}
+
+#[test]
+fn a_node_that_starts_deaf_takes_no_address_until_it_has_heard_the_network() {
+    for other_host in [Some(FRONT), None] {
+        let mut network = Network::new();
+        network.claim(0, Claim::Holder { epoch: 1 });
+        (network.other_host, network.deaf[0]) = (other_host, true);
+        network.run(5000);
+        assert_eq!(network.speakers(), []);
+        assert!(network.state(0).trouble.is_some());
+        network.deaf[0] = false;
+        network.run(1500);
+        assert_eq!(network.holders().is_empty(), other_host.is_some());
+        assert_eq!(network.state(0).trouble, other_host.map(|_| Trouble::Taken(OTHER_MAC)));
+    }
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl EventLoop {
             stations: Stations::new(registry.try_clone()?, timing.deadline, connections_max),
             peers: Peers::new(lane, registry.try_clone()?, handle.clone(), setup),
             pings: Pings::new(registry.try_clone()?),
-            lines: Lines::new(registry.try_clone()?, fence.clone()),
+            lines: Lines::new(registry.try_clone()?, fence.clone(), addresses.holder.ways()),
             fence,
             addresses,
             history,

@@ -37,6 +37,8 @@ use crate::{Error, Options, path_checks, peer_port, roster};
 const STATION_CONNECTIONS_MAX: usize = 16_384;
 /// How often the wall clock is checked for steps, and the cells for moves.
 const STEP_CHECK_GAP: Duration = Duration::from_secs(1);
+/// How long a start waits for host names, so that it can refuse a fence that can't be raised.
+const NAME_TIME_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct Supervisor {
     options: Options,
@@ -84,6 +86,7 @@ impl Supervisor {
             setup.roster.save_in(&options.data, setup.keys.plant_id())?;
         }
         let releases = Releases::load(&options.data)?;
+        qgate_names::learn(&setup.plant, &setup.name, NAME_TIME_MAX);
         // This comes first, since it adds the routes to controllers that share a floating address.
         let addresses = Addresses::start()?;
         addresses.set_plant(&setup.plant, &setup.name);
@@ -142,6 +145,8 @@ impl Supervisor {
         let mut wall_clock = StepWatch::new(clock::slewed_now());
         loop {
             releases::remind(&mut self);
+            let setup = self.setup();
+            qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);
             match orders.recv_timeout(STEP_CHECK_GAP) {
                 Ok(Order::Reload) => {
                     let error = self.reload().err().map(|error| error.to_string());
@@ -234,12 +239,11 @@ impl Supervisor {
         room_for_stations(new, crate::make_room_for_files()?)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
+        let admin = self.admin.prepare(new.served().clone())?;
         self.close_forgotten_cells(new)?;
         self.apply(new)?;
         self.set_move_error(None);
-        if let Err(error) = self.admin.reload(new.served().clone()) {
-            tracing::error!("the admin port keeps its old keys: {error}");
-        }
+        self.admin.reload(admin);
         Ok(())
     }
 

@@ -65,10 +65,13 @@ pub(crate) fn connect(
     purpose: Purpose,
 ) -> Result<Outbound, HandshakeError> {
     let node = setup.plant.node(peer).ok_or(HandshakeError::UnknownNode)?;
-    let address = node.address(node.peer_port).resolve()?;
+    let name = node.address(node.peer_port);
+    let address = qgate_names::within(&name, STEP_TIME_MAX).map_err(HandshakeError::Io)?;
     let socket = socket(setup.node().bind, address)?;
     // The kernel would wait a second to repeat a lost SYN. A fresh attempt is quicker.
-    socket.connect_timeout(&address.into(), setup.patience())?;
+    socket
+        .connect_timeout(&address.into(), setup.patience())
+        .inspect_err(|_| qgate_names::doubt(&name))?;
     let socket = TcpStream::from(socket);
     set_options(&socket, STEP_TIME_MAX)?;
 

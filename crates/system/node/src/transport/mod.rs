@@ -2,6 +2,8 @@
 
 mod channel;
 pub(crate) mod handshake;
+mod trusted;
 pub(crate) mod wire;
 
 pub(crate) use self::channel::PeerChannel;
+pub(crate) use trusted::Trusted;

@@ -12,8 +12,9 @@ use hyper::Uri;
 use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::rt::TokioIo;
-use qgate_config::{KeyError, Plant, PublicKeys, Tls};
+use qgate_config::{Address, KeyError, Plant, PublicKeys, Tls};
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -22,6 +23,7 @@ use crate::tls::alpn;
 
 /// Long enough for TCP to send a lost SYN again, which it does after a second.
 pub(super) const ANSWER_TIME_MAX: Duration = Duration::from_millis(1500);
+const NAME_CHECK_GAP: Duration = Duration::from_millis(2);
 
 /// How a caller proves itself.
 pub(crate) enum Credential {
@@ -38,7 +40,11 @@ pub(super) struct Connector {
 
 impl Connector {
     pub(super) async fn connect(&self, node: &str) -> Result<Stream, ClientError> {
-        within(ANSWER_TIME_MAX, self.handshake(node)).await
+        let stream = within(ANSWER_TIME_MAX, self.handshake(node)).await;
+        if let (Err(_), Some(node)) = (&stream, self.plant.node(node)) {
+            qgate_names::doubt(&node.address(node.admin_port));
+        }
+        stream
     }
 
     async fn handshake(&self, name: &str) -> Result<Stream, ClientError> {
@@ -50,7 +56,7 @@ impl Connector {
             Credential::Node(tls) => ((*tls.client_config(name)).clone(), alpn::NODE),
         };
         config.alpn_protocols = vec![protocol.to_vec()];
-        let socket = TcpStream::connect((&*node.host, node.admin_port)).await?;
+        let socket = open(&node.address(node.admin_port)).await?;
         socket.set_nodelay(true)?;
         let connector = TlsConnector::from(Arc::new(config));
         let stream = connector.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await;
@@ -63,6 +69,18 @@ impl Connector {
             return Err(ClientError::Failed("that is not its admin port".into()));
         }
         Ok(Stream(TokioIo::new(stream)))
+    }
+}
+
+/// Tokio's own look-ups would take the threads that the admin port's answers need.
+async fn open(address: &Address) -> io::Result<TcpStream> {
+    loop {
+        match qgate_names::known(address) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => sleep(NAME_CHECK_GAP).await,
+            found => {
+                return TcpStream::connect(found?).await;
+            }
+        }
     }
 }
 

@@ -16,6 +16,7 @@ use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::connections::Connections;
+use super::identity::Identity;
 use super::routes;
 use super::shared::{Channel, Shared};
 use crate::tls::alpn;
@@ -57,12 +58,16 @@ async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::R
         return http(stream, Channel::Plain, router).await;
     }
     let mut identity = shared.identity.clone();
-    identity.mark_unchanged();
+    let first = identity.borrow_and_update().clone();
     let (stream, channel) = timeout(REQUEST_TIMEOUT, handshake(stream, shared)).await??;
+    // A key is checked once for each connection, and a token once for an answer that may never end.
+    let must_prove_again = |new: &Arc<Identity>| match channel {
+        Channel::Node => !Arc::ptr_eq(new, &first),
+        _ => new.access != first.access,
+    };
     tokio::select! {
         result = http(stream, channel, router) => result,
-        // A node's key is checked once per connection, and may just have been retired.
-        _ = identity.changed(), if channel == Channel::Node => Ok(()),
+        _ = identity.wait_for(must_prove_again) => Ok(()),
     }
 }
 

@@ -32,7 +32,7 @@ use shared::Shared;
 const NICE_HTTP: i32 = 10;
 /// A query can keep a core busy for minutes, so it gets only what nothing else wants.
 const NICE_QUERY: i32 = 19;
-/// For calls into the backend, and for looking up other nodes' names.
+/// For calls into the backend.
 const BLOCKING_THREADS_MAX: usize = 16;
 
 /// A running admin port. Dropping it closes the port.
@@ -42,6 +42,9 @@ pub struct Server {
     thread: Option<JoinHandle<()>>,
     node: String,
 }
+
+/// A plant file and its keys, which a [`Server`] can take up without fail.
+pub struct Reload(Identity);
 
 impl Server {
     /// Opens `node`'s admin port.
@@ -58,12 +61,15 @@ impl Server {
         Ok(Self { identity: Some(sender), thread: Some(thread), node: node.to_owned() })
     }
 
-    /// Takes up a changed plant file or changed keys, except for the port's own address. It reads
-    /// files, so it doesn't belong on the event loop. After an error the old ones stay in use.
-    pub fn reload(&self, plant: Arc<Plant>) -> Result<(), StartError> {
-        let identity = Arc::new(Identity::load(plant, &self.node)?);
-        self.identity.as_ref().expect("only dropping takes it").send_replace(identity);
-        Ok(())
+    /// Reads the keys that go with a changed plant file, and changes nothing yet. This doesn't
+    /// belong on the event loop.
+    pub fn prepare(&self, plant: Arc<Plant>) -> Result<Reload, StartError> {
+        Ok(Reload(Identity::load(plant, &self.node)?))
+    }
+
+    /// Takes up a changed plant file or changed keys, except for the port's own address.
+    pub fn reload(&self, Reload(identity): Reload) {
+        self.identity.as_ref().expect("only dropping takes it").send_replace(Arc::new(identity));
     }
 }
 

@@ -80,7 +80,8 @@ fn replaced_keys_stop_working_after_a_reload() {
     let new = Client::new(&rig.plant).unwrap();
     assert!(matches!(new.report("a"), Err(ClientError::Distrust(_))));
 
-    rig.servers[0].as_ref().unwrap().reload(rig.plant.clone()).unwrap();
+    let server = rig.servers[0].as_ref().unwrap();
+    server.reload(server.prepare(rig.plant.clone()).unwrap());
     assert!(matches!(old.report("a"), Err(ClientError::Distrust(_))));
     assert!(new.report("a").is_ok());
 }

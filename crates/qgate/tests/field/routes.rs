@@ -1,0 +1,93 @@
+//! Routes, interfaces and addresses that change under a running cell.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use qgate_netlab::Host;
+
+use crate::addresses::{
+    FLOATING, GATE, SOURCE, addressed, attach, await_problem, holder, retrofit,
+};
+use crate::recorder::{Recorder, receive, send};
+use crate::rig::{Lan, PORT, Rig, eventually};
+use crate::station::{Station, connect, write_pdu};
+
+/// Longer than a node takes to look at its routes again.
+const SURVEYS: Duration = Duration::from_secs(3);
+
+/// A finished retrofit whose controller is served from the nodes' own addresses. It isn't running.
+fn retrofitted() -> (Rig, Recorder, [Host; 2]) {
+    let (mut rig, device, plc, isolated) = retrofit();
+    plc.sh("ip link del wire");
+    attach(&plc, &isolated);
+    rig.plant.transit_max = qgate_config::Plant::default().transit_max;
+    rig.plant.cells[0].controllers[0].use_source_address = false;
+    (rig, device, [plc, isolated])
+}
+
+fn working_station(rig: &Rig) -> Station {
+    let station = rig.lan().floor.run(|| Station::reconnecting(GATE, 0));
+    station.wait_until_working();
+    station
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_leader_whose_route_leads_to_the_gate_does_not_write_to_it() {
+    let (mut rig, _device, _hosts) = retrofitted();
+    rig.start_all();
+    // The holder would not reach itself, so a busy station draws the lead to another node.
+    let leader = (holder(&rig, FLOATING) + 1) % 3;
+    let busy = rig.lan().floor.run(|| Station::reconnecting(rig.gate(leader, PORT), 1));
+    eventually("the lead has moved", || (holder(&rig, SOURCE) == leader).then_some(()));
+    busy.wait_until_working();
+    let detour = format!("{FLOATING} dev {}", Lan::INTERFACE);
+    rig.lan().nodes[leader].sh(&format!("ip route replace {detour}"));
+    sleep(SURVEYS);
+    rig.lan().nodes[leader].sh(&format!("ip route del {detour}"));
+    busy.finish();
+    working_station(&rig).finish();
+    let from_the_floor = format!("{}:", Lan::FLOOR);
+    for write in rig.writes(0) {
+        assert!(write["station"].as_str().unwrap().starts_with(&from_the_floor), "{write}");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_node_that_starts_with_its_isolated_interface_down_has_no_route_to_the_gate() {
+    let (mut rig, _device, _hosts) = retrofitted();
+    rig.lan().nodes[0].sh("ip link set isolated down");
+    rig.init();
+    (0..3).for_each(|node| rig.start(node));
+    await_problem(&rig, "needs a second interface");
+    working_station(&rig);
+    assert!(rig.lan().nodes[0].try_sh(&format!("ip route get {FLOATING}")).is_err());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn writes_wait_for_a_new_source_address_that_no_node_can_hold() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    let mut rig = addressed(lan, device.address);
+    rig.plant.transit_max = qgate_config::Plant::default().transit_max;
+    rig.start_all();
+    holder(&rig, SOURCE);
+    let taken = [10, 0, 0, 61].into();
+    rig.lan().floor.sh(&format!("ip addr add {taken}/24 dev switch"));
+    rig.plant.cells[0].source_address = Some(taken);
+    rig.init();
+    (0..3).for_each(|node| rig.reload(node));
+    await_problem(&rig, "is in use by the host");
+
+    let mut station = rig.lan().floor.run(|| connect(rig.gate(0, PORT)));
+    station.set_read_timeout(Some(SURVEYS)).unwrap();
+    send(&mut station, &(1, 1, write_pdu(0, 1))).unwrap();
+    assert!(receive(&mut station).is_err());
+    assert_eq!(device.take_writer(), None);
+
+    rig.lan().floor.sh(&format!("ip addr del {taken}/24 dev switch"));
+    let _station = working_station(&rig);
+    assert_eq!(eventually("a write comes", || device.take_writer()).ip(), taken);
+}

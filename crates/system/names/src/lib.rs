@@ -1,0 +1,146 @@
+//! The process's one book of host names.
+//!
+//! The C library's resolver blocks for as long as a name server is silent, so it runs only on this
+//! crate's threads. Everything else reads the last answer, which stands until there is a newer one.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use qgate_config::{Address, Plant};
+
+/// How soon a name that is in use is looked up again.
+const REFRESH_GAP: Duration = Duration::from_secs(60);
+/// The same, if it didn't resolve or its address didn't answer.
+const RETRY_GAP: Duration = Duration::from_secs(1);
+/// Look-ups at once. Further names wait their turn.
+const THREADS_MAX: usize = 32;
+
+static BOOK: LazyLock<Mutex<Book>> = LazyLock::new(Mutex::default);
+static ANSWERED: Condvar = Condvar::new();
+
+#[derive(Default)]
+struct Book {
+    entries: HashMap<String, Entry>,
+    queue: VecDeque<String>,
+    threads: usize,
+    changes: u64,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// The last address, or else the last reason why there is none.
+    answer: Option<Result<IpAddr, String>>,
+    answered_at: Option<Instant>,
+    is_asked: bool,
+    is_doubted: bool,
+}
+
+/// The last known address, without waiting. The error is `WouldBlock` until a first answer has come.
+pub fn known(address: &Address) -> io::Result<SocketAddr> {
+    within(address, Duration::ZERO)
+}
+
+/// Like [`known`], but waits up to `limit` for a first answer.
+pub fn within(address: &Address, limit: Duration) -> io::Result<SocketAddr> {
+    let Address { host, port } = address;
+    if let Ok(ip) = host.parse() {
+        return Ok(SocketAddr::new(ip, *port));
+    }
+    let mut book = BOOK.lock();
+    book.ask_if_due(host);
+    ANSWERED.wait_while_for(&mut book, |book| book.entries[host].answer.is_none(), limit);
+    match &book.entries[host].answer {
+        Some(Ok(ip)) => Ok(SocketAddr::new(*ip, *port)),
+        Some(Err(reason)) => Err(io::Error::other(reason.clone())),
+        None => Err(io::Error::new(io::ErrorKind::WouldBlock, "the name server hasn't answered")),
+    }
+}
+
+/// Notes a failure to connect. The name may stand for another address by now.
+pub fn doubt(address: &Address) {
+    let mut book = BOOK.lock();
+    if let Some(entry) = book.entries.get_mut(&address.host) {
+        entry.is_doubted = true;
+        book.ask_if_due(&address.host);
+    }
+}
+
+/// Asks for the names of `node`'s controllers and peers, and waits up to `limit` for them all.
+pub fn learn(plant: &Plant, node: &str, limit: Duration) {
+    let controllers = plant.cells_of(node).flat_map(|cell| &cell.controllers);
+    let peers = plant.peers_of(node).map(|peer| peer.address(peer.peer_port));
+    let addresses = Vec::from_iter(controllers.map(|it| it.address.clone()).chain(peers));
+    addresses.iter().for_each(|address| drop(known(address)));
+    let started = Instant::now();
+    addresses.iter().for_each(|it| drop(within(it, limit.saturating_sub(started.elapsed()))));
+}
+
+/// A number that rises whenever a name gets its first address, or another.
+pub fn changes() -> u64 {
+    BOOK.lock().changes
+}
+
+impl Book {
+    fn ask_if_due(&mut self, host: &str) {
+        let entry = self.entries.entry(host.to_owned()).or_default();
+        let gap = if entry.is_doubted { RETRY_GAP } else { REFRESH_GAP };
+        if !entry.is_asked && entry.answered_at.is_none_or(|at| at.elapsed() >= gap) {
+            entry.is_asked = true;
+            self.queue.push_back(host.to_owned());
+        }
+        if !self.queue.is_empty() && self.threads < THREADS_MAX {
+            // If there is no thread to be had, the next caller tries again.
+            let thread = thread::Builder::new().name("qgate-names".into()).spawn(look_up_queue);
+            self.threads += usize::from(thread.is_ok());
+        }
+    }
+
+    fn note(&mut self, host: &str, found: io::Result<IpAddr>) {
+        let entry = self.entries.get_mut(host).expect("no entry is ever removed");
+        (entry.is_asked, entry.answered_at) = (false, Some(Instant::now()));
+        entry.is_doubted = found.is_err();
+        let found = found.map_err(|error| error.to_string());
+        if found.is_ok() || !matches!(entry.answer, Some(Ok(_))) {
+            self.changes += u64::from(found.is_ok() && entry.answer.as_ref() != Some(&found));
+            entry.answer = Some(found);
+        }
+    }
+}
+
+fn look_up_queue() {
+    let mut book = BOOK.lock();
+    while let Some(host) = book.queue.pop_front() {
+        let address = Address { host, port: 0 };
+        let found = MutexGuard::unlocked(&mut book, || address.resolve());
+        book.note(&address.host, found.map(|it| it.ip()));
+        ANSWERED.notify_all();
+    }
+    book.threads -= 1;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_outlasts_a_failed_look_up_but_not_a_new_answer() {
+        let mut book = Book::default();
+        book.entries.insert("oven".into(), Entry::default());
+        let [first, second] = [1, 2].map(|number| IpAddr::from([10, 0, 0, number]));
+        for (found, address, changes) in [
+            (None, None, 0),
+            (Some(first), Some(first), 1),
+            (None, Some(first), 1),
+            (Some(first), Some(first), 1),
+            (Some(second), Some(second), 2),
+        ] {
+            book.note("oven", found.ok_or(io::ErrorKind::NotFound.into()));
+            let answer = book.entries["oven"].answer.clone().unwrap();
+            assert_eq!((answer.ok(), book.changes), (address, changes));
+        }
+    }
+}
