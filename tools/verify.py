@@ -10,6 +10,7 @@ It needs the packages `cryptography` and `zstandard`. Exit 0: intact. Exit 1: no
 import argparse
 import hashlib
 import json
+import re
 import struct
 import sys
 import tomllib
@@ -23,7 +24,7 @@ import zstandard
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE = 2, 7, 12, 3, 6
+TERM, WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE = 1, 2, 7, 12, 3, 6
 LOSS_ACCEPTED = 8
 # Where the time lies in each kind of record that has one.
 TIME_OFFSETS = {1: 9} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12), 17)
@@ -81,6 +82,10 @@ class Signers:
     keys: dict[str, list[bytes]]
     # The nodes that the cell has moved away from, and how many records each may sign.
     former: dict[str, int]
+
+    def counts(self, head: Head) -> bool:
+        """Whether its node still belonged to the cell for those records."""
+        return head.length <= self.former.get(head.node, head.length)
 
     def signed(self, head: Head) -> bool:
         names = b"".join(struct.pack(">I", len(n)) + n for n in (self.plant, self.cell.encode()))
@@ -258,28 +263,54 @@ def exported_records(first: int, lines: Iterable[str]) -> Iterator[Record]:
         yield Record(index, body, head)
 
 
+def outcomes(body: bytes) -> Iterator[tuple[int, int | None]]:
+    """The index of each write that a record of outcomes names, and its wait if it was forwarded."""
+    fields = Reader(body[1:])
+    while fields.offset < len(fields.data):
+        index, code = fields.unsigned(8), fields.unsigned(1)
+        fields.take(1 if code == 1 else 0)
+        yield index, fields.unsigned(4) if code >= 2 else None
+        fields.take(fields.unsigned({3: 1, 5: 2}.get(code, 0)))
+
+
+def logged_by(record: Record, arrivals: dict[int, int | None]) -> int | None:
+    """A moment by which all records before those in `arrivals` were logged, if this shows one."""
+    if record.body[0] == TERM:
+        return record.time()
+    if record.body[0] in (WRITE_1, WRITE_2, WRITE_3):
+        arrivals[record.index] = record.time()
+    elif record.body[0] == OUTCOMES:
+        for index, wait in outcomes(record.body):
+            arrival = arrivals.pop(index, None)
+            if arrival is not None and wait is not None:
+                return arrival + wait
+    return None
+
+
 def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) -> Proof:
     """Holds the records against the heads."""
-    counted = (head for head in heads if head.length <= signers.former.get(head.node, head.length))
-    waiting = sorted(counted, key=lambda head: -head.length)
+    waiting = sorted(filter(signers.counts, heads), key=lambda head: -head.length)
     proof, time = Proof(), None
-    # Each node's longest head, and the time of the last record below it.
-    longest: dict[str, tuple[int, int | None]] = {}
+    start, arrivals = None, dict[int, int | None]()
+    # Each node's longest head, and the times at which the records below it start and end.
+    longest: dict[str, tuple[int, int | None, int | None]] = {}
     for record in records:
         proof.length, time = record.index + 1, record.time() or time
-        proof.first_time = proof.first_time or time
+        start = start or logged_by(record, arrivals)
         if record.body[0] == NOTE and record.body[25] == LOSS_ACCEPTED:
             proof.losses.append(record.index)
         while waiting and waiting[-1].length <= proof.length:
             head = waiting.pop()
             if (head.length, head.hash) != (proof.length, record.hash) or not signers.signed(head):
                 raise NotIntact(f"{head.node!r} didn't sign these first {head.length} records")
-            longest[head.node] = proof.length, time
+            longest[head.node] = proof.length, start, time
     if waiting:
         raise NotIntact(f"the records from {proof.length} on were cut off")
     if len(longest) < 2:
         raise NotIntact("the records lack the signatures of two nodes")
-    proof.signed, proof.last_time = sorted(longest.values(), key=lambda pair: pair[0])[-2]
+    proof.signed, start, time = sorted(longest.values(), key=lambda reach: reach[0])[-2]
+    if start is not None and time is not None:
+        proof.first_time, proof.last_time = start, max(start, time)
     return proof
 
 
@@ -290,7 +321,10 @@ def read_keys(folder: Path, cell: str) -> Signers:
     }
     roster = folder / "roster"
     cells = tomllib.loads(roster.read_text())["cells"] if roster.exists() else {}
-    placement = cells.get(cell, {"nodes": list(keys)})
+    by_name = {name.lower(): placement for name, placement in cells.items()}
+    if cell.lower() not in by_name:
+        print("The roster lacks this cell, so any two of the plant's nodes count.")
+    placement = by_name.get(cell.lower(), {"nodes": list(keys)})
     former = placement.get("former", {})
     keys = {node: keys[node] for node in keys if node in placement["nodes"] or node in former}
     return Signers(bytes.fromhex((folder / "plant.id").read_text()), cell, keys, former)
@@ -304,14 +338,23 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
         keys = {node: list(map(bytes.fromhex, keys)) for node, keys in manifest["keys"].items()}
         plant, former = bytes.fromhex(manifest["plant"]), manifest.get("former", {})
         signers = Signers(plant, manifest["cell"], keys, former)
+        if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}", signers.cell):
+            raise NotIntact(f"{signers.cell!r} can't be a cell's name")
         if key_folder:
             signers = read_keys(key_folder, signers.cell)
         else:
             print("Compare these keys with the plant's own:", json.dumps(manifest["keys"]))
+            print(
+                f"They must be those of cell {signers.cell}, with the former nodes",
+                json.dumps(former),
+            )
         heads = [
             Head(h["node"], h["len"], bytes.fromhex(h["hash"]), bytes.fromhex(h["signature"]))
             for h in manifest["heads"]
         ]
+        used = [set(signers.keys.get(head.node, [])) for head in heads]
+        if len(heads) != 2 or used[0] & used[1] or not all(map(signers.counts, heads)):
+            raise NotIntact("an export has one head of each of two nodes, and no other")
         return prove(exported_records(manifest["first"], lines), heads, signers)
 
 

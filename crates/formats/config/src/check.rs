@@ -316,10 +316,7 @@ impl Section {
     }
 
     fn name(self, key: &'static str, name: &str) -> Checked {
-        if name.len() <= NAME_LEN_MAX
-            && name.starts_with(|c: char| c.is_ascii_alphanumeric())
-            && name.chars().all(is_name_char)
-        {
+        if is_name(name) {
             return Ok(());
         }
         let message = format!(
@@ -328,6 +325,13 @@ impl Section {
         );
         self.fail(key, message)
     }
+}
+
+/// Whether a plant file could give this name to a node, a cell, a controller or a station.
+pub fn is_name(name: &str) -> bool {
+    name.len() <= NAME_LEN_MAX
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(is_name_char)
 }
 
 pub(crate) fn is_name_char(c: char) -> bool {

@@ -20,6 +20,7 @@ mod tls;
 mod values;
 
 pub use canonical::Fingerprint;
+pub use check::is_name;
 pub use draft::{Draft, READER_NOTE_INTERVAL};
 pub use file::PlantError;
 pub use grant::{Grant, Scope};

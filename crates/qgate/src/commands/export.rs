@@ -45,7 +45,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     else {
         return check(&args.check.expect("clap demands it or the others"));
     };
-    let plant = Plant::load(&plant)?;
+    let plant = Plant::load(&plant)?.placed()?;
     let tags = tags.as_ref().or(plant.tags.as_ref()).map(|file| Tags::load(file));
     let tags = tags.transpose()?.unwrap_or_default();
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
@@ -76,7 +76,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn check(file: &Path) -> anyhow::Result<ExitCode> {
     let (report, signers) = verify::verify_export(&Source::open(&file.into(), None)?)?;
-    println!("Compare these with the plant's own plant.id and NODE.pub files:\n{signers}");
+    println!("Compare these with the plant's own plant.id, NODE.pub files and roster:\n{signers}");
     println!("No signature covers an export's tags, or its values from before its first record.");
     write!(io::stdout(), "{report}")?;
     Ok(exit_code(&report))

@@ -44,6 +44,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let tags = args.tags.as_ref().or(plant.as_ref().and_then(|plant| plant.tags.as_ref()));
     let source = args.place.as_ref().map(|place| Source::open(place, args.archive.as_ref()));
     let source = source.transpose()?;
+    if let Some((source, plant)) = source.as_ref().zip(plant.as_ref()) {
+        source.check_signers(plant)?;
+    }
     let tags = tags.map(|file| Tags::load(file)).transpose()?;
     let tags = tags.or_else(|| source.as_ref()?.tags()).unwrap_or_default();
     let labels = Labels { plant: plant.as_ref(), tags: tags.into() };

@@ -57,7 +57,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 pub(super) fn exit_code(report: &Report) -> ExitCode {
-    if report.is_intact() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    match (report.is_intact(), report.is_proved()) {
+        (true, true) => ExitCode::SUCCESS,
+        (true, false) => ExitCode::from(2),
+        (false, _) => ExitCode::FAILURE,
+    }
 }
 
 /// Draws a bar on standard error, if that is a terminal, until `ended` closes.

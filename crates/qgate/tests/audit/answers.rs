@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use qgate_chain::{Record, Topic, Write, WriteVersion};
+use qgate_audit::log::{Time, Utc};
+use qgate_chain::{Record, Topic, WallTime, Write, WriteVersion};
 
 use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, pad, settle};
 use crate::site::{Site, traffic};
@@ -125,8 +126,8 @@ fn verify_reports_a_loss_that_was_accepted() {
 }
 
 impl Site {
-    /// Exports folder `a` from record `first` on by editing a whole export, and gives the time of
-    /// the first write that is left.
+    /// Exports folder `a` from record `first` on by editing a whole export, and gives the time at
+    /// which the first write that is left was sent.
     fn export_without_front(&self, file: &str, first: usize) -> String {
         let export = self.qgate("export plant a --cell paint").expect(0, "Exported").out;
         let lines = Vec::from_iter(export.lines());
@@ -134,6 +135,8 @@ impl Site {
         fs::write(self.path(file), [&[&*manifest], &lines[1 + first..]].concat().join("\n"))
             .unwrap();
         let left = self.qgate(&format!("log a --cell paint --format jsonl --start {first}")).json();
-        left[0]["time"].as_str().unwrap().to_owned()
+        let sent = left.iter().find(|line| line["outcome"] == "forwarded").unwrap();
+        let arrived = sent["time"].as_str().unwrap().parse::<Time>().unwrap().0.as_microsecond();
+        Utc(WallTime(arrived + sent["waited_us"].as_i64().unwrap())).to_string()
     }
 }

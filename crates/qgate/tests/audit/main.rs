@@ -4,6 +4,7 @@ mod answers;
 mod archive;
 mod export;
 mod feed;
+mod forgeries;
 mod labels;
 mod log;
 mod many_cells;

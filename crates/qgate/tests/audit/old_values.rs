@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use qgate_chain::Outcome;
+use qgate_chain::{Outcome, Write};
 use qgate_history::{Folder, SEGMENT_RECORDS};
 use serde_json::{Value, json};
 
@@ -82,4 +82,24 @@ fn a_tag_that_runs_past_the_last_address_does_not_stop_a_reader() {
     assert!(edited != export);
     fs::write(site.path("export"), edited).unwrap();
     site.qgate("log export --register 62").expect(0, "holding 62 = 4");
+}
+
+#[test]
+fn a_node_refuses_to_keep_more_old_values_than_it_has_room_for() {
+    let mut bodies = traffic(0);
+    for gateway in ["g0", "g1", "g2", "g3"] {
+        for (unit, start) in (1..248).flat_map(|unit| (0..33).map(move |n| (unit, n * 1968u16))) {
+            let pdu = [&[15][..], &start.to_be_bytes(), &[7, 176, 246], &[0; 246]].concat();
+            settle(&mut bodies, Write { unit, ..command(gateway, 0, &pdu) }, CONFIRMED);
+        }
+    }
+    // The last write is alone in its block.
+    let first = bodies.len().next_multiple_of(4096);
+    pad(&mut bodies, first);
+    settle(&mut bodies, command("oven", 0, &[6, 0, 1, 0, 1]), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    let changes = |more| site.serve("log", &format!("cell=paint&changes=true&last=1{more}"));
+    assert!(changes("").unwrap_err().contains("no room"));
+    assert!(changes("&register=1").unwrap().contains("\"old_values\":[null]"));
+    assert!(site.serve("export", &format!("cell=paint&start={first}")).is_ok());
 }

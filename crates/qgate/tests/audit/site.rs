@@ -36,14 +36,14 @@ pub(crate) fn traffic(writes: u64) -> Bodies {
     Traffic::new("paint", writes, 1).collect()
 }
 
+fn node_section(name: &str, host: u8) -> String {
+    format!("[[node]]\nname='{name}'\nhost='127.0.0.{host}'\npeer_port=7400\nadmin_port=7401\n")
+}
+
 impl Site {
     pub(crate) fn new() -> Self {
         let root = TempDir::new().unwrap();
-        let nodes = NODES.iter().zip(1..).map(|(name, host)| {
-            format!(
-                "[[node]]\nname='{name}'\nhost='127.0.0.{host}'\npeer_port=7400\nadmin_port=7401\n"
-            )
-        });
+        let nodes = NODES.iter().zip(1..).map(|(name, host)| node_section(name, host));
         let cell = "[[cell]]\nname='paint'\nnodes=['a','b','c']\n\
                     [[cell.controller]]\nname='oven'\naddress='127.0.0.9:5020'\nport=6001\n";
         fs::write(root.path().join("plant"), nodes.collect::<String>() + cell).unwrap();
@@ -69,6 +69,18 @@ impl Site {
             .unwrap();
     }
 
+    /// Adds nodes that guard nothing, with their keys and a roster.
+    pub(crate) fn add_nodes(&mut self, names: &[&str]) {
+        for (name, host) in names.iter().zip(4..) {
+            self.extend_plant(&node_section(name, host));
+        }
+        self.plant = Plant::load(self.path("plant")).unwrap();
+        keys::init(&self.plant).unwrap();
+        let admit =
+            |roster: &mut keys::Roster| roster.admit(&mut self.plant.clone(), None).map(drop);
+        keys::Roster::update(&self.plant, admit).unwrap();
+    }
+
     pub(crate) fn source(&self, node: &str) -> Source {
         Source::open(&self.path(node).as_path().into(), None).unwrap()
     }
@@ -84,6 +96,16 @@ impl Site {
 
     /// The heads that `nodes` would sign as `bodies` are committed.
     pub(crate) fn sign(&self, nodes: &[&str], bodies: &[Vec<u8>]) -> Vec<SignedHead> {
+        self.sign_as("paint", nodes, bodies)
+    }
+
+    /// The same, for a cell of any name.
+    pub(crate) fn sign_as(
+        &self,
+        cell: &str,
+        nodes: &[&str],
+        bodies: &[Vec<u8>],
+    ) -> Vec<SignedHead> {
         let id = PlantId::load(&self.plant).unwrap();
         let secrets: Vec<_> =
             nodes.iter().map(|n| NodeSecret::load(&self.plant, n).unwrap()).collect();
@@ -92,7 +114,7 @@ impl Site {
             len += run.len() as u64;
             hash = run.iter().fold(hash, |hash, body| hash.link(body));
             heads.extend(nodes.iter().zip(&secrets).map(|(node, secret)| {
-                SignedHead::sign(secret.signing_key(), &id.0, "paint", node, len, hash)
+                SignedHead::sign(secret.signing_key(), &id.0, cell, node, len, hash)
             }));
         }
         heads

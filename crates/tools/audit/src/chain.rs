@@ -1,10 +1,10 @@
 //! One copy of one cell's chain, wherever its parts are stored.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use qgate_chain::{Hash, Record, WallTime};
+use qgate_chain::{Hash, Outcome, Record, WallTime};
 use qgate_history::{
     BLOCK_RECORDS, Block, Damage, Flaw, Records, SEGMENT_RECORDS, Scope, Segment, SignedHead,
     Snapshot, block_of, segment_of,
@@ -260,25 +260,46 @@ impl Chain {
         }
     }
 
-    /// The times of the first and the last of `records` that have one.
+    /// The time, if any, whose forwarded writes are all among `records`, by the nodes' clocks.
     pub(crate) fn period(
         &self,
         records: Range<u64>,
     ) -> Result<Option<(WallTime, WallTime)>, Error> {
-        let times = |run: u64| {
+        let Some(from) = self.start_of_period(records.clone())? else { return Ok(None) };
+        // No record is logged before its time.
+        for run in Vec::from_iter(self.runs(records.clone())).into_iter().rev() {
             let run = self.run(run)?;
             let held = run.iter().filter(|linked| records.contains(&linked.index));
-            Ok(Vec::from_iter(held.filter_map(|linked| linked.record().time())))
-        };
-        let runs = Vec::from_iter(self.runs(records.clone()));
-        let end = |run: &u64, pick: fn(&[WallTime]) -> Option<&WallTime>| {
-            times(*run).map(|times| pick(&times).copied()).transpose()
-        };
-        let first: Option<Result<_, Error>> = runs.iter().find_map(|run| end(run, <[_]>::first));
-        let last = runs.iter().rev().find_map(|run| end(run, <[_]>::last));
-        // Records enter the chain a moment after their times, and not always in that order.
-        let ends = first.transpose()?.zip(last.transpose()?);
-        Ok(ends.map(|(first, last)| (first, last.max(first))))
+            if let Some(last) = held.filter_map(|linked| linked.record().time()).last() {
+                return Ok(Some((from, last.max(from))));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A moment by which all the records before `records` had been logged. A refused write or a note
+    /// may be logged long after its time, so only a new leader or the sending of a write shows one.
+    fn start_of_period(&self, records: Range<u64>) -> Result<Option<WallTime>, Error> {
+        let mut arrivals = BTreeMap::new();
+        for run in self.walk(records.clone()) {
+            for linked in run?.iter().filter(|linked| records.contains(&linked.index)) {
+                match linked.record() {
+                    Record::Term { time, .. } => return Ok(Some(time)),
+                    Record::Write(write) => _ = arrivals.insert(linked.index, write.time),
+                    Record::Outcomes(outcomes) => {
+                        for (of, outcome) in outcomes {
+                            if let (Some(time), Outcome::Forwarded { waited_us, .. }) =
+                                (arrivals.remove(&of), outcome)
+                            {
+                                return Ok(Some(WallTime(time.0.saturating_add(waited_us.into()))));
+                            }
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The stored heads that end in the segment that starts at `first`, shortest first.

@@ -12,6 +12,8 @@ pub enum Error {
         "{cell} in {place} is not intact at {damage}; run `qgate verify`, and read another node's copy"
     )]
     Damaged { cell: String, place: String, damage: Damage },
+    #[error("{place} is not intact: two nodes of {cell} haven't signed it; run `qgate verify`")]
+    Unsigned { cell: String, place: String },
     #[error("{place} is not intact: {damage}; read another node's copy")]
     DamagedLog { place: String, damage: qgate_store::LogDamage },
     #[error(
@@ -41,6 +43,8 @@ pub enum Error {
     Store(#[from] qgate_store::Error),
     #[error(transparent)]
     Keys(#[from] qgate_config::KeyError),
+    #[error(transparent)]
+    Roster(#[from] Box<qgate_config::keys::RosterError>),
 }
 
 fn indented(lines: &[String]) -> String {

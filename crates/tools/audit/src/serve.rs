@@ -7,7 +7,7 @@ use qgate_config::{Plant, PublicKeys};
 
 use crate::error::Error;
 use crate::log::{self, Labels, Note, Query};
-use crate::search::{self, Gap, Item, Local, Request, Searcher};
+use crate::search::{self, Budget, Gap, Item, Local, Request, Searcher};
 use crate::signers::Signers;
 use crate::source::Source;
 use crate::tags::Tags;
@@ -61,7 +61,8 @@ pub fn serve(
             }
             let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
             let out = &mut Heartbeat::new(out, SILENCE_MAX);
-            export::write(&chain, &window, &signers, &Tags::default(), out).map(drop)
+            let (budget, tags) = (Budget::of_searches(), Tags::default());
+            export::write_within(budget, &chain, &window, &signers, &tags, out).map(drop)
         }
         "heads" => witness::answer(&source, query, out),
         _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or export"))),

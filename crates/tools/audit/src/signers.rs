@@ -29,6 +29,9 @@ pub struct Signers {
     /// The nodes that the cell has moved away from, each with how many records it may sign.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former: BTreeMap<String, u64>,
+    /// Nothing says which nodes held the cell, so these are all the plant's.
+    #[serde(skip)]
+    pub is_open: bool,
 }
 
 /// Bytes that JSON shows in hexadecimal.
@@ -45,19 +48,22 @@ pub(crate) struct HeadLine {
 }
 
 impl Signers {
-    /// The nodes of `cell`. If it has left the plant file, any of the plant's nodes may have been.
+    /// The nodes of `cell`, in whichever case its name is spelled. If neither the plant file nor the
+    /// roster knows it, any of the plant's nodes may have been.
     pub fn of(plant: &Plant, keys: &PublicKeys, cell: &str) -> Self {
         // The chain names its nodes too, but whoever forges a chain can write any names into it.
-        let placement = keys.placement(cell);
+        let listed = plant.cells.iter().find(|it| it.name.eq_ignore_ascii_case(cell));
+        let placement = keys.placement_in_any_case(cell);
+        let is_open = listed.is_none() && placement.is_none();
         let former = placement.map(|placement| placement.former.clone()).unwrap_or_default();
         let mut by_node = BTreeMap::<String, Vec<_>>::new();
         for (node, public) in keys.iter() {
             let has_held = placement.is_some_and(|it| it.has(node)) || former.contains_key(node);
-            if has_held || plant.cell(cell).is_none_or(|cell| cell.has_node(node)) {
+            if has_held || is_open || listed.is_some_and(|cell| cell.has_node(node)) {
                 by_node.entry(node.to_owned()).or_default().push(Hex(public.key.to_bytes()));
             }
         }
-        Self { plant: keys.plant_id().0, cell: cell.to_owned(), keys: by_node, former }
+        Self { plant: keys.plant_id().0, cell: cell.to_owned(), keys: by_node, former, is_open }
     }
 
     /// Whether the node that a head names belonged to the cell for those records.
@@ -147,7 +153,9 @@ impl fmt::Display for Signers {
         for (node, key) in self.keys.iter().flat_map(|(node, keys)| iter::repeat(node).zip(keys)) {
             write!(f, "\nnode {} {}", node.escape_debug(), hex::encode(key.0))?;
         }
-        Ok(())
+        self.former.iter().try_for_each(|(node, len)| {
+            write!(f, "\nformer node {} may sign {len} records", node.escape_debug())
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use qgate_cell::CellId;
-use qgate_config::{PlantId, PublicKeys};
+use qgate_config::{Plant, PlantId, PublicKeys};
 use qgate_history::{FileName, SignedHead, Snapshot};
 use qgate_store::{Owner, Store, Tail};
 
@@ -14,6 +14,7 @@ use crate::chain::Chain;
 use crate::error::{Error, at, unknown_name};
 use crate::export::{self, Export};
 use crate::location::Location;
+use crate::signers::Signers;
 use crate::tags::Tags;
 
 /// A place that holds chains, as it was when it was opened.
@@ -108,7 +109,18 @@ impl Source {
     /// The chain of a cell that a user named.
     pub fn chain(&self, cell: &str) -> Result<Chain, Error> {
         let cell = &self.named_cell(cell)?;
-        self.export().map_or_else(|| self.chain_or_empty(cell), |export| Ok(export.shown.clone()))
+        self.export().map_or_else(|| self.chain_or_empty(cell), |it| it.signed_by(&it.signers))
+    }
+
+    /// Refuses an export that two of its cell's nodes in `plant` haven't signed. Without the plant's
+    /// keys, it can only be held against those that it carries.
+    pub fn check_signers(&self, plant: &Plant) -> Result<(), Error> {
+        let Some(export) = self.export().filter(|_| plant.keys.exists()) else { return Ok(()) };
+        let keys = PublicKeys::load(plant)?;
+        self.check_plant(&keys)?;
+        let signers =
+            Signers::of(&plant.clone().placed().map_err(Box::new)?, &keys, &export.signers.cell);
+        export.signed_by(&signers).map(drop)
     }
 
     /// The chain of a cell that the plant file or a folder's listing named.

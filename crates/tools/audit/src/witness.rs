@@ -70,6 +70,10 @@ impl WitnessedHeads {
         Ok(Self(cells))
     }
 
+    pub(crate) fn cells(&self) -> impl Iterator<Item = &String> {
+        self.0.keys()
+    }
+
     pub(crate) fn of(&self, cell: &str) -> &[SignedHead] {
         self.0.get(cell).map_or(&[], Vec::as_slice)
     }

@@ -74,6 +74,12 @@ impl PublicKeys {
         self.roster.placement(cell)
     }
 
+    /// The same, for a name whose letters may have another case.
+    pub fn placement_in_any_case(&self, cell: &str) -> Option<&Placement> {
+        let alike = || self.roster.cells().find(|(name, _)| name.eq_ignore_ascii_case(cell));
+        self.placement(cell).or_else(|| Some(alike()?.1))
+    }
+
     /// Every key with the name of its node.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &PublicKey)> {
         self.by_node.iter().flat_map(|(name, keys)| keys.iter().map(move |key| (&**name, key)))

@@ -16,7 +16,7 @@ use crate::chain::Chain;
 use crate::error::Error;
 use crate::jsonl;
 use crate::log::{RawLine, Window};
-use crate::search::{self, Remote, Values, ValuesBefore, span_of};
+use crate::search::{self, Budget, Remote, ValuesBefore};
 use crate::signers::{HeadLine, Signers};
 use crate::source::Source;
 use crate::tags::{ListedTag, Tags};
@@ -44,6 +44,18 @@ pub fn write(
     tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
+    write_within(Budget::default(), chain, window, signers, tags, out)
+}
+
+/// The same, with only so much memory for earlier values.
+pub(crate) fn write_within(
+    budget: Budget,
+    chain: &Chain,
+    window: &Window,
+    signers: &Signers,
+    tags: &Tags,
+    out: &mut dyn Write,
+) -> Result<Written, Error> {
     let wanted = extent(chain, window)?;
     let heads = signers.prove(chain, with_outcomes(chain, wanted.clone())?)?;
     let (signed_len, end) = match &heads[..] {
@@ -55,17 +67,13 @@ pub fn write(
     let heads = heads.iter().map(HeadLine::from).collect();
     let (first, signers, tags) = (wanted.start, signers.clone(), tags.listed_for(chain.cell()));
     let format = FORMATS[FORMATS.len() - 1].into();
-    let (mut before, mut stated) = (ValuesBefore::new(chain, first)?, Values::default());
+    let mut before = ValuesBefore::new(chain, first, budget)?;
     jsonl::write(out, &Manifest { format, signers, first, heads, tags })?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
             let mut line = RawLine::new(linked.index, linked.prev, linked.body, linked.hash);
-            if let Record::Write(write) = linked.record()
-                && let Some(span) = span_of(&write).filter(|&span| !stated.covers(&write, span))
-            {
-                let values = before.of(&write, span, || Ok(out.flush()?))?;
-                line.earlier_values = values.iter().any(Option::is_some).then_some(values);
-                stated.fill(&write, span, |_| None);
+            if let Record::Write(write) = linked.record() {
+                line.earlier_values = before.of(&write, || Ok(out.flush()?))?;
             }
             jsonl::write(out, &line)?;
         }

@@ -9,9 +9,9 @@ use rayon::prelude::*;
 use super::{FORMATS, Manifest};
 use crate::chain::Chain;
 use crate::error::{Error, at};
-use crate::log::RawLine;
+use crate::log::{RawLine, printable};
 use crate::search::{Values, span_of};
-use crate::signers::{Signers, reach};
+use crate::signers::{SIGNERS_MIN, Signers, reach};
 use crate::tags::ListedTag;
 
 /// So much text is parsed at once, on all cores. Its records are then compressed.
@@ -25,7 +25,9 @@ pub(crate) struct Export {
     /// All its records.
     pub(crate) chain: Chain,
     /// Without the last ones, which only one node vouches for and which only lead to its head.
-    pub(crate) shown: Chain,
+    signed: Chain,
+    /// Whether the records agree with the first two heads.
+    fits_heads: bool,
 }
 
 impl Export {
@@ -42,7 +44,8 @@ impl Export {
         let start = |prev| Chain::starting_at(&signers.cell, place.to_owned(), first, prev);
         let heads: Vec<SignedHead> = heads.into_iter().map(Into::into).collect();
         let signed_len = reach(heads.iter().map(|head| head.len));
-        let (mut chain, mut head, mut shown) = (start(Hash::ZERO), None, None);
+        let (mut chain, mut head, mut signed) = (start(Hash::ZERO), None, None);
+        let mut fitting = 0;
         let mut earlier = Values::default();
         while let Some(batch) = next_batch(&mut lines).map_err(at(place))? {
             for raw in batch {
@@ -59,9 +62,14 @@ impl Export {
                     chain.spoil(flaw);
                 }
                 chain.push(raw.index, &raw.body, Hash(raw.hash.0));
-                if chain.range().end == signed_len {
-                    shown.get_or_insert_with(|| chain.clone());
+                let len = chain.range().end;
+                if chain.damage().is_some() {
+                    break;
+                } else if len == signed_len {
+                    signed.get_or_insert_with(|| chain.clone());
                 }
+                let fits = |head: &&SignedHead| (head.len, head.hash.0) == (len, raw.hash.0);
+                fitting += heads.iter().take(SIGNERS_MIN).filter(fits).count();
             }
             if chain.damage().is_some() {
                 break;
@@ -69,15 +77,32 @@ impl Export {
             chain.pack();
         }
         heads.iter().for_each(|head| chain.add_head(head.clone()));
-        let mut shown = shown.unwrap_or_else(|| {
-            let mut cut = chain.clone();
-            cut.spoil(Flaw::Missing);
-            cut
-        });
+        let mut signed = signed.unwrap_or_else(|| chain.clone());
         if !FORMATS[..2].contains(&&*format) {
-            shown.state_values(earlier);
+            signed.state_values(earlier);
         }
-        Ok(Self { signers, heads, tags, chain, shown })
+        let fits_heads = fitting == SIGNERS_MIN;
+        Ok(Self { signers, heads, tags, chain, signed, fits_heads })
+    }
+
+    /// Whether it has a head of each of two nodes among `signers`, and no other, and its records
+    /// lead to both. Only then does the shorter head say which records are signed.
+    pub(crate) fn is_signed_by(&self, signers: &Signers) -> bool {
+        let [one, other] = &self.heads[..] else { return false };
+        let keys = |head: &SignedHead| signers.keys.get(&head.node).into_iter().flatten();
+        self.fits_heads
+            && qgate_config::is_name(&self.signers.cell)
+            && self.heads.iter().all(|head| signers.signed(head))
+            && !keys(one).any(|key| keys(other).any(|it| it == key))
+    }
+
+    /// The records that two of `signers` vouch for. This is all that a reader is shown.
+    pub(crate) fn signed_by(&self, signers: &Signers) -> Result<Chain, Error> {
+        if self.is_signed_by(signers) {
+            return Ok(self.signed.clone());
+        }
+        let place = self.chain.place().to_owned();
+        Err(Error::Unsigned { cell: printable(&self.signers.cell), place })
     }
 }
 

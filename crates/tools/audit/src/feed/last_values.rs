@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use crate::search::{Entry, Filter, Values, is_about_release, is_repeat, span_of};
+use crate::search::{Entry, Filter, Values, ends_old_values, is_repeat, span_of};
 
 /// The addresses remembered for one cell. A station that sweeps through more starts it afresh.
 const ADDRESSES_MAX: usize = 1 << 16;
@@ -21,7 +21,7 @@ impl LastValues {
     /// repeat, which the rules allow and its controller confirmed in time.
     pub(super) fn is_unchanged(&mut self, entry: &mut Entry) -> bool {
         let (values, addresses) = self.0.entry(entry.cell.clone()).or_default();
-        if *addresses > ADDRESSES_MAX || is_about_release(&entry.record()) {
+        if *addresses > ADDRESSES_MAX || ends_old_values(&entry.record()) {
             (*values, *addresses) = Default::default();
         }
         let Some(write) = entry.write() else { return false };

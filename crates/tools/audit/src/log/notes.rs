@@ -47,7 +47,7 @@ impl Note {
 
     /// Whether it is due before the first line. The others are complete only once the search is.
     pub(super) fn comes_first(&self) -> bool {
-        matches!(self.gap, Gap::Archived { .. } | Gap::Excerpt { .. })
+        matches!(self.gap, Gap::Archived { .. } | Gap::Excerpt { .. } | Gap::Untimed)
     }
 }
 
@@ -89,6 +89,7 @@ impl fmt::Display for Note {
             Gap::Excerpt { from, until } => {
                 write!(f, "this copy covers only the time from {} to {}", Utc(from), Utc(until))
             }
+            Gap::Untimed => write!(f, "this copy is a part that covers no time for certain"),
             Gap::Numbering { register, on_wire } => write!(
                 f,
                 "addresses count from 0, as on the wire. If {register} is from a manual that calls \

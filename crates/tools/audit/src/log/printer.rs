@@ -143,7 +143,8 @@ impl<'a, 'b> Printer<'a, 'b> {
 
     pub(super) fn note(&mut self, cell: &str, gap: Gap) {
         // Each round of following would repeat these.
-        let is_news = !self.has_heading || !matches!(gap, Gap::NoQuorum | Gap::Excerpt { .. });
+        let is_news =
+            !self.has_heading || !matches!(gap, Gap::NoQuorum | Gap::Excerpt { .. } | Gap::Untimed);
         if (is_news || !self.query.follow) && !self.notes.iter_mut().any(|n| n.absorb(cell, gap)) {
             self.notes.push(Note::new(cell, gap));
         }

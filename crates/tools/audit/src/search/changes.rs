@@ -3,12 +3,13 @@
 use qgate_chain::Record;
 
 use super::earlier::Earlier;
-use super::item::{Entry, Gap, is_about_release};
+use super::item::{Entry, Gap};
 use super::outcomes::Resolved;
 use super::pages::{Page, Pages};
-use super::request::{Filter, Request};
-use super::values::{Values, span_of};
-use crate::chain::Chain;
+use super::request::Filter;
+use super::room::{Room, no_room};
+use super::values::{Value, Values, ends_old_values, span_of};
+use crate::error::Error;
 
 /// Follows a cell's values through consecutive pages.
 #[derive(Default)]
@@ -17,75 +18,88 @@ pub(super) struct Changes {
     earlier: Earlier,
     /// and the values that they have set.
     since: Values,
-    /// Those pages hold a release, so only the values after it count.
-    has_met_release: bool,
+    /// A record in those pages ends all old values, so only those after it count.
+    has_met_end: bool,
     /// The index of the record after them.
     len: Option<u64>,
     /// The old values that the last page still lacks, by the entry's place and the address.
-    lacking: Vec<(usize, u16)>,
+    lacking: Vec<(u16, u16)>,
+    /// For those, and for the last page's old values.
+    room: Room,
 }
 
 impl Changes {
     /// Gives the entries of the next page their old values, and removes mere repeats. If it takes a
     /// step back in the chain instead, it returns false, and must get the same page again.
-    pub(super) fn complete(&mut self, pages: &mut Pages, page: &mut Page) -> bool {
-        let Pages { resolver, request, batch_len, .. } = pages;
-        if !request.filter.changes {
-            return true;
+    pub(super) fn complete(&mut self, pages: &mut Pages, page: &mut Page) -> Result<bool, Error> {
+        if !pages.request.filter.changes {
+            return Ok(true);
         }
         if let Some(resolved) = page.resolved.take() {
-            self.take_in(request, &resolver.chain, &resolved, &mut page.entries);
+            self.take_in(pages, &resolved, &mut page.entries)?;
         }
-        self.lacking
-            .retain(|&(place, address)| !fill(&self.earlier, &mut page.entries[place], address));
+        if self.earlier.has_overflowed() || self.since.has_overflowed() {
+            return Err(no_room());
+        }
+        let Pages { resolver, request, batch_len, .. } = pages;
+        self.lacking.retain(|&(place, address)| {
+            !fill(&self.earlier, &mut page.entries[usize::from(place)], address)
+        });
         if !self.lacking.is_empty() {
             if !self.earlier.is_exhausted() {
                 self.earlier.step(resolver, &request.filter, *batch_len);
-                return false;
+                return Ok(false);
             }
             let stopped_at = self.earlier.stopped_at();
             page.gaps.extend(stopped_at.map(|unread_before| Gap::OldValues { unread_before }));
-            self.lacking.clear();
         }
+        self.lacking = Vec::new();
         page.entries.retain(|entry| !is_repeat(&request.filter, entry));
-        true
+        Ok(true)
     }
 
     fn take_in(
         &mut self,
-        request: &Request,
-        chain: &Chain,
+        Pages { request, resolver, budget, .. }: &Pages,
         resolved: &Resolved,
         entries: &mut [Entry],
-    ) {
+    ) -> Result<(), Error> {
         let records = resolved.run.range();
         if self.len.replace(records.end) != Some(records.start) {
-            self.earlier = Earlier::after(0..records.start, chain);
-            self.has_met_release = false;
-            self.since = Values::default();
+            self.earlier = Earlier::after(0..records.start, &resolver.chain, *budget);
+            self.has_met_end = false;
+            self.since = Values::within(*budget);
         }
-        let mut entries = entries.iter_mut().enumerate().peekable();
+        let spans = entries.iter().filter_map(|entry| span_of(&entry.write()?));
+        let addresses: usize = spans.map(|span| span.count() as usize).sum();
+        self.room = Room::new(*budget);
+        if !self.room.grow(addresses * (size_of::<Value>() + size_of::<(u16, u16)>())) {
+            return Err(no_room());
+        }
+        self.lacking = Vec::with_capacity(addresses);
+        let mut entries = (0..).zip(entries).peekable();
         for linked in resolved.run.iter() {
             let entry = entries.next_if(|(_, entry)| entry.index == linked.index);
             let record = linked.record();
-            if is_about_release(&record) {
-                (self.since, self.has_met_release) = (Values::default(), true);
+            if ends_old_values(&record) {
+                (self.since, self.has_met_end) = (Values::within(*budget), true);
             }
             let Record::Write(write) = record else { continue };
             if let Some(((place, entry), span)) = entry.and_then(|it| Some((it, span_of(&write)?)))
             {
                 let old_value = |address| {
                     let found = self.since.get(&write, span.table, address);
-                    let is_earlier = found.is_none() && !self.has_met_release;
+                    let is_earlier = found.is_none() && !self.has_met_end;
                     self.lacking.extend(is_earlier.then_some((place, address)));
                     found.flatten()
                 };
                 entry.old_values = Some((span.start..=span.last).map(old_value).collect());
             }
-            if request.filter.admits_device(&write) {
+            if request.filter.needs_values_of(&write) {
                 self.since.add_later(&write, resolved.of(linked.index));
             }
         }
+        Ok(())
     }
 }
 

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use qgate_chain::{Record, Write};
 use qgate_history::{BLOCK_RECORDS, block_of, segment_of};
-use qgate_modbus::{Span, Table};
+use qgate_modbus::Table;
 
-use super::item::is_about_release;
 use super::outcomes::{Resolved, Resolver};
 use super::pages::map;
 use super::request::Filter;
-use super::values::{Value, Values, span_of};
+use super::room::Budget;
+use super::values::{Value, Values, ends_old_values, span_of};
 use crate::chain::Chain;
 use crate::error::Error;
 
@@ -29,17 +29,18 @@ pub(super) struct Earlier {
     step_runs: u64,
     /// Where reading had to stop, at damage or at the start of a partial copy.
     stopped_at: Option<u64>,
-    /// It has come to a release, so nothing earlier says what an address held.
-    has_met_release: bool,
+    /// It has come to a record, such as a release, that ends all old values.
+    has_met_end: bool,
     /// What an export says about the time before it, once all of its records have been read.
     stated: Option<Arc<Values>>,
 }
 
 impl Earlier {
     /// The values that `records` leave.
-    pub(super) fn after(records: Range<u64>, chain: &Chain) -> Self {
+    pub(super) fn after(records: Range<u64>, chain: &Chain, budget: Budget) -> Self {
         let unread = records.start.max(chain.range().start)..records.end;
-        let mut earlier = Self { unread, step_runs: 1, ..Self::default() };
+        let mut earlier =
+            Self { values: Values::within(budget), unread, step_runs: 1, ..Self::default() };
         earlier.notice_start_of(chain);
         earlier
     }
@@ -52,6 +53,11 @@ impl Earlier {
 
     pub(super) fn is_exhausted(&self) -> bool {
         self.unread.is_empty()
+    }
+
+    /// Whether it had no room for all that it met, so that its values can't be used.
+    pub(super) fn has_overflowed(&self) -> bool {
+        self.values.has_overflowed()
     }
 
     /// The index before which records exist that it couldn't read.
@@ -70,7 +76,7 @@ impl Earlier {
 
     fn notice_start_of(&mut self, chain: &Chain) {
         let start = chain.range().start;
-        if start > 0 && self.unread.end <= start && !self.has_met_release {
+        if start > 0 && self.unread.end <= start && !self.has_met_end {
             self.stated = chain.stated_values();
             self.stopped_at = self.stated.is_none().then_some(start);
         }
@@ -92,7 +98,7 @@ impl Earlier {
             let read = map(batch, |run| self.read_if_needed(resolver, filter, run));
             for (&run, resolved) in batch.iter().zip(read).rev() {
                 resolved?.into_iter().for_each(|resolved| self.take_in(filter, &resolved));
-                if self.has_met_release {
+                if self.has_met_end || self.has_overflowed() {
                     self.unread = 0..0;
                     return Ok(());
                 }
@@ -111,10 +117,10 @@ impl Earlier {
     ) -> Result<Option<Resolved>, Error> {
         let is_needed = |record: &Record<'_>| match record {
             Record::Write(write) => {
-                filter.admits_device(write)
+                filter.needs_values_of(write)
                     && span_of(write).is_some_and(|span| !self.values.covers(write, span))
             }
-            _ => is_about_release(record),
+            _ => ends_old_values(record),
         };
         if !resolver.chain.may_have(run, is_needed)? {
             return Ok(None);
@@ -126,11 +132,11 @@ impl Earlier {
         let indexes = resolved.run.range().rev().filter(|index| self.unread.contains(index));
         for linked in indexes.filter_map(|index| resolved.run.get(index)) {
             let record = linked.record();
-            if is_about_release(&record) {
-                return self.has_met_release = true;
+            if ends_old_values(&record) {
+                return self.has_met_end = true;
             }
             if let Record::Write(write) = record
-                && filter.admits_device(&write)
+                && filter.needs_values_of(&write)
             {
                 self.values.add_earlier(&write, resolved.of(linked.index));
             }
@@ -138,32 +144,46 @@ impl Earlier {
     }
 }
 
-/// Looks up the values that a chain's addresses had before one record.
+/// Looks up the values that a chain's addresses had before one record, once for each address.
 pub(crate) struct ValuesBefore {
     resolver: Resolver,
     earlier: Earlier,
+    /// The addresses that have been looked up.
+    given: Values,
 }
 
 impl ValuesBefore {
-    pub(crate) fn new(chain: &Chain, index: u64) -> Result<Self, Error> {
+    pub(crate) fn new(chain: &Chain, index: u64, budget: Budget) -> Result<Self, Error> {
         // The outcomes of a run's writes are in that run and the next.
         let mut resolver = Resolver::new(chain.clone(), 2);
         chain.segments(index..u64::MAX).try_for_each(|first| resolver.note_segment(first))?;
-        Ok(Self { resolver, earlier: Earlier::after(0..index, chain) })
+        let (earlier, given) = (Earlier::after(0..index, chain, budget), Values::within(budget));
+        Ok(Self { resolver, earlier, given })
     }
 
-    /// The value of each address in `span`. It calls `on_step` after each step of the search.
+    /// The value of each of a write's addresses, unless all have been given before or none is known.
+    /// None is once there is no room to look further. It calls `on_step` after each step back.
     pub(crate) fn of(
         &mut self,
         write: &Write<'_>,
-        span: Span,
         mut on_step: impl FnMut() -> Result<(), Error>,
-    ) -> Result<Vec<Value>, Error> {
+    ) -> Result<Option<Vec<Value>>, Error> {
+        let Some(span) = span_of(write).filter(|&span| !self.given.covers(write, span)) else {
+            return Ok(None);
+        };
         while !self.earlier.is_exhausted() && !self.earlier.values.covers(write, span) {
             self.earlier.step(&mut self.resolver, &Filter::default(), 1);
             on_step()?;
         }
+        if self.earlier.has_overflowed() {
+            (self.earlier, self.given) = Default::default();
+        }
         let value = |address| self.earlier.get(write, span.table, address).flatten();
-        Ok((span.start..=span.last).map(value).collect())
+        let values = Vec::from_iter((span.start..=span.last).map(value));
+        if values.iter().all(Option::is_none) {
+            return Ok(None);
+        }
+        self.given.fill(write, span, |_| None);
+        Ok(Some(values))
     }
 }

@@ -85,6 +85,8 @@ pub enum Gap {
     Unnamed { count: u64 },
     /// The copy is an export or an archive, whose records cover only this time.
     Excerpt { from: WallTime, until: WallTime },
+    /// The same, where no record shows a time that the copy covers.
+    Untimed,
     /// Nothing matched a register whose number looks as if it were counted from 40001.
     Numbering { register: u16, on_wire: u16 },
     /// Old values are missing that may lie before this index, which the copy lacks or can't read.
@@ -180,7 +182,7 @@ pub(super) fn period(record: &Record<'_>) -> Option<(WallTime, WallTime)> {
 }
 
 /// Whether a record says that the controllers may have had writes which the chain lacks.
-pub(crate) fn is_about_release(record: &Record<'_>) -> bool {
+pub(super) fn is_about_release(record: &Record<'_>) -> bool {
     matches!(record, Record::Note { topic: Topic::Released | Topic::Resumed, .. })
 }
 

@@ -13,8 +13,9 @@ use super::item::Gap;
 use super::merge::merge;
 use super::pages::Pages;
 use super::request::{Bounds, Kinds, Request};
+use super::room::Budget;
 use super::scan::Scan;
-use super::slices::{HELD_BY_FEEDS, HELD_BY_SEARCHES, Reading, Slices};
+use super::slices::{Reading, Slices};
 use super::{Items, Searcher};
 use crate::chain::Chain;
 use crate::error::Error;
@@ -48,6 +49,14 @@ impl<'a> Local<'a> {
         Ok(Self { plant: Some(plant), keys: Some(PublicKeys::load(plant)?), ..Self::new(source) })
     }
 
+    fn budget(&self, request: &Request) -> Budget {
+        match request.kinds {
+            _ if self.uses_all_cores() => Budget::default(),
+            Kinds::WritesAndEvents => Budget::of_feeds(),
+            _ => Budget::of_searches(),
+        }
+    }
+
     /// What opens the scan of one cell, on any thread.
     fn opener(
         &self,
@@ -61,10 +70,11 @@ impl<'a> Local<'a> {
             present.map(|it| it.controllers.iter().map(|it| it.name.clone()).collect());
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
         let batch_len = (4 * threads / request.cells.len()).max(1);
+        let budget = self.budget(request);
         let (source, request, cell) = (self.source.clone(), request.clone(), cell.to_owned());
         move || {
             let mut pages = Pages::new(source.chain(&cell)?, request.clone(), signers, batch_len);
-            pages.controllers = controllers;
+            (pages.controllers, pages.budget) = (controllers, budget);
             scan(&source, pages, &request, &request.cells[&cell])
         }
     }
@@ -88,15 +98,11 @@ impl Searcher for Local<'_> {
             self.source = Arc::new(self.source.reopen()?);
         }
         let shared = Arc::new(request.clone());
-        let reading = match request.kinds {
-            _ if self.uses_all_cores() => Reading::Ahead,
-            Kinds::WritesAndEvents => Reading::OnDemand(&HELD_BY_FEEDS),
-            _ => Reading::OnDemand(&HELD_BY_SEARCHES),
-        };
+        let reading = if self.uses_all_cores() { Reading::Ahead } else { Reading::OnDemand };
         let items_of = |cell: &String| -> Items {
             let open = self.opener(&shared, cell);
             if request.cells.len() > 1 {
-                return Box::new(Slices::new(reading, open));
+                return Box::new(Slices::new(reading, self.budget(request), open));
             }
             match open() {
                 Ok(scan) => Box::new(scan),
@@ -120,7 +126,7 @@ fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Re
     if !source.is_node_folder() {
         // Damage at either end is an error only for a search that reads it.
         let period = chain.period(chain.range()).unwrap_or(None);
-        excerpt = period.map(|(from, until)| Gap::Excerpt { from, until });
+        excerpt = Some(period.map_or(Gap::Untimed, |(from, until)| Gap::Excerpt { from, until }));
     } else if reaches_archive(chain, wanted.start, request.times.as_ref())? {
         archived = Some(Gap::Archived { archived_before: chain.range().start });
     }

@@ -15,6 +15,7 @@ mod pass;
 mod remote;
 mod request;
 mod retries;
+mod room;
 mod running;
 mod scan;
 mod shapes;
@@ -24,16 +25,16 @@ mod values;
 
 pub(crate) use changes::is_repeat;
 pub(crate) use earlier::ValuesBefore;
-pub(crate) use item::is_about_release;
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::reaches_archive;
 pub use remote::{Nodes, Remote, Replica};
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request};
+pub(crate) use room::Budget;
 pub use running::RunningTallies;
 pub(crate) use scan::extent;
 pub use tally::{Tallies, Tally};
-pub(crate) use values::{Value, Values, span_of};
+pub(crate) use values::{Value, Values, ends_old_values, span_of};
 
 use crate::error::Error;
 

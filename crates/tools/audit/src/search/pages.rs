@@ -12,6 +12,7 @@ use super::item::{Entry, Gap, is_about_release};
 use super::outcomes::{Resolved, Resolver};
 use super::request::{Fate, Kinds, Request};
 use super::retries;
+use super::room::Budget;
 use super::shapes::Shapes;
 use super::tally::Tallies;
 use crate::chain::Chain;
@@ -30,6 +31,8 @@ pub(super) struct Pages {
     signers: Option<Signers>,
     /// The names that the cell's controllers have now, if those are known.
     pub(super) controllers: Option<Vec<String>>,
+    /// Bounds the old values that it keeps.
+    pub(super) budget: Budget,
     /// How many pages are made at once.
     pub(super) batch_len: usize,
     /// The last two runs that begin before the request's times, once there is a plan.
@@ -64,6 +67,7 @@ impl Pages {
             request,
             signers,
             controllers: None,
+            budget: Budget::default(),
             batch_len,
             lead_in: Vec::new(),
             shapes,

@@ -36,9 +36,9 @@ impl Pass {
             let batch = Vec::from_iter(self.runs.drain(..pages.batch_len.min(self.runs.len())));
             self.waiting = pages.make(&batch, records).into();
         }
-        let mut is_complete = |page: &mut Result<Page, Error>| match page {
-            Ok(page) => self.changes.complete(pages, page),
-            Err(_) => true,
+        let mut is_complete = |page: &mut Result<Page, Error>| {
+            let completed = page.as_mut().map_or(Ok(true), |it| self.changes.complete(pages, it));
+            completed.map_err(|error| *page = Err(error)).unwrap_or(true)
         };
         std::iter::from_fn(|| self.waiting.pop_front_if(&mut is_complete)).collect()
     }

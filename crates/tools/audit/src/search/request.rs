@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use super::item::{Position, period};
+use super::values::span_of;
 use crate::error::Error;
 use crate::signers::Hex;
 
@@ -195,6 +196,17 @@ impl Filter {
     pub(super) fn admits_device(&self, write: &Write<'_>) -> bool {
         self.controller.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(write.controller))
             && self.admits_unit(write)
+    }
+
+    /// Whether a search for changes must remember what a write left.
+    pub(super) fn needs_values_of(&self, write: &Write<'_>) -> bool {
+        /// A match also shows the old values of its other addresses. No write has more.
+        const REACH: u16 = 8 * u8::MAX as u16;
+        let is_near = |Span { table, start, last }| {
+            let (start, last) = (start.saturating_sub(REACH), last.saturating_add(REACH));
+            span_of(write).is_some_and(|span| span.overlaps(&Span { table, start, last }))
+        };
+        self.admits_device(write) && self.span().is_none_or(is_near)
     }
 
     pub(super) fn admits_unit(&self, write: &Write<'_>) -> bool {

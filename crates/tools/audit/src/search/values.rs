@@ -1,10 +1,13 @@
 //! The values that writes have left at a cell's addresses.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
-use qgate_chain::{Outcome, Write};
+use qgate_chain::{Outcome, Record, Write};
 use qgate_modbus::{Span, Table};
 
-use super::item::Resolution;
+use super::item::{Resolution, is_about_release};
+use super::room::{Budget, Room};
 
 /// What the last write left at an address. It is `None` if that write was in doubt or used masks.
 pub(crate) type Value = Option<u32>;
@@ -15,8 +18,17 @@ const GROUP_LEN: u16 = 64;
 /// The value of each address that some writes have set. A [`Write`] names the device.
 #[derive(Default)]
 pub(crate) struct Values {
-    controllers: HashMap<String, HashMap<(u8, Table, u16), Group>>,
+    controllers: HashMap<String, Groups>,
+    room: Room,
+    /// Set once it has had no room for some address, after which nothing that it says can be used.
+    has_overflowed: bool,
 }
+
+/// One controller's groups, by unit, table and number.
+type Groups = HashMap<(u8, Table, u16), Box<Group>>;
+
+/// What a group takes, with its share of a table that may be half empty.
+const GROUP_BYTES: usize = size_of::<Group>() + 64;
 
 /// Each mask has a bit for each address.
 struct Group {
@@ -26,6 +38,14 @@ struct Group {
 }
 
 impl Values {
+    pub(crate) fn within(budget: Budget) -> Self {
+        Self { room: Room::new(budget), ..Self::default() }
+    }
+
+    pub(crate) fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
     /// The value of an address, unless none was set.
     pub(crate) fn get(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
         let groups = self.controllers.get(write.controller)?;
@@ -77,8 +97,13 @@ impl Values {
         }
         let groups = self.controllers.get_mut(write.controller).expect("it is there by now");
         for (number, part) in parts(span) {
-            let empty = || Group { is_set: 0, is_certain: 0, values: [0; _] };
-            let group = groups.entry((write.unit, span.table, number)).or_insert_with(empty);
+            let group = match groups.entry((write.unit, span.table, number)) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) if self.room.grow(GROUP_BYTES) => {
+                    place.insert(Box::new(Group { is_set: 0, is_certain: 0, values: [0; _] }))
+                }
+                Entry::Vacant(_) => return self.has_overflowed = true,
+            };
             for address in part.start..=part.last {
                 let place = usize::from(address % GROUP_LEN);
                 if replaces || group.is_set >> place & 1 == 0 {
@@ -91,6 +116,11 @@ impl Values {
             }
         }
     }
+}
+
+/// Whether the writes before a record say nothing of what any address holds after it.
+pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
+    is_about_release(record)
 }
 
 /// The addresses that a write names, if its function says.

@@ -17,6 +17,21 @@ pub struct Report {
     pub copies: Vec<Verdict>,
     /// Write-ahead logs that are damaged, with their folder.
     pub damaged_logs: Vec<(String, qgate_store::LogDamage)>,
+    /// The cells of which a witness has seen more than any of the copies holds.
+    pub shortfalls: Vec<Shortfall>,
+    /// The cells that a witness has seen, and that none of the places holds or should hold.
+    pub unchecked: Vec<String>,
+}
+
+/// Records that a witness has seen signed, and that no copy has. The copies may only lag.
+#[derive(Debug)]
+pub struct Shortfall {
+    /// The cell's name.
+    pub cell: String,
+    /// Their indexes.
+    pub records: Range<u64>,
+    /// Whether a node's folder is among the copies. An archive or an export always lags.
+    pub is_of_folders: bool,
 }
 
 /// The verdict on one copy of one chain.
@@ -32,12 +47,14 @@ pub struct Verdict {
     pub writes: u64,
     /// Two nodes' signatures cover the records below this index.
     pub signed_len: u64,
-    /// The times of the first and the last signed record. Nothing is proved about other times.
+    /// The time whose forwarded writes are all among the signed records.
     pub signed_period: Option<(WallTime, WallTime)>,
     /// Where an operator accepted that committed records may have been lost.
     pub losses: Vec<AcceptedLoss>,
     /// The longest run of records whose own heads are missing, though later heads cover them.
     pub heads_gap: Option<Range<u64>>,
+    /// Nothing says which nodes held the cell, so the signatures of any two have counted.
+    pub has_any_signers: bool,
     /// The first thing that is wrong with it.
     pub finding: Option<Finding>,
 }
@@ -72,11 +89,14 @@ pub enum Problem {
     OtherCell,
     #[error("it differs from the copy in {0}")]
     Differs(String),
-    #[error("the chain was rewritten: {node} signed another hash for its first {len} records")]
+    #[error(
+        "the chain was rewritten: {} signed another hash for its first {len} records",
+        printable(node)
+    )]
     Rewritten { node: String, len: u64 },
-    #[error("the signature of {0} is false, or its key is missing from the key folder")]
+    #[error("the signature of {} is false, or its key is missing from the key folder", printable(.0))]
     Forged(String),
-    #[error("the tail was cut off: {node} signed {len} records")]
+    #[error("the tail was cut off: {} signed {len} records", printable(node))]
     Cut { node: String, len: u64 },
     #[error("from here on, the records lack the signatures of two nodes")]
     Unsigned,
@@ -86,6 +106,11 @@ impl Report {
     /// Whether nothing is wrong.
     pub fn is_intact(&self) -> bool {
         self.damaged_logs.is_empty() && self.copies.iter().all(|copy| copy.finding.is_none())
+    }
+
+    /// Whether the nodes' folders hold all that a witness has seen of their cells.
+    pub fn is_proved(&self) -> bool {
+        !self.shortfalls.iter().any(|shortfall| shortfall.is_of_folders)
     }
 }
 
@@ -97,7 +122,18 @@ impl fmt::Display for Report {
         for (place, damage) in &self.damaged_logs {
             writeln!(f, "{place}: NOT INTACT after the records above: {damage}")?;
         }
+        for Shortfall { cell, records: Range { start, end }, .. } in &self.shortfalls {
+            let cell = printable(cell);
+            writeln!(
+                f,
+                "{cell}: the witness saw {end} records, and no copy has more than {start}"
+            )?;
+        }
+        if !self.unchecked.is_empty() {
+            writeln!(f, "{}: witnessed, but in none of these places", abridged(&self.unchecked))?;
+        }
         match bad.len() + self.damaged_logs.len() {
+            0 if !self.is_proved() => write!(f, "NOT PROVED. Add the other nodes' folders."),
             0 => write!(f, "Intact."),
             findings => write!(f, "NOT INTACT. Findings: {findings}."),
         }?;
@@ -114,6 +150,7 @@ impl fmt::Display for Report {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { cell, place, records, writes, signed_len, heads_gap, finding, .. } = self;
+        let cell = printable(cell);
         if let Some(finding) = finding {
             return write!(f, "{cell} in {place}: NOT INTACT at {finding}");
         }
@@ -129,6 +166,9 @@ impl fmt::Display for Verdict {
         }?;
         if let Some((from, until)) = self.signed_period {
             write!(f, "; this proves the time from {} to {}", Utc(from), Utc(until))?;
+        }
+        if self.has_any_signers {
+            write!(f, "; the roster lacks this cell, so any two of the plant's nodes count")?;
         }
         if let Some(Range { start, end }) = heads_gap {
             write!(f, "; the heads for records {start} to {} are missing", end - 1)?;

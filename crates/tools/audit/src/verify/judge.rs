@@ -34,9 +34,8 @@ impl Judge<'_> {
         let candidates =
             [self.fork(number), whole.finding.clone(), rewritten, stored, self.cut(copy)];
         candidates.into_iter().flatten().for_each(|candidate| candidate.keep_in(&mut finding));
-        let unsigned = signed_len.max(records.start);
-        if finding.is_none() && !may_be_unsigned(copy, unsigned)? {
-            finding = Some(Problem::Unsigned.at(unsigned));
+        if finding.is_none() {
+            finding = self.unsigned(copy, signed_len.max(records.start))?;
         }
         let mut heads_gap = None;
         if finding.is_none() && copy.source.export().is_none() {
@@ -53,6 +52,7 @@ impl Judge<'_> {
             signed_period: copy.chain.period(signed)?,
             losses: whole.losses.clone(),
             heads_gap,
+            has_any_signers: self.cell.signers.is_open,
             finding,
         })
     }
@@ -96,26 +96,29 @@ impl Judge<'_> {
     }
 
     /// A copy may lag, but not behind the heads in its own folder. And if no copy reaches what a
-    /// witness saw one of their nodes sign, those records are gone.
+    /// witness saw one of their owners sign, those records are gone. No signature covers an owner's
+    /// name, so a folder that claims to be no node of the cell answers for every node.
     fn cut(&self, copy: &Copy<'_>) -> Option<Finding> {
         let owners = self.cell.copies.iter().filter_map(|copy| copy.source.owner());
+        let is_stranger = |node| !self.cell.signers.keys.contains_key(node);
         let lost = |head: &&SignedHead| {
-            head.len > self.cell.len() && owners.clone().any(|owner| owner.node == head.node)
+            owners.clone().any(|owner| owner.node == head.node || is_stranger(&owner.node))
         };
-        let witnessed = self.cell.witnessed.iter().rev().filter(lost);
+        let witnessed = self.cell.unreached().filter(lost);
         let heads = copy.reached.iter().chain(witnessed.filter(|_| copy.source.owner().is_some()));
         let len = copy.chain.range().end;
         let head =
             heads.filter(|head| head.len > len).find(|head| self.cell.signers.signed(head))?;
         Some(Problem::Cut { node: head.node.clone(), len: head.len }.at(len))
     }
-}
 
-/// Whether the records from `first` on are few enough to be just the newest.
-fn may_be_unsigned(copy: &Copy<'_>, first: u64) -> Result<bool, Error> {
-    if copy.source.export().is_some() {
-        // Its last records only lead from one head to the other, and are never shown.
-        return Ok(first > copy.chain.range().start);
+    /// A finding, unless the records from `first` on are few enough to be just the newest.
+    fn unsigned(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
+        Ok(match copy.source.export() {
+            // Its last records only lead from one head to the other, and are never shown.
+            Some(export) if export.is_signed_by(&self.cell.signers) => None,
+            None if are_recent(&copy.chain, first..u64::MAX)? => None,
+            _ => Some(Problem::Unsigned.at(first)),
+        })
     }
-    are_recent(&copy.chain, first..u64::MAX)
 }

@@ -11,9 +11,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-pub use finding::{AcceptedLoss, Finding, Problem, Report, Verdict};
+pub use finding::{AcceptedLoss, Finding, Problem, Report, Shortfall, Verdict};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{SEGMENT_RECORDS, SignedHead};
+use qgate_store::Owner;
 use rayon::prelude::*;
 
 use self::stretch::Stretch;
@@ -59,7 +60,10 @@ pub fn verify(
     if let Some(unknown) = options.cells.iter().find(|cell| !names.contains(cell)) {
         return Err(Error::Refused(format!("none of the places holds a cell named {unknown:?}")));
     }
-    names.retain(|name| options.cells.is_empty() || options.cells.contains(name));
+    let is_wanted = |name: &&String| options.cells.is_empty() || options.cells.contains(name);
+    let unchecked = options.witness.cells().filter(is_wanted).filter(|it| !names.contains(it));
+    let unchecked = unchecked.cloned().collect();
+    names.retain(is_wanted);
     let cells = names.into_par_iter().map(|name| {
         let holders = places.iter().filter(|place| place.cells.contains(name));
         let copies = holders.map(|place| place.copy(name, options)).collect::<Result<_, _>>()?;
@@ -70,7 +74,7 @@ pub fn verify(
     for Place { source, .. } in &places {
         report.damaged_logs.extend(source.log_damage().map(|damage| (source.to_string(), damage)));
     }
-    Ok(report)
+    Ok(Report { unchecked, ..report })
 }
 
 /// Checks an export against the keys that it carries, and returns those too. They prove nothing
@@ -161,8 +165,16 @@ impl Place {
         let reached = source::newest_heads(location)?;
         let source = Source::open(location, options.archive.as_ref())?;
         source.check_plant(keys)?;
-        let guarded = source.owner().into_iter().flat_map(|owner| plant.cells_of(&owner.node));
-        let cells = guarded.map(|cell| &cell.name).chain(source.cells()).cloned().collect();
+        let mut cells = BTreeSet::from_iter(source.cells().iter().cloned());
+        if let Some(Owner { node, .. }) = source.owner() {
+            cells.extend(plant.cells_of(node).map(|cell| cell.name.clone()));
+            // A removed cell's chain stays on its last nodes.
+            let has_held = |cell: &&String| match keys.placement(cell) {
+                Some(placement) => placement.has(node),
+                None => options.witness.of(cell).iter().any(|head| head.node == *node),
+            };
+            cells.extend(options.witness.cells().filter(has_held).cloned());
+        }
         Ok(Self { source, cells, reached })
     }
 
@@ -182,6 +194,21 @@ impl Cell<'_> {
     /// The length of the longest copy.
     fn len(&self) -> u64 {
         self.copies.iter().map(|copy| copy.chain.range().end).max().unwrap_or(0)
+    }
+
+    /// The witnessed heads that no copy reaches, newest first, with their signatures unchecked.
+    fn unreached(&self) -> impl Iterator<Item = &SignedHead> {
+        let len = self.len();
+        self.witnessed.iter().rev().filter(move |head| head.len > len)
+    }
+
+    fn shortfall(&self) -> Option<Shortfall> {
+        let head = self.unreached().find(|head| self.signers.signed(head))?;
+        Some(Shortfall {
+            cell: self.signers.cell.clone(),
+            records: self.len()..head.len,
+            is_of_folders: self.copies.iter().any(|copy| copy.source.is_node_folder()),
+        })
     }
 
     fn check(&self, progress: &Progress) -> Result<Vec<Verdict>, Error> {
@@ -213,5 +240,6 @@ fn check(cells: &[Cell<'_>], progress: &Progress) -> Result<Report, Error> {
     progress.total.store(total, Ordering::Relaxed);
     let verdicts = cells.par_iter().map(|cell| cell.check(progress));
     let copies = verdicts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect();
-    Ok(Report { copies, damaged_logs: Vec::new() })
+    let shortfalls = cells.iter().filter_map(Cell::shortfall).collect();
+    Ok(Report { copies, shortfalls, ..Report::default() })
 }

@@ -1,0 +1,184 @@
+//! Files and folders that somebody has made to pass the checks, with no key or with the wrong ones.
+
+use std::fs;
+
+use qgate_chain::{Hash, Record, Write};
+use qgate_history::SignedHead;
+use serde_json::{Value, json};
+
+use crate::records::{CONFIRMED, DROPPED, SECOND, command, outcome, settle, write};
+use crate::site::{Bodies, NODES, Output, Site, traffic};
+
+const SET_40: &[u8] = &[6, 0, 40, 0, 3];
+
+/// An export's first line and its records.
+struct Export(Value, Vec<Value>);
+
+impl Export {
+    fn of(site: &Site, words: &str) -> Self {
+        let mut lines = site.qgate(&format!("export plant a --cell paint{words}")).json();
+        Self(lines.remove(0), lines)
+    }
+
+    fn append(&mut self, body: &[u8]) {
+        let last = self.1.last().unwrap();
+        let prev = hex::decode(last["hash"].as_str().unwrap()).unwrap();
+        self.1.push(json!({
+            "index": last["index"].as_u64().unwrap() + 1,
+            "kind": Record::decode(body).unwrap().kind(),
+            "prev": last["hash"],
+            "body": hex::encode(body),
+            "hash": Hash(prev.try_into().unwrap()).link(body).to_string(),
+        }));
+    }
+
+    fn save(&self, site: &Site) {
+        let lines = [&self.0].into_iter().chain(&self.1).map(|line| format!("{line}\n"));
+        fs::write(site.path("export"), String::from_iter(lines)).unwrap();
+    }
+}
+
+fn head_line(head: &SignedHead) -> Value {
+    let (SignedHead { node, len, hash, .. }, signature) = (head, head.signature.concat());
+    json!({"node": node, "len": len, "hash": hash.to_string(), "signature": hex::encode(signature)})
+}
+
+/// Saves each way to pass an invented write off as signed, and has `check` reject it.
+fn rejects_added_heads(check: impl Fn(&Site) -> Vec<Output>) {
+    let mut bodies = traffic(10);
+    let site = Site::honest(&["a"], &bodies);
+    let invented = [write("oven", 0, SET_40), outcome(bodies.len() as u64, CONFIRMED)];
+    bodies.extend(invented.clone());
+    let by_a = head_line(&site.sign(&["a"], &bodies)[0]);
+    let mut by_nobody = by_a.clone();
+    by_nobody["node"] = "nobody".into();
+    for (added, former) in
+        [(&by_nobody, json!({})), (&by_nobody, json!({"nobody": 0})), (&by_a, json!({}))]
+    {
+        let mut export = Export::of(&site, "");
+        invented.iter().for_each(|body| export.append(body));
+        export.0["heads"].as_array_mut().unwrap().extend([added.clone(), added.clone()]);
+        export.0["former"] = former;
+        export.save(&site);
+        check(&site).into_iter().for_each(|output| drop(output.expect(1, "NOT INTACT")));
+        assert!(!site.qgate("log export --format jsonl").expect(2, "").out.contains("0600280003"));
+    }
+}
+
+#[test]
+fn added_heads_do_not_make_an_invented_write_signed() {
+    rejects_added_heads(|site| {
+        vec![site.qgate("verify plant export"), site.qgate("export --check export")]
+    });
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_rejects_added_heads() {
+    rejects_added_heads(|site| vec![site.python("export"), site.python("export --keys keys")]);
+}
+
+/// An export of `paint` under the name `cell`, which two nodes of another cell have signed.
+fn signed_by_strangers(cell: &str) -> Site {
+    let bodies = traffic(10);
+    let mut site = Site::honest(&["a"], &bodies);
+    let mut export = Export::of(&site, " --start 2");
+    site.add_nodes(&["d", "e"]);
+    let heads = site.sign_as(cell, &["d", "e"], &bodies);
+    let key = |node| fs::read_to_string(site.path(&format!("keys/{node}.pub"))).unwrap();
+    let key = |node| key(node).split_whitespace().find(|it| it.len() == 64).unwrap().to_owned();
+    export.0["heads"] = heads.iter().map(head_line).collect();
+    export.0["keys"] = json!({"d": [key("d")], "e": [key("e")]});
+    export.0["cell"] = cell.into();
+    export.save(&site);
+    site
+}
+
+#[test]
+fn only_a_cells_own_nodes_sign_for_it_in_any_spelling() {
+    for cell in ["paint", "Paint"] {
+        let site = signed_by_strangers(cell);
+        site.qgate("verify plant export").expect(1, "NOT INTACT");
+        assert_eq!(site.qgate("log export --plant plant --format jsonl").expect(2, "").out, "");
+    }
+    signed_by_strangers("other").qgate("verify plant export").expect(0, "any two of the plant's");
+}
+
+#[test]
+fn a_name_in_an_export_cannot_write_on_the_terminal() {
+    let output = signed_by_strangers("\x1b[2Jpaint").qgate("export --check export");
+    assert!(!output.expect(1, "NOT INTACT").out.contains('\x1b'));
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_takes_no_stranger_and_no_odd_name() {
+    signed_by_strangers("Paint").python("export --keys keys").expect(1, "NOT INTACT");
+    signed_by_strangers("\x1b[2Jpaint").python("export").expect(1, "NOT INTACT");
+}
+
+/// Exports from a write that was refused in second 1, and logged after one of second 5.
+fn cut_at_a_refusal(ends_with_a_write: bool) -> Site {
+    let mut bodies = traffic(0);
+    settle(&mut bodies, command("oven", 5 * SECOND, SET_40), CONFIRMED);
+    let refused = settle(&mut bodies, command("oven", SECOND, SET_40), DROPPED);
+    let end = if ends_with_a_write { CONFIRMED } else { DROPPED };
+    settle(&mut bodies, Write { unit: 2, ..command("oven", 7 * SECOND, SET_40) }, end);
+    settle(&mut bodies, command("oven", 9 * SECOND, SET_40), DROPPED);
+    let site = Site::honest(&["a"], &bodies);
+    Export::of(&site, &format!(" --start {refused}")).save(&site);
+    site
+}
+
+const PROVED: &str = "time from 2027-01-01T00:00:07.000005Z to 2027-01-01T00:00:09.000000Z";
+
+#[test]
+fn the_old_time_of_a_refused_write_proves_nothing() {
+    let site = cut_at_a_refusal(true);
+    site.qgate("verify plant export").expect(0, PROVED);
+    site.qgate("log export").expect(0, PROVED);
+
+    let site = cut_at_a_refusal(false);
+    assert!(!site.qgate("verify plant export").expect(0, "Intact").out.contains("the time"));
+    site.qgate("log export").expect(0, "covers no time for certain");
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_takes_no_time_from_a_refused_write() {
+    cut_at_a_refusal(true).python("export").expect(0, PROVED);
+    assert!(!cut_at_a_refusal(false).python("export").expect(0, "Intact").out.contains("the time"));
+}
+
+/// A site whose witness has seen `signers` sign a chain, and the first half of that chain.
+fn witnessed(signers: &[&str]) -> (Site, Bodies) {
+    let (mut bodies, site) = (traffic(100), Site::new());
+    let lines = site.sign(signers, &bodies).into_iter().map(|head| {
+        let mut line = head_line(&head);
+        (line["seen"], line["cell"]) = ("2027-01-01T00:02:00Z".into(), "paint".into());
+        format!("{line}\n")
+    });
+    fs::write(site.path("witness"), String::from_iter(lines)).unwrap();
+    bodies.truncate(100);
+    (site, bodies)
+}
+
+#[test]
+fn a_rollback_does_not_pass_the_witness_under_another_owner() {
+    let (site, kept) = witnessed(&["a", "b"]);
+    ["x", "c"].iter().for_each(|node| site.fill(node, &kept, &site.sign(&NODES, &kept)));
+    site.qgate("verify plant x --witness witness").expect(1, "tail was cut off");
+    // The witness never saw c ahead, so it may only lag. That proves nothing either way.
+    site.qgate("verify plant c --witness witness").expect(2, "NOT PROVED");
+    site.qgate("verify plant c").expect(0, "Intact");
+}
+
+#[test]
+fn a_removed_cell_cannot_be_erased_behind_the_witness() {
+    let (site, _) = witnessed(&NODES);
+    NODES.iter().for_each(|node| site.open(node).close().unwrap());
+    let plant = fs::read_to_string(site.path("plant")).unwrap();
+    fs::write(site.path("plant"), plant.replace("'paint'", "'wash'")).unwrap();
+    let output = site.qgate("verify plant a b c --witness witness");
+    assert_eq!(output.located("b"), (0, 0));
+}

@@ -1,0 +1,22 @@
+# One search for changes aborted all three nodes
+
+## Found by
+A model that tested the released program as separate processes, and had written none of it.
+
+## How it showed
+After a station had cleared every coil of 2,470 units, `log --changes --last 1` made each node in turn fail an allocation under a limit of 1 GiB. An export did the same to one node.
+
+## Cause
+Looking back for an old value kept the value of every address that it passed. The node's bound on searches counted only the entries that they had found.
+
+## Fix
+One budget, in `search/room.rs`, now covers the entries, the old values and each page's lists of them. A search that outgrows it is refused. A search by address keeps only the values near it. An export goes on without further earlier values, which its format allows.
+
+## Test
+`a_node_refuses_to_keep_more_old_values_than_it_has_room_for` in `tests/audit/old_values.rs`.
+
+## Cost
+A node refuses a search that needs old values of over about 40 million addresses.
+
+## Attempts
+Keeping only the wanted addresses, and reading back again for each page, would have given an answer. It was dropped on paper: its time is quadratic, and many cells or searches would still have needed a shared bound.
