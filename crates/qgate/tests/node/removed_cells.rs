@@ -1,6 +1,7 @@
 //! A cell that has left the plant file keeps its one chain.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use qgate_config::Cell;
@@ -70,4 +71,48 @@ fn new_disks_get_the_chain_of_a_removed_cell() {
     change(&rig, &[]);
     rig.station(0, 1).set(2);
     await_whole_chain(&rig, 0, &name);
+}
+
+/// Loses all three disks, and returns the nodes' folders.
+fn lose_all_disks(rig: &mut Rig) -> [PathBuf; 3] {
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    let folders = [0, 1, 2].map(|node| rig.cluster.nodes[node].data.clone());
+    folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    folders
+}
+
+fn assert_second_cell_waits(rig: &mut Rig) {
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    let name = &rig.plant.cells[1].name;
+    rig.await_snapshot(0, |it| {
+        let status = &it.cell(name).unwrap().status;
+        assert!(!status.writable, "it has begun a second chain");
+        status.incomplete_disks.len() == 3
+    });
+    assert_succeeds(qgate("accept-loss", &rig.plant_file()).args(["--cell", name]));
+    rig.await_snapshot(0, |it| it.cell(name).unwrap().status.writable);
+    rig.station(0, 1).set(2);
+}
+
+#[test]
+fn empty_disks_are_a_loss_for_a_cell_that_init_has_seen_running() {
+    let mut rig = two_cells();
+    assert_succeeds(qgate("init", &rig.plant_file()));
+    assert_succeeds(qgate("init", &rig.plant_file()));
+    lose_all_disks(&mut rig);
+    assert_second_cell_waits(&mut rig);
+}
+
+#[test]
+fn a_cell_that_a_restore_left_out_waits_for_an_operator() {
+    let mut rig = two_cells();
+    let (first, kept) = (rig.plant.cells[0].name.clone(), rig.plant_file().with_file_name("kept"));
+    rig.cluster.nodes[0].stop().unwrap();
+    fs::rename(qgate_store::history_of(&rig.cluster.nodes[0].data, &first), &kept).unwrap();
+    for folder in lose_all_disks(&mut rig) {
+        fs::create_dir_all(folder.join("history")).unwrap();
+        let history = qgate_store::history_of(&folder, &first);
+        assert_succeeds(Command::new("cp").arg("-r").args([&kept, &history]));
+    }
+    assert_second_cell_waits(&mut rig);
 }

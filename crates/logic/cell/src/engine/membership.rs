@@ -22,6 +22,12 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Says whether a cell is known to have had a chain. If so, it starts no other on empty disks
+    /// until an operator [accepts the loss](Self::accept_loss).
+    pub fn set_has_run(&mut self, now: Now, cell: CellId, has_run: bool) {
+        self.control(now, cell, |replica, _| replica.consensus.set_has_run(has_run));
+    }
+
     /// Starts handing over one cell, whose further requests are ignored. Says whether removing it
     /// now would cost no write, outcome or answer.
     pub fn leave_cell(&mut self, now: Now, cell: CellId) -> bool {

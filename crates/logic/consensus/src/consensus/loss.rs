@@ -32,6 +32,11 @@ impl Consensus {
         PEERS.into_iter().find(|&peer| recovery_ids[peer] == PeerRecoveryId::Revoked)
     }
 
+    /// Says whether the cell is known to have had a chain, which three empty disks can't show.
+    pub fn set_has_run(&mut self, has_run: bool) {
+        self.has_run = has_run;
+    }
+
     /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
     pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
         let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
@@ -40,7 +45,8 @@ impl Consensus {
             peers.chain([(&*host.identity.name, self.is_whole(), self.term())]).collect();
         let mut names = Vec::from_iter(nodes.iter().filter(|it| !it.1).map(|it| it.0));
         // Nothing commits before the first election, so a new cell has nothing to lose.
-        let has_history = self.members.since > 0 || nodes.iter().any(|&(.., term)| term > 0);
+        let has_history =
+            self.has_run || self.members.since > 0 || nodes.iter().any(|&(.., term)| term > 0);
         if names.len() < 2 || !has_history || self.accepts_loss {
             names.clear();
         }

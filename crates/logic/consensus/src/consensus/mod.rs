@@ -61,6 +61,8 @@ pub struct Consensus {
     accepts_loss: bool,
     /// The latest [era](loss) that a peer has been heard in.
     era_heard: u64,
+    /// The cell has had a chain, whatever its disks hold.
+    has_run: bool,
     /// This node is about to stop guarding this one cell.
     is_leaving: bool,
     changes: VecDeque<Change>,
@@ -150,6 +152,7 @@ impl Consensus {
             recovered_at: host.instant(),
             accepts_loss: false,
             era_heard: 0,
+            has_run: false,
             is_leaving: false,
             changes: VecDeque::new(),
         };
