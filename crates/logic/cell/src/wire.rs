@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::address::{IdleConnection, Readiness};
 
 /// The version of all that peers say to each other. Nodes that differ in it refuse each other.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// The order of the variants is part of the protocol.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
