@@ -15,7 +15,7 @@ pub(crate) struct HeadsFile {
     pub(crate) heads: Vec<SignedHead>,
     /// Where to append: over a torn end, but not over damage, which is evidence.
     pub(crate) end: usize,
-    is_damaged: bool,
+    pub(crate) is_damaged: bool,
 }
 
 impl HeadsFile {

@@ -48,7 +48,7 @@ impl Part {
         self.heads.iter().for_each(|head| head.put(&mut file));
         self.blocks.iter().for_each(|block| file.extend(block.as_bytes()));
         let Range { start, end } = self.range().expect("a part has a block");
-        storage.put(FileName::Part(start, end), &file)
+        storage.add(FileName::Part(start, end), &file)
     }
 
     fn parse(file: &[u8]) -> Option<Self> {

@@ -1,5 +1,6 @@
 //! Putting damaged files right. Each is first copied into the subfolder `damaged`.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use qgate_chain::Summary;
@@ -10,8 +11,8 @@ use crate::frame::{Fields, Kind};
 use crate::heads_file::HeadsFile;
 use crate::part::Parts;
 use crate::segment::{Index, read_frame, read_start};
-use crate::snapshot::{Snapshot, follows};
-use crate::storage::{Blob, FileName, Folder, Storage};
+use crate::snapshot::{Snapshot, follows, segments_on};
+use crate::storage::{Blob, FileName, Folder, Storage, parse_released};
 use crate::tail::Tail;
 use crate::writer::History;
 use crate::{BLOCK_RECORDS, SEGMENT_RECORDS, segment_of};
@@ -19,8 +20,8 @@ use crate::{BLOCK_RECORDS, SEGMENT_RECORDS, segment_of};
 impl History {
     /// Rewrites a damaged segment from a peer's copy.
     ///
-    /// `start` is the peer's [`Snapshot::summary_at`] the [`Damage::segment`], and `blocks` are its
-    /// blocks from there on. Where they run out, the local ones are used. The result must lead to
+    /// `start` is the peer's [`Snapshot::summary_at`] the [`Damage::segment`], and `blocks` are
+    /// peers' blocks from there on. The first sound one for each place is used, or else the local one. The result must lead to
     /// the hash that the local history goes on from, so a peer can't slip in other records:
     /// [`Error::Damaged`] means that its copy is no good, and nothing has changed.
     pub fn repair(&mut self, start: &Summary, blocks: &[Block]) -> Result<(), Error> {
@@ -33,14 +34,15 @@ impl History {
         let local = Snapshot::open(&self.folder.0)?;
         let (mut index, mut file, mut head) = (Index::default(), Vec::new(), start.head());
         for at in (first..end).step_by(BLOCK_RECORDS as usize) {
-            let block = match blocks.iter().find(|b| b.range() == (at..at + BLOCK_RECORDS)) {
-                Some(block) => block.clone(),
-                None => local.segment(first)?.block(at)?,
+            let offered = blocks.iter().filter(|block| block.range() == (at..at + BLOCK_RECORDS));
+            let mut sound = offered.filter_map(|block| block.clone().check().ok());
+            let checked = match sound.find(|checked| checked.records().prev() == head) {
+                Some(checked) => checked,
+                None => local.segment(first)?.block(at)?.check()?,
             };
-            let records = block.decode()?;
-            follows(records.prev(), head, at)?;
-            head = records.head();
-            index.add(start, &block, &mut file);
+            follows(checked.records().prev(), head, at)?;
+            head = checked.records().head();
+            index.add(start, checked.block(), &mut file);
         }
         follows(local.summary_at(end)?.head(), head, end)?;
 
@@ -59,8 +61,8 @@ impl History {
         if self.needs_checkpoint {
             self.sync()?;
         }
-        let file = self.folder.read(FileName::Tail)?.unwrap_or_default();
-        let damage = match Tail::parse(&file) {
+        let file = self.folder.salvage(FileName::Tail)?.unwrap_or_default();
+        let damage = match Tail::parse_salvaged(&file) {
             Some(parsed) if parsed.damage.is_some() => parsed.damage,
             Some(parsed)
                 if parsed.tail.start == self.tail.start
@@ -81,13 +83,33 @@ impl History {
     /// Rewrites a segment's heads file with those that are still sound, if it's damaged.
     pub fn mend_heads(&mut self, first: u64) -> Result<Option<Damage>, Error> {
         let name = FileName::Heads(first);
-        let stored = HeadsFile::parse(&self.folder.read(name)?.unwrap_or_default());
+        let salvaged = self.folder.salvage(name)?.unwrap_or_default();
+        let mut stored = HeadsFile::parse(&salvaged.bytes);
+        stored.is_damaged |= salvaged.has_holes;
         let Some(damage) = stored.damage(first) else { return Ok(None) };
         let mut file = Vec::new();
         stored.heads.iter().for_each(|head| head.put(&mut file));
         self.folder.keep_as_evidence(name)?;
         self.folder.put(name, &file)?;
         Ok(Some(damage))
+    }
+
+    /// Rewrites the file `released` if it's damaged or closed to this user. The history then starts
+    /// at the oldest segment from which none is missing.
+    pub fn mend_released(&mut self) -> Result<Option<Damage>, Error> {
+        match self.folder.salvage(FileName::Released) {
+            Ok(None) => return Ok(None),
+            Ok(Some(file)) if parse_released(&file.bytes).is_some() => return Ok(None),
+            Ok(Some(_)) => self.folder.keep_as_evidence(FileName::Released)?,
+            Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::PermissionDenied => {}
+            Err(error) => return Err(error),
+        }
+        let (held, mut first) = (segments_on(&self.folder)?, segment_of(self.tail.start.len()));
+        while first > 0 && held.contains(&(first - SEGMENT_RECORDS)) {
+            first -= SEGMENT_RECORDS;
+        }
+        self.folder.put_released(first)?;
+        Ok(Some(Flaw::Corrupt("file `released`").at(first)))
     }
 
     /// Opens a folder without a usable tail: a new one, one to rebuild from its last segment, or a
@@ -99,11 +121,11 @@ impl History {
         let mut history = Self::new(folder.clone(), Tail::default());
         for &name in names.iter().rev() {
             let FileName::Segment(first) = name else { continue };
-            let Some(blob) = folder.open(name)? else { continue };
+            let Some(file) = folder.salvage(name)? else { continue };
             folder.keep_as_evidence(name)?;
-            let Ok((start, offset)) = read_start(first, &*blob) else { continue };
+            let Ok((start, offset)) = read_start(first, &file.bytes) else { continue };
             history = Self::new(folder, Tail { start, ..Tail::default() });
-            history.adopt_blocks(&*blob, offset)?;
+            history.adopt_blocks(&file.bytes, offset)?;
             break;
         }
         match history.adopt_parts(&names) {

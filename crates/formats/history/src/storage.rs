@@ -2,12 +2,12 @@
 
 use std::fmt;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use qgate_durable::{self as durable, if_present};
+use qgate_durable::{self as durable, Salvaged, if_present};
 
 use crate::error::{Error, at};
 use crate::frame::{self, Fields, Kind};
@@ -21,10 +21,10 @@ pub trait Storage: fmt::Display + Send + Sync {
     /// Opens a file, if it exists.
     fn open(&self, name: FileName) -> Result<Option<Box<dyn Blob>>, Error>;
 
-    /// Creates or replaces a file, atomically and durably.
-    fn put(&self, name: FileName, bytes: &[u8]) -> Result<(), Error>;
+    /// Creates a file, atomically and durably. One that exists is kept, so read it back.
+    fn add(&self, name: FileName, bytes: &[u8]) -> Result<(), Error>;
 
-    /// Removes what crashes in [`put`](Self::put) left behind at least `age` ago.
+    /// Removes what crashes in [`add`](Self::add) left behind at least `age` ago.
     fn remove_drafts(&self, _age: Duration) -> Result<(), Error> {
         Ok(())
     }
@@ -97,18 +97,41 @@ impl Folder {
 
     /// The index below which records have been moved to an archive.
     pub fn released(&self) -> Result<u64, Error> {
-        let file = self.read(FileName::Released)?.unwrap_or_default();
-        let first = Fields(&file).frame(Kind::Released).and_then(|mut fields| fields.u64());
-        Ok(first.map_or(0, segment_of))
+        Ok(self.read(FileName::Released)?.and_then(|file| parse_released(&file)).unwrap_or(0))
     }
 
     /// Deletes the segment that ends at `end`, which an archive must hold, and has the history
     /// start no sooner. Any older segments stay. Safe beside a running node.
     pub fn release(&self, end: u64) -> Result<(), Error> {
-        self.mark_released(end)?;
         let first = end - SEGMENT_RECORDS;
+        match self.mark_released(end) {
+            // A crash before the mark then looks like damage, which a peer's copy repairs.
+            Err(Error::Io { cause, .. })
+                if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                self.remove_segment(first)?;
+                // Freed blocks can't be used again until the file system has recorded that.
+                self.sync()?;
+                self.mark_released(end)
+            }
+            marked => marked.and_then(|()| self.remove_segment(first)),
+        }
+    }
+
+    pub(crate) fn remove_segment(&self, first: u64) -> Result<(), Error> {
         self.remove(FileName::Heads(first))?;
         self.remove(FileName::Segment(first))
+    }
+
+    /// Creates or replaces a file, atomically and durably.
+    pub(crate) fn put(&self, name: FileName, bytes: &[u8]) -> Result<(), Error> {
+        self.replace(&name.to_string(), bytes)
+    }
+
+    /// Reads a whole file, if it exists, as far as the disk still can.
+    pub(crate) fn salvage(&self, name: FileName) -> Result<Option<Salvaged>, Error> {
+        let path = self.path(name);
+        if_present(durable::salvage(&path)).map_err(at(path.display()))
     }
 
     pub(crate) fn remove(&self, name: FileName) -> Result<(), Error> {
@@ -118,7 +141,10 @@ impl Folder {
 
     pub(crate) fn mark_released(&self, end: u64) -> Result<(), Error> {
         assert_eq!(end, segment_of(end));
-        let end = end.max(self.released()?);
+        self.put_released(end.max(self.released()?))
+    }
+
+    pub(crate) fn put_released(&self, end: u64) -> Result<(), Error> {
         let mut file = Vec::new();
         frame::put(&mut file, Kind::Released, |out| out.extend(end.to_be_bytes()));
         self.put(FileName::Released, &file)
@@ -149,8 +175,8 @@ impl Folder {
     }
 
     /// Copies a damaged file into the subfolder `damaged`, under a name not yet used.
-    pub(crate) fn keep_as_evidence(&self, name: FileName) -> Result<(), Error> {
-        let Some(bytes) = self.read(name)? else { return Ok(()) };
+    pub fn keep_as_evidence(&self, name: FileName) -> Result<(), Error> {
+        let Some(Salvaged { bytes, .. }) = self.salvage(name)? else { return Ok(()) };
         let evidence = Self(self.0.join(EVIDENCE));
         let mut names = (1u64..).map(|n| format!("{name}.{n}"));
         let unused = names.find(|name| !evidence.0.join(name).exists());
@@ -158,11 +184,40 @@ impl Folder {
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
-        durable::create_folder(&self.0).map_err(at(self))?;
+        self.create()?;
         let path = self.0.join(name);
-        let replaced = durable::replace(&path, durable::ORDINARY, |file| file.write_all(bytes));
+        let replaced = durable::replace(&path, durable::ORDINARY, |file| self.fill(file, bytes));
         replaced.map(drop).map_err(at(path.display()))
     }
+
+    /// Root may archive a node's folder, and an archive's nodes may run as different users.
+    fn fill(&self, file: &mut File, bytes: &[u8]) -> std::io::Result<()> {
+        durable::share_like(file, &self.0)?;
+        file.write_all(bytes)
+    }
+
+    fn create(&self) -> Result<(), Error> {
+        if self.0.exists() {
+            return Ok(());
+        }
+        durable::create_folder(&self.0)
+            .and_then(|()| File::open(&self.0))
+            .and_then(|folder| durable::share_like(&folder, &self.0.join("..")))
+            .map_err(at(self))
+    }
+
+    /// Gives each of `names` that exists a second name in the folder `other`, durably.
+    pub(crate) fn link_into(&self, other: &Path, names: &[FileName]) -> Result<(), Error> {
+        for &name in names {
+            let link = other.join(name.to_string());
+            if_present(fs::hard_link(self.path(name), &link)).map_err(at(link.display()))?;
+        }
+        durable::sync(other).map_err(at(other.display()))
+    }
+}
+
+pub(crate) fn parse_released(file: &[u8]) -> Option<u64> {
+    Fields(file).frame(Kind::Released)?.u64().map(segment_of)
 }
 
 /// The subfolder for damaged files.
@@ -192,8 +247,11 @@ impl Storage for Folder {
         Ok(Some(Box::new(LocalFile { path, file, size })))
     }
 
-    fn put(&self, name: FileName, bytes: &[u8]) -> Result<(), Error> {
-        self.replace(&name.to_string(), bytes)
+    fn add(&self, name: FileName, bytes: &[u8]) -> Result<(), Error> {
+        self.create()?;
+        let path = self.path(name);
+        durable::create(&path, durable::ORDINARY, |file| self.fill(file, bytes))
+            .map_err(at(path.display()))
     }
 
     fn remove_drafts(&self, age: Duration) -> Result<(), Error> {

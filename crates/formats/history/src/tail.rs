@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use qgate_chain::Summary;
+use qgate_durable::Salvaged;
 
 use crate::block::Block;
 use crate::error::{Damage, Flaw};
@@ -76,6 +77,15 @@ impl Tail {
                 }
             }
         }
+    }
+
+    /// The same, for a file in which a sector that can't be read is damage wherever it is.
+    pub(crate) fn parse_salvaged(file: &Salvaged) -> Option<Parsed> {
+        let mut parsed = Self::parse(&file.bytes)?;
+        if file.has_holes {
+            parsed.damage.get_or_insert(Flaw::Corrupt("tail").at(parsed.records.range().end));
+        }
+        Some(parsed)
     }
 
     /// Whether checkpoints may be appended to `file`.

@@ -50,8 +50,9 @@ impl History {
     pub fn open(path: &Path) -> Result<(Self, Option<Damage>), Error> {
         let folder = Folder(path.to_owned());
         folder.remove_drafts(Duration::ZERO)?;
-        let file = folder.read(FileName::Tail)?.unwrap_or_default();
-        let Some(parsed) = Tail::parse(&file) else { return Self::salvage(folder) };
+        let salvaged = folder.salvage(FileName::Tail)?.unwrap_or_default();
+        let Some(parsed) = Tail::parse_salvaged(&salvaged) else { return Self::salvage(folder) };
+        let file = salvaged.bytes;
         // Damage hides the checkpoints behind it, and the next append would cut off their blocks.
         if parsed.damage.is_some() && segments_reach_beyond(&folder, &parsed.tail)? {
             return Self::salvage(folder);
@@ -63,6 +64,7 @@ impl History {
         }
         // A file that might be torn by writing to it is replaced.
         if parsed.sound == file.len()
+            && parsed.damage.is_none()
             && Tail::is_current_version(&file)
             && !parsed.has_unmarked_flush
         {
@@ -147,15 +149,40 @@ impl History {
     }
 
     /// Jumps ahead to a peer's [`Snapshot::summary_at`](crate::Snapshot::summary_at), because the
-    /// records before it have been archived. Segments already here are left for the archiver.
-    pub fn skip_to(&mut self, start: Summary) -> Result<(), Error> {
+    /// records before it have been archived.
+    ///
+    /// Nothing here shows that `start` follows from this history. So its sealed segments are left for
+    /// the archiver to compare, and the rest is moved into the folder `evidence`, unless it's empty.
+    pub fn skip_to(&mut self, start: Summary, evidence: &Path) -> Result<(), Error> {
         if start.len() != segment_of(start.len()) || start.len() < self.summary.len() {
             return Err(Flaw::Misplaced.at(start.len()).into());
         }
+        let unsealed = segment_of(self.summary.len());
+        if !self.summary.is_empty() {
+            self.sync()?;
+            self.move_older_heads()?;
+            let names = [FileName::Tail, FileName::Segment(unsealed), FileName::Heads(unsealed)];
+            self.folder.link_into(evidence, &names)?;
+        }
         self.folder.mark_released(start.len())?;
         self.summary = start.clone();
-        let Tail { heads, older_heads, .. } = std::mem::take(&mut self.tail);
-        self.tail = Tail { start, heads, older_heads, ..Tail::default() };
+        (self.tail, self.tail_bytes) = (Tail { start, ..Tail::default() }, None);
+        self.sync()?;
+        self.folder.remove_segment(unsealed)
+    }
+
+    /// The heads in the tail that cover more than `len` records.
+    pub fn heads_beyond(&self, len: u64) -> Vec<SignedHead> {
+        self.tail.all_heads().filter(|head| head.len > len).cloned().collect()
+    }
+
+    /// Takes heads whose records are lost out of the tail, after copying it as evidence.
+    pub fn retire_heads(&mut self, lost: &[SignedHead]) -> Result<(), Error> {
+        self.sync()?;
+        self.folder.keep_as_evidence(FileName::Tail)?;
+        let kept = Vec::from_iter(self.tail.all_heads().filter(|it| !lost.contains(it)).cloned());
+        (self.tail.heads, self.tail.older_heads) = Default::default();
+        kept.iter().for_each(|head| _ = self.tail.note_head(head));
         self.tail_bytes = None;
         self.sync()
     }
@@ -297,7 +324,7 @@ impl History {
 
     /// Replaces a segment that an older release began with a copy that is safe to add to.
     fn pad_segment(&mut self, name: FileName) -> Result<(), Error> {
-        let mut file = self.folder.read(name)?.unwrap_or_default();
+        let mut file = self.folder.salvage(name)?.unwrap_or_default().bytes;
         file.resize(self.tail.index.end() as usize, 0);
         self.tail.index.pad(&mut file);
         self.folder.put(name, &file)
@@ -310,7 +337,7 @@ impl History {
         older.retain(|head| head.segment() >= released);
         for heads in older.chunk_by(|a, b| a.segment() == b.segment()) {
             let name = FileName::Heads(heads[0].segment());
-            let mut file = self.folder.read(name)?.unwrap_or_default();
+            let mut file = self.folder.salvage(name)?.unwrap_or_default().bytes;
             let stored = HeadsFile::parse(&file);
             let slots: foldhash::HashSet<_> = stored.heads.iter().map(SignedHead::slot).collect();
             file.truncate(stored.end);

@@ -312,10 +312,29 @@ fn seals_releases_and_lets_a_new_node_start_after_the_archive() {
     let after = Snapshot::open(folder.path()).unwrap();
     assert_eq!(after.range(), SEGMENT_RECORDS..bodies.len() as u64);
     let (new, mut history) = empty();
-    history.skip_to(after.summary_at(SEGMENT_RECORDS).unwrap()).unwrap();
+    let evidence = TempDir::new().unwrap();
+    history.append(&bodies[..5_000]).unwrap();
+    history.skip_to(after.summary_at(SEGMENT_RECORDS).unwrap(), evidence.path()).unwrap();
+    assert_eq!(read(evidence.path()), bodies[..5_000], "what it had is kept");
+    assert!(!path(&new, FileName::Segment(0)).exists(), "half a segment would hide the archive's");
     after.blocks(SEGMENT_RECORDS).for_each(|block| history.install(&block.unwrap()).unwrap());
     history.sync().unwrap();
     assert_eq!(*reopen(new.path()).summary(), fold(&bodies));
+
+    assert_eq!(history.mend_released().unwrap(), None);
+    flip(&path(&new, FileName::Released), 10);
+    assert!(history.mend_released().unwrap().is_some());
+    assert_eq!(Snapshot::open(new.path()).unwrap().range(), after.range());
+}
+
+#[test]
+fn a_repair_takes_each_block_from_a_copy_in_which_it_is_sound() {
+    let bodies = bodies(9_000, 7);
+    let [(own, mut history), (peer, _history)] = [(); 2].map(|()| filled(&bodies));
+    flip(&path(&own, FileName::Segment(0)), 100_000);
+    flip(&path(&peer, FileName::Segment(0)), 20_000);
+    history.repair(&Summary::default(), &blocks(peer.path(), 0)).unwrap();
+    assert_eq!(read(own.path()), bodies);
 }
 
 #[test]

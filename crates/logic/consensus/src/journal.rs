@@ -72,6 +72,23 @@ pub struct Ballot {
     pub(crate) peer_recovery_ids: [PeerRecoveryId; 2],
 }
 
+impl Ballot {
+    /// Whether the node had finished its recovery, so that it could vote and acknowledge.
+    pub fn has_recovered(&self) -> bool {
+        self.recovered_in.is_some()
+    }
+
+    /// That of a new node which has just recovered under `boot`, for tests of a store.
+    pub fn recovered(boot: u64) -> Self {
+        Self { recovered_in: Some(boot), ..Self::default() }
+    }
+
+    /// Whether the node takes part at once if it starts under `boot`.
+    pub fn has_recovered_in(&self, boot: u64) -> bool {
+        self.recovered_in == Some(boot)
+    }
+}
+
 /// Stored as one byte, of which formats 1 and 2 used only the lowest bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]

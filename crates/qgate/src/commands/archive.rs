@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use jiff::{SignedDuration, Timestamp};
-use qgate_audit::archive::{Archived, Archiver};
+use qgate_audit::archive::{Archived, Archiver, Failure};
 use qgate_audit::{Error, Location};
 use qgate_config::Plant;
 
@@ -12,7 +12,7 @@ use qgate_config::Plant;
 ///
 /// It's safe beside a running node, and deletes nothing without --keep-days. A bucket needs
 /// AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and perhaps AWS_REGION.
-/// Exits with 1 if a segment here or there is not intact, and with 2 on any other failure.
+/// Exits with 1 if a segment here or there is not intact or differs, and with 2 on any other failure.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file. Only its public keys are needed
@@ -43,9 +43,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 );
             }
             // One damaged chain mustn't let the others fill the disk.
-            Err(error @ Error::Damaged { .. }) => {
+            Err(error @ (Failure::Other(Error::Damaged { .. }) | Failure::OtherChain { .. })) => {
                 eprintln!("error: {error}");
                 code = ExitCode::FAILURE;
+            }
+            Err(error @ Failure::Gap { .. }) => {
+                eprintln!("error: {error}");
+                code = if code == ExitCode::SUCCESS { ExitCode::from(2) } else { code };
             }
             Err(error) => return Err(error.into()),
         }

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -147,6 +148,88 @@ fn nothing_damaged_is_copied_and_nothing_goes_without_a_sound_copy() {
     site.qgate("archive plant a --to shelf --keep-days 0")
         .expect(1, "in shelf/paint is not intact");
     assert!(site.path(LOCAL).exists());
+}
+
+#[test]
+fn an_archive_of_another_chain_is_left_as_it_is() {
+    let (truth, site) = (traffic(1_000), Site::new());
+    let mut rival = traffic(2_000);
+    rival[500] = rival[1].clone();
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.fill("a", &truth, &site.sign(&NODES, &truth));
+    site.qgate("archive plant a --to shelf").expect(0, "");
+    for len in [600, rival.len()] {
+        site.fill("a", &rival[..len], &site.sign(&NODES, &rival[..len]));
+        site.qgate("archive plant a --to shelf").expect(1, "paint holds other records");
+        assert_eq!(fs::read_dir(site.path("shelf/paint")).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn a_place_that_lacks_what_was_archived_gets_nothing_and_frees_nothing() {
+    let site = sealed();
+    ["shelf", "new"].iter().for_each(|place| fs::create_dir(site.path(place)).unwrap());
+    site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
+    fs::rename(site.path("shelf/paint"), site.path("unmounted")).unwrap();
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(2, "mount it");
+    assert!(site.path(LOCAL).exists() && !site.path("shelf/paint").exists());
+
+    fs::rename(site.path("unmounted"), site.path("shelf/paint")).unwrap();
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
+    site.qgate("archive plant a --to new").expect(2, "lacks the records before 1048576");
+}
+
+#[test]
+fn archived_files_are_read_again_and_never_replaced() {
+    let (site, heads) = (sealed(), ARCHIVED.replace("seg", "heads"));
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
+    for (file, at) in [(&*heads, 1_000), (ARCHIVED, 5_000_000)] {
+        site.flip(file, at);
+        for options in ["", " --keep-days 0"] {
+            site.qgate(&format!("archive plant a --to shelf{options}"))
+                .expect(1, "shelf/paint is not intact");
+        }
+        assert!(site.path(LOCAL).exists());
+        site.flip(file, at);
+    }
+    let inode = || site.path(&heads).metadata().unwrap().ino();
+    let before = inode();
+    fs::remove_file(site.path(ARCHIVED)).unwrap();
+    site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
+    assert_eq!(inode(), before);
+}
+
+#[test]
+fn a_segment_of_an_abandoned_chain_is_not_released() {
+    let (site, mut abandoned) = (Site::new(), traffic(600_000));
+    abandoned[500] = abandoned[1].clone();
+    site.fill("b", &abandoned, &[]);
+    let bodies = traffic(600_000);
+    site.fill("a", &bodies, &site.sign(&NODES, &bodies));
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
+    fs::copy(site.path(&LOCAL.replacen('a', "b", 1)), site.path(LOCAL)).unwrap();
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(1, "holds other records");
+    assert!(site.path(LOCAL).exists());
+}
+
+#[test]
+#[ignore = "needs root, to give files away and to mount a small disk"]
+fn root_frees_a_full_disk_and_leaves_files_that_their_users_can_read() {
+    let site = sealed();
+    let script = format!(
+        "mkdir disk shelf && mount -t tmpfs -o size=200M none disk && cp -r a disk/ && \
+         chown -R 4242 disk/a && chown 0:900 shelf && chmod 770 shelf && umask 077 && \
+         ! cat /dev/zero > disk/other && {} archive plant disk/a --to shelf --keep-days 0 && \
+         stat -c %u disk/a/history/paint/released && stat -c %g:%a shelf/paint {ARCHIVED}",
+        env!("CARGO_BIN_EXE_qgate")
+    );
+    let mut shell = Command::new("unshare");
+    let output = shell.args(["--mount", "sh", "-c", &script]).current_dir(site.path("")).output();
+    let output = output.unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.ends_with("released: 1\n4242\n900:770\n900:640\n"), "{output:?}");
 }
 
 /// A node that was down for long is told by a peer that the records it lacks are archived.

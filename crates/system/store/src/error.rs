@@ -15,6 +15,8 @@ pub enum Error {
     AlreadyRunning(Owner),
     #[error("{} belongs to {found}, not to {wanted}; give this node its own folder or an empty one", dir.display())]
     Foreign { dir: PathBuf, found: Owner, wanted: Owner },
+    #[error("{} isn't the history of cell {cell} of this plant, since none of the plant's keys signed it as that; move it away, and restore the cell from its own archive", dir.display())]
+    ForeignHistory { dir: PathBuf, cell: String },
     #[error("{} is not a qgate data folder; name the folder given to `qgate run --data`", .0.display())]
     NotAFolder(PathBuf),
     #[error("{}: {cause}; use the version of qgate that wrote it", dir.display())]

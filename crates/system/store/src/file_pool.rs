@@ -78,7 +78,8 @@ impl FilePool {
     }
 
     pub(crate) fn remove_all(self) -> Result<(), Error> {
-        self.folder.file_numbers()?.into_iter().try_for_each(|number| {
+        // From the end, since a gap in the numbers would pass for a lost file.
+        self.folder.file_numbers()?.into_iter().rev().try_for_each(|number| {
             let path = self.folder.file(number);
             fs::remove_file(&path).context("remove", &path)
         })

@@ -5,7 +5,7 @@
 //! log/checkpoint         the state that the log files continue
 //! log/NUMBER.wal         batches, or room for them
 //! history/CELL/          sealed segments and signed heads
-//! evidence/TIME-WHAT/    whatever was found damaged
+//! evidence/TIME-WHAT/    whatever was found damaged, or was given up
 //! ```
 
 use std::collections::BTreeMap;
@@ -17,7 +17,8 @@ use std::time::Duration;
 use qgate_durable::{self as durable, if_present};
 
 use crate::error::{Context, Error};
-use crate::format::{Checkpoint, CheckpointError, LogDamage, LogPosition, Owner};
+use crate::file_pool::FILE_BYTES;
+use crate::format::{Alignment, Checkpoint, CheckpointError, LogDamage, LogPosition, Owner};
 
 /// The place of a data folder.
 #[derive(Clone, Debug)]
@@ -92,13 +93,36 @@ impl DataFolder {
         Ok(Reading { owner: Some(state.owner.clone()), start, state, damage })
     }
 
+    /// Looks for a log file that is gone or cut short, where replay from `start` has ended in `state`.
+    /// The log must not be open, since files then come and go.
+    pub(crate) fn find_missing_file(
+        &self,
+        start: LogPosition,
+        state: &Checkpoint,
+    ) -> Result<Option<LogDamage>, Error> {
+        // Files are made in order and without gaps, and have their full size before their first batch.
+        let LogPosition { file, offset, .. } = state.position;
+        let size = |number| {
+            let path = self.file(number);
+            if_present(fs::metadata(&path)).map(|it| it.map(|it| it.len())).context("read", &path)
+        };
+        let least = if state.alignment == Alignment::Sector { FILE_BYTES } else { offset };
+        if offset > 0 && size(file)?.is_none_or(|size| size < least) {
+            return Ok(Some(LogDamage::File(file)));
+        }
+        let numbers = self.file_numbers()?.into_iter().filter(|&number| number >= start.file);
+        let gap = (start.file..).zip(numbers).find(|(expected, found)| expected != found);
+        let may_hold_batches = |&missing: &u64| missing <= file + 1 && start.file > 0;
+        Ok(gap.map(|(missing, _)| missing).filter(may_hold_batches).map(LogDamage::File))
+    }
+
     /// The numbers of the log files, in order.
     pub(crate) fn file_numbers(&self) -> Result<Vec<u64>, Error> {
         let number = |name: &String| u64::from_str_radix(name.strip_suffix(".wal")?, 16).ok();
         Ok(names_in(&self.log())?.iter().filter_map(number).collect())
     }
 
-    /// Makes a new folder for damaged files, which nothing ever removes.
+    /// Makes a new folder for damaged or abandoned files, which nothing ever removes.
     pub(crate) fn evidence(&self, what: &str) -> Result<PathBuf, Error> {
         let time = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%S%.6fZ");
         let dir = self.0.join("evidence").join(format!("{time}-{what}"));
@@ -189,6 +213,7 @@ pub(crate) fn names_in(dir: &Path) -> Result<Vec<String>, Error> {
     Ok(names)
 }
 
+/// A sector that can't be read is given as zeros, and fails its checksum like any other damage.
 pub(crate) fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>, Error> {
-    if_present(fs::read(path)).context("read", path)
+    Ok(if_present(durable::salvage(path)).context("read", path)?.map(|file| file.bytes))
 }

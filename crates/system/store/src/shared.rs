@@ -15,6 +15,7 @@ use crate::flushed_log::FlushedLog;
 use crate::folder::DataFolder;
 use crate::memo::MemoPlace;
 use crate::notice::{Notice, Notifier};
+use crate::services::Network;
 use crate::stats::{DiskUsage, Scrubs};
 use crate::stored_cell::StoredCell;
 
@@ -28,6 +29,8 @@ pub(crate) struct Shared {
     pub(crate) scrubs: Mutex<Scrubs>,
     /// The cells that this process has opened.
     pub(crate) cells: Mutex<BTreeMap<CellId, Arc<StoredCell>>>,
+    /// Set once the services have started. Histories that are opened later are checked against its keys.
+    pub(crate) network: OnceLock<Arc<dyn Network>>,
     flushed: Mutex<FlushedLog>,
     pub(crate) notifier: Arc<Notifier>,
     failure: OnceLock<Arc<Error>>,
@@ -45,6 +48,7 @@ impl Shared {
             usage: Mutex::default(),
             scrubs: Mutex::default(),
             cells: Mutex::default(),
+            network: OnceLock::new(),
             flushed: Mutex::new(log),
             notifier: Arc::default(),
             failure: OnceLock::new(),

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use qgate_cell::CellId;
+
 use crate::error::Error;
 use crate::folder::{self, DataFolder, Reading};
 use crate::format::{Alignment, Checkpoint, LogDamage, LogPosition, Owner};
@@ -26,11 +28,12 @@ pub(crate) fn start(
     for name in folder::names_in(&folder.log())? {
         folder::sync(&folder.log().join(name))?;
     }
-    let Reading { owner: found, mut state, damage, .. } = folder.read()?;
+    let Reading { owner: found, mut state, damage, start } = folder.read()?;
+    let damage = damage.or(folder.find_missing_file(start, &state)?);
     if let Some(found) = found.filter(|found| *found != owner) {
         return Err(Error::Foreign { dir: folder.0.clone(), found, wanted: owner });
     }
-    let place = MemoPlace::open(memo_dir, owner.clone(), writers)?;
+    let mut place = MemoPlace::open(memo_dir, owner.clone(), writers)?;
     let memo = place.current();
     let (vouched, damage) = match (damage, memo.check(state.position)) {
         (None, MemoCheck::Vouched(boot)) => (Some(boot), None),
@@ -40,9 +43,16 @@ pub(crate) fn start(
 
     folder.claim(&owner)?;
     let report = damage.map(|damage| folder.keep_log(damage)).transpose()?;
-    state.cells.values_mut().for_each(|cell| cell.damaged |= damage.is_some());
+    if damage.is_some() {
+        // The log may have lost all that it knew of a cell, which must not pass for a new one.
+        for name in folder::names_in(&folder.histories())? {
+            state.cells.entry(CellId::of(&name)).or_default();
+        }
+        state.cells.values_mut().for_each(|cell| cell.damaged = true);
+    }
     // Nothing is ever written after a torn tail, so no part of one can come back to life.
-    let file = folder.file_numbers()?.into_iter().fold(state.position.file, u64::max) + 1;
+    let newest = state.position.file.max(memo.promised_file());
+    let file = folder.file_numbers()?.into_iter().fold(newest, u64::max) + 1;
     let next = LogPosition { run: random(), file, offset: 0, batches: 0 };
     if let Some(boot) = vouched {
         memo.vouch(boot, state.position);
@@ -51,7 +61,10 @@ pub(crate) fn start(
     (state.owner, state.position, state.alignment) = (owner, next, Alignment::Sector);
     folder::replace(&folder.checkpoint(), &state.encode())?;
     let boot = vouched.unwrap_or_else(random);
-    memo.vouch(boot, next);
+    place.begin(boot, next);
+    if state.cells.values().any(|cell| cell.ballot.has_recovered_in(boot)) {
+        place.promise();
+    }
     Ok(Start { state, memo: place, boot, report })
 }
 

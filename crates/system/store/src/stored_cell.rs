@@ -1,19 +1,20 @@
 //! One cell's history, and how records get there from the log.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
-use qgate_chain::{Hash, Topic};
-use qgate_history::{Folder, History, Snapshot};
+use qgate_chain::{Hash, Summary, Topic};
+use qgate_history::{Folder, History, SignedHead, Snapshot, segment_of};
 
 use crate::error::Error;
 use crate::folder;
-use crate::format::RecordBuffer;
+use crate::format::{Checkpoint, RecordBuffer};
 use crate::notice::{Notice, Notifier};
+use crate::services::Network;
 use crate::shared::Shared;
 use crate::turns::Place;
 
@@ -24,6 +25,8 @@ pub(crate) struct StoredCell {
     pub(crate) history: Mutex<History>,
     /// The records that have left the log's state, and that the history's files may not show yet.
     sealing: Mutex<Option<Arc<RecordBuffer>>>,
+    /// Stored heads whose records this disk has lost.
+    lost_heads: Mutex<Vec<SignedHead>>,
     /// How many records two nodes have signed, copied here so that `status` needs no lock.
     pub(crate) signed: AtomicU64,
     /// Which turn this node has for sealing, once the cell's peers are known.
@@ -54,7 +57,11 @@ impl StoredCell {
     /// Opens the history, and says what was wrong with it.
     pub(crate) fn open(shared: &Shared, name: &str) -> Result<(Self, Option<String>), Error> {
         let path = shared.folder.histories().join(name);
-        let (history, damage) = History::open(&path)?;
+        let (mut history, damage) = History::open(&path)?;
+        let damage = damage.or(history.mend_released()?);
+        if let Some(network) = shared.network.get() {
+            check_signers(&**network, name, &path, &history)?;
+        }
         let stored = Self {
             cell: CellId::of(name),
             name: name.to_owned(),
@@ -62,6 +69,7 @@ impl StoredCell {
             path,
             history: Mutex::new(history),
             sealing: Mutex::default(),
+            lost_heads: Mutex::default(),
             is_guarded: AtomicBool::new(false),
             notifier: Arc::clone(&shared.notifier),
             signed: AtomicU64::default(),
@@ -77,11 +85,26 @@ impl StoredCell {
         let mut history = self.history.lock();
         history.sync()?;
         self.is_guarded.store(true, Ordering::Release);
-        let (committed, restored) = {
+        let (committed, signed, restored) = {
             let mut flushed = shared.flushed();
-            let log = flushed.state.cells.entry(self.cell).or_default();
-            (log.committed, log.restore(history.summary().clone()))
+            let Checkpoint { owner, cells, .. } = &mut flushed.state;
+            let log = cells.entry(self.cell).or_default();
+            // A node stores a head only once its records are flushed, and signs only what its log
+            // has held. So this log has lost its end, or this history was made elsewhere.
+            let is_proof = |head: &&SignedHead| {
+                head.len > log.records.end()
+                    && (head.node == owner.node || head.len > history.summary().len())
+            };
+            let signed = history.newest_heads().iter().filter(is_proof).map(|head| head.len).max();
+            let signed = signed.filter(|_| !log.damaged).map(|len| (len, log.records.end()));
+            log.damaged |= signed.is_some();
+            (log.committed, signed, log.restore(history.summary().clone()))
         };
+        *self.lost_heads.lock() =
+            history.heads_beyond(restored.base.len() + restored.records.len() as u64);
+        if let Some((signed, logged)) = signed {
+            self.report(format!("the log ends after {logged} records, but {signed} were signed"));
+        }
         self.announced.store(restored.base.len(), Ordering::Relaxed);
         if restored.committed < committed {
             // The checkpoint has the records that no longer join on, and is about to lose them.
@@ -93,6 +116,36 @@ impl StoredCell {
             ));
         }
         Ok(restored)
+    }
+
+    /// Sets aside the heads whose records were lost, once a ballot has recorded that loss. If the cell
+    /// goes on without those records, the heads would contradict its chain.
+    pub(crate) fn retire_lost_heads(&self, shared: &Shared) -> Result<(), Error> {
+        if self.lost_heads.lock().is_empty() {
+            return Ok(());
+        }
+        let mut history = self.history.lock();
+        if shared.flushed().state.cells.get(&self.cell).is_some_and(|log| !log.damaged) {
+            history.retire_heads(&std::mem::take(&mut *self.lost_heads.lock()))?;
+        }
+        Ok(())
+    }
+
+    /// Has the history go on from `start`, and keeps what it can't be checked against as evidence.
+    pub(crate) fn skip_to(&self, shared: &Shared, start: Summary) -> Result<(), Error> {
+        let (mut history, first) = (self.history.lock(), start.len());
+        // Another peer's copy may have got there first.
+        if history.summary().len() >= first {
+            return Ok(());
+        }
+        let evidence = match history.summary().is_empty() {
+            true => PathBuf::new(),
+            false => shared.folder.evidence(&self.name)?,
+        };
+        history.skip_to(start, &evidence)?;
+        drop(history);
+        self.note_archived(first);
+        Ok(())
     }
 
     pub(crate) fn release(&self) {
@@ -202,4 +255,24 @@ impl StoredCell {
             self.notifier.post(notice);
         }
     }
+}
+
+/// Refuses a history that was copied from another plant or cell. A signature names both.
+fn check_signers(
+    network: &dyn Network,
+    cell: &str,
+    path: &Path,
+    history: &History,
+) -> Result<(), Error> {
+    let mut heads = history.newest_heads().to_vec();
+    // An archive that ends with a full segment leaves none in the tail.
+    if heads.is_empty()
+        && let Some(last) = history.summary().len().checked_sub(1)
+    {
+        heads = Snapshot::open(path).and_then(|it| it.heads(segment_of(last))).unwrap_or_default();
+    }
+    if heads.is_empty() || heads.iter().any(|head| network.is_genuine(cell, head)) {
+        return Ok(());
+    }
+    Err(Error::ForeignHistory { dir: path.to_owned(), cell: cell.to_owned() })
 }

@@ -64,6 +64,9 @@ impl Journal for LogWriter {
     }
 
     fn ballot(&mut self, cell: CellId, ballot: &Ballot) {
+        if ballot.has_recovered() {
+            self.shared.memo.promise();
+        }
         LogEntry::Ballot(*ballot).encode(cell, &mut self.payload);
     }
 

@@ -3,9 +3,12 @@
 //! A node never changes a sealed segment's records, so this is safe beside a running one. All nodes
 //! cut a chain alike, so they can share one archive, which then holds each record once. A segment that
 //! is slow to fill is also copied in parts as it grows.
+//!
+//! Nothing is added to an archive before its hashes show that it holds the same chain.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +32,9 @@ const DRAFT_AGE_MAX: Duration = Duration::from_hours(12);
 /// A cell that fills a segment sooner needs no parts, which would double the room that it takes.
 const PARTS_AFTER: Duration = Duration::from_hours(12);
 
+/// How many of a cell's archived segments each run reads again. All of them could take days.
+const RECHECKED_SEGMENTS: usize = 4;
+
 /// Archives the cells of one node's folder.
 pub struct Archiver<'a> {
     plant: &'a Plant,
@@ -36,6 +42,8 @@ pub struct Archiver<'a> {
     data: &'a Path,
     source: Source,
     archive: &'a Location,
+    /// An empty file in the node's folder, whose name says that the archive's folder has been used.
+    used_mark: Option<PathBuf>,
 }
 
 /// What was done for one cell.
@@ -65,23 +73,56 @@ pub enum Kept {
     NotAsked,
 }
 
+/// Why one cell wasn't archived.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say what each variant is")]
+pub enum Failure {
+    #[error(
+        "{place} holds other records before record {len} than this node; after an accepted loss it may have their only copy, so move it to a safe place and make an empty folder for it"
+    )]
+    OtherChain { place: String, len: u64 },
+    #[error(
+        "{place} lacks the records before {first}, which this node no longer holds; mount the archive, or copy the cell's files there from the earlier one"
+    )]
+    Gap { place: String, first: u64 },
+    #[error(transparent)]
+    Other(#[from] Error),
+}
+
+impl From<qgate_history::Error> for Failure {
+    fn from(error: qgate_history::Error) -> Self {
+        Self::Other(error.into())
+    }
+}
+
 impl<'a> Archiver<'a> {
-    /// Opens the folder `data`. The archive must exist, so that a share that isn't mounted can't be
-    /// mistaken for an empty archive.
+    /// Opens the folder `data`. The archive must exist, and still have some cell's folder if it has
+    /// been used from here, so that a share that isn't mounted can't be mistaken for an empty archive.
     pub fn open(plant: &'a Plant, data: &'a Path, archive: &'a Location) -> Result<Self, Error> {
         if !source::is_node_folder(data) {
             return Err(qgate_store::Error::NotAFolder(data.to_owned()).into());
         }
-        archive.folders()?;
+        let (folders, mut used_mark) = (archive.folders()?, None);
         if let Some(path) = archive.path() {
             let path = path.canonicalize().map_err(at(archive))?;
             if path.ancestors().any(source::is_node_folder) {
                 return Err(Error::Refused(format!("{archive} is inside a node's data folder")));
             }
+            let place = Hash::ZERO.link(path.as_os_str().as_encoded_bytes()).tag();
+            used_mark = Some(data.join(format!("archived-to-{place:016x}")));
         }
         let (keys, source) = (PublicKeys::load(plant)?, Source::open(&data.into(), None)?);
         source.check_plant(&keys)?;
-        Ok(Self { plant, keys, data, source, archive })
+        if used_mark.as_deref().is_some_and(Path::exists)
+            && let Some(cell) = source.cells().first()
+            && !source.cells().iter().any(|cell| folders.contains(cell))
+        {
+            return Err(Error::Refused(format!(
+                "{archive} has lost all that was archived there; mount it, or make the folder \
+                 {archive}/{cell} to start afresh"
+            )));
+        }
+        Ok(Self { plant, keys, data, source, archive, used_mark })
     }
 
     /// The cells in the folder.
@@ -95,12 +136,28 @@ impl<'a> Archiver<'a> {
         &self,
         cell: &str,
         release_before: Option<Timestamp>,
-    ) -> Result<Archived, Error> {
+    ) -> Result<Archived, Failure> {
+        let archived = self.copy_and_release(cell, release_before);
+        if let Some((mark, place)) = self.used_mark.as_ref().zip(self.archive.path())
+            && place.join(cell).exists()
+        {
+            // Whoever can't write to the node's folder can't release anything from it either.
+            let _ = File::create_new(mark).and_then(|mark| mark.sync_all());
+        }
+        archived
+    }
+
+    fn copy_and_release(
+        &self,
+        cell: &str,
+        release_before: Option<Timestamp>,
+    ) -> Result<Archived, Failure> {
         let (chain, storage) = (self.source.chain(cell)?, self.archive.storage(cell));
         let folder = Folder(source::histories(self.data).join(cell));
         let signers = Signers::of(self.plant, &self.keys, cell);
         storage.remove_drafts(DRAFT_AGE_MAX)?;
         let present: BTreeSet<FileName> = storage.list()?.into_iter().collect();
+        check_same_chain(&chain, &storage, &present)?;
         let (mut copied, mut released) = (0, 0);
         if release_before.is_some() {
             released = release_leftovers(&chain, &folder, &storage, &present)?;
@@ -120,7 +177,7 @@ impl<'a> Archiver<'a> {
             if signers.prove(&chain, end)?.first().is_none_or(|shorter| shorter.len < end) {
                 break;
             }
-            if absent || !present.contains(&FileName::Heads(first)) {
+            if !present.contains(&FileName::Heads(first)) {
                 copy_heads(&chain, &*storage, first)?;
             }
             if absent {
@@ -128,8 +185,10 @@ impl<'a> Archiver<'a> {
                 copied += 1;
             }
             let copy = checked_copy(cell, &storage, first, chain.hash_at(end)?)?;
-            if copy.heads(first)?.is_empty() && !chain.heads(first)?.is_empty() {
-                return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)));
+            if !has_whole_heads(&copy, &*storage, first)?
+                || copy.heads(first)?.is_empty() && !chain.heads(first)?.is_empty()
+            {
+                return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)).into());
             }
             if kept.is_none() {
                 folder.release(end)?;
@@ -137,12 +196,76 @@ impl<'a> Archiver<'a> {
             }
         }
         let recent = copy_part(&chain, &signers, &storage)?;
+        recheck(&chain, &storage, &present)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
             end if end <= chain.snapshot().blocks_end() => Kept::Unsigned(end),
             _ => Kept::Unsealed(chain.range().end - archived_len),
         });
         Ok(Archived { copied, recent, released, kept })
     }
+}
+
+/// Checks that the archive reaches the node's first record, and that one's chain begins the other's.
+fn check_same_chain(
+    chain: &Chain,
+    storage: &Arc<dyn Storage>,
+    present: &BTreeSet<FileName>,
+) -> Result<(), Failure> {
+    let sealed_len = segments_in(present).last().map_or(0, |last| last + SEGMENT_RECORDS);
+    let names = Vec::from_iter(present.iter().copied());
+    let archived_len = Parts::among(&names, Arc::clone(storage), sealed_len).end();
+    let (place, held) = (storage.to_string(), chain.range());
+    if archived_len < held.start {
+        return Err(Failure::Gap { place, first: held.start });
+    }
+    let len = archived_len.min(held.end);
+    // A segment that was moved away as damaged is compared once it has been copied again.
+    let is_archived =
+        len > sealed_len || len > 0 && present.contains(&FileName::Segment(segment_of(len - 1)));
+    if !is_archived || held.is_empty() {
+        return Ok(());
+    }
+    let copy = Chain::new(chain.cell(), place.clone(), Snapshot::of_archive(Arc::clone(storage))?);
+    if let Some(damage) = copy.damage().filter(|_| copy.range().end < len) {
+        return Err(copy.damaged(damage.clone()).into());
+    }
+    let own = if len == held.start { Some(chain.run(len)?.prev()) } else { chain.hash_at(len)? };
+    if copy.hash_at(len)? != own {
+        return Err(Failure::OtherChain { place, len });
+    }
+    Ok(())
+}
+
+/// Reads a few of the archive's segments again. Hourly runs take them all in turn.
+fn recheck(
+    chain: &Chain,
+    storage: &Arc<dyn Storage>,
+    present: &BTreeSet<FileName>,
+) -> Result<(), Error> {
+    let segments = segments_in(present);
+    let hour = (Timestamp::now().as_second() / 3600) as usize;
+    let start = (hour * RECHECKED_SEGMENTS).checked_rem(segments.len()).unwrap_or(0);
+    let turn = segments.iter().cycle().skip(start).take(RECHECKED_SEGMENTS.min(segments.len()));
+    for &first in turn {
+        // The node may have released this segment, or not have reached its end.
+        let end = first + SEGMENT_RECORDS;
+        let is_held = chain.range().contains(&first) && chain.snapshot().blocks_end() >= end;
+        let head = match is_held.then(|| chain.hash_at(end)) {
+            Some(Ok(head)) => head,
+            Some(Err(Error::Archived { .. })) | None => None,
+            Some(Err(error)) => return Err(error),
+        };
+        checked_copy(chain.cell(), storage, first, head)?;
+    }
+    Ok(())
+}
+
+fn segments_in(names: &BTreeSet<FileName>) -> Vec<u64> {
+    let firsts = names.iter().filter_map(|name| match *name {
+        FileName::Segment(first) if first < 1 << 62 => Some(first),
+        _ => None,
+    });
+    firsts.collect()
 }
 
 /// Where the last sealed segment ends whose own heads come close to its end. A node that was down
@@ -160,10 +283,19 @@ fn archivable_len(chain: &Chain) -> Result<u64, Error> {
     Ok(0)
 }
 
+/// Whether the archive's file of heads is nothing but heads. In a node's folder a hole or a short end
+/// may come from a power cut, but this file was written whole.
+fn has_whole_heads(copy: &Chain, storage: &dyn Storage, first: u64) -> Result<bool, Error> {
+    let mut file = Vec::new();
+    copy.heads(first)?.iter().for_each(|head| head.put(&mut file));
+    let size = storage.open(FileName::Heads(first))?.map(|blob| blob.size());
+    Ok(size == Some(file.len() as u64))
+}
+
 fn copy_heads(chain: &Chain, storage: &dyn Storage, first: u64) -> Result<(), Error> {
     let mut file = Vec::new();
     chain.heads(first)?.iter().for_each(|head| head.put(&mut file));
-    Ok(storage.put(FileName::Heads(first), &file)?)
+    Ok(storage.add(FileName::Heads(first), &file)?)
 }
 
 fn copy_segment(
@@ -175,7 +307,7 @@ fn copy_segment(
     chain.snapshot().check(first, || ()).map_err(|error| chain.locate(error))?;
     let name = FileName::Segment(first);
     let file = folder.read(name)?.ok_or_else(|| chain.damaged(Flaw::Missing.at(first)))?;
-    Ok(storage.put(name, &file)?)
+    Ok(storage.add(name, &file)?)
 }
 
 /// Copies the signed records of the growing segment that the archive lacks, and counts them.
@@ -228,7 +360,7 @@ fn release_leftovers(
     folder: &Folder,
     storage: &Arc<dyn Storage>,
     archived: &BTreeSet<FileName>,
-) -> Result<u64, Error> {
+) -> Result<u64, Failure> {
     let mut end = chain.range().start;
     let mut leftovers: BTreeSet<FileName> = folder.list()?.into_iter().collect();
     leftovers.retain(|name| matches!(*name, FileName::Segment(first) if first < end));
@@ -238,17 +370,28 @@ fn release_leftovers(
     let (mut head, mut released) = (Some(chain.run(end)?.prev()), 0);
     while !leftovers.is_empty() && archived.contains(&FileName::Segment(end - SEGMENT_RECORDS)) {
         let first = end - SEGMENT_RECORDS;
-        head = Some(checked_copy(chain.cell(), storage, first, head)?.run(first)?.prev());
+        let copy = checked_copy(chain.cell(), storage, first, head)?;
         if leftovers.remove(&FileName::Segment(first)) {
+            match Snapshot::of_storage(Arc::new(folder.clone()), first..end).hash_at(end) {
+                Ok(own) if own == head => {}
+                Ok(_) => return Err(Failure::OtherChain { place: storage.to_string(), len: end }),
+                // It's damaged or was never finished, so nothing shows that the archive has it.
+                Err(qgate_history::Error::Damaged(_)) => {
+                    folder.keep_as_evidence(FileName::Segment(first))?;
+                }
+                Err(error) => return Err(error.into()),
+            }
             folder.release(end)?;
             released += 1;
         }
+        head = Some(copy.run(first)?.prev());
         end = first;
     }
     Ok(released)
 }
 
-/// Reads the archive's segment back, and recomputes every link up to the `head` that it must end in.
+/// Reads the archive's segment and its heads back, and recomputes every link. It must end in `head`,
+/// if that is known.
 fn checked_copy(
     cell: &str,
     storage: &Arc<dyn Storage>,
@@ -259,8 +402,9 @@ fn checked_copy(
     let copy =
         Chain::new(cell, storage.to_string(), Snapshot::of_storage(storage.clone(), first..end));
     copy.snapshot().check(first, || ()).map_err(|error| copy.locate(error))?;
-    if copy.hash_at(end)? != head {
+    if head.is_some() && copy.hash_at(end)? != head {
         return Err(copy.damaged(Flaw::Changed.within(first..end)));
     }
+    copy.snapshot().check_heads(first)?.map_or(Ok(()), |damage| Err(copy.damaged(damage)))?;
     Ok(copy)
 }

@@ -161,7 +161,7 @@ impl Storage for Prefix {
 
     /// An object that exists is kept. Another node wrote it, or an attempt whose answer was lost,
     /// and the archiver reads it back in any case.
-    fn put(&self, name: FileName, bytes: &[u8]) -> Result<()> {
+    fn add(&self, name: FileName, bytes: &[u8]) -> Result<()> {
         // A bucket with Object Lock takes no object without a checksum.
         let digest = BASE64_STANDARD.encode(Md5::digest(bytes));
         let headers = [("content-md5", &*digest), ("if-none-match", "*")];

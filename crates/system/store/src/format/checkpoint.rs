@@ -71,6 +71,9 @@ pub enum LogDamage {
         /// Where the batch should be.
         offset: u64,
     },
+    /// The file with this number is gone or too short, which no torn write explains.
+    #[error("log file {0:016x} is missing or cut short")]
+    File(u64),
     /// The log is whole, but isn't the one that the boot memo last saw flushed.
     #[error("the folder is older than what this node has flushed since the machine started")]
     Behind,

@@ -27,6 +27,8 @@ pub(crate) struct MemoPlace {
     dir: PathBuf,
     owner: Owner,
     current: Mutex<Arc<Memo>>,
+    /// Where this process's run of the log began, once it has.
+    start: LogPosition,
 }
 
 pub(crate) struct Memo {
@@ -39,9 +41,9 @@ pub(crate) struct Memo {
 pub(crate) enum MemoCheck {
     /// It holds all that was reported as flushed under this boot number.
     Vouched(u64),
-    /// It's an older state of the node's log, or another log.
+    /// It lacks something that the node flushed while it took part in a cell.
     Behind,
-    /// The machine has restarted, or a flush has failed.
+    /// The machine has restarted, a flush has failed, or the memo last saw another run.
     Unknown,
 }
 
@@ -57,6 +59,11 @@ const RUN: usize = 2;
 /// How many batches of that run were reported as flushed.
 const BATCHES: usize = 3;
 const NEXT_RUN: usize = 4;
+/// The last run in which the node took part in a cell, its batches and its first file. A run that
+/// never gets that far, such as one on the wrong folder, promises nothing and is no measure of others.
+const PROMISED_RUN: usize = 5;
+const PROMISED_BATCHES: usize = 6;
+const PROMISED_FILE: usize = 7;
 const HEADER_WORDS: usize = 8;
 /// A ring follows the count of its notes, which has a cache line of its own.
 const COUNT_WORDS: usize = 8;
@@ -65,11 +72,22 @@ const WRITER_WORDS: usize = COUNT_WORDS + RING_WORDS;
 impl MemoPlace {
     pub(crate) fn open(dir: PathBuf, owner: Owner, writers: usize) -> Result<Self, Error> {
         let current = Mutex::new(Arc::new(Memo::open(&dir, &owner, writers)?));
-        Ok(Self { dir, owner, current })
+        Ok(Self { dir, owner, current, start: LogPosition::default() })
     }
 
     pub(crate) fn current(&self) -> Arc<Memo> {
         Arc::clone(&self.current.lock())
+    }
+
+    /// Vouches for this process's run, which begins at `start`.
+    pub(crate) fn begin(&mut self, boot: u64, start: LogPosition) {
+        self.start = start;
+        self.current().vouch(boot, start);
+    }
+
+    /// Notes that the node takes part in a cell in this run, so that any older log is behind.
+    pub(crate) fn promise(&self) {
+        self.current.lock().promise(self.start);
     }
 
     /// Makes the memo anew if it has been deleted, as logind does when its user logs out. Only the
@@ -81,6 +99,9 @@ impl MemoPlace {
             new.forget_notes();
             let mut current = self.current.lock();
             new.vouch(current.load(BOOT), end);
+            for word in [PROMISED_FILE, PROMISED_BATCHES, PROMISED_RUN] {
+                new.store(word, current.load(word));
+            }
             std::mem::replace(&mut *current, new).is_replaced.store(true, Release);
         }
         Ok(self.current())
@@ -99,7 +120,7 @@ impl Memo {
         let kernel = fs::read(KERNEL_BOOT_ID).context("read", Path::new(KERNEL_BOOT_ID))?;
         let stamp = Hash::ZERO.link(LAYOUT.as_bytes()).link(&kernel).tag();
         if memo.load(STAMP) != stamp {
-            memo.store(BOOT, 0);
+            [BOOT, PROMISED_RUN, PROMISED_FILE].into_iter().for_each(|word| memo.store(word, 0));
             memo.forget_notes();
             memo.store(STAMP, stamp);
         }
@@ -110,10 +131,32 @@ impl Memo {
     pub(crate) fn check(&self, end: LogPosition) -> MemoCheck {
         let holds_all = (end.run == self.load(RUN) && end.batches >= self.load(BATCHES))
             || (end.run == self.load(NEXT_RUN) && end.run != 0);
+        let is_behind = if end.run == self.load(RUN) {
+            true
+        } else if end.run == self.load(PROMISED_RUN) {
+            end.batches < self.load(PROMISED_BATCHES)
+        } else {
+            end.file <= self.promised_file()
+        };
         match self.load(BOOT) {
             0 => MemoCheck::Unknown,
             boot if holds_all => MemoCheck::Vouched(boot),
-            _ => MemoCheck::Behind,
+            _ if is_behind => MemoCheck::Behind,
+            _ => MemoCheck::Unknown,
+        }
+    }
+
+    /// The first file of the last run that took part in a cell. Later runs have higher numbers, in
+    /// whichever folder.
+    pub(crate) fn promised_file(&self) -> u64 {
+        self.load(PROMISED_FILE)
+    }
+
+    fn promise(&self, start: LogPosition) {
+        if self.load(PROMISED_RUN) != start.run {
+            self.store(PROMISED_FILE, start.file);
+            self.store(PROMISED_RUN, start.run);
+            self.store(PROMISED_BATCHES, self.load(BATCHES));
         }
     }
 
@@ -136,6 +179,9 @@ impl Memo {
 
     pub(crate) fn flushed(&self, end: LogPosition) {
         self.store(BATCHES, end.batches);
+        if end.run == self.load(PROMISED_RUN) {
+            self.store(PROMISED_BATCHES, end.batches);
+        }
     }
 
     /// Whether [`MemoPlace::renew`] has made a newer memo. That one starts without notes, which is

@@ -21,11 +21,16 @@ use crate::stored_cell::{FindingKind, StoredCell};
 /// A short history is mostly waiting, for flushes and for the third node. So many wait at once.
 const WORKERS_PER_PEER: usize = 4;
 
-/// The work for each peer.
-pub(super) type Queues = Mutex<HashMap<String, FetchQueue>>;
+#[derive(Default)]
+pub(super) struct Fetches {
+    /// The work for each peer.
+    queues: HashMap<String, FetchQueue>,
+    /// The peer that the engine last named for each cell.
+    wanted: HashMap<CellId, String>,
+}
 
 #[derive(Default)]
-pub(super) struct FetchQueue {
+struct FetchQueue {
     /// Each worker's cells. The first is being worked on.
     workers: [VecDeque<FetchJob>; WORKERS_PER_PEER],
     /// Held by the one worker that is receiving blocks, so that workers add to neither the bytes
@@ -49,9 +54,14 @@ enum TurnResult {
 }
 
 pub(super) fn request(context: &Arc<ServiceState>, peer: &str, job: FetchJob) {
-    let mut queues = context.fetches.lock();
-    let rivals = queues.iter().filter(|(other, _)| !job.is_second_try || *other == peer);
-    let mut queued = rivals.flat_map(|(_, queue)| queue.workers.iter().flatten());
+    let Fetches { queues, wanted } = &mut *context.fetches.lock();
+    // The engine turns to another peer when the first falls silent, and must not wait for that one.
+    let is_repeat = !job.is_second_try
+        && wanted.insert(job.cell, peer.to_owned()).is_some_and(|earlier| earlier == peer);
+    let rivals = queues.iter().filter(|(other, _)| is_repeat || *other == peer);
+    let mut queued = rivals.flat_map(|(other, queue)| {
+        queue.workers.iter().flatten().filter(move |it| it.is_second_try || other == peer)
+    });
     if queued.any(|queued| queued.cell == job.cell) {
         return;
     }
@@ -73,11 +83,15 @@ fn work(
 ) -> Result<(), Error> {
     let mut fetcher = Fetcher::new(context, peer, receiving);
     let jobs = || {
-        let queues = context.fetches.lock();
-        MutexGuard::map(queues, |all| &mut all.entry(peer.to_owned()).or_default().workers[worker])
+        MutexGuard::map(context.fetches.lock(), |all| {
+            &mut all.queues.entry(peer.to_owned()).or_default().workers[worker]
+        })
     };
     while context.rest(Duration::ZERO) {
-        let step = match take_turn(context, &mut fetcher, peer, job.cell) {
+        let is_wanted = job.is_second_try
+            || context.fetches.lock().wanted.get(&job.cell).is_some_and(|wanted| wanted == peer);
+        let turn = is_wanted.then(|| take_turn(context, &mut fetcher, peer, job.cell));
+        let step = match turn.unwrap_or(Ok(TurnResult::Useless(vec![]))) {
             Ok(step) => step,
             Err(PeerError::Local(error)) => return Err(error),
             Err(error) => {
@@ -87,6 +101,9 @@ fn work(
                 break;
             }
         };
+        if !is_wanted {
+            fetcher.forget(job.cell);
+        }
         let next = {
             let mut queue = jobs();
             queue.pop_front();

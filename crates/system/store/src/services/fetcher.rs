@@ -1,13 +1,14 @@
 //! One peer's side of a catch-up: asks for segments, and finds a second node to vouch for them.
 
 use std::collections::HashMap;
+use std::sync::mpsc::channel;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 use qgate_chain::Summary;
-use qgate_history::{BLOCK_RECORDS, Block, SEGMENT_RECORDS, SignedHead};
+use qgate_history::{BLOCK_RECORDS, Block, SEGMENT_RECORDS, SignedHead, segment_of};
 
 use super::staging::Staging;
 use super::wire::{HistoryConnection, PeerError, SignRequest};
@@ -32,6 +33,8 @@ pub(super) struct Fetcher<'a> {
 const CHECKERS_MAX: usize = 6;
 /// If more records than this would wait for their cell's next turn, the third node is asked.
 const WAITING_RECORDS_MAX: u64 = 4 * BLOCK_RECORDS;
+/// The cell may have no quorum until the catch-up ends.
+const CONSULT_TIME_MAX: Duration = Duration::from_secs(2);
 /// A node that is paused takes a second to give up on, which must not be paid for every cell.
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
 
@@ -66,6 +69,11 @@ impl<'a> Fetcher<'a> {
         Ok(None)
     }
 
+    /// Drops what has come for a cell that is now fetched from another peer.
+    pub(super) fn forget(&mut self, cell: CellId) {
+        self.staged.remove(&cell);
+    }
+
     /// Says whether the segment was the last.
     fn fetch_segment(
         &mut self,
@@ -78,7 +86,9 @@ impl<'a> Fetcher<'a> {
         let receiving = self.receiving.lock();
         let segment = connection.segment(stored.cell, from)?;
         let first = segment.start.len();
-        if first > from {
+        if first != segment_of(first) {
+            return Err(PeerError::Malformed);
+        } else if first > from {
             staging.skip_to(segment.start);
         }
         self.take_blocks(stored, &mut connection, segment.heads, staging)?;
@@ -97,7 +107,7 @@ impl<'a> Fetcher<'a> {
         if is_last {
             staging.accept_newest()?;
         }
-        staging.install(stored)?;
+        staging.install(&self.context.shared, stored)?;
         Ok(is_last)
     }
 
@@ -129,7 +139,7 @@ impl<'a> Fetcher<'a> {
             check,
             |(checked, heads)| {
                 staging.push(checked.map_err(qgate_history::Error::from)?, heads)?;
-                staging.install(stored)
+                staging.install(&self.context.shared, stored)
             },
         )
     }
@@ -150,7 +160,14 @@ impl<'a> Fetcher<'a> {
         let lens = [staging.vouched_len(), staging.len()];
         let requests = lens.map(|len| SignRequest { cell: stored.cell, len, known: 0 });
         let ask = |mut connection: HistoryConnection<_>| {
-            connection.sign(requests.into()).ok().map(|heads| (connection, heads))
+            // On a thread of its own, since a read from a silent node takes long to fail.
+            let (answer, answered) = channel();
+            self.context.shared.spawn("consult", move || {
+                let heads = connection.sign(requests.into());
+                let _ = answer.send(heads.ok().map(|heads| (connection, heads)));
+                Ok(())
+            });
+            answered.recv_timeout(CONSULT_TIME_MAX).ok().flatten()
         };
         // The third node may have closed a connection that was idle for long.
         let answer = self.idle.remove(&third).and_then(ask);

@@ -59,8 +59,8 @@ pub struct Services {
 
 struct ServiceState {
     shared: Arc<Shared>,
-    network: Box<dyn Network>,
-    fetches: catch_up::Queues,
+    network: Arc<dyn Network>,
+    fetches: Mutex<catch_up::Fetches>,
     stopping: Mutex<bool>,
     stop: Condvar,
 }
@@ -69,15 +69,17 @@ struct ServiceState {
 const NICENESS: i32 = 10;
 
 impl Services {
-    /// Starts signing and scrubbing the cells that have been restored, and any that follow.
+    /// Starts signing and scrubbing the cells that have been restored, and any that follow. From
+    /// here on, [`Store::restore`] refuses a history that the plant's keys didn't sign.
     pub fn start(store: &Store, network: impl Network) -> Self {
         let context = Arc::new(ServiceState {
             shared: store.shared(),
-            network: Box::new(network),
+            network: Arc::new(network),
             fetches: Default::default(),
             stopping: Mutex::new(false),
             stop: Condvar::new(),
         });
+        context.shared.network.get_or_init(|| Arc::clone(&context.network));
         context.spawn("sign", heads::run);
         context.spawn("scrub", scrub::run);
         // A channel, so that no event loop waits for a lock that one of these threads holds.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use qgate_history::{BLOCK_RECORDS, SEGMENT_RECORDS, Snapshot};
+use qgate_history::{BLOCK_RECORDS, Block, SEGMENT_RECORDS, Snapshot};
 
 use super::ServiceState;
 use super::wire::PeerError;
@@ -44,6 +44,11 @@ impl Scrubber<'_> {
         if let Some(damage) = damage {
             self.count(1, 1);
             stored.report(format!("history was damaged at {damage}; it's rewritten from memory"));
+        }
+        let damage = stored.history.lock().mend_released()?;
+        if let Some(damage) = damage {
+            self.count(1, 1);
+            stored.report(format!("history was damaged at {damage}; it's worked out again"));
         }
         self.pause();
         let snapshot = Snapshot::open(&stored.path)?;
@@ -87,8 +92,9 @@ impl Scrubber<'_> {
         let trouble = format!("history is damaged at {damage}; it needs a peer with a good copy");
         let is_news = stored.set_finding(FindingKind::Segment(first), Some(trouble));
         self.count(is_news.into(), 0);
+        let mut blocks = Vec::new();
         for peer in self.context.network.peers(&stored.name) {
-            match self.repair(stored, first, &peer) {
+            match self.repair(stored, first, &peer, &mut blocks) {
                 Ok(()) => {
                     self.count(0, 1);
                     stored.set_finding(FindingKind::Segment(first), None);
@@ -105,20 +111,28 @@ impl Scrubber<'_> {
         Ok(())
     }
 
-    fn repair(&self, stored: &StoredCell, first: u64, peer: &str) -> Result<(), PeerError> {
+    /// Puts the peer's blocks before the other peer's `blocks`, which may make up for its damage.
+    fn repair(
+        &self,
+        stored: &StoredCell,
+        first: u64,
+        peer: &str,
+        blocks: &mut Vec<Block>,
+    ) -> Result<(), PeerError> {
         let mut connection = self.context.connect(peer)?;
         let segment = connection.segment(stored.cell, first)?;
         if segment.start.len() != first {
             return Err(PeerError::BadCopy("it doesn't hold the segment".to_owned()));
         }
-        let blocks = std::iter::from_fn(|| connection.next_block().transpose());
-        let blocks: Vec<_> =
-            blocks.take((SEGMENT_RECORDS / BLOCK_RECORDS) as usize).collect::<Result<_, _>>()?;
+        let sent = std::iter::from_fn(|| connection.next_block().transpose());
+        let sent: Vec<_> =
+            sent.take((SEGMENT_RECORDS / BLOCK_RECORDS) as usize).collect::<Result<_, _>>()?;
+        blocks.splice(..0, sent);
         let mut history = stored.history.lock();
         history.sync()?;
         // An old file that can't be read or replaced is no reason to stop guarding the plant.
         history
-            .repair(&segment.start, &blocks)
+            .repair(&segment.start, blocks)
             .map_err(|error| PeerError::BadCopy(error.to_string()))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qgate_cell::CellId;
 use qgate_chain::Summary;
-use qgate_history::{SignedHead, Snapshot, segment_of};
+use qgate_history::{BLOCK_RECORDS, SEGMENT_RECORDS, SignedHead, Snapshot, block_of, segment_of};
 
 use super::wire::{HistoryConnection, HistoryRequest, PeerError, SegmentHeader, SignRequest};
 use super::{ServiceState, Stream};
@@ -63,9 +63,15 @@ fn send_segment(
     };
     let first = segment.start.len();
     connection.send_segment(&segment)?;
-    // A block that can't be read ends the answer early, and the asker sees that it's short.
-    let blocks = snapshot.blocks(from.max(first)).map_while(Result::ok);
-    for block in blocks.take_while(|block| segment_of(block.range().start) == first) {
+    // A block that can't be read is left out. A repair may have a sound copy of that one.
+    let left = (first + SEGMENT_RECORDS - block_of(from.clamp(first, first + SEGMENT_RECORDS)))
+        / BLOCK_RECORDS;
+    let blocks = snapshot.blocks(from.max(first)).enumerate();
+    let blocks = blocks.take_while(|(count, block)| block.is_ok() || (*count as u64) < left);
+    for block in blocks
+        .filter_map(|(_, block)| block.ok())
+        .take_while(|block| segment_of(block.range().start) == first)
+    {
         connection.send_block(Some(&block))?;
     }
     connection.send_block(None)

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use qgate_chain::{Hash, Summary};
 use qgate_history::{
-    Block, BusySeconds, Checked, Flaw, SEGMENT_RECORDS, SignedHead, UNSIGNED_SECONDS_MAX,
+    Block, BusySeconds, Checked, SEGMENT_RECORDS, SignedHead, UNSIGNED_SECONDS_MAX,
 };
 
 use super::wire::PeerError;
+use crate::shared::Shared;
 use crate::stored_cell::StoredCell;
 
 /// What has come from one peer for one cell, and isn't in the history yet.
@@ -83,8 +84,14 @@ impl Staging {
         heads: Vec<SignedHead>,
     ) -> Result<(), PeerError> {
         let records = checked.records();
+        if records.range().start > self.end.len {
+            return Err(PeerError::BadCopy(format!("it can't read record {}", self.end.len)));
+        }
         if records.head_at(self.end.len) != Some(self.end.hash) {
-            return Err(qgate_history::Error::from(Flaw::Unlinked.at(self.end.len)).into());
+            let len = self.end.len;
+            return Err(PeerError::Unproven(format!(
+                "it doesn't follow from the first {len} records"
+            )));
         }
         if self.held.front().is_some_and(|h| h.block.range().start + HELD_RECORDS_MAX <= self.len())
         {
@@ -146,12 +153,14 @@ impl Staging {
     }
 
     /// Moves the blocks that are wholly vouched for into the history.
-    pub(super) fn install(&mut self, stored: &StoredCell) -> Result<(), PeerError> {
+    pub(super) fn install(
+        &mut self,
+        shared: &Shared,
+        stored: &StoredCell,
+    ) -> Result<(), PeerError> {
         let vouched_len = self.vouched.len;
         if let Some(start) = self.skip.take_if(|start| start.len() <= vouched_len) {
-            let first = start.len();
-            stored.history.lock().skip_to(start)?;
-            stored.note_archived(first);
+            stored.skip_to(shared, start)?;
         }
         while let Some(held) = self.held.pop_front_if(|h| h.block.range().end <= vouched_len) {
             let checked = held.open()?;

@@ -1,11 +1,13 @@
 //! What a node copies from a peer, and what it refuses to.
 
+use std::sync::Weak;
+
 use qgate_cell::{CellId, Journal};
 use qgate_chain::{Hash, Record, Summary};
-use qgate_history::{BLOCK_RECORDS, Folder, SEGMENT_RECORDS, SignedHead};
+use qgate_history::{BLOCK_RECORDS, Folder, SEGMENT_RECORDS, SignedHead, Snapshot};
 use qgate_store::Notice;
 
-use crate::rig::{Chain, audit, chain, eventually, hashes};
+use crate::rig::{Chain, audit, chain, eventually, files_in, hashes};
 use crate::trio::{CELL, Member, Switch, sign, spoil};
 
 /// These records hold a minute of writes, which is too much to pass as not signed yet.
@@ -39,7 +41,11 @@ fn an_empty_node_catches_up_across_segments_or_from_where_the_archive_ends() {
 
     Folder(a.path()).release(SEGMENT_RECORDS).unwrap();
     let mut c = Member::with(&switch, "c", &[]);
+    let rival = crate::rig::chain(CELL, 100, 2);
+    c.node.commit(CELL, &rival, 0);
     assert_eq!(c.fetch("a"), summary);
+    let evidence = files_in(&c.machine.data().join("evidence")).remove(0);
+    assert_eq!(Snapshot::open(&evidence).unwrap().hash_at(100).unwrap(), Some(rival[99].0));
     assert_eq!(c.snapshot().range(), SEGMENT_RECORDS..end.0);
     c.node.wait_for_note("only in the archive");
 }
@@ -125,8 +131,8 @@ fn a_claim_that_the_records_are_archived_needs_a_second_node_too() {
     let (switch, truth) = (Switch::default(), chain(CELL, 20, 1));
     let (mut invented, term) = (Summary::default(), Record::decode(&truth[1].1).unwrap());
     (0..SEGMENT_RECORDS).for_each(|_| invented.apply(&term, Hash::ZERO));
-    let _a = Member::join(&switch, "a", &[], |history, _| {
-        history.skip_to(invented).unwrap();
+    let _a = Member::join(&switch, "a", &[], |history, folder| {
+        history.skip_to(invented, &folder.0).unwrap();
         history.append(truth[2..].iter().map(|record| &record.1)).unwrap();
     });
     let mut c = Member::with(&switch, "c", &truth);
@@ -156,6 +162,16 @@ fn the_last_survivor_gives_all_that_its_newest_heads_cover() {
     let mut a = holding(&switch, "a", &truth[..LONG], &[newest]);
     a.node.commit(CELL, &truth, LONG);
     assert_eq!(Member::with(&switch, "c", &[]).fetch("a").len(), truth.len() as u64);
+}
+
+#[test]
+fn catch_up_waits_for_a_silent_peer_neither_as_its_source_nor_as_the_third_node() {
+    let (switch, truth) = (Switch::default(), chain(CELL, SHORT, 1));
+    switch.lock().insert("a".into(), Weak::new());
+    let _b = Member::with(&switch, "b", &truth);
+    let mut c = Member::with(&switch, "c", &[]);
+    c.services.fetch(CellId::of(CELL), "a");
+    assert_eq!(c.fetch("b").len(), SHORT as u64);
 }
 
 /// A head of `node` early in each block of `chain`.

@@ -4,11 +4,12 @@ use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
-use qgate_cell::CellId;
-use qgate_history::{FileName, Folder, SignedHead};
+use qgate_cell::{Ballot, CellId, Journal};
+use qgate_history::{FileName, Folder, History, SignedHead};
+use qgate_store::Error;
 
-use crate::rig::{chain, eventually, flip};
-use crate::trio::{CELL, Member, Switch, spoil};
+use crate::rig::{Machine, chain, copy_dir, eventually, flip};
+use crate::trio::{CELL, Member, Switch, sign, spoil};
 
 #[test]
 fn each_folder_gets_signatures_on_just_what_both_hold_as_committed() {
@@ -82,4 +83,48 @@ fn a_stranger_gets_no_history_and_nonsense_ends_the_connection() {
     {
         assert_eq!(answer("b", nonsense), "");
     }
+}
+
+#[test]
+fn heads_beyond_the_log_prove_a_loss_and_are_retired_once_a_ballot_has_recorded_it() {
+    let (switch, chain) = (Switch::default(), chain(CELL, 30, 1));
+    let head = sign("b", 30, chain[29].0);
+    let machine = Machine::new("a");
+    machine.start().commit(CELL, &chain[..20], 0);
+    let (mut history, _) = History::open(&machine.data().join("history").join(CELL)).unwrap();
+    history.add_heads(&[head]).and_then(|()| history.sync()).unwrap();
+    machine.reboot();
+
+    let mut a = Member::on(&switch, machine);
+    assert!(a.node.restore(CELL).damaged);
+    a.node.wait_for_note("the log ends after 20 records, but 30 were signed");
+    eventually(|| a.signed() == [20, 30, 0]);
+    a.node.log.ballot(CellId::of(CELL), &Ballot::default());
+    a.node.flush();
+    eventually(|| a.signed() == [20, 0, 0]);
+    assert!(a.path().join("damaged/tail.1").exists());
+}
+
+#[test]
+fn a_history_that_the_node_signed_beside_another_log_is_not_trusted() {
+    let chain = chain(CELL, 30, 1);
+    for (signer, is_damaged) in [("a", true), ("b", false)] {
+        let machine = Machine::new("a");
+        machine.start().commit(CELL, &chain[..20], 0);
+        let (mut history, _) = History::open(&machine.data().join("history").join(CELL)).unwrap();
+        history.append(chain.iter().map(|record| &record.1)).unwrap();
+        history.add_heads(&[sign(signer, 30, chain[29].0)]).and_then(|()| history.sync()).unwrap();
+        assert_eq!(machine.start().restore(CELL).damaged, is_damaged);
+    }
+}
+
+#[test]
+fn a_history_that_was_signed_for_another_cell_is_refused() {
+    let (switch, chain) = (Switch::default(), chain(CELL, 30, 1));
+    let head = sign("b", 30, chain[29].0);
+    let a = Member::join(&switch, "a", &chain, |history, folder| {
+        history.add_heads(&[head]).and_then(|()| history.sync()).unwrap();
+        copy_dir(&folder.0, &folder.0.with_file_name("other"));
+    });
+    assert!(matches!(a.node.store.restore("other"), Err(Error::ForeignHistory { .. })));
 }

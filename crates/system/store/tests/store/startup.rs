@@ -85,13 +85,76 @@ fn a_folder_rolled_back_within_a_run_is_known_to_be_behind() {
 fn running_on_another_folder_ends_the_word_for_the_first() {
     let (machine, first) = killed_with(&chain("c", 5, 1));
     machine.back_up();
-    assert_eq!(machine.start().store.boot(), first);
+    assert_eq!(take_part(&machine), first);
     machine.swap_with_backup();
-    let second = machine.start().store.boot();
+    let second = take_part(&machine);
     machine.swap_with_backup();
     let node = machine.start();
     assert!(second != first && ![first, second].contains(&node.store.boot()));
     assert!(node.restore("c").damaged);
+}
+
+/// Runs the node until it has recovered in the cell `c`, and gives its boot.
+fn take_part(machine: &Machine) -> u64 {
+    let mut node = machine.start();
+    node.log.ballot(CellId::of("c"), &Ballot::recovered(node.store.boot()));
+    node.flush();
+    node.store.boot()
+}
+
+#[test]
+fn a_copy_from_before_a_restart_is_known_to_be_behind() {
+    let (machine, _) = killed_with(&chain("c", 5, 1));
+    take_part(&machine);
+    machine.back_up();
+    drop(machine.start());
+    machine.swap_with_backup();
+    assert!(machine.start().restore("c").damaged);
+}
+
+#[test]
+fn runs_on_an_empty_folder_condemn_the_true_one_only_if_they_took_part() {
+    for took_part in [false, true] {
+        let (machine, first) = killed_with(&chain("c", 5, 1));
+        take_part(&machine);
+        fs::create_dir(machine.root.path().join("backup")).unwrap();
+        machine.swap_with_backup();
+        (0..3).for_each(|_| drop(machine.start()));
+        took_part.then(|| take_part(&machine));
+        machine.swap_with_backup();
+        let node = machine.start();
+        assert_ne!(node.store.boot(), first);
+        assert_eq!(node.restore("c").damaged, took_part);
+    }
+}
+
+#[test]
+fn a_folder_that_has_since_run_with_another_memo_is_not_behind() {
+    let (machine, first) = killed_with(&chain("c", 5, 1));
+    take_part(&machine);
+    let memo_dir = Some(machine.root.path().join("other memo"));
+    drop(Store::open(Options { memo_dir, ..machine.options() }).unwrap());
+    let node = machine.start();
+    assert!(node.store.boot() != first && !node.restore("c").damaged);
+}
+
+#[test]
+fn a_log_file_that_is_gone_or_cut_short_is_damage() {
+    for is_gone in [true, false] {
+        let (machine, _) = killed_with(&chain("c", 10, 1));
+        let file = machine.log_file();
+        machine.reboot();
+        if is_gone {
+            fs::copy(&file, file.with_file_name("0000000000000002.wal")).unwrap();
+            fs::remove_file(&file).unwrap();
+        } else {
+            let file = fs::File::options().write(true).open(&file).unwrap();
+            file.set_len(4 * SECTOR_BYTES as u64).unwrap();
+        }
+        let mut node = machine.start();
+        assert!(node.restore("c").damaged);
+        node.wait_for_note("is missing or cut short");
+    }
 }
 
 #[test]

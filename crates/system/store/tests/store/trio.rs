@@ -18,6 +18,7 @@ use crate::rig::{Chain, Machine, Node, PLANT, flip};
 const NODES: [&str; 3] = ["a", "b", "c"];
 pub(crate) const CELL: &str = "cell";
 
+/// A node that is listed and doesn't run is silent, as after a power cut.
 pub(crate) type Switch = Arc<Mutex<HashMap<String, Weak<Services>>>>;
 
 struct Port {
@@ -37,10 +38,14 @@ impl Network for Port {
     }
 
     fn connect(&self, peer: &str) -> io::Result<Box<dyn Stream>> {
-        let services = self.switch.lock().get(peer).and_then(Weak::upgrade);
+        let services = self.switch.lock().get(peer).map(Weak::upgrade);
         let services = services.ok_or(io::ErrorKind::ConnectionRefused)?;
         let ((near, far), node) = (UnixStream::pair()?, self.node.clone());
-        thread::spawn(move || services.serve(&node, far));
+        match services {
+            Some(services) => drop(thread::spawn(move || services.serve(&node, far))),
+            // It reads, and never answers.
+            None => drop(thread::spawn(move || io::copy(&mut &far, &mut io::sink()))),
+        }
         Ok(Box::new(near))
     }
 
@@ -69,11 +74,16 @@ impl Member {
         history.sync().unwrap();
         prepare(&mut history, Folder(path));
         history.sync().unwrap();
+        Self::on(switch, machine)
+    }
+
+    /// Starts a node on whatever `machine` holds.
+    pub(crate) fn on(switch: &Switch, machine: Machine) -> Self {
         let node = machine.start();
         node.restore(CELL);
         let services = Arc::new(Services::start(
             &node.store,
-            Port { node: name.into(), switch: switch.clone() },
+            Port { node: machine.name.clone(), switch: switch.clone() },
         ));
         Self { services, node, machine }.plug_into(switch)
     }
