@@ -76,7 +76,7 @@ pub enum Tenure {
     Held,
 }
 
-/// All that a kernel needs to carry on a TCP connection that has nothing in flight.
+/// All that another node needs to carry on a station's connection that has nothing in flight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdleConnection {
     /// Its far end.
@@ -93,6 +93,12 @@ pub struct IdleConnection {
     pub timestamp: Option<u32>,
     /// Whether they use selective acknowledgements.
     pub has_sack: bool,
+    /// How many requests it has carried.
+    pub requests: u32,
+    /// The transaction id of the first.
+    pub first_transaction: u16,
+    /// Whether they are RTU frames, once the first has shown that.
+    pub is_rtu: Option<bool>,
 }
 
 /// Where a controller's writes must come from.

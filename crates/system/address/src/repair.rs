@@ -31,7 +31,8 @@ pub fn silence(socket: impl AsFd) -> io::Result<()> {
     set(socket, TCP_REPAIR, &[1])
 }
 
-/// Describes a connection whose queues are empty and which the kernel knows as `info`.
+/// Describes a connection whose queues are empty and which the kernel knows as `info`. The caller
+/// adds what it has carried.
 pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, IdleConnection)> {
     let station = SockRef::from(&socket).peer_addr()?.as_socket();
     let station = station.ok_or(io::ErrorKind::Unsupported)?;
@@ -54,6 +55,9 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
             scales: has(SCALES).then_some(scales),
             timestamp: has(TIMESTAMPS).then_some(timestamp),
             has_sack: has(SACK),
+            requests: 0,
+            first_transaction: 0,
+            is_rtu: None,
         };
         // Only now is it certain that the numbers cover no request that lies unread here.
         if has_input(&socket) { Err(io::ErrorKind::ResourceBusy.into()) } else { Ok(connection) }
@@ -67,8 +71,16 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
 
 /// Makes the socket of a connection to `address` that another node has parked.
 pub fn adopt(address: SocketAddr, connection: &IdleConnection) -> io::Result<Socket> {
-    let IdleConnection { station, sequences, segment_max, windows, scales, timestamp, has_sack } =
-        *connection;
+    let IdleConnection {
+        station,
+        sequences,
+        segment_max,
+        windows,
+        scales,
+        timestamp,
+        has_sack,
+        ..
+    } = *connection;
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     silence(&socket)?;
     for (queue, sequence) in QUEUES.into_iter().zip(sequences) {

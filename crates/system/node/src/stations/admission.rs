@@ -82,7 +82,7 @@ impl Stations {
             }
             let accepted = port.plan.listener.socket.accept();
             match accepted.and_then(|accepted| self.admit(slot, accepted, empty_at)) {
-                Ok(()) => {}
+                Ok(_) => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.ports[slot].waiting_since = None;
                     return;
@@ -104,12 +104,13 @@ impl Stations {
         self.to_accept.push_back(slot);
     }
 
+    /// Returns the slot of the connection, unless it is refused.
     pub(super) fn admit(
         &mut self,
         port: usize,
         (socket, station): (std::net::TcpStream, SocketAddr),
         empty_at: Now,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<usize>> {
         // A wrong cable or address has led a leader back to the gate, which would then answer for
         // a controller that has received nothing.
         if self.ports[port].plan.plant.is_source_address(station.ip()) {
@@ -117,7 +118,7 @@ impl Stations {
             if let Some(count) = self.crowding_log.admit(empty_at.instant) {
                 tracing::error!(%station, count, "refused a connection from a cell's source_address");
             }
-            return Ok(());
+            return Ok(None);
         }
         self.make_room(port, empty_at.instant);
         socket.set_nonblocking(true)?;
@@ -137,7 +138,7 @@ impl Stations {
         self.ports[port].connections += 1;
         self.note_change(port, station, true);
         self.schedule_read(slot);
-        Ok(())
+        Ok(Some(slot))
     }
 
     /// Closes a connection if one more on `port` would be too many. Unknown hosts go first.

@@ -286,7 +286,23 @@ impl Connection {
         let parked = is_idle.then(|| qgate_address::park(&self.stream, &tcp_info(&self.stream)));
         let (parked, idle) = parked?.ok()?;
         (self.parked, self.input) = (Some(parked), Input::Ended);
-        Some(idle)
+        Some(self.describe(idle))
+    }
+
+    /// Takes over what a connection's earlier requests have shown another node.
+    pub(super) fn resume(&mut self, idle: &IdleConnection) {
+        (self.frames, self.first_transaction) = (idle.requests, idle.first_transaction);
+        self.framing = idle.is_rtu.map(|is_rtu| if is_rtu { Framing::Rtu } else { Framing::Mbap });
+    }
+
+    /// Adds that to the kernel's description.
+    fn describe(&self, idle: IdleConnection) -> IdleConnection {
+        IdleConnection {
+            requests: self.frames,
+            first_transaction: self.first_transaction,
+            is_rtu: self.framing.map(|framing| framing == Framing::Rtu),
+            ..idle
+        }
     }
 
     pub(super) fn is_parked(&self) -> bool {
@@ -433,6 +449,41 @@ mod tests {
             node.write().unwrap();
         }
         assert!(!node.wants_read());
+    }
+
+    #[test]
+    fn a_connection_that_is_handed_over_keeps_its_opening_id_and_its_framing() {
+        let read = |(station, node): &mut (std::net::TcpStream, Connection), frame: [u8; 12]| {
+            let mut seen = None;
+            station.write_all(&frame).unwrap();
+            node.takes_rtu = true;
+            while seen.is_none() {
+                let take = |it: Arrived<'_>| {
+                    seen = Some((it.frame.transaction, it.earlier, it.first_transaction));
+                    false
+                };
+                node.handle_readable(clock::now(), false);
+                node.read(clock::now(), &mut ReadState::default(), take).unwrap();
+            }
+            seen
+        };
+        let (mut old, mut new) = (pair(), pair());
+        assert_eq!(read(&mut old, REQUEST), Some((1, 0, 1)));
+        new.1.resume(&old.1.describe(IdleConnection {
+            station: old.1.station,
+            sequences: [0; 2],
+            segment_max: 0,
+            windows: [0; 5],
+            scales: None,
+            timestamp: None,
+            has_sack: false,
+            requests: 0,
+            first_transaction: 0,
+            is_rtu: None,
+        }));
+        // Its first eight bytes are also an RTU read of unit 12.
+        let write = [12, 3, 0, 0, 0, 6, 0xc4, 0xd5, 0, 0, 0, 1];
+        assert_eq!(read(&mut new, write), Some((0x0c03, 1, 1)));
     }
 
     /// The kernel merges the three segments, and keeps only the last one's timestamp.

@@ -48,7 +48,10 @@ impl Stations {
         let (address, now) = (self.ports[port].plan.listener.socket.local_addr()?, clock::now());
         let socket = qgate_address::adopt(address, idle)?;
         set_connection_options(&socket)?;
-        self.admit(port, (socket.into(), idle.station), now)
+        if let Some(slot) = self.admit(port, (socket.into(), idle.station), now)? {
+            self.connections[slot].resume(idle);
+        }
+        Ok(())
     }
 
     /// How long this node has listened on a controller's floating address without any connection.
