@@ -1,0 +1,1 @@
+"""Programs that check qgate from outside."""

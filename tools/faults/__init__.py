@@ -1,0 +1,1 @@
+"""Faults on real processes, one to a case. See README.md."""

@@ -1,0 +1,77 @@
+"""Runs cases, and exits with 0 only if each ends as expected."""
+
+import argparse
+import importlib
+import os
+import pkgutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import ModuleType
+
+from . import cases
+from .case import Expect, Result
+from .judge import complaint, known_issues
+
+ROOT = Path(__file__).resolve().parents[2]
+CASE_SECONDS_MAX = 300
+PREPARE = 'mount -t tmpfs run /run; mount -t tmpfs shm /dev/shm; ip link set lo up; exec "$@"'
+ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def run(case: ModuleType, options: argparse.Namespace) -> bool:
+    """Runs one case in namespaces of its own, and says whether it ended as expected."""
+    call = f"from {case.__name__} import run; run(trigger={not options.controls}); exit(1)"
+    limit = ["timeout", "--signal=KILL", str(CASE_SECONDS_MAX)]
+    command = [*limit, *ISOLATED, "sh", "-ec", PREPARE, "-", sys.executable, "-uBc", call]
+    environment = {**os.environ, "QGATE": str(options.qgate.resolve())}
+    environment.pop("QGATE_MEMO_DIR", None)
+    started = time.monotonic()
+    done = subprocess.run(
+        command,
+        check=False,
+        cwd=ROOT,
+        env=environment,
+        text=True,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+    )
+    wrong = complaint(Expect.SOUND if options.controls else case.EXPECT, done.returncode)
+    word = "FAILED" if wrong else "known issue" if done.returncode == Result.FAULT else "ok"
+    shown = f"{wrong}\n{done.stdout}" if wrong else done.stdout.splitlines()[-1]
+    name, seconds = case.__name__.rpartition(".")[2], time.monotonic() - started
+    print(f"{word}: {name} (bug {case.BUG}, {seconds:.0f} s): {shown}", flush=True)
+    return not wrong
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.faults", description=__doc__)
+    parser.add_argument("names", nargs="*", help="cases or bugs' numbers; by default, all")
+    parser.add_argument("--qgate", type=Path, default=ROOT / "target/debug/qgate")
+    parser.add_argument("--controls", action="store_true", help="leave each fault's trigger out")
+    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4))
+    options = parser.parse_args()
+
+    names = [module.name for module in pkgutil.iter_modules(cases.__path__)]
+    chosen = []
+    for name in names:
+        case = importlib.import_module(f"{cases.__name__}.{name}")
+        if not options.names or {name, str(case.BUG)} & set(options.names):
+            chosen.append(case)
+    if not chosen:
+        parser.error("there is no such case")
+    with ThreadPoolExecutor(options.jobs) as pool:
+        results = list(pool.map(lambda case: run(case, options), chosen))
+    if not options.names:
+        listed = known_issues((ROOT / "README.md").read_text())
+        shown = {case.BUG for case in chosen if case.EXPECT != Expect.SOUND}
+        if listed != shown:
+            print(f"FAILED: the README's known issues and the cases differ in {listed ^ shown}")
+        results.append(listed == shown)
+    print(f"{sum(results)} passed, {results.count(False)} failed")
+    return 0 if all(results) else 1
+
+
+sys.exit(main())
