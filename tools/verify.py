@@ -27,7 +27,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 TERM, WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE = 1, 2, 7, 12, 3, 6
 LOSS_ACCEPTED = 8
 # Where the time lies in each kind of record that has one.
-TIME_OFFSETS = {1: 9} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12), 17)
+TIME_OFFSETS = {1: 9, 13: 1} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12), 17)
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE = 16, 17, 18
 
@@ -227,7 +227,7 @@ def archived_records(folder: Path) -> Iterator[Record]:
     length, head = 0, bytes(32)
     for path in sorted(folder.glob("*.seg")):
         data = path.read_bytes()
-        if not data.startswith((b"qgateSG1", b"qgateSG2", b"qgateSG3")):
+        if not data.startswith((b"qgateSG1", b"qgateSG2", b"qgateSG3", b"qgateSG4")):
             raise NotIntact(f"{path.name} is not a segment")
         for block in frames(data[8:], b"BDE"):
             first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)

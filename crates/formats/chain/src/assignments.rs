@@ -1,7 +1,8 @@
-//! Which nodes make up the cell, which of them holds each address, and which devices are exempt
-//! from the source address.
+//! Which nodes make up the cell, which of them holds each address, which devices are exempt from
+//! the source address, and which list of controllers its writes came under.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,24 @@ pub struct Exemption {
     pub is_exempt: bool,
     /// The index of that record.
     pub since: u64,
+}
+
+/// What a [`Record::Layout`] says of the writes after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Layout {
+    /// Names the list of controllers that their leader had.
+    pub digest: u64,
+    /// None of them is sent later than this after it was appended, in microseconds.
+    pub deadline_us: u32,
+    /// The index of that record.
+    pub since: u64,
+}
+
+impl Layout {
+    /// The longest deadline of its writes.
+    pub fn deadline(self) -> Duration {
+        Duration::from_micros(self.deadline_us.into())
+    }
 }
 
 /// The part of a [`Summary`](crate::Summary) that came with record format 2.

@@ -18,7 +18,7 @@ mod summary;
 mod topic;
 mod write;
 
-pub use assignments::{Exemption, Holder, Members};
+pub use assignments::{Exemption, Holder, Layout, Members};
 pub use bytes::DecodeError;
 pub use fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime};
 pub use link::{Hash, WriteRef};

@@ -11,7 +11,7 @@ use crate::topic::Topic;
 use crate::write::{Write, WriteVersion};
 
 /// The newest record format. Each format has all the records of those before it.
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
 /// No body is longer.
 pub const BODY_BYTES_MAX: usize = 4096;
 /// No name of a cell, node or controller is longer.
@@ -118,6 +118,15 @@ pub enum Record<'a> {
         is_exempt: bool,
         /// The device's address, as the plant file gives it.
         device: &'a str,
+    },
+    /// The writes that follow were appended under another list of controllers.
+    Layout {
+        /// When the leader took the first of them.
+        time: WallTime,
+        /// Differs between any two lists that give a name another device or deadline.
+        digest: u64,
+        /// The longest deadline in the list, in microseconds.
+        deadline_us: u32,
     },
 }
 
@@ -233,6 +242,11 @@ impl<'a> Record<'a> {
                 device: str::from_utf8(reader.rest())
                     .map_err(|_| DecodeError::Invalid("device"))?,
             },
+            LAYOUT => Self::Layout {
+                time: time(reader)?,
+                digest: reader.u64()?,
+                deadline_us: reader.u32()?,
+            },
             _ => return Err(DecodeError::Invalid("kind")),
         };
         if reader.0.is_empty() { Ok(record) } else { Err(DecodeError::Surplus) }
@@ -293,6 +307,12 @@ impl<'a> Record<'a> {
                 out.push(is_exempt.into());
                 out.extend(device.as_bytes());
             }
+            Self::Layout { time, digest, deadline_us } => {
+                out.push(LAYOUT);
+                out.extend(time.0.to_be_bytes());
+                out.extend(digest.to_be_bytes());
+                out.extend(deadline_us.to_be_bytes());
+            }
         }
     }
 
@@ -307,6 +327,7 @@ impl<'a> Record<'a> {
             Self::Write(write) if write.kind() == WRITE_V3 => 3,
             Self::Write(_) | Self::Late { .. } | Self::Address { .. } | Self::Members { .. } => 2,
             Self::Exemption { .. } => 3,
+            Self::Layout { .. } => 4,
             Self::Note { topic, .. } => topic.version(),
             Self::Outcomes(outcomes) => {
                 outcomes.map(|(_, outcome)| outcome.version()).fold(1, u16::max)
@@ -335,6 +356,7 @@ impl<'a> Record<'a> {
             Self::Address { .. } => "address",
             Self::Members { .. } => "members",
             Self::Exemption { .. } => "exemption",
+            Self::Layout { .. } => "layout",
         }
     }
 
@@ -349,7 +371,9 @@ impl<'a> Record<'a> {
             | Self::Address { origin, .. }
             | Self::Exemption { origin, .. }
             | Self::Members { origin, .. } => Some(origin),
-            Self::Genesis { .. } | Self::Term { .. } | Self::Outcomes(_) => None,
+            Self::Genesis { .. } | Self::Term { .. } | Self::Outcomes(_) | Self::Layout { .. } => {
+                None
+            }
         }
     }
 
@@ -364,6 +388,7 @@ impl<'a> Record<'a> {
             | Self::Late { time, .. }
             | Self::Address { time, .. }
             | Self::Exemption { time, .. }
+            | Self::Layout { time, .. }
             | Self::Members { time, .. } => Some(time),
             Self::Genesis { .. } | Self::Outcomes(_) => None,
         }

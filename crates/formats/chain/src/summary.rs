@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Members};
+use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Layout, Members};
 use crate::fields::Origin;
 use crate::link::{Hash, WriteRef};
 use crate::outcome::Outcomes;
@@ -38,13 +39,16 @@ pub struct Summary {
     doubts: VecDeque<WriteRef>,
     /// Present from the chain's first record of format 2 on.
     #[serde(skip)]
-    assignments: Option<Assignments>,
+    assignments: Option<Box<Assignments>>,
     /// The indexes of the newest writes that have a resend record, in chain order. Format 2 only.
     #[serde(skip)]
     resent: VecDeque<u64>,
     /// In chain order. Format 3 only.
     #[serde(skip)]
     exemptions: Vec<Exemption>,
+    /// In chain order: the newest, and those that then had an open write. Format 4 only.
+    #[serde(skip)]
+    layouts: Vec<Layout>,
 }
 
 impl Summary {
@@ -65,6 +69,13 @@ impl Summary {
                     since: self.len,
                 });
                 self.exemptions.drain(..self.exemptions.len().saturating_sub(ADDRESSES_MAX));
+            }
+            Record::Layout { digest, deadline_us, .. } => {
+                let mut needed =
+                    Vec::from_iter(self.open().filter_map(|it| self.layout_at(it.index)));
+                needed.dedup();
+                needed.push(Layout { digest, deadline_us, since: self.len });
+                self.layouts = needed;
             }
             _ => {}
         }
@@ -112,6 +123,7 @@ impl Summary {
     pub fn version(&self) -> u16 {
         match self.assignments {
             None => 1,
+            Some(_) if !self.layouts.is_empty() => 4,
             Some(_) if self.exemptions.is_empty() => 2,
             Some(_) => 3,
         }
@@ -137,18 +149,30 @@ impl Summary {
         &self.exemptions
     }
 
+    /// The layout of the open write at `index`, or of the next write. Formats before 4 had none.
+    pub fn layout_at(&self, index: u64) -> Option<Layout> {
+        self.layouts.iter().rfind(|layout| layout.since < index).copied()
+    }
+
+    /// The longest deadline among the open writes. One without a layout counts as `default`.
+    pub fn open_deadline_max(&self, default: Duration) -> Duration {
+        let deadline = |it: WriteRef| self.layout_at(it.index).map_or(default, Layout::deadline);
+        self.open().map(deadline).max().unwrap_or(default)
+    }
+
     /// Appends the summary to `out`, in the format that [`version`](Self::version) gives.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let encoded = match &self.assignments {
-            None => postcard::to_io(self, out),
-            Some(assignments) if self.exemptions.is_empty() => {
-                postcard::to_io(&(self, assignments, &self.resent), out)
-            }
-            Some(assignments) => {
-                postcard::to_io(&(self, assignments, &self.resent, &self.exemptions), out)
-            }
-        };
-        encoded.expect("a vector takes any summary");
+        let version = self.version();
+        put(self, out);
+        if let Some(assignments) = &self.assignments {
+            put(&(assignments, &self.resent), out);
+        }
+        if version > 2 {
+            put(&self.exemptions, out);
+        }
+        if version > 3 {
+            put(&self.layouts, out);
+        }
     }
 
     /// Takes a summary in the format `version` off the front of `bytes`.
@@ -158,7 +182,7 @@ impl Summary {
         let (mut summary, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match version {
             1 => {}
-            2 | 3 => {
+            2..=4 => {
                 let ((assignments, resent), after) = postcard::take_from_bytes(rest).ok()?;
                 (summary.assignments, summary.resent, rest) = (Some(assignments), resent, after);
             }
@@ -166,6 +190,9 @@ impl Summary {
         }
         if version > 2 {
             (summary.exemptions, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if version > 3 {
+            (summary.layouts, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)
@@ -241,6 +268,10 @@ impl Summary {
         }
         self.origins.push(origin);
     }
+}
+
+fn put(part: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(part, out).expect("a vector takes any summary");
 }
 
 fn take(writes: &mut VecDeque<WriteRef>, index: u64) -> Option<WriteRef> {

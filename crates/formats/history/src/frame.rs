@@ -15,7 +15,7 @@ pub(crate) enum Kind {
     Block = b'B',
     /// A block whose newest format is 2.
     Block2 = b'D',
-    /// A block with a record of format 3.
+    /// A block with a record of format 3 or later.
     Block3 = b'E',
     /// The summary in a tail of version 1.
     OldCheckpoint = b'C',

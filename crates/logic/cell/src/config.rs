@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use compact_str::CompactString;
+use qgate_chain::Hash;
 use qgate_consensus::{CellId, CellKey, Timing};
+use serde::{Deserialize, Serialize};
 
 /// One controller, as numbered by [`Engine::controller`](crate::Engine::controller). The number
 /// stays the same for as long as its cell is in the engine.
@@ -30,8 +32,9 @@ pub struct CellConfig {
 pub struct ControllerConfig {
     /// The controller's name.
     pub name: CompactString,
-    /// What tells its device from the cell's others, under any name and on every node. Its holds
-    /// and its source port go by this.
+    /// What it is on every node, under any name. Its requests, queue and holds go by this.
+    pub id: DeviceId,
+    /// What the chain calls its connection. Its source port goes by this.
     pub device: String,
     /// A write reaches this controller within this time of its arrival, or never.
     pub deadline: Duration,
@@ -44,6 +47,23 @@ pub struct ControllerConfig {
     pub max_in_flight: usize,
     /// Whether a node without a leader may poll it over a connection of its own.
     pub polls_without_leader: bool,
+}
+
+/// A device, and which of the cell's entries for it is meant if it has several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DeviceId {
+    /// A hash of its address.
+    pub(crate) address: [u8; 6],
+    /// The port of the entry's stations.
+    pub(crate) port: u16,
+}
+
+impl DeviceId {
+    /// The entry whose stations use `port`, for the device that every node finds at `address`.
+    pub fn new(address: &str, port: u16) -> Self {
+        let [a, b, c, d, e, f, ..] = Hash::ZERO.link(address.as_bytes()).0;
+        Self { address: [a, b, c, d, e, f], port }
+    }
 }
 
 impl ControllerId {
@@ -68,6 +88,7 @@ impl ControllerConfig {
     pub(crate) fn example() -> Self {
         Self {
             name: "oven".into(),
+            id: DeviceId::new("192.0.2.1:502", 6001),
             device: "192.0.2.1:502".into(),
             deadline: Duration::from_millis(50),
             transit_max: Duration::from_secs(1),

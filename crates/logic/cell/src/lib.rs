@@ -47,7 +47,7 @@ pub use address::{
     AddressConfig, AddressStatus, Claim, IdleConnection, Readiness, SOURCE_PORTS, Standing, Tenure,
     WriteSource,
 };
-pub use config::{CellConfig, ControllerConfig, ControllerId};
+pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 pub use engine::Engine;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};

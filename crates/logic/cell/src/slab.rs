@@ -13,6 +13,7 @@ use qgate_consensus::Instant;
 use qgate_modbus::Span;
 use smallvec::SmallVec;
 
+use crate::config::DeviceId;
 use crate::request::{Pdu, Ticket};
 use crate::wire::Condition;
 
@@ -68,6 +69,8 @@ pub(crate) struct Outgoing {
     pub(crate) condition: Condition,
     /// That of a write's controller.
     pub(crate) slot: usize,
+    /// The device that this was when the write arrived.
+    pub(crate) device: DeviceId,
 }
 
 /// When a write may last be sent, and why it's dropped if that passes on this node.
@@ -87,7 +90,13 @@ impl Pending {
             ticket: None,
             reply_by: Instant(0),
             awaits: Awaits::Commit,
-            record: Outgoing { deadline, body, condition: Condition::None, slot: 0 },
+            record: Outgoing {
+                deadline,
+                body,
+                condition: Condition::None,
+                slot: 0,
+                device: DeviceId::default(),
+            },
             time: WallTime(0),
             pdu_len: 0,
         }

@@ -9,6 +9,7 @@ use qgate_modbus::{Access, Dialect};
 use serde::{Deserialize, Serialize};
 
 use crate::address::{IdleConnection, Readiness};
+use crate::config::DeviceId;
 
 /// The version of all that peers say to each other. Nodes that differ in it refuse each other.
 pub const PROTOCOL_VERSION: u16 = 4;
@@ -50,7 +51,7 @@ pub(crate) enum Message<'a> {
     /// A write of a lost node, which its station may resend.
     Unreported(#[serde(borrow)] UnreportedWrite<'a>),
     /// A write that its controller hasn't answered.
-    Unanswered(#[serde(borrow)] UnansweredWrite<'a>),
+    Unanswered(UnansweredWrite),
     /// How many requests a second the sender's stations make.
     Load(u32),
     /// The committed record at index `since` names these nodes. It comes before each status.
@@ -88,6 +89,8 @@ pub(crate) struct Proposal<'a> {
     pub(crate) arrival: Instant,
     /// The sender's slot for a write's controller. It's most likely the receiver's too.
     pub(crate) slot: usize,
+    /// The device that the write's station meant.
+    pub(crate) device: DeviceId,
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
 }
@@ -114,7 +117,7 @@ pub(crate) struct RelayedPoll<'a> {
     pub(crate) turn: u64,
     pub(crate) host: IpAddr,
     pub(crate) connection: u64,
-    pub(crate) controller: &'a str,
+    pub(crate) device: DeviceId,
     /// The sender's slot for it, which is most likely the receiver's too.
     pub(crate) slot: usize,
     pub(crate) unit: u8,
@@ -137,8 +140,8 @@ pub(crate) struct UnreportedWrite<'a> {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct UnansweredWrite<'a> {
-    pub(crate) device: &'a str,
+pub(crate) struct UnansweredWrite {
+    pub(crate) device: DeviceId,
     pub(crate) write: WriteRef,
     pub(crate) unit: u8,
     pub(crate) transit: Transit,

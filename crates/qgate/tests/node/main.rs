@@ -11,6 +11,7 @@ mod one_chain;
 mod peers;
 mod release_order;
 mod released;
+mod reloads;
 mod removed_cells;
 mod renames;
 mod rig;

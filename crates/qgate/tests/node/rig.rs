@@ -157,23 +157,30 @@ pub(crate) fn frame(transaction: u16, pdu: &[u8]) -> Vec<u8> {
 }
 
 /// A controller that echoes writes, and whose registers all read as zero.
+#[derive(Clone, Default)]
 pub(crate) struct Device {
     received: Arc<Mutex<Vec<Vec<u8>>>>,
     is_mute: Arc<AtomicBool>,
+    write_time: Arc<Mutex<Duration>>,
 }
 
 impl Device {
     pub(crate) fn start(controller: &Controller) -> Self {
         let listener = TcpListener::bind(controller.address.resolve().unwrap()).unwrap();
-        let device = Self { received: Arc::default(), is_mute: Arc::default() };
-        let (received, is_mute) = (device.received.clone(), device.is_mute.clone());
+        let device = Self::default();
+        let served = device.clone();
         thread::spawn(move || {
             for socket in listener.incoming() {
-                let (received, is_mute) = (received.clone(), is_mute.clone());
-                thread::spawn(move || Self::serve(socket?, &received, &is_mute));
+                let served = served.clone();
+                thread::spawn(move || served.serve(socket?));
             }
         });
         device
+    }
+
+    /// Has it take this long over each write.
+    pub(crate) fn set_write_time(&self, time: Duration) {
+        *self.write_time.lock().unwrap() = time;
     }
 
     /// Has it take requests without answering them, or answer again.
@@ -191,23 +198,23 @@ impl Device {
         self.received.lock().unwrap().clone()
     }
 
-    fn serve(
-        mut socket: TcpStream,
-        received: &Mutex<Vec<Vec<u8>>>,
-        is_mute: &AtomicBool,
-    ) -> std::io::Result<()> {
+    fn serve(&self, mut socket: TcpStream) -> std::io::Result<()> {
         socket.set_nodelay(true)?;
         loop {
             let (transaction, pdu) = read_frame(&mut socket)?;
-            received.lock().unwrap().push(pdu.clone());
-            if is_mute.load(Ordering::SeqCst) {
+            self.received.lock().unwrap().push(pdu.clone());
+            if self.is_mute.load(Ordering::SeqCst) {
                 continue;
             }
             let answer = match pdu[..] {
                 [3, _, _, 0, count] => {
                     [vec![3, 2 * count], vec![0; 2 * usize::from(count)]].concat()
                 }
-                _ => pdu,
+                _ => {
+                    let time = *self.write_time.lock().unwrap();
+                    thread::sleep(time);
+                    pdu
+                }
             };
             socket.write_all(&frame(transaction, &answer))?;
         }

@@ -228,6 +228,7 @@ impl Settings {
         self.controllers_of(cell)
             .map(|number| ControllerConfig {
                 name: controller_name(number).into(),
+                id: qgate_cell::DeviceId::new(&format!("device{number}"), 0),
                 device: format!("device{number}"),
                 deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
                 transit_max: self.transit_max,

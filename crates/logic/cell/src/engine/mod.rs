@@ -83,8 +83,8 @@ impl<J: Journal> Engine<J> {
     /// Replaces a cell's list of controllers. A renamed one keeps its number and its state. What
     /// is queued for a removed one runs out of time.
     pub fn set_controllers(&mut self, cell: CellId, controllers: Vec<ControllerConfig>) {
-        self.control(self.host.now, cell, |it, _| {
-            it.gate.controllers_mut().configure(controllers, it.consensus.log().len());
+        self.control(self.host.now, cell, |it, host| {
+            it.gate.egress.configure(host, &it.consensus, controllers);
         });
     }
 

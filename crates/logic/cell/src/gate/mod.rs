@@ -131,10 +131,11 @@ impl Gate {
                 }
                 Some(Local::Record {
                     term,
-                    record: Outgoing { deadline, ref body, condition, slot },
+                    record: Outgoing { deadline, ref body, condition, slot, device },
                 }) => {
                     let (arrival, deadline) = (deadline.arrival, deadline.at(host.instant()));
-                    let proposal = Proposal { term, condition, deadline, arrival, slot, body };
+                    let proposal =
+                        Proposal { term, condition, deadline, arrival, slot, device, body };
                     let logged = self.log_proposal(host, consensus, None, proposal);
                     logged.expect("this node made the record");
                 }

@@ -18,7 +18,7 @@ impl Gate {
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
-        let Proposal { term, condition, deadline, arrival, slot, body } = proposal;
+        let Proposal { term, condition, deadline, arrival, slot, device, body } = proposal;
         let record = Record::decode(body)?;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
@@ -51,6 +51,10 @@ impl Gate {
                     }
                     _ => deadline,
                 };
+                // The chain gives a write's device only by its name, so that must agree too.
+                let controllers = &self.egress.controllers;
+                let slot = controllers.find(device, slot);
+                let slot = slot.filter(|&slot| controllers[slot].config.name == write.controller);
                 self.egress.log_write(
                     host,
                     consensus,

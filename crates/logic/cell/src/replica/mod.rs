@@ -62,7 +62,7 @@ impl Replica {
         let deadline_max = gate.controllers().deadline_max(host);
         let consensus = Consensus::new(host, key, name, members, restored, deadline_max);
         gate.follow_log(host, consensus.log());
-        gate.egress.recall(host, consensus.log(), &restored.notes);
+        gate.egress.recall(consensus.log(), &restored.notes);
         for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
             host.link_mut(peer).introduce(key);
             host.report(peer, key.number, first_sequence);

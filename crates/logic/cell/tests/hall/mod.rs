@@ -127,6 +127,7 @@ impl Hall {
 fn config(cell: usize) -> CellConfig {
     let controller = |name: &str| ControllerConfig {
         name: name.into(),
+        id: qgate_cell::DeviceId::new(name, 0),
         device: name.into(),
         deadline: DEADLINE,
         transit_max: Duration::ZERO,

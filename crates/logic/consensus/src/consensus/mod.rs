@@ -122,7 +122,7 @@ struct PeerState {
 }
 
 impl Consensus {
-    /// No write in `restored` can be sent for longer than `deadline_max` from now.
+    /// A write in `restored` whose deadline the chain doesn't give is taken to have `deadline_max`.
     pub fn new(
         host: &mut Host,
         cell: CellKey,
@@ -131,7 +131,7 @@ impl Consensus {
         restored: &Restored,
         deadline_max: Duration,
     ) -> Self {
-        let (storage, is_intact) = Storage::restore(cell, restored, host.instant() + deadline_max);
+        let (storage, is_intact) = Storage::restore(cell, restored, host.instant(), deadline_max);
         let rank = succession.iter().position(|member| *member == host.identity.name);
         let rank = rank.expect("a node guards only its own cells") as u8;
         let logged = storage.log().applied().members();

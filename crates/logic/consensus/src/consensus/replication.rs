@@ -134,7 +134,7 @@ impl Consensus {
             }
             self.observe_term(host, history.term());
             self.truncate(host, committed);
-            let expires = host.instant() + deadline_max;
+            let expires = host.instant() + history.open_deadline_max(deadline_max);
             self.storage.restart_at(host, history, expires);
         }
         self.upstream = None;

@@ -1,7 +1,9 @@
 //! The log and the ballot. Every change to them goes to the journal from here. What has been
 //! flushed is tracked apart from what has been written, and only the first is ever promised.
 
-use qgate_chain::{Record, Summary};
+use std::time::Duration;
+
+use qgate_chain::{Layout, Record, Summary};
 use qgate_prefetch::prefetch_all;
 
 use super::entries::Entry;
@@ -35,11 +37,22 @@ struct FlushPoint {
 
 impl Storage {
     /// Rebuilds the log from the disk, and says whether nothing is known to be missing. The disk
-    /// doesn't say how long its writes had left, so they all expire at `expires`.
-    pub(super) fn restore(cell: CellKey, restored: &Restored, expires: Instant) -> (Self, bool) {
-        let mut log = Log::new(restored.base.clone(), expires);
+    /// doesn't say how long its writes had left, so each gets the whole deadline of its layout from
+    /// `now`, or `default` if it has none.
+    pub(super) fn restore(
+        cell: CellKey,
+        restored: &Restored,
+        now: Instant,
+        default: Duration,
+    ) -> (Self, bool) {
+        let base = &restored.base;
+        let mut log = Log::new(base.clone(), now + base.open_deadline_max(default));
+        let mut expires = now + base.layout_at(base.len()).map_or(default, Layout::deadline);
         for body in &restored.records {
             let Ok(record) = Record::decode(body) else { break };
+            if let Record::Layout { deadline_us, .. } = record {
+                expires = now + Duration::from_micros(deadline_us.into());
+            }
             log.push(&record, Entry { hash: log.head().link(body), expires, body });
         }
         let expected = restored.committed.max(log.base() + restored.records.len() as u64);

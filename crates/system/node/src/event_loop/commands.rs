@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
-use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, Now};
+use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now};
 use qgate_chain::{Members, Topic};
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
@@ -215,6 +215,7 @@ fn engine_controller(
         .is_some_and(|(it, ip)| it.is_fenced_loopback(ip));
     ControllerConfig {
         name: controller.name.as_str().into(),
+        id: DeviceId::new(&controller.address.canonical().to_string(), controller.port),
         device: device_of(cell, controller),
         deadline: plant.deadline_of(controller),
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
@@ -224,8 +225,8 @@ fn engine_controller(
     }
 }
 
-/// A device is known by its address. Controllers that share one have a connection each, so all but
-/// the first are told apart by their stations' port.
+/// A connection is known by its device's address. Controllers that share one have a connection
+/// each, so all but the first are told apart by their stations' port.
 fn device_of(cell: &Cell, controller: &Controller) -> String {
     let address = controller.address.canonical();
     let comes_first =

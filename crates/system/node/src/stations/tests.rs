@@ -19,6 +19,7 @@ fn some_controller() -> ControllerId {
     let mut engine = Engine::new(clock::now(), identity, Timing::new(DEADLINE), NoDisk);
     let controllers = vec![ControllerConfig {
         name: "oven".into(),
+        id: qgate_cell::DeviceId::new("oven", 0),
         device: "oven".to_owned(),
         deadline: DEADLINE,
         transit_max: DEADLINE,

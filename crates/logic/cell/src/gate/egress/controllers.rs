@@ -1,5 +1,7 @@
 //! A cell's controllers: their queues and holds, and which of them this node should connect to.
 
+mod identity;
+
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
@@ -9,6 +11,7 @@ use qgate_consensus::{
 };
 use qgate_prefetch::prefetch;
 
+use self::identity::FormerName;
 use super::holds::{Holds, is_unanswered};
 use super::queue::{Queue, QueuedWrite};
 use super::reach::Reach;
@@ -24,6 +27,8 @@ pub(crate) struct Controllers {
     cell: CellKey,
     slots: Vec<Controller>,
     former_names: Vec<FormerName>,
+    /// That of the present list's [`Layout`](qgate_chain::Layout).
+    digest: u64,
     /// The index and slot of each queued write whose record isn't committed.
     uncommitted: InlineFifo<(u64, usize), 3>,
     /// The slots that have been given out for a change, by bit, since their work was announced.
@@ -51,14 +56,6 @@ pub(crate) struct Controller {
     is_wanted: bool,
 }
 
-/// A name that a controller has lost, and that records still bear.
-struct FormerName {
-    name: String,
-    slot: usize,
-    /// The log's length when it lost the name.
-    until: u64,
-}
-
 impl Controller {
     fn new(config: ControllerConfig) -> Self {
         Self {
@@ -74,10 +71,6 @@ impl Controller {
         }
     }
 
-    fn is_called(&self, name: &str) -> bool {
-        self.place.is_some() && self.config.name == name
-    }
-
     fn is_occupied(&self) -> bool {
         self.queue.has_writes() || self.queue.has_polls() || !self.holds.is_empty()
     }
@@ -89,6 +82,7 @@ impl Controllers {
             cell,
             slots: Vec::new(),
             former_names: Vec::new(),
+            digest: 0,
             uncommitted: InlineFifo::default(),
             touched: 0,
             troubled: 0,
@@ -96,64 +90,6 @@ impl Controllers {
         };
         controllers.configure(configs, 0);
         controllers
-    }
-
-    /// Takes a new list, at a time when the log has `log_len` records.
-    pub(crate) fn configure(&mut self, configs: Vec<ControllerConfig>, log_len: u64) {
-        let kept = self.match_slots(&configs);
-        for (slot, known) in self.slots.iter_mut().enumerate() {
-            let new = kept.iter().position(|&it| it == Some(slot)).map(|place| &configs[place]);
-            if known.place.take().is_some() && new.is_none_or(|it| it.name != known.config.name) {
-                let name = known.config.name.to_string();
-                self.former_names.push(FormerName { name, slot, until: log_len });
-            }
-        }
-        for (place, (config, slot)) in configs.into_iter().zip(kept).enumerate() {
-            let slot = slot.unwrap_or_else(|| {
-                self.slots.push(Controller::new(config.clone()));
-                self.slots.len() - 1
-            });
-            let known = &mut self.slots[slot];
-            if known.config.device != config.device {
-                known.same_port_from = log_len;
-            }
-            (known.config, known.place) = (config, Some(place));
-        }
-    }
-
-    /// The slot that each of `configs` keeps. A slot follows its device. Failing that it follows
-    /// its name, since a new address may be another way to write the old one.
-    fn match_slots(&self, configs: &[ControllerConfig]) -> Vec<Option<usize>> {
-        let mut kept = Vec::from_iter(configs.iter().map(|it| self.slot_of_device(&it.device)));
-        for (place, config) in configs.iter().enumerate() {
-            let is_free_namesake = |&slot: &usize| {
-                self.slots[slot].config.name == config.name && !kept.contains(&Some(slot))
-            };
-            kept[place] = kept[place].or_else(|| self.slots().find(is_free_namesake));
-        }
-        kept
-    }
-
-    pub(super) fn slot_of_device(&self, device: &str) -> Option<usize> {
-        self.slots.iter().position(|known| known.config.device == device)
-    }
-
-    /// The controller that the log's write at `index` means by `name`, if this process has known it.
-    pub(super) fn slot_of_logged(&self, index: u64, name: &str) -> Option<usize> {
-        let mut former = self.former_names.iter().filter(|it| it.name == name);
-        let at_the_time = former.clone().find(|it| index < it.until).map(|it| it.slot);
-        // A leader that reloads later than this node goes on using the former name.
-        at_the_time.or_else(|| self.slot_of(name)).or_else(|| Some(former.next_back()?.slot))
-    }
-
-    pub(crate) fn slot_of(&self, name: &str) -> Option<usize> {
-        self.slots.iter().position(|known| known.is_called(name))
-    }
-
-    /// The same, but it looks at slot `likely` first.
-    pub(super) fn find(&self, name: &str, likely: usize) -> Option<usize> {
-        let is_it = self.slots.get(likely).is_some_and(|it| it.is_called(name));
-        if is_it { Some(likely) } else { self.slot_of(name) }
     }
 
     pub(crate) fn prefetch(&self, slot: usize) {
@@ -401,9 +337,9 @@ impl Controllers {
         &'a self,
         now: Instant,
         log: &'a Log,
-    ) -> impl Iterator<Item = UnansweredWrite<'a>> {
+    ) -> impl Iterator<Item = UnansweredWrite> {
         let known = self.slots.iter().flat_map(move |Controller { config, holds, .. }| {
-            let device = &config.device;
+            let device = config.id;
             let tell =
                 move |(write, unit, transit)| UnansweredWrite { device, write, unit, transit };
             holds.to_tell(now).map(tell)
@@ -413,7 +349,7 @@ impl Controllers {
         let open = log.applied().open().take_while(is_sealed).filter_map(|write| {
             let (_, record) = log.write_at(write.index)?;
             let slot = self.slot_of_logged(write.index, record.controller)?;
-            let device = &self.slots[slot].config.device;
+            let device = self.slots[slot].config.id;
             Some(UnansweredWrite {
                 device,
                 write,

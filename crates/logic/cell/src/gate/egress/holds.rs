@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use qgate_chain::{Answer, Outcome, WriteRef};
-use qgate_consensus::{Instant, PeerId, drift, micros};
+use qgate_consensus::{Instant, MEMORY, PeerId, drift, micros};
 
 use crate::config::ControllerConfig;
 use crate::dispatch::Dispatch;
@@ -83,8 +83,8 @@ impl Hold {
         remaining_us: u32,
         config: &ControllerConfig,
     ) -> Self {
-        let remaining =
-            Duration::from_micros(remaining_us.into()).min(config.deadline + config.transit_max);
+        // The peer's plant file may give a longer deadline than this node's.
+        let remaining = Duration::from_micros(remaining_us.into()).min(MEMORY + config.transit_max);
         let over_at = now + remaining + drift(remaining);
         // The clocks drift only until it expires, which may be far sooner than it's out of transit.
         let in_transit = config.transit_max + config.timing().wire_margin();

@@ -32,12 +32,12 @@ impl Egress {
         peer: PeerId,
         poll: RelayedPoll<'_>,
     ) {
-        let RelayedPoll { term, turn, connection, controller, unit, pdu, .. } = poll;
+        let RelayedPoll { term, turn, connection, device, unit, pdu, .. } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
         let asker = Asker { requester, host: poll.host, connection, term };
-        match self.controllers.find(controller, poll.slot) {
+        match self.controllers.find(device, poll.slot) {
             _ if !consensus.is_open_in(term) => {}
             None => self.reply_to_poll(host, asker, None),
             Some(slot) => self.queue_poll(host, slot, unit, Pdu::from_slice(pdu), asker),

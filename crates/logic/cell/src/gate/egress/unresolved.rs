@@ -58,7 +58,7 @@ impl Egress {
         &mut self,
         host: &mut Host,
         log: &Log,
-        told: UnansweredWrite<'_>,
+        told: UnansweredWrite,
     ) {
         let is_settled = log.has_final_outcome(told.write)
             || self.outcomes.get(told.write).is_some_and(|outcome| outcome.is_final());
@@ -80,20 +80,20 @@ impl Egress {
     }
 
     /// Learns what an earlier process of this node knew when it died.
-    pub(crate) fn recall(&mut self, host: &Host, log: &Log, notes: &[(WriteRef, Progress)]) {
+    pub(crate) fn recall(&mut self, log: &Log, notes: &[(WriteRef, Progress)]) {
         // It may have run another release or another plant file, and so have used other ports.
         self.controllers.iter_mut().for_each(|it| it.same_port_from = log.len());
-        let all_expired_at = host.instant() + self.controllers.deadline_max(host);
         for &(write, ref progress) in notes {
+            let expires = log.expires_at(write.index);
             match progress {
                 Progress::Queued => {
                     self.learn(log, write, Outcome::Dropped(DropReason::LeaderLost), true)
                 }
                 // That process is dead, and word of it travels behind whatever it had sent.
-                Progress::Sending => self.outcomes.doubt_from(all_expired_at, write),
+                Progress::Sending => self.outcomes.doubt_from(expires, write),
                 // Its path had stalled, and the peers may not have heard so.
                 Progress::Settled(Outcome::InDoubt) => {
-                    self.outcomes.doubt_from(all_expired_at + self.controllers.transit_max(), write)
+                    self.outcomes.doubt_from(expires + self.controllers.transit_max(), write)
                 }
                 Progress::Settled(outcome) => self.learn(log, write, outcome.borrowed(), true),
             }
@@ -109,30 +109,53 @@ impl Egress {
 
     /// Holds back each controller that an earlier leader may have sent to.
     pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
-        let (log, Some(tip)) = (consensus.log(), consensus.tip()) else { return };
-        self.terms_led.retain(|&term| term >= log.applied().term());
+        self.terms_led.retain(|&term| term >= consensus.log().applied().term());
         self.terms_led.push(consensus.term());
         self.controllers.iter_mut().for_each(|controller| controller.holds.handle_elected());
-        for write in tip.open() {
+        self.inherit(host, consensus, |_| true);
+    }
+
+    /// On a leader, puts a hold on each chosen slot that an earlier term's open write may be for.
+    pub(super) fn inherit(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        is_chosen: impl Fn(usize) -> bool,
+    ) {
+        let (Some(tip), Some(first)) = (consensus.tip(), consensus.term_start()) else { return };
+        let log = consensus.log();
+        for write in tip.open().take_while(|write| write.index < first) {
             if let Some(outcome) = self.outcomes.get(write) {
                 self.controllers.resolve(log, write.index, &outcome);
                 continue;
             }
-            let (record, expires) = (log.write_at(write.index), log.expires_at(write.index));
             let appender = consensus.appender_of(write.index);
             let is_leased = consensus.lease_for(write.index) == appender;
             let cause = Cause::Inherited { appender, is_leased };
-            let mut over_at = expires;
-            // Without its record, or under a name that is unknown here, it may be for any device.
-            let target = record.and_then(|(_, it)| {
-                Some((self.controllers.slot_of_logged(write.index, it.controller)?, it.unit))
+            let record = log.write_at(write.index).map(|(_, record)| record);
+            // Without its record, or under another list of controllers, it may be for any device.
+            let target = record.and_then(|it| {
+                Some((
+                    self.controllers.slot_under(tip.layout_at(write.index)?, it.controller)?,
+                    it.unit,
+                ))
             });
-            for (slot, Controller { config, holds, .. }) in self.controllers.iter_mut().enumerate()
+            let mut expires = log.expires_at(write.index);
+            if let Some((slot, _)) = target {
+                expires = expires.min(host.instant() + self.controllers[slot].config.deadline);
+            } else if let Some(it) = record
+                && let Some(likely) = self.controllers.slot_of_logged(write.index, it.controller)
             {
-                if target.is_none_or(|(its, _)| its == slot) {
-                    let hold =
-                        Hold::new(write, target.map(|(_, unit)| unit), expires, cause, config);
-                    over_at = over_at.max(hold.over_at);
+                self.controllers[likely].holds.note_unanswered(write, it.unit);
+            }
+            let mut over_at = expires;
+            for slot in
+                self.controllers.slots().filter(|&it| target.is_none_or(|(its, _)| its == it))
+            {
+                let Controller { config, holds, .. } = &mut self.controllers[slot];
+                let hold = Hold::new(write, target.map(|(_, unit)| unit), expires, cause, config);
+                over_at = over_at.max(hold.over_at);
+                if is_chosen(slot) {
                     holds.add(hold);
                 }
             }

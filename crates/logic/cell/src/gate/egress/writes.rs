@@ -11,7 +11,7 @@ use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
 use super::{DeferredReply, Egress};
-use crate::config::ControllerId;
+use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
 use crate::host::Host;
 use crate::request::Pdu;
@@ -159,12 +159,35 @@ impl Egress {
     /// wait until they had expired.
     pub(crate) fn drop_unreachable_writes(&mut self, host: &mut Host, consensus: &Consensus) {
         for slot in self.controllers.slots() {
-            while self.controllers[slot].reach.is_down()
-                && let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER)
-            {
-                let outcome = Outcome::Dropped(DropReason::ControllerDown);
-                self.settle(host, consensus, it.write, it.requester, outcome);
+            if self.controllers[slot].reach.is_down() {
+                self.drop_queued_writes(host, consensus, slot);
             }
+        }
+    }
+
+    /// Takes a new list of controllers. What is queued for one device never goes to another.
+    pub(crate) fn configure(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        configs: Vec<ControllerConfig>,
+    ) {
+        let strangers = self.controllers.configure(configs, consensus.log().len());
+        for &slot in &strangers {
+            self.drop_queued_writes(host, consensus, slot);
+            while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
+                self.reply_to_poll(host, asker, None);
+            }
+        }
+        if !strangers.is_empty() {
+            self.inherit(host, consensus, |slot| strangers.contains(&slot));
+        }
+    }
+
+    fn drop_queued_writes(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
+        while let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER) {
+            let outcome = Outcome::Dropped(DropReason::ControllerDown);
+            self.settle(host, consensus, it.write, it.requester, outcome);
         }
     }
 
@@ -212,18 +235,20 @@ impl Egress {
         &mut self,
         host: &mut Host,
         consensus: &mut Consensus,
-        (record, body, likely_slot): (Write<'_>, &[u8], usize),
+        (record, body, slot): (Write<'_>, &[u8], Option<usize>),
         requester: Requester,
         deadline: Result<Instant, DropReason>,
         arrival: Instant,
     ) {
         let now = host.instant();
-        let slot =
-            self.controllers.find(record.controller, likely_slot).ok_or(DropReason::ControllerDown);
+        let slot = slot.ok_or(DropReason::ControllerDown);
         let admitted = deadline.and_then(|deadline| {
             let latest = now + self.controllers[slot?].config.timing().cutoff();
             if deadline > now { Ok((slot?, deadline.min(latest))) } else { Err(DropReason::Late) }
         });
+        if admitted.is_ok() {
+            self.controllers.log_layout(host, consensus);
+        }
         let expires = admitted.map_or(Instant::default(), |(_, deadline)| deadline);
         let links = PEERS.map(|peer| consensus.peer_id(peer));
         let is_leased = expires <= now + host.timing.cutoff()

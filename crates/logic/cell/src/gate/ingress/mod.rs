@@ -254,10 +254,11 @@ impl Ingress {
         while out.len() < limit
             && let Some(handle) = self.relay.next_outgoing()
         {
-            let Outgoing { deadline, ref body, condition, slot } = host.records[handle].record;
+            let Outgoing { deadline, ref body, condition, slot, device } =
+                host.records[handle].record;
             let arrival = leader.convert(deadline.arrival);
             let deadline = deadline.at(host.instant()).map(|at| leader.convert(at));
-            let proposal = Proposal { term, condition, deadline, arrival, slot, body };
+            let proposal = Proposal { term, condition, deadline, arrival, slot, device, body };
             wire::put_message(out, self.cell, &Message::Propose(proposal));
         }
     }
@@ -394,13 +395,12 @@ impl Ingress {
         let (Ticket { connection, unit, .. }, config) = (ticket, &controllers[slot].config);
         let term = match self.route() {
             Route::Leader { peer: Some(leader), term } => {
-                let controller = &config.name;
                 let poll = RelayedPoll {
                     term,
                     turn,
                     host: station,
                     connection,
-                    controller,
+                    device: config.id,
                     slot,
                     unit,
                     pdu,

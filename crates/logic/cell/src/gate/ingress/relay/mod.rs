@@ -321,6 +321,7 @@ pub(super) fn keep_write(
     let record = Outgoing {
         deadline: Deadline { cutoff, arrival: request.came_at, reason: DropReason::NoQuorum },
         slot: request.controller.slot,
+        device: controller.id,
         body: encode(host, &Record::Write(write)),
         condition: request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
     };

@@ -1,0 +1,133 @@
+//! Which slot a request, a record or a new list of controllers means.
+//!
+//! Nodes reload in turn, so one name can mean two devices at once. Requests therefore carry their
+//! [`DeviceId`]. Records bear only a name, which is trusted only under this node's own [`Layout`].
+
+use qgate_chain::{Hash, Layout, Record};
+use qgate_consensus::{Consensus, micros};
+
+use super::{Controller, Controllers};
+use crate::config::{ControllerConfig, DeviceId};
+use crate::host::Host;
+
+/// A name that a controller has lost, and that records still bear.
+pub(super) struct FormerName {
+    name: String,
+    slot: usize,
+    /// The log's length when it lost the name.
+    until: u64,
+}
+
+impl Controllers {
+    /// Takes a new list, at a time when the log has `log_len` records. Returns the slots that are
+    /// new or back, or now stand for another address.
+    pub(in crate::gate) fn configure(
+        &mut self,
+        configs: Vec<ControllerConfig>,
+        log_len: u64,
+    ) -> Vec<usize> {
+        self.digest = digest_of(&configs);
+        let kept = self.match_slots(&configs);
+        let was_listed = Vec::from_iter(self.slots.iter().map(|known| known.place.is_some()));
+        for (slot, known) in self.slots.iter_mut().enumerate() {
+            let new = kept.iter().position(|&it| it == Some(slot)).map(|place| &configs[place]);
+            if known.place.take().is_some() && new.is_none_or(|it| it.name != known.config.name) {
+                let name = known.config.name.to_string();
+                self.former_names.push(FormerName { name, slot, until: log_len });
+            }
+        }
+        let mut strangers = Vec::new();
+        for (place, (config, slot)) in configs.into_iter().zip(kept).enumerate() {
+            let slot = slot.unwrap_or_else(|| {
+                self.slots.push(Controller::new(config.clone()));
+                self.slots.len() - 1
+            });
+            let known = &mut self.slots[slot];
+            if was_listed.get(slot) != Some(&true) || known.config.id.address != config.id.address {
+                strangers.push(slot);
+            }
+            if known.config.device != config.device {
+                known.same_port_from = log_len;
+            }
+            (known.config, known.place) = (config, Some(place));
+        }
+        strangers
+    }
+
+    /// The slot that each of `configs` keeps. A slot follows its device, and among a device's
+    /// entries its name or port. Failing that it follows its name, since a new address may be
+    /// another way to write the old one, whose holds must then stay.
+    fn match_slots(&self, configs: &[ControllerConfig]) -> Vec<Option<usize>> {
+        let likenesses: [fn(&ControllerConfig, &ControllerConfig) -> bool; 4] = [
+            |old, new| old.id.address == new.id.address && old.name == new.name,
+            |old, new| old.id == new.id,
+            |old, new| old.id.address == new.id.address,
+            |old, new| old.name == new.name,
+        ];
+        let (mut kept, mut is_taken) = (vec![None; configs.len()], vec![false; self.slots.len()]);
+        for is_like in likenesses {
+            for (kept, new) in kept.iter_mut().zip(configs).filter(|(kept, _)| kept.is_none()) {
+                let fits =
+                    |&slot: &usize| !is_taken[slot] && is_like(&self.slots[slot].config, new);
+                *kept = self.slots().filter(fits).min_by_key(|&it| self.slots[it].place.is_none());
+                kept.inspect(|&slot| is_taken[slot] = true);
+            }
+        }
+        kept
+    }
+
+    /// The listed controller that another node means by `device`, which is `likely` if both nodes
+    /// have had the same lists.
+    pub(in crate::gate) fn find(&self, device: DeviceId, likely: usize) -> Option<usize> {
+        let is_listed = |&slot: &usize| self.slots[slot].place.is_some();
+        let is_it = self.slots.get(likely).is_some_and(|it| it.config.id == device);
+        Some(likely)
+            .filter(|it| is_it && is_listed(it))
+            .or_else(|| self.slot_of_device(device).filter(is_listed))
+    }
+
+    /// The same, even if it has been removed here.
+    pub(in crate::gate) fn slot_of_device(&self, device: DeviceId) -> Option<usize> {
+        let entries = self.slots().filter(|&it| self.slots[it].config.id.address == device.address);
+        entries
+            .min_by_key(|&it| (self.slots[it].place.is_none(), self.slots[it].config.id != device))
+    }
+
+    pub(crate) fn slot_of(&self, name: &str) -> Option<usize> {
+        self.slots.iter().position(|known| known.place.is_some() && known.config.name == name)
+    }
+
+    /// The controller that `name` surely means in a write of that `layout`.
+    pub(in crate::gate) fn slot_under(&self, layout: Layout, name: &str) -> Option<usize> {
+        self.slot_of(name).filter(|_| layout.digest == self.digest)
+    }
+
+    /// The controller that the log's write at `index` most likely means by `name`.
+    pub(in crate::gate) fn slot_of_logged(&self, index: u64, name: &str) -> Option<usize> {
+        let mut former = self.former_names.iter().filter(|it| it.name == name);
+        let at_the_time = former.clone().find(|it| index < it.until).map(|it| it.slot);
+        // A leader that reloads later than this node goes on using the former name.
+        at_the_time.or_else(|| self.slot_of(name)).or_else(|| Some(former.next_back()?.slot))
+    }
+
+    /// Has the leader's log say which list its next write comes under, unless it does already.
+    pub(in crate::gate) fn log_layout(&self, host: &mut Host, consensus: &mut Consensus) {
+        let logged = consensus.tip().and_then(|tip| tip.layout_at(tip.len()));
+        if logged.is_none_or(|layout| layout.digest != self.digest) {
+            let listed = self.slots.iter().filter(|it| it.place.is_some());
+            let deadline_us = micros(listed.map(|it| it.config.deadline).max().unwrap_or_default());
+            let layout = Record::Layout { time: host.now.wall, digest: self.digest, deadline_us };
+            consensus.propose_record(host, &layout);
+        }
+    }
+}
+
+fn digest_of(configs: &[ControllerConfig]) -> u64 {
+    let mut sorted = Vec::from_iter(configs);
+    sorted.sort_by_key(|config| &config.name);
+    let link = |hash: Hash, config: &ControllerConfig| {
+        let deadline = micros(config.deadline).to_be_bytes();
+        hash.link(&[&config.id.address[..], &deadline, config.name.as_bytes()].concat())
+    };
+    sorted.into_iter().fold(Hash::ZERO, link).tag()
+}
