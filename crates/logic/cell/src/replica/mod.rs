@@ -327,7 +327,11 @@ impl Replica {
                 self.consensus.handle_status(host, peer, status);
             }
             Message::Gone => self.resynchronise(host, peer),
-            Message::Load(load) => self.reported_loads[peer] = load,
+            Message::Load(load) => {
+                self.reported_loads[peer] = load;
+                // A peer that knows its load to have fallen would only give the lead back.
+                self.load.peers[peer] = self.load.peers[peer].min(load);
+            }
             Message::Members { nodes, since } => {
                 self.disturb(host);
                 self.consensus
@@ -450,7 +454,10 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             is_leaving: host.is_leaving || self.consensus.is_leaving(),
-            since_handover: host.instant().since(self.handed_over_at),
+            since_handover: match self.handovers {
+                0 => std::time::Duration::MAX,
+                _ => host.instant().since(self.handed_over_at),
+            },
             addresses_are_away: self.gate.addresses.are_away(host, &self.consensus),
             followers: PEERS.map(follower),
             load: self.load,
