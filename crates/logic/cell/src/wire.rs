@@ -60,8 +60,9 @@ pub(crate) enum Message<'a> {
         nodes: [&'a str; 3],
         since: u64,
     },
-    /// Whether the sender could hold a floating address. Sent whenever it changes.
-    Candidacy { address: IpAddr, candidacy: Candidacy },
+    /// Whether the sender could hold a floating address. Sent whenever it changes, and in
+    /// answer to one whose sender `lacks_yours`.
+    Candidacy { address: IpAddr, candidacy: Candidacy, lacks_yours: bool },
     /// A station's connection to the sender's floating address has opened or closed.
     Station { address: IpAddr, station: SocketAddr, is_open: bool },
     /// The sender is leaving, and the next holder of the address may carry on this connection.

@@ -77,5 +77,5 @@ fn await_cables(client: &Client, cell: &Cell) -> anyhow::Result<()> {
 fn bypassed(client: &Client, node: &str, cell: &Cell) -> Option<String> {
     let report = client.report(node).ok()?;
     let view = report.snapshot.cell(&cell.name).filter(|view| view.released)?;
-    view.addresses.iter().find(|address| address.awaits_cable)?.controller.clone()
+    view.addresses.iter().filter(|it| it.awaits_cable).find_map(|it| it.controller.clone())
 }

@@ -1,5 +1,6 @@
 //! Routes, interfaces and addresses that change under a running cell.
 
+use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use crate::addresses::{
     FLOATING, GATE, SOURCE, addressed, attach, await_problem, holder, retrofit,
 };
 use crate::recorder::{Recorder, receive, send};
-use crate::rig::{Lan, PORT, Rig, eventually};
+use crate::rig::{CELL, Lan, NODES, PLANT_FILE, PORT, Rig, controller, eventually};
 use crate::station::{Station, connect, write_pdu};
 
 /// Longer than a node takes to look at its routes again.
@@ -41,7 +42,7 @@ fn a_leader_whose_route_leads_to_the_gate_does_not_write_to_it() {
     let busy = rig.lan().floor.run(|| Station::reconnecting(rig.gate(leader, PORT), 1));
     eventually("the lead has moved", || (holder(&rig, SOURCE) == leader).then_some(()));
     busy.wait_until_working();
-    let detour = format!("{FLOATING} dev {}", Lan::INTERFACE);
+    let detour = format!("{FLOATING} dev {} table 187", Lan::INTERFACE);
     rig.lan().nodes[leader].sh(&format!("ip route replace {detour}"));
     sleep(SURVEYS);
     rig.lan().nodes[leader].sh(&format!("ip route del {detour}"));
@@ -68,17 +69,11 @@ fn a_node_that_starts_with_its_isolated_interface_down_has_no_route_to_the_gate(
 #[test]
 #[ignore = "needs root"]
 fn writes_wait_for_a_new_source_address_that_no_node_can_hold() {
-    let lan = Lan::new();
-    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
-    let mut rig = addressed(lan, device.address);
-    rig.plant.transit_max = qgate_config::Plant::default().transit_max;
-    rig.start_all();
-    holder(&rig, SOURCE);
+    let (mut rig, device) = running();
     let taken = [10, 0, 0, 61].into();
     rig.lan().floor.sh(&format!("ip addr add {taken}/24 dev switch"));
     rig.plant.cells[0].source_address = Some(taken);
-    rig.init();
-    (0..3).for_each(|node| rig.reload(node));
+    reload(&rig);
     await_problem(&rig, "is in use by the host");
 
     let mut station = rig.lan().floor.run(|| connect(rig.gate(0, PORT)));
@@ -90,4 +85,86 @@ fn writes_wait_for_a_new_source_address_that_no_node_can_hold() {
     rig.lan().floor.sh(&format!("ip addr del {taken}/24 dev switch"));
     let _station = working_station(&rig);
     assert_eq!(eventually("a write comes", || device.take_writer()).ip(), taken);
+}
+
+/// A running cell with both kinds of address, whose controller is on the floor.
+fn running() -> (Rig, Recorder) {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    let mut rig = addressed(lan, device.address);
+    rig.plant.transit_max = qgate_config::Plant::default().transit_max;
+    rig.start_all();
+    holder(&rig, SOURCE);
+    (rig, device)
+}
+
+fn reload(rig: &Rig) {
+    rig.init();
+    (0..3).for_each(|node| rig.reload(node));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_controller_behind_another_interface_stops_no_other() {
+    let (mut rig, _device) = running();
+    let office = Host::new();
+    for (number, node) in rig.lan().nodes.iter().enumerate() {
+        node.plug("office", &office, &format!("port{number}"));
+        node.sh(&format!("ip addr add 10.0.7.{}/24 dev office", number + 1));
+    }
+    let stray = controller("mixer", SocketAddr::from(([10, 0, 7, 11], 502)), PORT + 1);
+    rig.plant.cells[0].controllers.push(stray);
+    reload(&rig);
+    await_problem(&rig, "behind both");
+    sleep(SURVEYS);
+    working_station(&rig);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_release_is_not_undone_while_its_controller_has_the_floating_address() {
+    let (rig, _device) = running();
+    let release = ["release", PLANT_FILE, "--cell", CELL];
+    let undo = || rig.qgate(&[&release[..], &["--undo"]].concat());
+    rig.succeed(&release);
+    sleep(SURVEYS);
+    rig.lan().floor.sh(&format!("ip addr add {FLOATING}/24 dev switch"));
+    eventually("a node has heard the controller", || {
+        let files = NODES.iter().map(|node| rig.log_file(node));
+        let mut logs = files.map(|file| std::fs::read_to_string(file).unwrap());
+        logs.any(|log| log.contains("in use by")).then_some(())
+    });
+    let refusal = String::from_utf8(undo().stderr).unwrap();
+    assert!(refusal.contains("still answers on the stations' network"), "{refusal}");
+
+    rig.lan().floor.sh(&format!("ip addr del {FLOATING}/24 dev switch"));
+    eventually("the release has ended", || undo().status.success().then_some(()));
+    working_station(&rig);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn an_edit_that_is_taken_back_on_the_holder_leaves_it_able_to_hand_over() {
+    let (mut rig, _device) = running();
+    let node = holder(&rig, FLOATING);
+    for address in [[10, 0, 0, 59].into(), FLOATING] {
+        rig.plant.cells[0].controllers[0].floating_address = Some(address);
+        rig.init();
+        rig.reload(node);
+        let listens =
+            || rig.lan().nodes[node].sh("ip -4 addr show lo").contains(&address.to_string());
+        eventually("it has reloaded", || listens().then_some(()));
+    }
+    working_station(&rig).finish();
+    let node = holder(&rig, FLOATING);
+    let mut idle = rig.lan().floor.run(|| connect(GATE));
+    let mut write = || send(&mut idle, &(9, 1, write_pdu(0, 1))).and_then(|()| receive(&mut idle));
+    write().unwrap();
+    eventually("the answer is acknowledged", || {
+        let sockets = rig.lan().nodes[node].sh("ss -Htn state established sport 502");
+        (sockets.split_whitespace().nth(1) == Some("0")).then_some(())
+    });
+    rig.stop(node);
+    holder(&rig, FLOATING);
+    write().unwrap();
 }

@@ -55,6 +55,13 @@ impl Holding {
         }
     }
 
+    /// Adds an introduction to each of these controllers that has had none.
+    pub(crate) fn introduce(&mut self, now: Instant, controllers: &[Ipv4Addr]) {
+        for &hop in controllers {
+            self.introductions.entry(hop).or_insert(Introduction::new(now, hop));
+        }
+    }
+
     /// Takes a packet for the address.
     pub(crate) fn handle_arp(&mut self, now: Instant, arp: Arp, outbox: &mut Outbox) {
         match (arp.operation, self.introductions.get_mut(&arp.sender)) {

@@ -4,29 +4,33 @@
 //! protocol, so a local route that only a rule for TCP or ICMP leads to is hidden from ARP. It is hidden
 //! from this machine's own sockets too, which can therefore reach a controller with that address.
 
+use std::cmp::Reverse;
 use std::io;
 use std::net::Ipv4Addr;
 
-use qgate_cell::SOURCE_PORTS;
-use qgate_config::FLOATING_PORT;
+use qgate_cell::{CellId, SOURCE_PORTS};
+use qgate_config::{FLOATING_PORT, Node};
 use qgate_netlink::address::{AddressAttribute, AddressMessage, AddressScope};
 use qgate_netlink::route::{
-    RouteAttribute, RouteHeader, RouteMessage, RouteProtocol, RouteScope, RouteType,
+    RouteAddress, RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
 use qgate_netlink::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
 use qgate_netlink::{
-    AddressFamily, LOOPBACK_INDEX, Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, Netlink,
+    AddressFamily, LOOPBACK_INDEX, Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE,
+    Netlink,
 };
 
 use crate::trial::TRIAL_PORT;
 
-/// The number of our first routing table, the priority of its rules, and the owner of our routes.
+/// The number of our first routing table, the usual priority of its rules, and the owner of our routes.
 const NUMBER: u8 = 183;
-/// The table and the rule's priority for what this machine would otherwise forward.
+const OUR_PROTOCOL: RouteProtocol = RouteProtocol::Other(NUMBER);
+/// The table for what this machine would otherwise forward.
 const FORWARDING: u8 = NUMBER + 1;
+/// The table for this machine's own packets to retrofitted controllers. Were those routes in the
+/// main table, other hosts' packets would take them whenever a rule was missing.
+const OWN_PACKETS: u8 = Traffic::Icmp as u8 + 1;
 const LOCAL_TABLE: u8 = 255;
-/// Behind any route that an operator would add.
-const LAST_RESORT: u32 = 1 << 16;
 
 /// A kind of packet that the kernel takes for an address. Each has a routing table, so that the
 /// machine's other services stay out of reach there.
@@ -45,12 +49,17 @@ pub(crate) enum Traffic {
 pub(crate) enum Setting {
     /// Packets of a kind that arrive by an interface look in their table.
     Rule { interface: String, traffic: Traffic },
+    /// This machine's own packets look in theirs.
+    OwnPacketsRule,
     /// Every packet from outside that is not delivered looks in a last table.
     ForwardingRule,
     /// That table discards what is for a controller, since it would get there unlogged.
     NoForwarding(Ipv4Addr),
     /// The table for this kind of packet delivers the address locally.
     Deliver(Ipv4Addr, Traffic),
+    /// Hides the local route that the kernel adds for an address on loopback, each time that
+    /// comes up. It would answer ARP for the address.
+    Screen(Ipv4Addr),
     /// The kernel may send from the address without a socket. It can then refuse a station while
     /// the node is dead, where silence would cost the station a second.
     Own(Ipv4Addr),
@@ -60,47 +69,137 @@ pub(crate) enum Setting {
     NowhereElse(Ipv4Addr),
 }
 
-impl Setting {
-    /// Adds the setting unless it's there. It `is_new` if this process hasn't added it before.
-    pub(crate) fn ensure(&self, netlink: &Netlink, is_new: bool) -> io::Result<()> {
-        let add =
-            |message| tolerate(libc::EEXIST, netlink.request(message, NLM_F_CREATE | NLM_F_EXCL));
-        let delete = |route| tolerate(libc::ESRCH, netlink.request(Message::DelRoute(route), 0));
-        let [addition, _] = self.messages();
-        let &Self::Own(address) = self else { return add(addition) };
+/// One node's part of the kernel's routing.
+pub(crate) struct Kernel {
+    pub(crate) netlink: Netlink,
+    /// The metric of this node's routes, which tells them from those of other nodes on the machine.
+    metric: u32,
+    /// The priority of our rules. The one against forwarding has the next.
+    priority: u32,
+}
 
-        // The kernel adds a local route along with the address, and answers ARP until that has been
-        // deleted. A route that stands before it hides it meanwhile.
-        let screen = route(address, LOCAL_TABLE, RouteType::Throw, None);
-        let mut local = route(address, LOCAL_TABLE, RouteType::Local, Some(LOOPBACK_INDEX));
-        local.header.protocol = RouteProtocol::Kernel;
-        if is_new {
-            add(Message::NewRoute(screen.clone()))?;
-        }
-        let added = add(addition).and_then(|()| delete(local));
-        added.and(delete(screen))
+/// Each routing rule's priority and table.
+pub(crate) type Rules = Vec<(u32, u32)>;
+
+impl Kernel {
+    pub(crate) fn open() -> io::Result<Self> {
+        Ok(Self { netlink: Netlink::open()?, metric: 0, priority: NUMBER.into() })
     }
 
-    /// Takes the setting away if it's there.
-    pub(crate) fn remove(&self, netlink: &Netlink) {
+    pub(crate) fn set_node(&mut self, node: &Node) {
+        let identity = format!("{} {}", node.name, node.listen_address(node.peer_port));
+        self.metric = CellId::of(&identity).0 as u32 & !1;
+    }
+
+    /// Adds a setting unless it's there.
+    pub(crate) fn ensure(&self, setting: &Setting) -> io::Result<()> {
+        let [addition, _] = self.messages(setting);
+        // A controller's route may have led by another interface.
+        let mode =
+            if matches!(setting, Setting::Device { .. }) { NLM_F_REPLACE } else { NLM_F_EXCL };
+        tolerate(libc::EEXIST, self.netlink.request(addition, NLM_F_CREATE | mode))?;
+        let &Setting::Own(address) = setting else { return Ok(()) };
+        let mut local = route(address, LOCAL_TABLE, RouteType::Local, Some(LOOPBACK_INDEX));
+        local.header.protocol = RouteProtocol::Kernel;
+        tolerate(libc::ESRCH, self.netlink.request(Message::DelRoute(local), 0))
+    }
+
+    /// Takes a setting away if it's there.
+    pub(crate) fn remove(&self, setting: &Setting) {
         // Another node on this machine may still need the rules.
-        let is_needed = match self {
-            &Self::Rule { traffic, .. } => !is_empty(netlink, traffic as u8),
-            Self::ForwardingRule => !is_empty(netlink, FORWARDING),
+        let is_used = |table| self.routes().iter().any(|route| route.header.table == table);
+        let is_needed = match setting {
+            &Setting::Rule { traffic, .. } => is_used(traffic as u8),
+            Setting::OwnPacketsRule => is_used(OWN_PACKETS),
+            Setting::ForwardingRule => is_used(FORWARDING),
             _ => false,
         };
         if !is_needed {
-            let [_, delete] = self.messages();
-            _ = netlink.request(delete, 0);
+            let [_, delete] = self.messages(setting);
+            _ = self.netlink.request(delete, 0);
         }
     }
 
-    /// The messages that add it and delete it.
-    fn messages(&self) -> [Message; 2] {
-        const MAIN: u8 = RouteHeader::RT_TABLE_MAIN;
-        let both = |it: RouteMessage| [Message::NewRoute(it.clone()), Message::DelRoute(it)];
-        match *self {
-            Self::Rule { ref interface, traffic } => {
+    pub(crate) fn rules(&self) -> Rules {
+        self.rule_messages().iter().map(|it| (priority_of(it), it.header.table.into())).collect()
+    }
+
+    /// Has the rules that are added from now on go ahead of all others. A rule that is added
+    /// without a priority goes first, and could lead past ours.
+    pub(crate) fn go_first(&mut self) {
+        let others = self.rule_messages().into_iter().filter(|it| !is_ours(it));
+        let first = others.map(|it| priority_of(&it)).filter(|&priority| priority > 0).min();
+        self.priority = first.unwrap_or(u32::MAX).saturating_sub(2).clamp(1, NUMBER.into());
+    }
+
+    /// Removes our rules of other priorities, once those that replace them are in place.
+    pub(crate) fn remove_misplaced_rules(&self) {
+        for rule in self.rule_messages().into_iter().filter(is_ours).rev() {
+            if priority_of(&rule) != self.priority + u32::from(rule.header.table == FORWARDING) {
+                _ = self.netlink.request(Message::DelRule(rule), 0);
+            }
+        }
+    }
+
+    /// The settings that any process of this node has left in the kernel, apart from rules.
+    pub(crate) fn settings(&self) -> Vec<Setting> {
+        let mut found = Vec::new();
+        for route in self.routes().iter().filter(|it| it.header.protocol == OUR_PROTOCOL) {
+            let Route { address, interface, metric, .. } = Route::parse(route);
+            let table = route.header.table;
+            let all = [Traffic::Requests, Traffic::Replies, Traffic::Icmp];
+            match (all.into_iter().find(|&it| it as u8 == table), interface) {
+                _ if metric & !1 != self.metric => {}
+                (Some(traffic), _) => found.push(Setting::Deliver(address, traffic)),
+                _ if table == FORWARDING => found.push(Setting::NoForwarding(address)),
+                (_, Some(interface)) => found.push(Setting::Device { address, interface }),
+                (_, None) => found.push(Setting::NowhereElse(address)),
+            }
+            if let Some(&Setting::Deliver(address, Traffic::Requests)) = found.last() {
+                found.extend([Setting::Screen(address), Setting::Own(address)]);
+            }
+        }
+        found
+    }
+
+    /// The interface by which other software's best route leads to `address`.
+    pub(crate) fn routed_by_others(&self, address: Ipv4Addr) -> Option<u32> {
+        let is_others = |it: &&RouteMessage| {
+            it.header.protocol != OUR_PROTOCOL && it.header.kind == RouteType::Unicast
+        };
+        let covers = |it: &Route| {
+            (it.address.to_bits() ^ address.to_bits()).leading_zeros() >= it.prefix.into()
+        };
+        let routes = self.routes();
+        let routes = routes.iter().filter(is_others).map(Route::parse).filter(covers);
+        routes.max_by_key(|it| (it.prefix, Reverse(it.metric)))?.interface
+    }
+
+    fn routes(&self) -> Vec<RouteMessage> {
+        let mut query = RouteMessage::default();
+        query.header.address_family = AddressFamily::Inet;
+        let answers =
+            self.netlink.request(Message::GetRoute(query), NLM_F_DUMP).unwrap_or_default();
+        let route = |it| if let Message::NewRoute(route) = it { Some(route) } else { None };
+        answers.into_iter().filter_map(route).collect()
+    }
+
+    fn rule_messages(&self) -> Vec<RuleMessage> {
+        let mut query = RuleMessage::default();
+        query.header.family = AddressFamily::Inet;
+        let answers = self.netlink.request(Message::GetRule(query), NLM_F_DUMP).unwrap_or_default();
+        let rule = |it| if let Message::NewRule(rule) = it { Some(rule) } else { None };
+        answers.into_iter().filter_map(rule).collect()
+    }
+
+    /// The messages that add a setting and delete it.
+    fn messages(&self, setting: &Setting) -> [Message; 2] {
+        let both = |mut route: RouteMessage, metric| {
+            route.attributes.push(RouteAttribute::Priority(metric));
+            [Message::NewRoute(route.clone()), Message::DelRoute(route)]
+        };
+        match *setting {
+            Setting::Rule { ref interface, traffic } => {
                 let (protocol, ports) = match traffic {
                     Traffic::Requests => (libc::IPPROTO_TCP, Some((FLOATING_PORT, FLOATING_PORT))),
                     Traffic::Replies => {
@@ -108,47 +207,87 @@ impl Setting {
                     }
                     Traffic::Icmp => (libc::IPPROTO_ICMP, None),
                 };
-                let mut rule = rule(interface, traffic as u8, NUMBER);
+                let mut rule = rule(interface, traffic as u8, self.priority);
                 rule.attributes.push(RuleAttribute::IpProtocol((protocol as u8).into()));
                 rule.attributes.extend(ports.map(|(start, end)| {
                     RuleAttribute::DestinationPortRange(RulePortRange::new(start, end))
                 }));
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
             }
-            Self::ForwardingRule => {
-                let mut rule = rule("lo", FORWARDING, FORWARDING);
+            Setting::OwnPacketsRule => {
+                let rule = rule("lo", OWN_PACKETS, self.priority);
+                [Message::NewRule(rule.clone()), Message::DelRule(rule)]
+            }
+            Setting::Screen(address) => {
+                both(route(address, LOCAL_TABLE, RouteType::Throw, None), 0)
+            }
+            Setting::ForwardingRule => {
+                let mut rule = rule("lo", FORWARDING, self.priority + 1);
                 rule.header.flags = RuleFlags::Invert;
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
             }
-            Self::NoForwarding(address) => {
-                both(route(address, FORWARDING, RouteType::BlackHole, None))
+            Setting::NoForwarding(address) => {
+                both(route(address, FORWARDING, RouteType::BlackHole, None), self.metric)
             }
-            Self::Own(address) => {
+            Setting::Own(address) => {
                 let assignment = on_loopback(address);
                 [Message::NewAddress(assignment.clone()), Message::DelAddress(assignment)]
             }
-            Self::Deliver(address, traffic) => {
-                both(route(address, traffic as u8, RouteType::Local, Some(LOOPBACK_INDEX)))
+            Setting::Deliver(address, traffic) => both(
+                route(address, traffic as u8, RouteType::Local, Some(LOOPBACK_INDEX)),
+                self.metric,
+            ),
+            Setting::Device { address, interface } => {
+                both(route(address, OWN_PACKETS, RouteType::Unicast, Some(interface)), self.metric)
             }
-            Self::Device { address, interface } => {
-                both(route(address, MAIN, RouteType::Unicast, Some(interface)))
-            }
-            Self::NowhereElse(address) => {
-                let mut route = route(address, MAIN, RouteType::Unreachable, None);
-                route.attributes.push(RouteAttribute::Priority(LAST_RESORT));
-                both(route)
+            Setting::NowhereElse(address) => {
+                both(route(address, OWN_PACKETS, RouteType::Unreachable, None), self.metric + 1)
             }
         }
     }
 }
 
-fn rule(interface: &str, table: u8, priority: u8) -> RuleMessage {
+/// What matters here of a route.
+struct Route {
+    address: Ipv4Addr,
+    prefix: u8,
+    interface: Option<u32>,
+    metric: u32,
+}
+
+impl Route {
+    fn parse(message: &RouteMessage) -> Self {
+        let prefix = message.header.destination_prefix_length;
+        let mut route = Self { address: Ipv4Addr::UNSPECIFIED, prefix, interface: None, metric: 0 };
+        for attribute in &message.attributes {
+            match *attribute {
+                RouteAttribute::Destination(RouteAddress::Inet(address)) => route.address = address,
+                RouteAttribute::Oif(interface) => route.interface = Some(interface),
+                RouteAttribute::Priority(metric) => route.metric = metric,
+                _ => {}
+            }
+        }
+        route
+    }
+}
+
+fn is_ours(rule: &RuleMessage) -> bool {
+    (NUMBER..=OWN_PACKETS).contains(&rule.header.table)
+        && rule.attributes.contains(&RuleAttribute::Protocol(RouteProtocol::Kernel))
+}
+
+fn priority_of(rule: &RuleMessage) -> u32 {
+    let priority = |it: &_| if let &RuleAttribute::Priority(it) = it { Some(it) } else { None };
+    rule.attributes.iter().find_map(priority).unwrap_or(0)
+}
+
+fn rule(interface: &str, table: u8, priority: u32) -> RuleMessage {
     let mut rule = RuleMessage::default();
     rule.header.family = AddressFamily::Inet;
     rule.header.table = table;
     rule.header.action = RuleAction::ToTable;
     rule.attributes = vec![
-        RuleAttribute::Priority(priority.into()),
+        RuleAttribute::Priority(priority),
         RuleAttribute::IifName(interface.to_owned()),
         // systemd-networkd deletes every other kind of rule that it didn't add.
         RuleAttribute::Protocol(RouteProtocol::Kernel),
@@ -161,7 +300,7 @@ fn route(address: Ipv4Addr, table: u8, kind: RouteType, interface: Option<u32>) 
     route.header.address_family = AddressFamily::Inet;
     route.header.destination_prefix_length = 32;
     route.header.table = table;
-    route.header.protocol = RouteProtocol::Other(NUMBER);
+    route.header.protocol = OUR_PROTOCOL;
     route.header.kind = kind;
     route.header.scope = match kind {
         RouteType::Local => RouteScope::Host,
@@ -181,13 +320,6 @@ fn on_loopback(address: Ipv4Addr) -> AddressMessage {
     message.header.index = LOOPBACK_INDEX;
     message.attributes.push(AddressAttribute::Local(address.into()));
     message
-}
-
-fn is_empty(netlink: &Netlink, table: u8) -> bool {
-    let mut query = RouteMessage::default();
-    query.header.address_family = AddressFamily::Inet;
-    let is_ours = |it: &Message| matches!(it, Message::NewRoute(it) if it.header.table == table);
-    netlink.request(Message::GetRoute(query), NLM_F_DUMP).is_ok_and(|all| !all.iter().any(is_ours))
 }
 
 fn tolerate<T>(code: i32, result: io::Result<T>) -> io::Result<()> {

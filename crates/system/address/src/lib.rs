@@ -9,6 +9,7 @@
 //! it each [`Claim`](qgate_cell::Claim), and reads back each [`State`].
 
 mod arp;
+mod claims;
 mod hand_back;
 mod hearing;
 mod holding;

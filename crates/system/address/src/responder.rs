@@ -15,6 +15,7 @@ use qgate_netlink::Netlink;
 
 use crate::Trouble;
 use crate::arp::Packet;
+use crate::claims::Claims;
 use crate::packet_socket::PacketSocket;
 use crate::service::Board;
 use crate::speakers::Speakers;
@@ -29,7 +30,7 @@ const PACKETS_MAX: usize = 8192;
 
 pub(crate) enum Order {
     Sites(Sites),
-    Claim { address: IpAddr, claim: Claim, stations: Vec<SocketAddr> },
+    Claim { address: IpAddr, claimant: u64, claim: Claim, stations: Vec<SocketAddr> },
     Release(BTreeSet<IpAddr>),
     Stop,
 }
@@ -41,6 +42,7 @@ pub(crate) struct Responder {
     netlink: Netlink,
     /// Opened for the first address, since a node that has none needs no privilege.
     socket: Option<Result<PacketSocket, Trouble>>,
+    claims: Claims,
     speakers: Speakers,
 }
 
@@ -53,6 +55,7 @@ impl Responder {
             board,
             netlink,
             socket: None,
+            claims: Claims::default(),
             speakers: Speakers::new(Instant::now()),
         })
     }
@@ -67,7 +70,8 @@ impl Responder {
             while let Ok(order) = self.orders.try_recv() {
                 match order {
                     Order::Sites(sites) => self.set_sites(now, sites),
-                    Order::Claim { address, claim, stations } => {
+                    Order::Claim { address, claimant, claim, stations } => {
+                        let claim = self.claims.set(address, claimant, claim);
                         let stations = self.with_next_hops(&stations);
                         self.speakers.set_claim(address, claim, stations);
                     }

@@ -18,7 +18,7 @@ use crate::responder::{Order, Responder};
 use crate::survey::Surveyor;
 use crate::{State, Trouble, Ways};
 
-/// How often interfaces are looked at. The kernel's own reports of a lost carrier can take a second.
+/// How often interfaces and routing rules are looked at. The kernel's own reports of a lost carrier can take a second.
 const LOOK_GAP: Duration = Duration::from_millis(40);
 /// How often routes are looked at, and settings that other software has removed are put back.
 const SURVEY_GAP: Duration = Duration::from_secs(2);
@@ -29,7 +29,10 @@ const LINGER: Duration = Duration::from_millis(250);
 
 /// A node's addresses. Dropping the last handle stops it speaking for them.
 #[derive(Clone)]
-pub struct Addresses(Arc<Shared>);
+pub struct Addresses {
+    shared: Arc<Shared>,
+    claimant: u64,
+}
 
 /// One event loop's view of the states.
 pub struct Watch {
@@ -42,6 +45,7 @@ struct Shared {
     orders: Sender<Order>,
     waker: Waker,
     board: Arc<Board>,
+    claimants: AtomicU64,
 }
 
 /// Where the responder posts the states.
@@ -61,11 +65,26 @@ impl Addresses {
             (Poll::new()?, mpsc::channel(), Arc::<Board>::default());
         let waker = Waker::new(poll.registry(), Token(0))?;
         let responder = Responder::new(poll, inbox, board.clone())?;
-        let shared = Arc::new(Shared { surveyor: Surveyor::new()?.into(), orders, waker, board });
+        let (surveyor, claimants) = (Surveyor::new()?.into(), AtomicU64::new(0));
+        let shared = Arc::new(Shared { surveyor, orders, waker, board, claimants });
         let weak = Arc::downgrade(&shared);
         thread::Builder::new().name("arp".to_owned()).spawn(|| responder.run())?;
         thread::Builder::new().name("addresses".to_owned()).spawn(move || keep_up(&weak))?;
-        Ok(Self(shared))
+        Ok(Self { shared, claimant: 0 })
+    }
+
+    /// A handle whose claims don't replace those of any other.
+    pub fn for_another_claimant(&self) -> Self {
+        let claimant = self.shared.claimants.fetch_add(1, Ordering::Relaxed) + 1;
+        Self { shared: self.shared.clone(), claimant }
+    }
+
+    /// Takes out of the kernel what an earlier process of this node left there and `set_plant` has
+    /// not asked for. No such process may still be running.
+    pub fn remove_leftovers(&self) {
+        let mut surveyor = self.shared.surveyor.lock();
+        surveyor.adopt_leftovers();
+        self.shared.order(Order::Sites(surveyor.survey()));
     }
 
     /// Prepares the kernel for the addresses that `plant` gives `node`, and gives up all others.
@@ -73,30 +92,30 @@ impl Addresses {
     /// This waits for the kernel, but for no name server. Once it returns, a plain socket reaches a
     /// controller that shares its address with the gate. What goes wrong with an address is reported in its [`State`].
     pub fn set_plant(&self, plant: &Plant, node: &str) {
-        self.0.set_node(Some((plant.clone(), node.to_owned())));
+        self.shared.set_node(Some((plant.clone(), node.to_owned())));
     }
 
     /// Has these floating addresses answer no ping, as their controllers wouldn't. This blocks.
     pub fn set_silent(&self, addresses: BTreeSet<IpAddr>) {
-        let mut surveyor = self.0.surveyor.lock();
+        let mut surveyor = self.shared.surveyor.lock();
         if surveyor.silent != addresses {
             surveyor.silent = addresses;
-            self.0.order(Order::Sites(surveyor.survey()));
+            self.shared.order(Order::Sites(surveyor.survey()));
         }
     }
 
     /// Gives up every address, and takes them out of the kernel. This blocks for a moment.
     pub fn clear(&self) {
-        if self.0.surveyor.lock().has_addresses() {
+        if self.shared.surveyor.lock().has_addresses() {
             thread::sleep(LINGER);
         }
-        self.0.set_node(None);
+        self.shared.set_node(None);
     }
 
     /// Says what this node now wants of `address`, without blocking. If it comes to hold it, the
     /// connections of these `stations` to the former holder are reset.
     pub fn claim(&self, address: IpAddr, claim: Claim, stations: Vec<SocketAddr>) {
-        self.0.order(Order::Claim { address, claim, stations });
+        self.shared.order(Order::Claim { address, claimant: self.claimant, claim, stations });
     }
 
     /// Holds no address of these cells, whatever is claimed, and takes up those of all others again.
@@ -105,18 +124,19 @@ impl Addresses {
         let addresses = cells.flat_map(|cell| {
             cell.controllers.iter().filter_map(|it| it.floating_address).chain(cell.source_address)
         });
-        self.0.order(Order::Release(addresses.map(|address| address.to_canonical()).collect()));
+        self.shared
+            .order(Order::Release(addresses.map(|address| address.to_canonical()).collect()));
     }
 
     /// How this node's own sockets may reach its addresses, now and from now on.
     pub fn ways(&self) -> Ways {
-        self.0.board.ways.clone()
+        self.shared.board.ways.clone()
     }
 
     /// Has `wake` called, on another thread, whenever a state changes.
     pub fn watch(&self, wake: impl Fn() + Send + 'static) -> Watch {
-        self.0.board.watchers.lock().push(Box::new(wake));
-        Watch { board: self.0.board.clone(), seen: u64::MAX }
+        self.shared.board.watchers.lock().push(Box::new(wake));
+        Watch { board: self.shared.board.clone(), seen: u64::MAX }
     }
 }
 
@@ -148,7 +168,7 @@ pub fn check(plant: &Plant, node: &str) -> io::Result<Vec<(IpAddr, State)>> {
     let (wake, woken) = mpsc::channel();
     let watch = addresses.watch(move || _ = wake.send(()));
     addresses.set_plant(plant, node);
-    let plan = addresses.0.surveyor.lock().plan.clone();
+    let plan = addresses.shared.surveyor.lock().plan.clone();
     loop {
         let states = Vec::from_iter(plan.addresses.iter().map(|&(ip, _)| (ip, watch.state(ip))));
         let is_known =
@@ -236,9 +256,9 @@ fn keep_up(shared: &Weak<Shared>) {
         let is_due = surveyed_at.elapsed() >= SURVEY_GAP;
         let has_new_name = std::mem::replace(&mut names, qgate_names::changes()) != names;
         let has_new_plan = (is_due || has_new_name) && surveyor.follow_names();
-        let has_news = surveyor.has_addresses()
-            && (surveyor.set_joined(shared.board.joined()) || surveyor.is_outdated());
         let is_in_use = surveyor.has_addresses() || surveyor.has_controllers();
+        let has_news =
+            is_in_use && (surveyor.set_joined(shared.board.joined()) || surveyor.is_outdated());
         if has_new_plan || has_news || is_in_use && is_due {
             shared.order(Order::Sites(surveyor.survey()));
         }

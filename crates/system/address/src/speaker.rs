@@ -114,8 +114,10 @@ impl Speaker {
         if self.port().is_none() && site.port.is_ok() {
             self.probe_afresh(now);
         }
-        if (&site.port, site.is_assigned) != (&self.site.port, self.site.is_assigned) {
-            self.holding = None;
+        let place = |it: &Site| (it.port.as_ref().ok().map(|port| port.link), it.is_assigned);
+        self.holding.take_if(|_| place(&site) != place(&self.site));
+        if let (Some(holding), Ok(port)) = (&mut self.holding, &site.port) {
+            holding.introduce(now, &port.neighbours);
         }
         match (&mut self.isolation, &site.isolated) {
             (Some(known), Some(port)) if known.port == *port => {}
@@ -300,9 +302,9 @@ impl Speaker {
         self.rival.is_some_and(|rival| rival.id == UNHEARD_HOLDER || rival.missed > 0)
     }
 
-    /// Whether it is a released controller's own address, whose cable may be moved at any moment.
+    /// Whether it is a released controller's floating address, which that may be given at any moment.
     pub(crate) fn follows_cable(&self) -> bool {
-        self.is_released && self.isolation.is_some()
+        self.is_released && !self.site.is_source
     }
 
     /// While it waits for another user to go, the hosts whose answers would show that it can hear.
@@ -333,10 +335,12 @@ impl Speaker {
         let trouble = match self.isolation.as_ref().and_then(Isolation::trouble) {
             joined @ Some(Trouble::Joined(_)) => joined,
             Some(_) if taken.is_some() => Some(Trouble::AwaitsCable),
+            None if taken.is_some() && self.follows_cable() => Some(Trouble::AwaitsCable),
             absent => taken.or(absent.filter(|_| self.is_probed)),
         };
         let trouble = self.site.port.clone().err().filter(|_| !self.site.is_assigned).or(trouble);
         let trouble = trouble.or(self.is_deaf.then_some(Trouble::HearsNothing));
+        let trouble = trouble.or_else(|| self.port()?.stray.clone());
         let isolation = self.isolation.as_ref().filter(|it| it.controller.is_some());
         let isolated_by = isolation.map(|it| it.port.link.interface);
         State { standing: Standing { readiness: self.readiness(), tenure }, trouble, isolated_by }

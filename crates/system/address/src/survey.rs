@@ -11,13 +11,15 @@ use qgate_netlink::{LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
 
 use crate::Trouble;
 use crate::arp::{Link, Mac};
-use crate::kernel::{Setting, Traffic};
+use crate::kernel::{Kernel, Rules, Setting, Traffic};
 use crate::plan::{Plan, Purpose};
 
 /// Where an address is on this machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Site {
     pub(crate) port: Result<Port, Trouble>,
+    /// It is a cell's source address.
+    pub(crate) is_source: bool,
     /// Other software has assigned it to an interface, so the kernel answers ARP for it.
     pub(crate) is_assigned: bool,
     /// In a retrofit, where the controller should be.
@@ -40,12 +42,14 @@ pub(crate) struct Port {
     pub(crate) neighbours: Vec<Ipv4Addr>,
     /// The other nodes, or their routers, as far as they are on this network.
     pub(crate) peers: Vec<Ipv4Addr>,
+    /// What is wrong, if some of the controllers are behind another interface.
+    pub(crate) stray: Option<Trouble>,
 }
 
 pub(crate) type Sites = BTreeMap<IpAddr, Site>;
 
 pub(crate) struct Surveyor {
-    netlink: Netlink,
+    kernel: Kernel,
     /// The plant file and this node's name, from which the plan follows.
     node: Option<(Plant, String)>,
     pub(crate) plan: Plan,
@@ -53,6 +57,8 @@ pub(crate) struct Surveyor {
     settings: BTreeSet<Setting>,
     /// The interfaces as the last survey found them.
     interfaces: Vec<Interface>,
+    /// The routing rules as it left them.
+    rules: Rules,
     /// The retrofitted controllers whose isolated interface is on the stations' network.
     joined: BTreeMap<IpAddr, Trouble>,
     /// The floating addresses whose controllers don't answer, and which therefore answer no ping.
@@ -73,9 +79,10 @@ struct Interface {
 
 impl Surveyor {
     pub(crate) fn new() -> io::Result<Self> {
-        let (plan, settings, interfaces, joined, silent) = Default::default();
+        let (plan, settings, interfaces, rules, joined, silent) = Default::default();
         Ok(Self {
-            netlink: Netlink::open()?,
+            kernel: Kernel::open()?,
+            rules,
             node: None,
             plan,
             settings,
@@ -86,8 +93,15 @@ impl Surveyor {
     }
 
     pub(crate) fn set_node(&mut self, node: Option<(Plant, String)>) {
+        let own = node.iter().filter_map(|(plant, name)| plant.node(name));
+        own.for_each(|it| self.kernel.set_node(it));
         self.node = node;
         self.follow_names();
+    }
+
+    /// Counts what earlier processes of this node have put in the kernel as this one's.
+    pub(crate) fn adopt_leftovers(&mut self) {
+        self.settings.extend(self.kernel.settings());
     }
 
     /// Works the plan out again, and says whether it has changed.
@@ -109,22 +123,24 @@ impl Surveyor {
         !self.plan.controllers.is_empty()
     }
 
-    /// Whether an interface has changed since the last survey. This is much cheaper than a survey.
+    /// Whether an interface or a rule has changed since the last survey. This is much cheaper than a survey.
     pub(crate) fn is_outdated(&self) -> bool {
-        interfaces(&self.netlink).is_ok_and(|now| now != self.interfaces)
+        let has_new_interfaces =
+            || interfaces(&self.kernel.netlink).is_ok_and(|it| it != self.interfaces);
+        self.kernel.rules() != self.rules || self.has_addresses() && has_new_interfaces()
     }
 
     /// Finds each address's site, puts back any setting that is missing, and removes the unwanted.
     pub(crate) fn survey(&mut self) -> Sites {
-        if let Ok(interfaces) = interfaces(&self.netlink) {
+        if let Ok(interfaces) = interfaces(&self.kernel.netlink) {
             self.interfaces = interfaces;
         }
         let (mut sites, mut wanted) = (Sites::new(), BTreeSet::new());
-        self.forbid_forwarding(&mut wanted);
+        self.kernel.go_first();
         let peers = Vec::from_iter(self.plan.peers.iter().filter_map(|&it| self.neighbour(it)));
         for (address, purpose) in &self.plan.addresses {
-            let has_it = |it: &Interface| it.addresses.iter().any(|(own, _)| own == address);
-            let is_assigned = self.interfaces.iter().any(has_it);
+            let is_assigned = self.is_assigned(*address);
+            let is_source = matches!(purpose, Purpose::Source { .. });
             let port = match address {
                 IpAddr::V4(address) => self.prepare(*address, purpose, &peers, &mut wanted),
                 IpAddr::V6(_) => Err(Trouble::Ipv6),
@@ -133,26 +149,46 @@ impl Surveyor {
                 (&IpAddr::V4(address), Purpose::Retrofit) => self.isolated_port(address).ok(),
                 _ => None,
             };
-            sites.insert(*address, Site { port, is_assigned, isolated });
+            sites.insert(*address, Site { port, is_source, is_assigned, isolated });
         }
+        // This comes last, or for a moment it could stand ahead of the rules that deliver.
+        self.forbid_forwarding(&mut wanted);
         // A site that is lost for a moment keeps its settings, since its connections may outlast that.
-        let is_planned = |address: &Ipv4Addr| sites.contains_key(&(*address).into());
+        let is_source = |address: Ipv4Addr| Some(sites.get(&address.into())?.is_source);
         let is_unwanted = |setting: &Setting| match setting {
             Setting::Rule { .. } => sites.is_empty(),
-            Setting::ForwardingRule | Setting::NoForwarding(_) => !wanted.contains(setting),
+            Setting::OwnPacketsRule | Setting::ForwardingRule | Setting::NoForwarding(_) => {
+                !wanted.contains(setting)
+            }
             &Setting::Deliver(address, Traffic::Icmp) if self.silent.contains(&address.into()) => {
                 true
             }
-            Setting::Deliver(address, _) | Setting::Own(address) => !is_planned(address),
+            &Setting::Screen(address) if self.is_assigned(address.into()) => true,
+            &Setting::Deliver(address, Traffic::Icmp) => is_source(address).is_none(),
+            &Setting::Deliver(address, Traffic::Replies) => is_source(address) != Some(true),
+            &(Setting::Deliver(address, _) | Setting::Screen(address) | Setting::Own(address)) => {
+                is_source(address) != Some(false)
+            }
             Setting::Device { address, .. } | Setting::NowhereElse(address) => {
                 !self.plan.addresses.contains(&((*address).into(), Purpose::Retrofit))
             }
         };
         // Rules sort first, and can go only after the routes.
-        let unwanted = Vec::from_iter(self.settings.extract_if(.., is_unwanted));
-        unwanted.iter().rev().for_each(|setting| setting.remove(&self.netlink));
+        let unwanted = Vec::from_iter(self.settings.iter().filter(|it| is_unwanted(it)).cloned());
+        for setting in unwanted.iter().rev() {
+            self.kernel.remove(setting);
+            self.settings.remove(setting);
+        }
         self.settings.append(&mut wanted);
+        if self.has_addresses() || self.has_controllers() {
+            self.kernel.remove_misplaced_rules();
+        }
+        self.rules = self.kernel.rules();
         sites
+    }
+
+    fn is_assigned(&self, address: IpAddr) -> bool {
+        self.interfaces.iter().flat_map(|it| &it.addresses).any(|&(own, _)| own == address)
     }
 
     fn forbid_forwarding(&self, done: &mut BTreeSet<Setting>) {
@@ -160,7 +196,7 @@ impl Surveyor {
         for setting in self.plan.controllers.iter().map(|&it| Setting::NoForwarding(it)).chain(rule)
         {
             // This fails only where the fence and the addresses do, and those report it.
-            _ = setting.ensure(&self.netlink, false);
+            _ = self.kernel.ensure(&setting);
             done.insert(setting);
         }
     }
@@ -173,26 +209,28 @@ impl Surveyor {
         done: &mut BTreeSet<Setting>,
     ) -> Result<Port, Trouble> {
         let mut ensure = |setting: Setting| match done.insert(setting.clone()) {
-            true => setting.ensure(&self.netlink, !self.settings.contains(&setting)),
+            true => self.kernel.ensure(&setting),
             false => Ok(()),
         };
-        let mut neighbours = Vec::new();
+        let (mut neighbours, mut stray) = (Vec::new(), None);
         let interface = match purpose {
             Purpose::Floating => self.on_link(address)?,
             Purpose::Unresolved => return Err(Trouble::Unresolved),
             Purpose::Retrofit => {
                 ensure(Setting::NowhereElse(address))?;
+                ensure(Setting::OwnPacketsRule)?;
                 let interface = self.isolated_port(address)?.link.interface;
                 let route = Setting::Device { address, interface };
                 // By that interface the node would reach the gate, and take it for the controller.
                 match self.joined.contains_key(&address.into()) {
-                    true => route.remove(&self.netlink),
+                    true => self.kernel.remove(&route),
                     false => ensure(route)?,
                 }
                 self.towards_stations()?
             }
             Purpose::Source { controllers } => {
-                let interface = self.towards_controllers(controllers, &mut neighbours)?;
+                let interface;
+                (interface, stray) = self.towards_controllers(controllers, &mut neighbours)?;
                 interface.link()?;
                 self.on_link(address)?;
                 interface
@@ -208,11 +246,14 @@ impl Surveyor {
         }
         // A former leader's kernel must not be able to reset its successor's connections.
         if !is_source {
+            if !self.is_assigned(address.into()) {
+                ensure(Setting::Screen(address))?;
+            }
             ensure(Setting::Own(address))?;
         }
         let peers = peers.iter().filter(|it| it.0 == link.interface).map(|it| it.1).collect();
         match interface.has_carrier {
-            true => Ok(Port { link, neighbours, peers }),
+            true => Ok(Port { link, neighbours, peers, stray }),
             false => Err(Trouble::NoCarrier(interface.name.clone())),
         }
     }
@@ -237,7 +278,7 @@ impl Surveyor {
     /// The interface of a controller whose address is also in use on the stations' network.
     fn isolated_port(&self, device: Ipv4Addr) -> Result<IsolatedPort, Trouble> {
         let stations = self.towards_stations()?;
-        let routed = self.next_hop(device.into()).map(|hop| hop.interface);
+        let routed = self.kernel.routed_by_others(device);
         let is_other = |it: &&Interface| it.index != stations.index && it.is_up && it.mac.is_some();
         let others = Vec::from_iter(self.interfaces.iter().filter(is_other));
         let by_route = others.iter().find(|it| Some(it.index) == routed);
@@ -248,31 +289,40 @@ impl Surveyor {
         Ok(IsolatedPort { link: found.link()?, name, has_carrier })
     }
 
-    /// The one interface that leads to `controllers`. Their next hops are added to `neighbours`.
+    /// The interface that leads to most of `controllers`, and what is wrong if any is behind another.
+    /// The next hops on it are added to `neighbours`.
     fn towards_controllers(
         &self,
         controllers: &[IpAddr],
         neighbours: &mut Vec<Ipv4Addr>,
-    ) -> Result<&Interface, Trouble> {
-        let mut found: Option<&Interface> = None;
+    ) -> Result<(&Interface, Option<Trouble>), Trouble> {
+        let mut hops = Vec::new();
         for &controller in controllers {
             if let Some(trouble) = self.joined.get(&controller) {
                 return Err(trouble.clone());
             }
-            let Some(hop) = self.next_hop(controller) else { continue };
-            if hop.interface == LOOPBACK_INDEX {
-                return Err(Trouble::NotEthernet("lo".to_owned()));
-            }
-            let Some(interface) = self.interface(hop.interface) else { continue };
-            let first = *found.get_or_insert(interface);
-            if first != interface {
-                return Err(Trouble::TwoInterfaces(first.name.clone(), interface.name.clone()));
-            }
-            if let IpAddr::V4(neighbour) = hop.gateway.unwrap_or(controller) {
+            hops.extend(self.next_hop(controller).map(|hop| (controller, hop)));
+        }
+        // A mistyped address usually leads to a router, so controllers on the network count first.
+        let weight = |(_, hop): &&(IpAddr, NextHop)| {
+            let beside = hops.iter().filter(|(_, it)| it.interface == hop.interface);
+            (beside.clone().filter(|(_, it)| it.gateway.is_none()).count(), beside.count())
+        };
+        let missing = if controllers.is_empty() { Trouble::Unresolved } else { Trouble::NoRoute };
+        let chosen = hops.iter().rev().max_by_key(weight).ok_or(missing)?.1.interface;
+        if chosen == LOOPBACK_INDEX {
+            return Err(Trouble::NotEthernet("lo".to_owned()));
+        }
+        let (interface, mut stray) = (self.interface(chosen).ok_or(Trouble::NoRoute)?, None);
+        for (controller, hop) in hops {
+            if hop.interface != chosen {
+                let other = self.kernel.netlink.name_of(hop.interface);
+                stray = Some(Trouble::TwoInterfaces(interface.name.clone(), other));
+            } else if let IpAddr::V4(neighbour) = hop.gateway.unwrap_or(controller) {
                 neighbours.push(neighbour);
             }
         }
-        found.ok_or(if controllers.is_empty() { Trouble::Unresolved } else { Trouble::NoRoute })
+        Ok((interface, stray))
     }
 
     /// The interface that leads to `host`, and the next hop there.
@@ -283,7 +333,7 @@ impl Surveyor {
     }
 
     fn next_hop(&self, address: IpAddr) -> Option<NextHop> {
-        self.netlink.next_hop(address, 0)
+        self.kernel.netlink.next_hop(address, 0)
     }
 
     fn interface(&self, index: u32) -> Option<&Interface> {

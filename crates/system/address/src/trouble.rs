@@ -56,8 +56,8 @@ pub enum Trouble {
     )]
     Joined(String),
     #[error(
-        "would have to serve controllers behind both {0} and {1}. Put them in separate cells, or \
-         behind one interface"
+        "can't serve controllers behind both {0} and {1}, and serves those behind {0}. Check the \
+         others' addresses, or put them in another cell"
     )]
     TwoInterfaces(String, String),
     #[error(

@@ -215,6 +215,86 @@ fn a_machine_that_forwards_packets_forwards_none_to_a_controller() {
     assert_eq!(receive(), 4);
 }
 
+/// A node in a finished retrofit, with its peer, a station, and the controller.
+fn retrofit(switch: &mut Switch) -> [Host; 4] {
+    let (gate, controller) = (host(switch, 1), Host::new());
+    gate.plug("isolated", &controller, "isolated");
+    gate.sh("ip addr add 10.0.0.201/32 dev isolated; sysctl -w net.ipv4.ip_forward=1");
+    controller.sh("ip addr add 10.0.0.10/24 dev isolated");
+    [gate, host(switch, 2), host(switch, 20), controller]
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn no_change_of_the_routing_rules_lets_a_packet_past_a_retrofit() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let [gate, _peer, station, controller] = retrofit(&mut switch);
+    let node = Node::start(gate, &plant(CONTROLLER, None));
+    let port = node.listen(CONTROLLER);
+    node.hold(CONTROLLER, 1, Vec::new());
+    let device = controller.run(|| UdpSocket::bind((CONTROLLER, FLOATING_PORT))).unwrap();
+    device.set_nonblocking(true).unwrap();
+    let sender = station.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    let add = "ip rule add table main suppress_prefixlength 0";
+    let delete = "ip rule del table main suppress_prefixlength 0";
+    station.run(|| connect(CONTROLLER)).unwrap();
+    for change in [add, add, delete, delete, "ip rule del table 184"] {
+        node.host.sh(change);
+        for _ in 0..20 {
+            sender.send_to(b"w", (CONTROLLER, FLOATING_PORT)).unwrap();
+            sleep(Duration::from_millis(10));
+        }
+        assert!(device.recv(&mut [0]).is_err(), "{change}");
+        eventually(|| station.run(|| connect(CONTROLLER)).is_ok());
+        port.accept().unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn the_operators_route_to_a_controller_counts_again_when_its_interface_is_back() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let [gate, peer, _station, _controller] = retrofit(&mut switch);
+    gate.plug("office", &peer, "office");
+    let route = "ip route add 10.0.0.10/32 dev isolated metric 100";
+    gate.sh(route);
+    let node = Node::start(gate, &plant(CONTROLLER, None));
+    node.hold(CONTROLLER, 1, Vec::new());
+    node.host.sh("ip link set isolated down");
+    node.await_state(CONTROLLER, |state| state.trouble.is_some());
+    node.host.sh(&format!("ip link set isolated up; {route}"));
+    node.hold(CONTROLLER, 1, Vec::new());
+    assert!(node.host.sh("ip route get 10.0.0.10").contains("dev isolated"));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_node_removes_what_its_killed_process_left_and_nothing_of_another_node() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let [gate, _hosts @ ..] = retrofit(&mut switch);
+    let neighbour = gate.run(Addresses::start).unwrap();
+    neighbour.set_plant(&plant(FLOATING, None), "c");
+    let settings = |host: &Host| host.sh("ip -4 route show table all; ip -4 addr");
+    let before = settings(&gate);
+    let Node { host: gate, .. } = Node::start(gate, &plant(CONTROLLER, Some(SOURCE)));
+    assert_ne!(settings(&gate), before);
+
+    let mut plant = plant(FLOATING, None);
+    plant.cells.clear();
+    assert_eq!(settings(&Node::start(gate, &plant).host), before);
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_dead_node_answers_no_arp_after_its_loopback_has_been_down() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let station = host(&mut switch, 20);
+    let Node { host: dead, .. } = Node::start(host(&mut switch, 1), &plant(FLOATING, None));
+    dead.sh("ip link set lo down; ip link set lo up");
+    assert!(station.run(|| connect(FLOATING)).is_err());
+    assert!(!station.sh("ip neigh").contains("lladdr"));
+}
+
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn each_obstacle_is_named() {
@@ -253,6 +333,7 @@ impl Node {
     fn start(host: Host, plant: &Plant) -> Self {
         let addresses = host.run(Addresses::start).unwrap();
         addresses.set_plant(plant, "a");
+        addresses.remove_leftovers();
         Self { host, watch: addresses.watch(|| ()), addresses }
     }
 
@@ -290,6 +371,15 @@ impl Node {
             .connect_timeout(&SocketAddr::new(CONTROLLER, FLOATING_PORT).into(), PATIENCE)
             .unwrap();
         socket.into()
+    }
+}
+
+#[track_caller]
+fn eventually(holds: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE);
+        sleep(Duration::from_millis(5));
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The encoding is that of RFC 9669.
 
-use Register::{R0, R1, R6, R7};
+use Register::{R0, R1, R6, R7, R8};
 
 use crate::mark::{HORIZON_TICKS, TAG, TICK_BITS, TICK_MASK, TICK_SHIFT};
 
@@ -21,26 +21,43 @@ pub(crate) struct Instruction {
 /// Acknowledgements and resets must still pass, or a late answer could not come back and the
 /// controller would never hear that the connection is gone.
 ///
-/// A firewall may have rewritten a packet's mark, so a TCP socket's own tag counts too.
+/// A firewall may have cleared a packet's mark, or restored an earlier one, so a TCP socket's own
+/// mark counts instead.
 pub(crate) fn instructions() -> Vec<Instruction> {
     assemble(&[
         Op::Copy(R6, R1), // Packet loads find the packet in r6.
         Op::Field(R7, SKB_MARK),
+        Op::Socket(R1),
+        Op::Jump(EQUAL, R1, 0, Label::Marked),
+        Op::Call(SK_FULLSOCK),
+        Op::Jump(EQUAL, R0, 0, Label::Marked),
+        Op::SocketField(R8, SOCKET_PROTOCOL),
+        Op::Jump(NOT_EQUAL, R8, libc::IPPROTO_TCP as u32, Label::Marked),
+        Op::SocketField(R8, SOCKET_MARK),
         Op::Copy(R0, R7),
         Op::Alu(RIGHT_SHIFT, R0, TICK_BITS),
-        Op::Jump(EQUAL, R0, TAG, Label::Tagged),
-        Op::Socket(R1),
-        Op::Jump(EQUAL, R1, 0, Label::Pass),
-        Op::Call(SK_FULLSOCK),
-        Op::Jump(EQUAL, R0, 0, Label::Pass),
-        Op::SocketField(R7, SOCKET_PROTOCOL),
-        Op::Jump(NOT_EQUAL, R7, libc::IPPROTO_TCP as u32, Label::Pass),
-        Op::SocketField(R7, SOCKET_MARK),
+        Op::Jump(EQUAL, R0, TAG, Label::BothMarks),
+        Op::Copy(R0, R8),
+        Op::Alu(RIGHT_SHIFT, R0, TICK_BITS),
+        Op::Jump(EQUAL, R0, TAG, Label::SocketsMark),
+        Op::Jump(ALWAYS, R0, 0, Label::Pass),
+        // A segment that a tunnel has wrapped keeps the mark that the fence above gave it.
+        Op::Here(Label::BothMarks),
+        Op::Field(R0, SKB_PROTOCOL),
+        Op::Jump(EQUAL, R0, IPV6, Label::BothMarksIpv6),
+        Op::Packet(BYTE, 9),
+        Op::Jump(EQUAL, R0, libc::IPPROTO_TCP as u32, Label::SocketsMark),
+        Op::Jump(ALWAYS, R0, 0, Label::Marked),
+        Op::Here(Label::BothMarksIpv6),
+        Op::Packet(BYTE, 6),
+        Op::Jump(NOT_EQUAL, R0, libc::IPPROTO_TCP as u32, Label::Marked),
+        Op::Here(Label::SocketsMark),
+        Op::Copy(R7, R8),
+        Op::SetField(SKB_MARK, R7), // For the fence under a tunnel.
+        Op::Here(Label::Marked),
         Op::Copy(R0, R7),
         Op::Alu(RIGHT_SHIFT, R0, TICK_BITS),
         Op::Jump(NOT_EQUAL, R0, TAG, Label::Pass),
-        Op::SetField(SKB_MARK, R7), // For the fence under a tunnel.
-        Op::Here(Label::Tagged),
         // The packet is in time if 1 <= deadline - now <= HORIZON_TICKS, modulo the wrap-around.
         Op::Call(KTIME_GET_NS),
         Op::Alu(RIGHT_SHIFT, R0, TICK_SHIFT),
@@ -49,7 +66,7 @@ pub(crate) fn instructions() -> Vec<Instruction> {
         Op::Alu(AND, R7, TICK_MASK),
         Op::Jump(LESS, R7, HORIZON_TICKS, Label::Pass),
         Op::Field(R0, SKB_PROTOCOL),
-        Op::Jump(EQUAL, R0, (libc::ETH_P_IPV6 as u16).to_be() as u32, Label::Ipv6),
+        Op::Jump(EQUAL, R0, IPV6, Label::Ipv6),
         // IPv4 without options. Anything odder counts as payload.
         Op::Packet(BYTE, 0),
         Op::Jump(NOT_EQUAL, R0, 0x45, Label::Drop),
@@ -115,7 +132,10 @@ enum Op {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Label {
-    Tagged,
+    BothMarks,
+    BothMarksIpv6,
+    SocketsMark,
+    Marked,
     Ipv6,
     Tcp,
     Drop,
@@ -128,6 +148,7 @@ enum Register {
     R1 = 1,
     R6 = 6,
     R7 = 7,
+    R8 = 8,
 }
 
 fn assemble(ops: &[Op]) -> Vec<Instruction> {
@@ -202,6 +223,7 @@ const TC_ACT_SHOT: i32 = 2;
 /// No verdict: the interface's other filters still see the packet.
 const TC_ACT_UNSPEC: i32 = -1;
 
+const IPV6: u32 = (libc::ETH_P_IPV6 as u16).to_be() as u32;
 const IPV4_HEADER_BYTES: u32 = 20;
 const IPV6_HEADER_BYTES: u32 = 40;
 const TCP_DATA_OFFSET: u32 = 12;

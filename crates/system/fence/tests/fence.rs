@@ -67,6 +67,23 @@ fn a_firewall_that_rewrites_only_the_marks_of_tcp_lets_no_late_write_out() {
     }
 }
 
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_firewall_that_restores_an_earlier_mark_does_not_change_a_deadline() {
+    let (fresh, expired) = (Mark::until(now_ns() + 30_000 * MS), Mark::until(now_ns()));
+    for (restored, own) in [(expired, fresh), (expired, Mark::NONE), (fresh, expired)] {
+        let (node, controller) = Host::pair();
+        raise(&node, CONTROLLER).unwrap();
+        let hook = "type route hook output priority 0";
+        let rule = format!("{hook}; meta l4proto tcp meta mark set {};", restored.bits());
+        node.sh(&format!("nft 'table ip t {{ chain c {{ {rule} }}; }}'"));
+        let (mut near, mut far) = connect(&node, &controller, CONTROLLER);
+        SockRef::from(&near).set_mark(own.bits()).unwrap();
+        near.write_all(b"w").unwrap();
+        assert_eq!(arrives(&mut far), own != expired);
+    }
+}
+
 /// Otherwise the socket of a paused process would live until its mark wraps around.
 #[test]
 #[ignore = "needs root, ip and nft"]

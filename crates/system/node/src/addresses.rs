@@ -1,7 +1,7 @@
 //! Passes an engine's claims to the node's addresses, and their standings back to the engine.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use qgate_address::{Addresses, Watch};
 use qgate_cell::{AddressConfig, AddressStatus, CellId, Claim, Now, Standing};
@@ -20,7 +20,11 @@ pub(crate) struct CellAddresses {
 
 impl CellAddresses {
     pub(crate) fn new(holder: Addresses, wake: impl Fn() + Send + 'static) -> Self {
-        Self { watch: holder.watch(wake), holder, told: BTreeMap::new() }
+        Self {
+            watch: holder.watch(wake),
+            holder: holder.for_another_claimant(),
+            told: BTreeMap::new(),
+        }
     }
 
     /// Gives the engine the addresses of exactly these cells, which it must have already.
@@ -46,6 +50,13 @@ impl CellAddresses {
             if self.told.get(&address).is_none_or(|(new, _)| *new != cell) {
                 self.holder.claim(address, Claim::None, Vec::new());
             }
+        }
+    }
+
+    /// Passes on a claim, unless the address has left this loop's cells since it was made.
+    pub(crate) fn claim(&self, address: IpAddr, claim: Claim, stations: Vec<SocketAddr>) {
+        if self.told.contains_key(&address) {
+            self.holder.claim(address, claim, stations);
         }
     }
 

@@ -36,8 +36,9 @@ fn link(node: usize, interface: u32) -> Link {
 }
 
 fn site(node: usize) -> Site {
-    let port = Port { link: link(node, FRONT), neighbours: Vec::new(), peers: vec![STATION] };
-    Site { port: Ok(port), is_assigned: false, isolated: None }
+    let port =
+        Port { link: link(node, FRONT), neighbours: Vec::new(), peers: vec![STATION], stray: None };
+    Site { port: Ok(port), is_source: false, is_assigned: false, isolated: None }
 }
 
 impl Network {
@@ -236,6 +237,20 @@ fn a_node_that_starts_deaf_takes_no_address_until_it_has_heard_the_network() {
         network.run(1500);
         assert_eq!(network.holders().is_empty(), other_host.is_some());
         assert_eq!(network.state(0).trouble, other_host.map(|_| Trouble::Taken(OTHER_MAC)));
+    }
+}
+
+#[test]
+fn a_holder_keeps_its_address_when_its_controllers_change() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 1 });
+    network.run(500);
+    let mut site = site(0);
+    site.port.as_mut().unwrap().neighbours.push(Ipv4Addr::new(10, 0, 0, 11));
+    network.nodes[0].set_sites(network.now, [(ADDRESS.into(), site)].into());
+    for _ in 0..500 {
+        network.run(1);
+        assert_eq!(network.holders(), [0]);
     }
 }
 

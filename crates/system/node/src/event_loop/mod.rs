@@ -273,7 +273,7 @@ impl EventLoop {
                 Event::Resent(resend) => self.engine.handle_unheard(clock::now(), resend),
                 Event::PingPeer(peer) => self.peers.ping(&mut self.pings, clock::instant(), peer),
                 Event::Claim { address, claim, stations } => {
-                    self.addresses.holder.claim(address, claim, stations);
+                    self.addresses.claim(address, claim, stations);
                 }
                 Event::Serve { controller, epoch } => {
                     if self.engine.is_handing_over(controller) {

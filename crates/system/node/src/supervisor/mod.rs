@@ -90,6 +90,7 @@ impl Supervisor {
         // This comes first, since it adds the routes to controllers that share a floating address.
         let addresses = Addresses::start()?;
         addresses.set_plant(&setup.plant, &setup.name);
+        addresses.remove_leftovers();
         let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = TcpListener::bind(address).map_err(|cause| Error::Listen {

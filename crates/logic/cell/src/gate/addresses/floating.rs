@@ -101,10 +101,11 @@ impl Floating {
         (link, cell): (&mut Link, CellKey),
         peer: PeerIndex,
         candidacy: Candidacy,
+        lacks_ours: bool,
     ) {
         // A peer's first word shows that it now has the address, and will heed what it's told.
-        if self.peers[peer].candidacy.replace(candidacy).is_none() {
-            self.post_candidacy(link, cell);
+        if self.peers[peer].candidacy.replace(candidacy).is_none() || lacks_ours {
+            self.post_candidacy(link, cell, peer);
             let open = self.own.stations.keys().map(|&station| (station, true));
             for (station, is_open) in self.past_stations().rev().map(|it| (it, false)).chain(open) {
                 link.post(cell, &Message::Station { address: self.address, station, is_open });
@@ -150,7 +151,7 @@ impl Floating {
         peer: PeerIndex,
     ) {
         self.peers[peer].candidacy = None;
-        self.post_candidacy(link, cell);
+        self.post_candidacy(link, cell, peer);
     }
 
     pub(super) fn holder(&self) -> Option<&str> {
@@ -312,9 +313,10 @@ impl Floating {
         self.hosts.iter().map(|&host| SocketAddr::new(host, 0))
     }
 
-    fn post_candidacy(&self, link: &mut Link, cell: CellKey) {
+    fn post_candidacy(&self, link: &mut Link, cell: CellKey, peer: PeerIndex) {
         if let Some(candidacy) = self.own.candidacy {
-            link.post(cell, &Message::Candidacy { address: self.address, candidacy });
+            let lacks_yours = self.peers[peer].candidacy.is_none();
+            link.post(cell, &Message::Candidacy { address: self.address, candidacy, lacks_yours });
         }
     }
 
@@ -331,7 +333,10 @@ impl Floating {
         let candidacy =
             Candidacy { readiness: self.standing.readiness, rank, has_left, is_cut_off };
         if self.own.candidacy.replace(candidacy) != Some(candidacy) {
-            peers.post(&Message::Candidacy { address: self.address, candidacy });
+            for peer in PEERS {
+                let link = peers.host.link_mut(peers.consensus.peer_id(peer));
+                self.post_candidacy(link, peers.cell, peer);
+            }
             // The leader may be this node, and has yet to decide with this in mind.
             peers.host.advance_at(now);
         }

@@ -39,13 +39,14 @@ impl Addresses {
         Self { cell, source: Source::default(), floating: Vec::new() }
     }
 
+    /// The caller withdraws the claims to any addresses that this leaves out.
     pub(crate) fn configure(
         &mut self,
         host: &mut Host,
         controllers: &Controllers,
         config: AddressConfig,
     ) {
-        self.source.configure(host, config.source);
+        self.source.configure(config.source);
         let exempt = config.exempt.iter().filter_map(|name| controllers.slot_of(name));
         self.source.exemptions.wanted = exempt.collect();
         let mut former = std::mem::take(&mut self.floating);
@@ -55,10 +56,7 @@ impl Addresses {
             let new = || Floating::new(host.instant(), address, slot);
             self.floating.push(known.map_or_else(new, |place| former.swap_remove(place)));
         }
-        for mut floating in former {
-            floating.note_holder(host, None);
-            claim(host, floating.address, Claim::None, Vec::new());
-        }
+        former.iter_mut().for_each(|floating| floating.note_holder(host, None));
     }
 
     /// Takes a cell that is being removed out of the count of each node's addresses.
@@ -245,10 +243,10 @@ impl Addresses {
     ) {
         let cell = self.cell;
         match message {
-            Message::Candidacy { address, candidacy }
+            Message::Candidacy { address, candidacy, lacks_yours }
                 if let Some(it) = self.floating_mut(address) =>
             {
-                it.handle_candidacy((host.link_mut(link), cell), peer, candidacy);
+                it.handle_candidacy((host.link_mut(link), cell), peer, candidacy, lacks_yours);
                 host.advance_soon();
             }
             Message::Station { address, station, is_open }

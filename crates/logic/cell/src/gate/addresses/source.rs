@@ -48,11 +48,8 @@ impl Source {
         }
     }
 
-    pub(super) fn configure(&mut self, host: &mut Host, address: Option<IpAddr>) {
+    pub(super) fn configure(&mut self, address: Option<IpAddr>) {
         if address != self.address {
-            self.address
-                .into_iter()
-                .for_each(|former| claim(host, former, Claim::None, Vec::new()));
             *self = Self { address, ..Self::default() };
         }
     }

@@ -17,6 +17,8 @@ pub(in crate::gate) struct Reach {
     failed_leads: u32,
     /// The node's own check of the path has failed.
     is_path_cut: bool,
+    /// A connection has been made all the same, so a firewall must be blocking the check.
+    is_check_refuted: bool,
     trial: Trial,
 }
 
@@ -44,6 +46,7 @@ impl Reach {
         is_for_writes: bool,
     ) {
         self.is_connected = Some(is_connected);
+        self.is_check_refuted |= is_connected && self.is_path_cut;
         if is_connected && is_for_writes {
             self.failed_leads = 0;
         }
@@ -54,8 +57,12 @@ impl Reach {
     pub(super) fn report_path(&mut self, is_cut: bool) {
         // A failure that the path explains is over when the path is back.
         if std::mem::replace(&mut self.is_path_cut, is_cut) && !is_cut {
-            self.failed_at = None;
+            (self.failed_at, self.is_check_refuted) = (None, false);
         }
+    }
+
+    fn fails_check(&self) -> bool {
+        self.is_path_cut && !self.is_check_refuted
     }
 
     pub(super) fn disconnect(&mut self) {
@@ -80,12 +87,12 @@ impl Reach {
 
     /// Whether a failure still counts against giving this node the lead.
     pub(super) fn has_failed(&self, now: Instant) -> bool {
-        self.is_path_cut || self.failed_at.is_some_and(|at| now.since(at) < MEMORY)
+        self.fails_check() || self.failed_at.is_some_and(|at| now.since(at) < MEMORY)
     }
 
     /// The same where this node alone links the other two. It then gets another chance sooner.
     pub(super) fn has_just_failed(&self, now: Instant) -> bool {
-        self.is_path_cut || self.just_led_in_vain_at(now).is_some()
+        self.fails_check() || self.just_led_in_vain_at(now).is_some()
     }
 
     pub(in crate::gate) fn just_led_in_vain_at(&self, now: Instant) -> Option<Instant> {
@@ -117,5 +124,22 @@ impl Reach {
             },
         };
         matches!(self.trial, Trial::Trying { .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_outweighs_a_check_that_a_firewall_blocks() {
+        let (mut reach, now) = (Reach::default(), Instant(1));
+        reach.report_path(true);
+        assert!(reach.has_failed(now));
+        reach.report(now, true, false);
+        reach.report_path(true);
+        assert!(!reach.has_failed(now) && !reach.has_just_failed(now));
+        [false, true].into_iter().for_each(|is_cut| reach.report_path(is_cut));
+        assert!(reach.has_failed(now));
     }
 }
