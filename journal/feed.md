@@ -37,7 +37,7 @@ Every line parsed, both feeds kept up, and the filtered one had exactly the line
 
 ## Wrong guesses
 - We tested the receipt only on loopback, where the reset overtakes an early close.
-- We expected a wiped chain to show as a hash that differs at the saved position. It does only once the new chain has grown that long, and until then the feed would have been silent. A current copy that stays shorter for 20 rounds now counts too.
+- We expected a wiped chain to show as a hash that differs at the saved position. It does only once the new chain has grown that long, and until then the feed would have been silent. Counting 20 rounds of a shorter copy was wrong too, for a stalled disk and for `--once`. [whole-answers.md](whole-answers.md) has the rule.
 - Tests that reopened a feed failed now and then with "another feed is using" its state. Another test's child process, between `fork` and `exec`, still held the locked file. The feed now unlocks it rather than only closing it.
 
 ## Cost

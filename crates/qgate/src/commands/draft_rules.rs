@@ -36,7 +36,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (mut searcher, mut draft) = (super::log::remote(&plant, None)?, Draft::new(&plant));
     let named = args.cell.iter().map(|name| searcher.named_cell(name));
     let named = named.collect::<Result<Vec<_>, _>>()?;
-    let cells = if named.is_empty() { searcher.cells() } else { named };
+    let listed = || plant.cells.iter().map(|cell| cell.name.clone()).collect();
+    let cells: Vec<_> = if named.is_empty() { listed() } else { named };
     let from = args.from.map(|from| from.0.as_microsecond());
     // A host that has read since then may last have been noted this much earlier.
     let noted_from = from.map(|from| from - READER_NOTE_INTERVAL.as_micros() as i64);
@@ -51,9 +52,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         for item in searcher.search(&request)? {
             match item? {
                 Item::Entry(entry) => learn(&mut draft, &entry),
-                Item::Gap(cell, gap @ (Gap::Archived { .. } | Gap::NoQuorum))
-                    if kinds == Kinds::Writes =>
-                {
+                // Refused writes need no rule, but any other gap may hide one that does.
+                Item::Gap(_, Gap::Counted { .. }) => {}
+                Item::Gap(cell, gap) if kinds == Kinds::Writes => {
                     eprintln!("note: {}", Note { gap, cells: [cell.to_string()].into() });
                 }
                 _ => {}

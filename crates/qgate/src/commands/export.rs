@@ -4,6 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use qgate_audit::export::Fetched;
 use qgate_audit::log::Window;
 use qgate_audit::search::Searcher;
 use qgate_audit::tags::Tags;
@@ -51,9 +52,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
     let Some(place) = place else {
         let remote = remote(&plant, None)?;
-        let report =
+        let Fetched { report, unsigned, note } =
             export::fetch(&remote, &plant, &remote.named_cell(&cell)?, &window, &tags, &mut out)?;
         eprint!("{report}");
+        tell_of_unsigned(unsigned);
+        note.iter().for_each(|note| eprintln!("note: {note}"));
         return Ok(exit_code(&report));
     };
     let (keys, source) = (PublicKeys::load(&plant)?, Source::open(&place, archive.as_ref())?);
@@ -63,15 +66,19 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let written =
         export::write(&chain, &window, &signers, &tags, &mut out).map_err(unwrap_output)?;
     eprintln!("Exported records {} to {}.", written.records.start, written.records.end - 1);
-    if written.unsigned > 0 {
-        eprintln!("Left out the last {}, which two nodes haven't signed yet.", written.unsigned);
-    }
+    tell_of_unsigned(written.unsigned);
     if chain.range().start > window.start.unwrap_or(0)
         && chain.range().start == written.records.start
     {
         eprintln!("Earlier records are archived; add --archive to include them.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn tell_of_unsigned(records: u64) {
+    if records > 0 {
+        eprintln!("Left out the last {records}, which two nodes haven't signed yet.");
+    }
 }
 
 fn check(file: &Path) -> anyhow::Result<ExitCode> {

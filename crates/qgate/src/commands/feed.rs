@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -9,7 +10,9 @@ use anyhow::ensure;
 use qgate_audit::Error;
 use qgate_audit::feed::{Destination, Feed, Format};
 use qgate_audit::log::Labels;
-use qgate_config::Plant;
+use qgate_audit::search::Remote;
+use qgate_audit::tags::Tags;
+use qgate_config::{Plant, PublicKeys, Role};
 
 use super::log::remote;
 use crate::metrics_file::MetricsFile;
@@ -65,34 +68,61 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         feed.keep_to_changes();
     }
     args.metrics.create(TASK)?;
-    let mut plant = Plant::load(&args.plant)?;
+    let mut view = View::load(&args.plant)?;
     if args.skip_history {
-        feed.skip_history(&mut remote(&plant, None)?)?;
+        feed.skip_history(&mut view.searcher)?;
     }
-    let mut reported = Vec::new();
+    let (mut reported, mut unusable) = (Vec::new(), None);
     loop {
-        let (mut searcher, labels) = (remote(&plant, None)?, Labels::of(&plant)?);
-        plant = loop {
-            let failures = match feed.round(&mut searcher, &labels) {
-                Ok(round) => round.failures,
-                Err(error) if can_retry => vec![error],
-                Err(error) => return Err(error.into()),
-            };
-            if failures.is_empty() {
-                args.metrics.note_success(TASK);
-            }
-            if args.once {
-                return failures
-                    .into_iter()
-                    .next()
-                    .map_or(Ok(ExitCode::SUCCESS), |e| Err(e.into()));
-            }
-            report(&failures, &mut reported);
-            thread::sleep(ROUND_PAUSE);
-            if let Some(changed) = changed(&args.plant, &plant) {
-                break changed;
-            }
+        let labels = Labels { plant: Some(&view.plant), tags: view.tags.clone() };
+        let mut failures = match feed.round(&mut view.searcher, &labels) {
+            Ok(round) => round.failures,
+            Err(error) if can_retry => vec![error],
+            Err(error) => return Err(error.into()),
         };
+        failures.extend(unusable.take());
+        if failures.is_empty() {
+            args.metrics.note_success(TASK);
+        }
+        if args.once {
+            return failures.into_iter().next().map_or(Ok(ExitCode::SUCCESS), |e| Err(e.into()));
+        }
+        report(&failures, &mut reported);
+        thread::sleep(ROUND_PAUSE);
+        unusable = view.refresh(&args.plant).err().map(|error| {
+            Error::Refused(format!("it goes on with the plant as it was, since {error:#}"))
+        });
+    }
+}
+
+/// What the feed has made of the plant's files.
+struct View {
+    plant: Plant,
+    /// The key folder as it was read, with its roster.
+    access: (PublicKeys, Option<String>),
+    searcher: Remote,
+    tags: Arc<Tags>,
+}
+
+impl View {
+    fn load(file: &Path) -> anyhow::Result<Self> {
+        let plant = Plant::load(file)?;
+        let access = Self::access(&plant)?;
+        let (searcher, tags) = (remote(&plant, None)?, Labels::of(&plant)?.tags);
+        Ok(Self { plant, access, searcher, tags })
+    }
+
+    fn access(plant: &Plant) -> anyhow::Result<(PublicKeys, Option<String>)> {
+        Ok((PublicKeys::load(plant)?, Role::Read.load_token(plant).ok()))
+    }
+
+    /// Takes up any change to the plant file or the key folder.
+    fn refresh(&mut self, file: &Path) -> anyhow::Result<()> {
+        let plant = Plant::load(file)?;
+        if plant != self.plant || Self::access(&plant)? != self.access {
+            *self = Self::load(file)?;
+        }
+        Ok(())
     }
 }
 
@@ -106,10 +136,4 @@ fn report(failures: &[Error], reported: &mut Vec<String>) {
         tracing::info!("the feed has caught up");
     }
     *reported = failures;
-}
-
-/// The plant, if its file has changed into one that can be used.
-fn changed(file: &Path, plant: &Plant) -> Option<Plant> {
-    let loaded = Plant::load(file).ok().filter(|loaded| loaded != plant)?;
-    (Labels::of(&loaded).is_ok() && remote(&loaded, None).is_ok()).then_some(loaded)
 }

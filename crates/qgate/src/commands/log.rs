@@ -56,12 +56,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         (None, None) => unreachable!("clap demands one of them"),
     };
     let mut reaches_archive = false;
-    let mut on_note = |note: &Note, _| {
+    let mut on_note = |note: &Note| {
         let is_archived = matches!(note.gap, Gap::Archived { .. });
         let has_cure = is_archived && args.place.is_some();
         eprintln!("note: {note}{}", if has_cure { "; add --archive to search them" } else { "" });
         reaches_archive |= is_archived && !has_cure;
-        Ok(())
     };
     let out = &mut io::stdout().lock();
     log::print(&mut *searcher, &args.query, &labels, out, &mut on_note).map_err(unwrap_output)?;
@@ -71,10 +70,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// A searcher that asks the plant's nodes, or just `node`.
 pub(super) fn remote(plant: &Plant, node: Option<&str>) -> anyhow::Result<Remote> {
-    let nodes = Arc::new(Client::new(plant)?);
+    let remote = Remote::new(plant, Arc::new(Client::new(plant)?))?;
     Ok(match node {
-        Some(node) => Remote::of_node(plant, nodes, &plant.named_node(node)?.name),
-        None => Remote::new(plant, nodes),
+        Some(node) => remote.only_on(&plant.named_node(node)?.name),
+        None => remote,
     })
 }
 

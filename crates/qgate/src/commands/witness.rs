@@ -6,10 +6,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::bail;
-use qgate_admin::Client;
 use qgate_audit::witness::{Round, Witness};
 use qgate_config::Plant;
 
+use super::log::remote;
 use crate::metrics_file::MetricsFile;
 
 const TASK: &str = "witness";
@@ -37,32 +37,34 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut plant = Plant::load(&args.plant)?;
     let mut witness = Witness::open(&args.file)?;
     args.metrics.create(TASK)?;
+    let mut is_current = true;
     loop {
-        let client = Client::new(&plant)?;
-        let round = witness.round(&plant, |node, query| client.audit(node, "heads", query))?;
+        let round = witness.round(&plant, &remote(&plant, None)?)?;
         report(&round);
-        if round.alarms.is_empty() && round.unseen.is_empty() {
+        if round.alarms.is_empty() && round.unseen.is_empty() && is_current {
             args.metrics.note_success(TASK);
         }
         if args.once {
             return match (&round.alarms[..], &round.unseen[..]) {
                 ([], []) => Ok(ExitCode::SUCCESS),
-                ([], unseen) => bail!("no node answered for {}", unseen.join(", ")),
+                ([], unseen) => bail!("{} of the cells could not be seen", unseen.len()),
                 _ => Ok(ExitCode::FAILURE),
             };
         }
         thread::sleep(Duration::from_secs(args.every.unsigned_abs()));
         // New cells are watched, and new keys trusted, without a restart.
-        match Plant::load(&args.plant) {
-            Ok(changed) => plant = changed,
-            Err(error) => tracing::warn!("going on with the plant as it was: {error}"),
-        }
+        let loaded = Plant::load(&args.plant).map(|changed| plant = changed);
+        is_current = loaded.is_ok();
+        loaded.unwrap_or_else(|error| tracing::warn!("going on with the plant as it was: {error}"));
     }
 }
 
 fn report(round: &Round) {
     for (node, why) in &round.silent {
         tracing::warn!(node, "no answer: {why}");
+    }
+    for (cell, why) in &round.unseen {
+        tracing::warn!(cell, "not seen: {why}");
     }
     for alarm in &round.alarms {
         tracing::error!("ALARM: {alarm}");

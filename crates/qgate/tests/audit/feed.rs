@@ -3,49 +3,30 @@
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::net::TcpListener;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::{fs, thread};
 
+use qgate_audit::Error;
 use qgate_audit::feed::{Destination, Feed, Format, Round};
 use qgate_audit::log::Labels;
-use qgate_audit::search::{Nodes, Remote, Replica};
-use qgate_audit::{Error, serve};
+use qgate_audit::search::{Account, Nodes, Remote};
 use qgate_chain::Outcome;
 use qgate_config::Plant;
 use serde_json::{Value, json};
 
+use crate::nodes::FolderNodes;
 use crate::records::{CONFIRMED, DROPPED, command, release_note, settle, write};
 use crate::site::{NODES, Site, traffic};
 
-/// The site's folders as nodes, each of which fails for good after some bytes of an answer.
+/// A site, and its folders as nodes.
 pub(crate) struct Folders {
     pub(crate) site: Site,
-    pub(crate) plant: Plant,
-    bytes_max: Mutex<[usize; 3]>,
-}
-
-impl Nodes for Folders {
-    fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
-        let replicas = NODES.map(|node| Replica { node: node.into(), is_current: true });
-        cells.iter().map(|&cell| (cell.to_owned(), replicas.to_vec())).collect()
-    }
-
-    fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {
-        let mut answer = Vec::new();
-        serve(self.site.source(node), &self.plant, route, query, &mut answer).unwrap();
-        let place = NODES.iter().position(|&name| name == node).unwrap();
-        let bytes_max = &mut self.bytes_max.lock().unwrap()[place];
-        if answer.len() > *bytes_max {
-            answer.truncate(std::mem::take(bytes_max));
-        }
-        Ok(Box::new(io::Cursor::new(answer)))
-    }
+    pub(crate) nodes: Arc<FolderNodes>,
 }
 
 pub(crate) fn folders(bodies: &[Vec<u8>]) -> Arc<Folders> {
     let site = Site::honest(&NODES, bodies);
-    let plant = Plant::load(site.path("plant")).unwrap();
-    Arc::new(Folders { site, plant, bytes_max: Mutex::new([usize::MAX; 3]) })
+    Arc::new(Folders { nodes: FolderNodes::of(&site), site })
 }
 
 pub(crate) fn open(folders: &Folders, to: Destination, format: Format) -> Feed {
@@ -53,11 +34,11 @@ pub(crate) fn open(folders: &Folders, to: Destination, format: Format) -> Feed {
 }
 
 pub(crate) fn round(feed: &mut Feed, folders: &Arc<Folders>) -> Result<Round, Error> {
-    feed.round(&mut Remote::new(&folders.plant, folders.clone()), &Labels::default())
+    feed.round(&mut folders.nodes.remote(), &Labels::default())
 }
 
 /// Starts a feed into the file `out`, makes one round, and gives all the lines so far.
-fn run_once(folders: &Arc<Folders>) -> (Round, Vec<Value>) {
+pub(crate) fn run_once(folders: &Arc<Folders>) -> (Round, Vec<Value>) {
     let out = folders.site.path("out");
     let round = round(&mut open(folders, Destination::File(out.clone()), Format::Jsonl), folders);
     let text = fs::read_to_string(out).unwrap_or_default();
@@ -71,10 +52,10 @@ fn writes(lines: &[Value]) -> Vec<(&Value, &Value)> {
 
 #[test]
 fn a_node_that_hangs_up_on_a_slow_reader_is_asked_again() {
-    struct Impatient(Arc<Folders>);
+    struct Impatient(Arc<FolderNodes>);
     impl Nodes for Impatient {
-        fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
-            self.0.replicas(cells)
+        fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
+            self.0.accounts(nodes)
         }
 
         fn ask(
@@ -87,7 +68,8 @@ fn a_node_that_hangs_up_on_a_slow_reader_is_asked_again() {
         }
     }
     let folders = folders(&traffic(500));
-    let mut remote = Remote::new(&folders.plant, Arc::new(Impatient(folders.clone())));
+    let plant = Plant::load(folders.site.path("plant")).unwrap();
+    let mut remote = Remote::new(&plant, Arc::new(Impatient(folders.nodes.clone()))).unwrap();
     let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
     let round = feed.round(&mut remote, &Labels::default()).unwrap();
     assert_eq!((round.lines, round.failures.len()), (502, 0));
@@ -99,12 +81,12 @@ fn nodes_that_fail_in_mid_answer_and_restarts_leave_no_gap_and_no_repeat() {
     let waiting = bodies.len() as u64;
     bodies.push(write("oven", 0, &[6, 0, 1, 0, 1]));
     let folders = folders(&bodies);
-    *folders.bytes_max.lock().unwrap() = [700_001, 0, 1_300_000];
+    *folders.nodes.bytes_max.lock().unwrap() = [700_001, 0, 1_300_000];
     let (first, lines) = run_once(&folders);
     assert!(matches!(first.failures[..], [Error::Unanswered { .. }]));
     assert!((2_000..10_000).contains(&lines.len()), "{}", lines.len());
 
-    *folders.bytes_max.lock().unwrap() = [99_999, usize::MAX, 0];
+    *folders.nodes.bytes_max.lock().unwrap() = [99_999, usize::MAX, 0];
     let (second, lines) = run_once(&folders);
     assert!(second.failures.is_empty() && lines.iter().all(|line| line["repeat"] == false));
     let logged = folders.site.qgate("log a --format jsonl").json();
@@ -146,9 +128,6 @@ fn a_chain_that_lost_records_is_reported_and_sent_again() {
             settle(&mut bodies, command("new", time, &[6, 0, 1, 0, 1]), CONFIRMED);
         }
         NODES.iter().for_each(|node| folders.site.fill(node, &bodies, &[]));
-        let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
-        (0..30).for_each(|_| drop(round(&mut feed, &folders).unwrap()));
-        drop(feed);
         let lines = run_once(&folders).1;
         assert_eq!(lines[52]["kind"], "gap");
         assert_eq!(writes(&lines[53..]).len() as i64, new_writes);
@@ -161,7 +140,7 @@ fn only_a_new_feed_skips_history() {
     let folders = folders(&bodies);
     for expected in [0, 1] {
         let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
-        feed.skip_history(&mut Remote::new(&folders.plant, folders.clone())).unwrap();
+        feed.skip_history(&mut folders.nodes.remote()).unwrap();
         assert_eq!(round(&mut feed, &folders).unwrap().lines, expected);
         settle(&mut bodies, command("oven", 0, &[6, 0, 1, 0, 1]), CONFIRMED);
         NODES.iter().for_each(|node| folders.site.fill(node, &bodies, &[]));

@@ -153,8 +153,7 @@ fn a_search_without_matches_flushes_as_it_goes() {
     for (query, flushes) in [("unit=9", blocks), ("unit=9&last=1", blocks.ilog2().into())] {
         let mut out = Flushes(0);
         let query = Query::from_url_query(query).unwrap();
-        log::print(&mut searcher, &query, &Labels::default(), &mut out, &mut |_, _| Ok(()))
-            .unwrap();
+        log::print(&mut searcher, &query, &Labels::default(), &mut out, &mut |_| ()).unwrap();
         assert!(out.0 >= flushes);
         assert!(out.0 < flushes + blocks, "the chain was read twice");
     }

@@ -9,7 +9,6 @@ use std::{fs, thread};
 
 use qgate_audit::feed::{Destination, Format};
 use qgate_audit::log::Labels;
-use qgate_audit::search::Remote;
 use qgate_audit::tags::Tags;
 use serde_json::Value;
 
@@ -166,7 +165,7 @@ fn every_line_parses_at_a_stock_rsyslog() {
         if counts_octets {
             feed.count_octets();
         }
-        let mut nodes = Remote::new(&folders.plant, folders.clone());
+        let mut nodes = folders.nodes.remote();
         feed.round(&mut nodes, &Labels { tags, ..Labels::default() }).unwrap();
 
         let text = rsyslog.await_file("out", |it| it.contains("the end") && it.ends_with('\n'));

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use qgate_audit::Source;
+use qgate_audit::log::{Labels, Query};
+use qgate_audit::search::Replica;
 use qgate_chain::Hash;
 use qgate_config::{NodeSecret, Plant, PlantId, keys};
 use qgate_history::synthetic::Traffic;
@@ -12,6 +14,8 @@ use qgate_history::{History, SignedHead};
 use qgate_store::{Options, Store};
 use serde_json::Value;
 use tempfile::TempDir;
+
+use crate::nodes::{FolderNodes, in_quorum};
 
 pub(crate) const NODES: [&str; 3] = ["a", "b", "c"];
 /// How many records a flooded cell logs between two signatures.
@@ -88,7 +92,16 @@ impl Site {
     /// What the admin port of node `a` would answer.
     pub(crate) fn serve(&self, route: &str, query: &str) -> Result<String, String> {
         let mut out = Vec::new();
-        let served = qgate_audit::serve(self.source("a"), &self.plant, route, query, &mut out);
+        let served = if route == "log" {
+            let nodes = FolderNodes::of(self);
+            nodes.say_of_paint("a", Replica { leads: true, ..in_quorum(0) });
+            let labels = Labels { plant: Some(&self.plant), ..Labels::default() };
+            Query::from_url_query(query).and_then(|query| {
+                qgate_audit::answer(&mut nodes.remote().only_on("a"), &query, &labels, &mut out)
+            })
+        } else {
+            qgate_audit::serve(self.source("a"), &self.plant, route, query, &mut out)
+        };
         let text = String::from_utf8(out).unwrap();
         assert!(served.is_ok() || text.trim().is_empty(), "a refusal must come before any line");
         served.map(|()| text).map_err(|error| error.to_string())

@@ -189,6 +189,23 @@ fn a_feed_and_a_witness_report_only_the_rounds_that_went_well() {
     assert_eq!(tasks.map(|task| last_success(&rig, task)), [0, 0]);
 }
 
+#[test]
+fn a_feed_says_that_it_cannot_use_a_new_plant_file() {
+    let rig = Rig::start();
+    let mut feed = command(&rig, "feed PLANT --state FILE");
+    let mut feed = Running(feed.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    let log = rig.plant_file().with_file_name("feed.log");
+    let (mut said, mut copy) = (feed.0.stderr.take().unwrap(), fs::File::create(&log).unwrap());
+    thread::spawn(move || std::io::copy(&mut said, &mut copy));
+    fs::write(rig.plant_file(), "not a plant").unwrap();
+    eventually(|| {
+        let text = fs::read_to_string(&log).unwrap();
+        if text.contains("with the plant as it was") { Ok(()) } else { Err(text) }
+    });
+}
+
 /// A command that is killed when this is dropped.
 struct Running(Child);
 

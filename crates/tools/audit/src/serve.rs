@@ -3,14 +3,12 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use qgate_config::{Plant, PublicKeys};
+use qgate_config::Plant;
 
 use crate::error::Error;
-use crate::log::{self, Labels, Note, Query};
-use crate::search::{self, Budget, Gap, Item, Local, Request, Searcher};
-use crate::signers::Signers;
+use crate::log::{self, Labels, Query};
+use crate::search::{Item, Local, Request, Searcher};
 use crate::source::Source;
-use crate::tags::Tags;
 use crate::{export, jsonl, witness};
 
 /// Well inside the time that clients and proxies wait for an answer's next bytes.
@@ -23,10 +21,9 @@ const LAST_OF_SEVERAL_CELLS_MAX: u64 = 10_000;
 ///
 /// | route | query | answer |
 /// | --- | --- | --- |
-/// | `log` | see [`Query::from_url_query`] | as `qgate log`, with `signed` in each JSON line |
 /// | `search` | a [`Request`] | its [`Item`]s, for a search of the whole plant |
 /// | `feed` | the same | the same, with room that searches can't take |
-/// | `export` | a cell, and a [`log::Window`] | as `qgate export`, without tags |
+/// | `export` | a cell, a [`log::Window`], and any `owed` length | as `qgate export`, without tags |
 /// | `heads` | `CELL=LEN&…` | a JSON line per cell, for a [`witness`] |
 pub fn serve(
     source: Source,
@@ -36,11 +33,6 @@ pub fn serve(
     out: &mut dyn Write,
 ) -> Result<(), Error> {
     match route {
-        "log" => {
-            let (query, _) = query_of_one_cell(query)?;
-            let labels = Labels { plant: Some(plant), ..Labels::default() };
-            answer(&mut Local::on_node(source, plant)?, &query, &labels, out)
-        }
         "search" | "feed" => {
             let request = Request::from_url_query(query)?;
             for item in Local::on_node(source, plant)?.search(&request)? {
@@ -52,25 +44,14 @@ pub fn serve(
             }
             Ok(())
         }
-        "export" => {
-            let (Query { window, .. }, cell) = query_of_one_cell(query)?;
-            let chain = source.chain(&cell)?;
-            if search::reaches_archive(&chain, window.indexes().start, window.times().as_ref())? {
-                let gap = Gap::Archived { archived_before: chain.range().start };
-                return Err(refusal(&Note::new(&cell, gap)));
-            }
-            let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
-            let out = &mut Heartbeat::new(out, SILENCE_MAX);
-            let (budget, tags) = (Budget::of_searches(), Tags::default());
-            export::write_within(budget, &chain, &window, &signers, &tags, out).map(drop)
-        }
+        "export" => export::answer(&source, plant, query, &mut Heartbeat::new(out, SILENCE_MAX)),
         "heads" => witness::answer(&source, query, out),
         _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or export"))),
     }
 }
 
 /// Answers `query` over HTTP, which has no second stream for notes. Unless the query is `partial`,
-/// an answer that could mislead without its note is refused.
+/// an answer that is not whole is refused or broken off.
 pub fn answer(
     searcher: &mut dyn Searcher,
     query: &Query,
@@ -83,31 +64,8 @@ pub fn answer(
         )));
     }
     let silence_max = if query.follow { Duration::ZERO } else { SILENCE_MAX };
-    let mut on_note = |note: &Note, lines| match note.gap {
-        _ if query.partial => Ok(()),
-        Gap::Archived { .. } => Err(refusal(note)),
-        Gap::Counted { .. } | Gap::FormerController { .. } | Gap::Unnamed { .. }
-            if lines == 0 && !query.follow =>
-        {
-            Err(refusal(note))
-        }
-        _ => Ok(()),
-    };
-    log::print(searcher, query, labels, &mut Heartbeat::new(out, silence_max), &mut on_note)
-}
-
-fn refusal(note: &Note) -> Error {
-    let cure = match note.gap {
-        Gap::Archived { .. } => "Use the archive for those, or start at a later time",
-        _ => "No logged write matches",
-    };
-    Error::Refused(format!("{note}. {cure}"))
-}
-
-fn query_of_one_cell(text: &str) -> Result<(Query, String), Error> {
-    let query = Query::from_url_query(text)?;
-    let cell = query.cell.clone().ok_or_else(|| Error::Refused("name a cell".into()))?;
-    Ok((query, cell))
+    let query = Query { whole_only: !query.partial, ..query.clone() };
+    log::print(searcher, &query, labels, &mut Heartbeat::new(out, silence_max), &mut |_| ())
 }
 
 /// Sends a blank line with a flush that has had nothing to send for a while. It tells the caller

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs};
+use std::time::{Duration, Instant};
+use std::{fmt, fs, thread};
 
 use qgate_cell::CellId;
 use qgate_config::{Plant, PlantId, PublicKeys};
@@ -16,6 +17,9 @@ use crate::export::{self, Export};
 use crate::location::Location;
 use crate::signers::Signers;
 use crate::tags::Tags;
+
+/// A sound node has flushed a record, and its knowledge that it is committed, well within this.
+pub(crate) const FLUSH_WAIT: Duration = Duration::from_millis(1500);
 
 /// A place that holds chains, as it was when it was opened.
 pub struct Source {
@@ -110,6 +114,35 @@ impl Source {
     pub fn chain(&self, cell: &str) -> Result<Chain, Error> {
         let cell = &self.named_cell(cell)?;
         self.export().map_or_else(|| self.chain_or_empty(cell), |it| it.signed_by(&it.signers))
+    }
+
+    /// The same, once it has `len` records or `deadline` has passed. Only a running node's own
+    /// folder is waited for, whose disk is always a little behind what the node knows.
+    pub(crate) fn chain_reaching(
+        &self,
+        cell: &str,
+        len: u64,
+        deadline: Instant,
+    ) -> Result<Chain, Error> {
+        self.await_chain(cell, deadline, |chain| Ok(chain.range().end >= len))
+    }
+
+    /// The same, for any condition.
+    pub(crate) fn await_chain(
+        &self,
+        cell: &str,
+        deadline: Instant,
+        is_ready: impl Fn(&Chain) -> Result<bool, Error>,
+    ) -> Result<Chain, Error> {
+        const PAUSE: Duration = Duration::from_millis(40);
+        loop {
+            let chain = self.chain(cell)?;
+            let may_grow = matches!(self.contents, Contents::OwnNode(_));
+            if !may_grow || Instant::now() >= deadline || is_ready(&chain)? {
+                return Ok(chain);
+            }
+            thread::sleep(PAUSE);
+        }
     }
 
     /// Refuses an export that two of its cell's nodes in `plant` haven't signed. Without the plant's

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
-use qgate_config::{Cell, Plant, PublicKeys};
+use qgate_config::{Plant, PublicKeys};
 use qgate_durable as durable;
 use qgate_history::SignedHead;
 use rayon::prelude::*;
@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, at};
 use crate::jsonl;
-use crate::signers::{HeadLine, Hex, Signers, reach};
-use crate::source::{self, Source};
+use crate::search::{Gap, Remote, Searcher, Standing};
+use crate::signers::{HeadLine, Hex, SIGNERS_MIN, Signers, reach};
+use crate::source::{self, FLUSH_WAIT, Source};
 
 /// The heads in a witness's file.
 #[derive(Debug, Default)]
@@ -41,8 +42,8 @@ pub struct Round {
     pub alarms: Vec<Alarm>,
     /// The nodes that gave no answer, and why.
     pub silent: Vec<(String, String)>,
-    /// The cells of which no node answered.
-    pub unseen: Vec<String>,
+    /// The cells whose present chains it couldn't see, and why.
+    pub unseen: Vec<(String, &'static str)>,
     /// How many new heads were kept.
     pub kept: usize,
 }
@@ -96,17 +97,15 @@ impl Witness {
         Ok(witness)
     }
 
-    /// Asks every node for its heads, through `ask(node, query)` on the admin port's `heads` route.
-    pub fn round<R: Read, E: ToString>(
-        &mut self,
-        plant: &Plant,
-        ask: impl Fn(&str, &str) -> Result<R, E> + Sync,
-    ) -> Result<Round, Error> {
-        let keys = PublicKeys::load(plant)?;
-        let answers = plant.nodes.par_iter().map(|node| {
-            let answer =
-                ask(&node.name, &self.question(plant, &node.name)).map_err(|e| e.to_string());
-            (node.name.as_str(), answer.and_then(|body| parse(body).map_err(|e| e.to_string())))
+    /// Asks the nodes of each cell for their heads.
+    pub fn round(&mut self, plant: &Plant, remote: &Remote) -> Result<Round, Error> {
+        let (keys, cells) = (PublicKeys::load(plant)?, remote.cells());
+        let mut standings = remote.standings(&Vec::from_iter(cells.iter().map(String::as_str)));
+        standings.retain(|_, standing| standing.doubt != Some(Gap::Removed));
+        let questions = self.questions(&standings);
+        let answers = questions.par_iter().map(|(&node, question)| {
+            let answer = remote.nodes().ask(node, "heads", question);
+            (node, answer.and_then(|body| parse(body).map_err(|e| e.to_string())))
         });
         let answers: BTreeMap<&str, Result<Vec<CopyState>, String>> = answers.collect();
         let mut round = Round::default();
@@ -114,10 +113,10 @@ impl Witness {
             round.silent.extend(answer.as_ref().err().map(|why| (node.to_owned(), why.clone())));
         }
         let (seen, mut lines) = (Timestamp::now(), Vec::new());
-        for cell in &plant.cells {
-            let signers = Signers::of(plant, &keys, &cell.name);
-            for head in self.examine(cell, &signers, &answers, &mut round) {
-                let entry = Entry { seen, cell: cell.name.clone(), head: (&head).into() };
+        for (cell, standing) in &standings {
+            let signers = Signers::of(plant, &keys, cell);
+            for head in self.examine(standing, &signers, &answers, &mut round) {
+                let entry = Entry { seen, cell: cell.clone(), head: (&head).into() };
                 jsonl::write(&mut lines, &entry)?;
                 self.newest.entry(entry.cell).or_default().insert(head.node.clone(), head);
                 round.kept += 1;
@@ -133,11 +132,20 @@ impl Witness {
         Ok(round)
     }
 
-    /// Asks for the hash at each length that is known of the node's cells.
-    fn question(&self, plant: &Plant, node: &str) -> String {
-        let cells = plant.cells_of(node).map(|cell| cell.name.as_str());
-        let lens = cells.flat_map(|cell| self.known(cell).map(move |head| (cell, head.len)));
-        serde_urlencoded::to_string(lens.collect::<Vec<_>>()).expect("these are plain pairs")
+    /// Asks each node for the hash at each length that is known of its cells.
+    fn questions<'a>(
+        &self,
+        standings: &'a BTreeMap<String, Standing>,
+    ) -> BTreeMap<&'a str, String> {
+        let mut asked = BTreeMap::<_, Vec<_>>::new();
+        for (cell, standing) in standings {
+            let lens = self.known(cell).map(|head| head.len).chain([standing.owed]);
+            for candidate in &standing.candidates {
+                asked.entry(&*candidate.node).or_default().extend(lens.clone().map(|n| (cell, n)));
+            }
+        }
+        let query = |pairs| serde_urlencoded::to_string(pairs).expect("these are plain pairs");
+        asked.into_iter().map(|(node, pairs)| (node, query(pairs))).collect()
     }
 
     fn known(&self, cell: &str) -> impl Iterator<Item = &SignedHead> + Clone + use<'_> {
@@ -147,19 +155,20 @@ impl Witness {
     /// Returns the cell's new heads, unless there is cause for alarm.
     fn examine(
         &self,
-        cell: &Cell,
+        standing: &Standing,
         signers: &Signers,
         answers: &BTreeMap<&str, Result<Vec<CopyState>, String>>,
         round: &mut Round,
     ) -> Vec<SignedHead> {
-        let (name, empty) = (&cell.name, CopyState::default());
-        let states = cell.nodes.iter().filter_map(|node| {
+        let (name, empty) = (&signers.cell, CopyState::default());
+        let nodes = standing.candidates.iter().map(|candidate| &candidate.node);
+        let states = nodes.filter_map(|node| {
             let states = answers.get(node.as_str())?.as_ref().ok()?;
             Some((node, states.iter().find(|state| state.cell == *name).unwrap_or(&empty)))
         });
         let states: Vec<_> = states.collect();
         let Some(len) = states.iter().map(|(_, state)| state.len).max() else {
-            round.unseen.push(name.clone());
+            round.unseen.push((name.clone(), "none of its nodes answered"));
             return Vec::new();
         };
         let (known, alarms_before) = (self.known(name), round.alarms.len());
@@ -182,6 +191,18 @@ impl Witness {
         if round.alarms.len() > alarms_before {
             return Vec::new();
         }
+        let longest = known.clone().map(|head| head.len).filter(|&head| head <= len).max();
+        let is_compared = |len| states.iter().any(|(_, state)| state.hashes.contains_key(&len));
+        let keepers = standing.candidates.iter().filter(|it| it.keeps && it.is_fit);
+        let strangers = keepers.filter(|it| !signers.keys.contains_key(&it.node)).count();
+        let blind_spots = [
+            (standing.doubt.is_some(), "no quorum of its nodes answered"),
+            (strangers >= SIGNERS_MIN, "it has moved; get the key folder's public files again"),
+            (len < standing.owed.max(signed), "no node that answered has its newest records"),
+            (!longest.is_none_or(is_compared), "no node could read the last witnessed record"),
+        ];
+        let blind_spot = blind_spots.into_iter().find(|&(applies, _)| applies);
+        round.unseen.extend(blind_spot.map(|(_, why)| (name.clone(), why)));
         let mut heads = BTreeMap::<String, SignedHead>::new();
         for (_, state) in states {
             for head in state.heads.iter().cloned().map(SignedHead::from) {
@@ -262,6 +283,11 @@ struct CopyState {
 pub(crate) fn answer(folder: &Source, query: &str, out: &mut dyn Write) -> Result<(), Error> {
     let asked: Vec<(String, u64)> =
         serde_urlencoded::from_str(query).map_err(|error| Error::Refused(error.to_string()))?;
+    let deadline = Instant::now() + FLUSH_WAIT;
+    for (cell, len) in BTreeMap::from_iter(asked.iter().map(|(cell, len)| (cell, *len))) {
+        // A cell's last length is the one that is owed. The answer shows what became of the wait.
+        let _ = folder.chain_reaching(cell, len, deadline);
+    }
     let heads = source::newest_heads(folder.location())?;
     let source = folder.reopen()?;
     for (cell, heads) in heads {

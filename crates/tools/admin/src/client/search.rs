@@ -3,17 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
-use qgate_audit::search::{Nodes, Replica};
+use qgate_audit::search::{Account, Nodes};
 
 use super::Client;
 use crate::replicas;
 
 impl Nodes for Client {
-    fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
-        let nodes = cells.iter().filter_map(|cell| self.plant.cell(cell)).flat_map(|c| &c.nodes);
-        let nodes = BTreeSet::from_iter(nodes.map(String::as_str));
-        let reports = self.runtime.block_on(self.dialer.get_all(nodes.into_iter(), "/api/node"));
-        self.runtime.block_on(replicas::rank(&self.plant, cells, &reports, &self.dialer))
+    fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
+        let reports =
+            self.runtime.block_on(self.dialer.get_all(nodes.iter().copied(), "/api/node"));
+        reports.iter().map(|(node, it)| (node.clone(), replicas::account(node, it))).collect()
+    }
+
+    fn dead_among(&self, nodes: &[&str]) -> BTreeSet<String> {
+        let nodes = nodes.iter().map(|&node| node.to_owned()).collect();
+        self.runtime.block_on(replicas::dead_among(nodes, &self.dialer))
     }
 
     fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {

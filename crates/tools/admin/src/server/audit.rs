@@ -45,14 +45,19 @@ impl Rooms {
     }
 }
 
-/// A query comes in the address, or as the body of a POST if it may be too long for that.
+/// A query's fields come in the address, or in the body of a POST if they may be too long for that.
+pub(super) fn fields(address: Option<String>, body: String) -> String {
+    let parts = [address.unwrap_or_default(), body];
+    Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty())).join("&")
+}
+
 pub(super) async fn query(
     State(shared): Node,
     Path(route): Path<String>,
     RawQuery(query): RawQuery,
     body: String,
 ) -> Result<Body, Refusal> {
-    of_backend(&shared, route, query.unwrap_or(body)).await
+    of_backend(&shared, route, fields(query, body)).await
 }
 
 /// Answers from this node's own folder.

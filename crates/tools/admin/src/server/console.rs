@@ -168,10 +168,10 @@ fn counts(shared: &Arc<Shared>, cell: Option<&str>, samples: i64) -> Option<Arc<
     if is_due {
         let (shared, cell) = (shared.clone(), cell.map(str::to_owned));
         tokio::spawn(async move {
-            let mut remote = search::remote(&shared).await;
+            let remote = search::surveyed(&shared).await;
             std::thread::spawn(move || {
                 qgate_priority::lower(NICE_QUERY);
-                shared.counter.count(&mut remote, cell, samples);
+                shared.counter.count(remote.ok(), cell, samples);
             });
         });
     }

@@ -54,15 +54,23 @@ impl Counter {
     }
 
     /// Counts the last `samples` of a cell with their waits, or those of every cell without.
-    pub(super) fn count(&self, searcher: &mut dyn Searcher, cell: Option<String>, samples: i64) {
+    pub(super) fn count(
+        &self,
+        searcher: Option<impl Searcher>,
+        cell: Option<String>,
+        samples: i64,
+    ) {
         let began = Instant::now();
         let settled = (SystemTime::now() - SETTLING_TIME).duration_since(SystemTime::UNIX_EPOCH);
         let end = Tallies::sample_of(WallTime(settled.unwrap_or_default().as_micros() as i64));
-        let cells = cell.clone().map_or_else(|| searcher.cells(), |cell| vec![cell]);
         let running = self.pages().get_mut(&cell).and_then(|kept| kept.running.take());
         let mut running = running.unwrap_or_else(|| RunningTallies::new(cell.is_some()));
         let samples = end - samples..end;
-        let counts = Counts { cells: running.count(searcher, cells, samples.clone()), samples };
+        let counted = searcher.map(|mut searcher| {
+            let cells = cell.clone().map_or_else(|| searcher.cells(), |cell| vec![cell]);
+            running.count(&mut searcher, cells, samples.clone())
+        });
+        let counts = Counts { cells: counted.unwrap_or_default(), samples };
         let kept = Kept {
             newest: Some((Instant::now(), Arc::new(counts))),
             due: Some(began + GAP_MIN.max(GAP_FACTOR * began.elapsed())),

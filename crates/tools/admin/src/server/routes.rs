@@ -36,6 +36,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/names", get(console::names))
         .route("/api/log", get(search::log).post(search::log).layer(long))
+        .route("/audit/log", get(search::own_log).post(search::own_log).layer(long))
         .route("/audit/{route}", get(audit::query).post(audit::query).layer(long))
         .fallback(async || Refusal(StatusCode::NOT_FOUND, "there is no such page".into()))
         .layer(needs(Role::Read));

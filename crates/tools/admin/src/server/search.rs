@@ -1,13 +1,14 @@
-//! The console's search of the whole plant, which this node shares out among the cells' nodes.
+//! Searches over HTTP, which this node shares out among the cells' nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::{RawQuery, State};
 use axum::response::{IntoResponse, Response};
 use qgate_audit::log::{Labels, Query};
-use qgate_audit::search::{Nodes, Remote, Replica};
+use qgate_audit::search::{Account, Nodes, Remote};
 use tokio::runtime::Handle;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
@@ -15,7 +16,7 @@ use super::audit;
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
 use super::survey::Surveyed;
-use crate::{BackendError, replicas};
+use crate::{BackendError, ClientError, Reports, replicas};
 
 /// A list of tags can have a mistake in every row.
 const WARNING_BYTES_MAX: usize = 500;
@@ -26,8 +27,8 @@ pub(super) async fn log(
     RawQuery(query): RawQuery,
     body: String,
 ) -> Result<Response, Refusal> {
-    let query = Query::from_url_query(&query.unwrap_or(body)).map_err(BackendError::from)?;
-    let (mut remote, plant) = (remote(&shared).await, shared.identity().plant.clone());
+    let query = Query::from_url_query(&audit::fields(query, body)).map_err(BackendError::from)?;
+    let (peers, plant) = (Peers::new(&shared, None), shared.identity().plant.clone());
     let (warn, warning) = std::sync::mpsc::channel();
     let tags = shared.tags.clone();
     let body = audit::stream(&shared.rooms.searches, move |out| {
@@ -39,37 +40,84 @@ pub(super) async fn log(
             None
         });
         let labels = Labels { plant: Some(&plant), tags: tags.unwrap_or_default() };
-        Ok(qgate_audit::answer(&mut remote, &query, &labels, out)?)
+        Ok(qgate_audit::answer(&mut Remote::new(&plant, peers)?, &query, &labels, out)?)
     });
     let body = body.await?;
     Ok((warning.try_recv().ok().map(|text| [("qgate-warning", text)]), body).into_response())
 }
 
-/// A searcher of the plant, for use on a thread that may block.
-pub(super) async fn remote(shared: &Arc<Shared>) -> Remote {
-    let (survey, runtime) = (shared.survey().await, Handle::current());
-    Remote::new(
-        &shared.identity().plant,
-        Arc::new(Peers { shared: shared.clone(), survey, runtime }),
-    )
+/// Answers from this node's own copy of one cell. The other nodes only say how long that should be.
+pub(super) async fn own_log(
+    State(shared): Node,
+    RawQuery(query): RawQuery,
+    body: String,
+) -> Result<Body, Refusal> {
+    let query = Query::from_url_query(&audit::fields(query, body)).map_err(BackendError::from)?;
+    query.cell.as_ref().ok_or_else(|| BackendError::Refused("name a cell".into()))?;
+    let (peers, identity) = (Peers::new(&shared, None), shared.identity());
+    let answer = audit::stream(&shared.rooms.searches, move |out| {
+        let mut remote = Remote::new(&identity.plant, peers)?.only_on(&identity.node.name);
+        let labels = Labels { plant: Some(&identity.plant), ..Labels::default() };
+        Ok(qgate_audit::answer(&mut remote, &query, &labels, out)?)
+    });
+    answer.await
+}
+
+/// A searcher for the console's counts, for use on a thread that may block.
+pub(super) async fn surveyed(shared: &Arc<Shared>) -> Result<Remote, qgate_audit::Error> {
+    Remote::new(&shared.identity().plant, Peers::new(shared, Some(shared.survey().await)))
 }
 
 /// The plant's nodes as this one reaches them, itself included.
 struct Peers {
     shared: Arc<Shared>,
-    survey: Arc<Surveyed>,
+    /// Stands in for the nodes' accounts, where it's no matter that it is seconds old.
+    survey: Option<Arc<Surveyed>>,
     runtime: Handle,
 }
 
+impl Peers {
+    fn new(shared: &Arc<Shared>, survey: Option<Arc<Surveyed>>) -> Arc<Self> {
+        Arc::new(Self { shared: shared.clone(), survey, runtime: Handle::current() })
+    }
+
+    /// Waits for a task. That fails only as the port closes.
+    fn run<T: Default + Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        self.runtime.block_on(self.runtime.spawn(task)).unwrap_or_default()
+    }
+}
+
 impl Nodes for Peers {
-    fn replicas(&self, cells: &[&str]) -> BTreeMap<String, Vec<Replica>> {
-        let (identity, survey) = (self.shared.identity(), self.survey.clone());
-        let cells = Vec::from_iter(cells.iter().map(|&cell| cell.to_owned()));
-        let ranked = self.runtime.spawn(async move {
-            replicas::rank(&identity.plant, &cells, &survey.reports, &identity.dialer).await
-        });
-        // This fails only as the port closes.
-        self.runtime.block_on(ranked).unwrap_or_default()
+    fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
+        let accounts = |reports: &Reports| {
+            reports.iter().map(|(node, it)| (node.clone(), replicas::account(node, it))).collect()
+        };
+        if let Some(survey) = &self.survey {
+            return accounts(&survey.reports);
+        }
+        let (shared, nodes) = (self.shared.clone(), owned(nodes));
+        accounts(&self.run(async move {
+            let identity = shared.identity();
+            let me = &identity.node.name;
+            let others = Vec::from_iter(nodes.iter().map(String::as_str).filter(|it| it != me));
+            let asked = identity.dialer.get_all(others.into_iter(), "/api/node");
+            let (mut reports, mine) = tokio::join!(asked, shared.monitor.report());
+            reports
+                .insert(me.clone(), mine.map_err(|error| ClientError::Failed(error.to_string())));
+            reports
+        }))
+    }
+
+    fn are_accounts_fresh(&self) -> bool {
+        self.survey.is_none()
+    }
+
+    fn dead_among(&self, nodes: &[&str]) -> BTreeSet<String> {
+        let (identity, nodes) = (self.shared.identity(), owned(nodes));
+        self.run(async move { replicas::dead_among(nodes, &identity.dialer).await })
     }
 
     fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {
@@ -89,6 +137,10 @@ impl Nodes for Peers {
         let chunks = Box::pin(audit::relay(&self.runtime, body));
         Ok(Box::new(SyncIoBridge::new_with_handle(StreamReader::new(chunks), self.runtime.clone())))
     }
+}
+
+fn owned(names: &[&str]) -> Vec<String> {
+    names.iter().map(|&name| name.to_owned()).collect()
 }
 
 impl From<qgate_audit::Error> for BackendError {

@@ -9,7 +9,7 @@ use qgate_config::{Plant, Role, keys};
 
 use crate::rig::{Rig, request};
 
-const KEYED: [&str; 11] = [
+const KEYED: [&str; 12] = [
     "GET /metrics",
     "GET /api/node",
     "GET /api/node/authority",
@@ -20,6 +20,7 @@ const KEYED: [&str; 11] = [
     "GET /api/names",
     "POST /audit/log",
     "GET /audit/log",
+    "GET /audit/export",
     "POST /api/declare-lost",
 ];
 
@@ -51,6 +52,8 @@ fn nothing_else_is_served_in_the_clear_or_without_a_key() {
             "POST /api/declare-lost" => 403,
             // The rig's nodes have no chains to search.
             "GET /api/log" => 500,
+            // It names no cell.
+            "GET /audit/log" | "POST /audit/log" => 400,
             _ => 200,
         };
         assert_eq!(web(&read), status, "{line}");

@@ -1,11 +1,13 @@
 //! Declaring a node lost, and audit queries.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use qgate_admin::{Client, ClientError, Objection};
-use qgate_audit::search::Nodes;
+use qgate_audit::search::{Bounds, Remote, Request, Searcher};
+use qgate_config::Role;
 
 use crate::rig::Rig;
 
@@ -52,7 +54,7 @@ fn an_audit_answer_arrives_whole_or_fails() {
     let rig = Rig::start();
     let client = Client::new(&rig.plant).unwrap();
     let read = |route| client.audit("a", route, "cell=c1").map(io::read_to_string);
-    assert_eq!(read("log").unwrap().unwrap(), "a cell=c1");
+    assert_eq!(read("export").unwrap().unwrap(), "a cell=c1");
     assert_eq!(read("long").unwrap().unwrap().len(), 1 << 20);
     assert!(!matches!(read("torn"), Ok(Ok(_))));
     assert!(matches!(read("other"), Err(ClientError::Refused(why)) if why == "no such route"));
@@ -63,7 +65,7 @@ fn queries_are_bounded_and_end_with_their_callers() {
     let rig = Rig::start();
     let client = Client::new(&rig.plant).unwrap();
     let mut open: Vec<_> = (0..16).map(|_| client.audit("a", "endless", "").unwrap()).collect();
-    assert!(matches!(client.audit("a", "log", ""), Err(ClientError::Failed(_))));
+    assert!(matches!(client.audit("a", "export", ""), Err(ClientError::Failed(_))));
     for route in ["feed", "heads"] {
         assert!(client.audit("a", route, "").is_ok(), "searches have shut out the {route}");
     }
@@ -71,7 +73,9 @@ fn queries_are_bounded_and_end_with_their_callers() {
 
     drop(open);
     // Each report takes a tenth of a second.
-    assert!((0..100).any(|_| client.report("a").is_ok() && client.audit("a", "log", "").is_ok()));
+    assert!(
+        (0..100).any(|_| client.report("a").is_ok() && client.audit("a", "export", "").is_ok())
+    );
 }
 
 #[test]
@@ -85,7 +89,7 @@ fn the_console_tries_a_follower_with_a_whole_copy_first_and_a_damaged_copy_last(
 #[test]
 fn a_query_may_be_too_long_for_an_address() {
     let (rig, query) = (Rig::start(), "x".repeat(100_000));
-    let answer = Client::new(&rig.plant).unwrap().audit("a", "log", &query).unwrap();
+    let answer = Client::new(&rig.plant).unwrap().audit("a", "export", &query).unwrap();
     assert_eq!(io::read_to_string(answer).unwrap(), format!("a {query}"));
 }
 
@@ -95,5 +99,22 @@ fn a_search_does_not_wait_in_turn_for_the_nodes_of_a_silent_cell() {
     rig.servers = [None, None, None];
     // A paused node's kernel accepts connections, and then nothing happens.
     let _paused = [0, 1, 2].map(|node| TcpListener::bind(rig.address(node)).unwrap());
-    assert!(Client::new(&rig.plant).unwrap().replicas(&["c1"])["c1"].is_empty());
+    let mut remote = Remote::new(&rig.plant, Arc::new(Client::new(&rig.plant).unwrap())).unwrap();
+    let request =
+        Request { cells: [("c1".into(), Bounds::default())].into(), ..Request::default() };
+    let failure = remote.search(&request).unwrap().find_map(Result::err).unwrap();
+    assert_eq!(failure.to_string(), "no node answered for c1", "some node was tried");
+}
+
+#[test]
+fn a_query_may_have_fields_in_both_its_address_and_its_body() {
+    let rig = Rig::start();
+    let mut stream = rig.browser(0, &rig.authority(0));
+    let key = rig.key(Role::Read);
+    let head = format!("Host: a\r\nAuthorization: Bearer {key}\r\nConnection: close");
+    write!(stream, "POST /audit/heads?x=1 HTTP/1.1\r\n{head}\r\nContent-Length: 3\r\n\r\ny=2")
+        .unwrap();
+    let mut answer = String::new();
+    let _ = stream.read_to_string(&mut answer);
+    assert!(answer.contains("a x=1&y=2"), "{answer}");
 }

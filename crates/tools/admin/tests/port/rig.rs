@@ -212,7 +212,7 @@ impl Backend for Script {
         let failed = |error: io::Error| BackendError::Failed(error.to_string());
         let name = self.snapshot.lock().unwrap().name.clone();
         match route {
-            "log" | "feed" | "heads" => write!(out, "{name} {query}").map_err(failed),
+            "export" | "feed" | "heads" => write!(out, "{name} {query}").map_err(failed),
             "long" => out.write_all(&vec![b'x'; 1 << 20]).map_err(failed),
             "torn" => {
                 out.write_all(b"half").and(Err(io::Error::other("bad sector"))).map_err(failed)

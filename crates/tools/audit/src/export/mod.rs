@@ -1,26 +1,25 @@
 //! A part of a chain in one text file, with all that a third party needs to check it offline.
 
 mod read;
+mod remote;
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::path::Path;
 
 use qgate_chain::Record;
-use qgate_config::{Plant, PublicKeys};
 use qgate_history::BLOCK_RECORDS;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::read::Export;
+pub(crate) use self::remote::answer;
+pub use self::remote::{Fetched, fetch};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::jsonl;
 use crate::log::{RawLine, Window};
-use crate::search::{self, Budget, Remote, ValuesBefore};
+use crate::search::{self, Budget, ValuesBefore};
 use crate::signers::{HeadLine, Signers};
-use crate::source::Source;
 use crate::tags::{ListedTag, Tags};
-use crate::verify::{self, Report};
 
 /// Every format that can be read. The last is written.
 const FORMATS: [&str; 3] = ["qgate export 1", "qgate export 2", "qgate export 3"];
@@ -44,19 +43,18 @@ pub fn write(
     tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
-    write_within(Budget::default(), chain, window, signers, tags, out)
+    write_within(Budget::default(), chain, extent(chain, window)?, signers, tags, out)
 }
 
-/// The same, with only so much memory for earlier values.
-pub(crate) fn write_within(
+/// Exports the `wanted` records, with only so much memory for earlier values.
+fn write_within(
     budget: Budget,
     chain: &Chain,
-    window: &Window,
+    wanted: Range<u64>,
     signers: &Signers,
     tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
-    let wanted = extent(chain, window)?;
     let heads = signers.prove(chain, with_outcomes(chain, wanted.clone())?)?;
     let (signed_len, end) = match &heads[..] {
         [shorter, longer] if shorter.len > wanted.start => (shorter.len, longer.len),
@@ -68,7 +66,8 @@ pub(crate) fn write_within(
     let (first, signers, tags) = (wanted.start, signers.clone(), tags.listed_for(chain.cell()));
     let format = FORMATS[FORMATS.len() - 1].into();
     let mut before = ValuesBefore::new(chain, first, budget)?;
-    jsonl::write(out, &Manifest { format, signers, first, heads, tags })?;
+    let left_out = wanted.end.saturating_sub(signed_len);
+    jsonl::write(out, &Manifest { format, signers, first, heads, tags, left_out })?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
             let mut line = RawLine::new(linked.index, linked.prev, linked.body, linked.hash);
@@ -79,54 +78,12 @@ pub(crate) fn write_within(
         }
     }
     out.flush()?;
-    Ok(Written { records: first..signed_len, unsigned: wanted.end.saturating_sub(signed_len) })
-}
-
-/// Has one of the cell's nodes make the export, adds `tags`, and checks it against the plant's keys
-/// as it goes to `out`. Once some of it has, no other node is asked.
-pub fn fetch(
-    remote: &Remote,
-    plant: &Plant,
-    cell: &str,
-    window: &Window,
-    tags: &Tags,
-    out: &mut dyn Write,
-) -> Result<Report, Error> {
-    window.check()?;
-    let keys = PublicKeys::load(plant)?;
-    let fields =
-        [serde_urlencoded::to_string([("cell", cell)]), serde_urlencoded::to_string(window)];
-    let query = fields.map(|fields| fields.expect("every field is text or a number")).join("&");
-    let mut failures = Vec::new();
-    for replica in remote.replicas(&[cell]).into_values().flatten() {
-        match remote.nodes().ask(&replica.node, "export", &query) {
-            Ok(answer) => {
-                let place = format!("the export from {}", replica.node);
-                let copied = lines(answer).enumerate().map(|(number, line)| {
-                    let line = if number == 0 { with_tags(&line?, tags)? } else { line? };
-                    out.write_all(&line).map(|()| line)
-                });
-                let source = Source::of_export(&Path::new(&place).into(), copied)?;
-                out.flush()?;
-                source.check_plant(&keys)?;
-                source.named_cell(cell)?;
-                return verify::check_export(&source, Signers::of(plant, &keys, cell));
-            }
-            Err(why) => failures.push(format!("{}: {why}", replica.node)),
-        }
-    }
-    Err(Error::Unanswered { cells: vec![cell.to_owned()], failures })
+    Ok(Written { records: first..signed_len, unsigned: left_out })
 }
 
 /// The lines of an export.
 pub(crate) fn lines(text: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
     jsonl::read_long(text, LINE_BYTES_MAX)
-}
-
-fn with_tags(first_line: &[u8], tags: &Tags) -> io::Result<Vec<u8>> {
-    let (mut manifest, mut line) = (serde_json::from_slice::<Manifest>(first_line)?, Vec::new());
-    manifest.tags = tags.listed_for(&manifest.signers.cell);
-    jsonl::write(&mut line, &manifest).map(|()| line)
 }
 
 /// The first line.
@@ -139,6 +96,13 @@ struct Manifest {
     heads: Vec<HeadLine>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     tags: Vec<ListedTag>,
+    /// How many of the records that were asked for had no two signatures yet.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    left_out: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// From the first record in `window` to the last.

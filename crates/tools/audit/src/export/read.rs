@@ -38,7 +38,7 @@ impl Export {
         let first_line = lines.next().transpose().map_err(at(place))?.unwrap_or_default();
         let manifest = serde_json::from_slice::<Manifest>(&first_line).ok();
         let manifest = manifest.filter(|m| FORMATS.contains(&&*m.format) && m.first < 1 << 62);
-        let Manifest { format, signers, first, heads, tags } =
+        let Manifest { format, signers, first, heads, tags, .. } =
             manifest.ok_or(Error::NoChains(place.to_owned()))?;
 
         let start = |prev| Chain::starting_at(&signers.cell, place.to_owned(), first, prev);

@@ -26,8 +26,6 @@ use crate::error::{Error, at};
 use crate::log::{Labels, Note};
 use crate::search::{Bounds, Gap, Item, Kinds, Position, Request, Searcher};
 
-/// A current replica lags by a round or two. One that stays shorter than this has lost records.
-const SHORT_ROUNDS_MAX: u32 = 20;
 /// How far back the feed starts again in a chain that has lost records.
 const REWIND_RECORDS: u64 = SEGMENT_RECORDS;
 
@@ -38,8 +36,6 @@ pub struct Feed {
     layout: Layout,
     /// Set if writes that only repeat a value are left out.
     last_values: Option<LastValues>,
-    /// For how many rounds in a row each cell's chain has ended before what was delivered.
-    short_rounds: BTreeMap<Arc<str>, u32>,
 }
 
 /// What one round did.
@@ -57,6 +53,8 @@ struct Batch {
     lines: u64,
     /// Where each cell stands once the batch is delivered.
     reached: BTreeMap<Arc<str>, Position>,
+    /// The cells of which it says that no node is left to read them from.
+    abandoned: BTreeSet<Arc<str>>,
 }
 
 impl Feed {
@@ -64,8 +62,7 @@ impl Feed {
     pub fn open(path: &Path, destination: Destination, format: Format) -> Result<Self, Error> {
         let limits_length = format == Format::Syslog || matches!(destination, Destination::Tcp(_));
         let layout = Layout { format, counts_octets: false, limits_length };
-        let (last_values, short_rounds) = Default::default();
-        Ok(Self { state: State::open(path)?, destination, layout, last_values, short_rounds })
+        Ok(Self { state: State::open(path)?, destination, layout, last_values: None })
     }
 
     /// Puts each line's length before it, in place of a line feed after it.
@@ -85,8 +82,12 @@ impl Feed {
         }
         let mut batch = Batch::default();
         for item in searcher.search(&Request { last: Some(0), ..self.request(searcher) })? {
-            if let Item::Position(position) = item? {
-                batch.reached.insert(position.cell.clone(), position);
+            match item? {
+                Item::Position(position) => {
+                    batch.reached.insert(position.cell.clone(), position);
+                }
+                Item::Gap(cell, Gap::Removed) => _ = batch.abandoned.insert(cell),
+                _ => {}
             }
         }
         self.deliver(batch).map(drop)
@@ -98,7 +99,7 @@ impl Feed {
         searcher: &mut dyn Searcher,
         labels: &Labels<'_>,
     ) -> Result<Round, Error> {
-        let round = self.try_round(searcher, labels);
+        let round = self.try_round(searcher, labels, true);
         // The next round goes back, and would take the undelivered values for old ones.
         if let (Err(_), Some(values)) = (&round, &mut self.last_values) {
             *values = LastValues::default();
@@ -106,13 +107,15 @@ impl Feed {
         round
     }
 
+    /// If it goes back in some chain and `may_repeat`, it reads on from there at once.
     fn try_round(
         &mut self,
         searcher: &mut dyn Searcher,
         labels: &Labels<'_>,
+        may_repeat: bool,
     ) -> Result<Round, Error> {
         let (mut round, mut batch) = (Round::default(), Batch::default());
-        let mut without_quorum = BTreeSet::new();
+        let (mut diverged, mut doubted) = (BTreeSet::new(), BTreeSet::new());
         for item in searcher.search(&self.request(searcher))? {
             match item {
                 Ok(Item::Entry(mut entry)) => {
@@ -123,12 +126,22 @@ impl Feed {
                     }
                     batch.reached.insert(entry.cell.clone(), entry.position());
                 }
-                Ok(Item::Position(position)) => {
-                    let is_current = !without_quorum.contains(&position.cell);
-                    self.advance(position, is_current, &mut batch)?;
+                Ok(Item::Position(end)) if diverged.contains(&end.cell) => {
+                    self.rewind(end, &mut batch)?;
                 }
-                Ok(Item::Gap(cell, Gap::NoQuorum)) => _ = without_quorum.insert(cell),
-                Ok(Item::Gap(cell, gap)) => self.report(&cell, gap, &mut batch)?,
+                Ok(Item::Position(end)) if end.head.is_none() && doubted.contains(&end.cell) => {}
+                Ok(Item::Position(position)) => self.advance(position, &mut batch),
+                Ok(Item::Gap(cell, gap) | Item::Declined(cell, gap)) => match gap {
+                    _ if gap.is_passing() => {
+                        round.note_failure(&cell, gap);
+                        doubted.insert(cell);
+                    }
+                    // A node without a quorum may have a chain that the cell has abandoned.
+                    Gap::Diverged if doubted.contains(&cell) => {}
+                    Gap::Diverged => _ = diverged.insert(cell),
+                    Gap::Removed if self.state.cursor(&cell).is_abandoned => {}
+                    _ => self.report(&cell, gap, &mut batch)?,
+                },
                 Ok(Item::Tallies(..) | Item::Progress) => {}
                 Err(error) => round.failures.push(error),
             }
@@ -137,63 +150,76 @@ impl Feed {
             }
         }
         round.lines += self.deliver(batch)?;
+        if !diverged.is_empty() && may_repeat {
+            let again = self.try_round(searcher, labels, false)?;
+            return Ok(Round { lines: round.lines + again.lines, ..again });
+        }
         Ok(round)
     }
 
+    /// Asks for the plant's cells, and for any other that it has been following.
     fn request(&self, searcher: &dyn Searcher) -> Request {
-        let cells = searcher.cells().into_iter().map(|cell| {
+        let cells = searcher.cells().into_iter().chain(self.state.followed()).map(|cell| {
             let cursor = self.state.cursor(&cell);
-            (cell, Bounds { records: cursor.delivered..u64::MAX, prev: cursor.head })
+            (cell, Bounds { prev: cursor.head, ..(cursor.delivered..u64::MAX).into() })
         });
         let (cells, kinds) = (cells.collect(), Kinds::WritesAndEvents);
         Request { cells, kinds, settled: true, ..Request::default() }
     }
 
-    fn advance(
+    fn advance(&self, position: Position, batch: &mut Batch) {
+        let reached = batch.reached.get(&position.cell).map(|reached| reached.len);
+        if position.len > reached.unwrap_or(self.state.cursor(&position.cell).delivered) {
+            batch.reached.insert(position.cell.clone(), position);
+        }
+    }
+
+    /// Goes back in a chain that has lost records, and that now ends at `end`.
+    fn rewind(
         &mut self,
-        position: Position,
-        is_current: bool,
+        Position { cell, len, .. }: Position,
         batch: &mut Batch,
     ) -> Result<(), Error> {
-        let cell = position.cell.clone();
-        let reached = batch.reached.get(&cell).map(|reached| reached.len);
-        if position.len >= reached.unwrap_or(self.state.cursor(&cell).delivered) {
-            self.short_rounds.remove(&cell);
-            batch.reached.insert(cell, position);
-        } else if position.is_last && is_current {
-            let rounds = self.short_rounds.entry(cell.clone()).or_default();
-            *rounds += 1;
-            if *rounds >= SHORT_ROUNDS_MAX {
-                self.report(&cell, Gap::Diverged, batch)?;
-            }
-        }
+        let len = len.min(self.state.cursor(&cell).delivered).saturating_sub(REWIND_RECORDS);
+        self.report(&cell, Gap::Diverged, batch)?;
+        batch.reached.insert(cell.clone(), Position { cell, len, head: None, is_last: false });
         Ok(())
     }
 
     fn report(&mut self, cell: &Arc<str>, gap: Gap, batch: &mut Batch) -> Result<(), Error> {
         self.last_values.iter_mut().for_each(|values| values.forget(cell));
-        if gap == Gap::Diverged {
-            let len = self.state.cursor(cell).delivered.saturating_sub(REWIND_RECORDS);
-            let start = Position { cell: cell.clone(), len, head: None, is_last: false };
-            batch.reached.insert(cell.clone(), start);
-            self.short_rounds.remove(cell);
-        }
+        batch.abandoned.extend((gap == Gap::Removed).then(|| cell.clone()));
         batch.lines += 1;
         Ok(self.layout.note(cell, &Note::new(cell, gap), &mut batch.text)?)
     }
 
-    fn deliver(&mut self, Batch { text, lines, reached }: Batch) -> Result<u64, Error> {
+    fn deliver(&mut self, Batch { text, lines, reached, abandoned }: Batch) -> Result<u64, Error> {
         if !text.is_empty() {
             // Lines are no repeats if the destination couldn't even be opened.
             let outlet = self.destination.open().map_err(at(&self.destination))?;
-            self.state.update(reached.values(), |cursor, position| {
-                cursor.attempted = cursor.attempted.max(position.len);
+            self.state.update(reached.keys(), |cell, cursor| {
+                cursor.attempted = cursor.attempted.max(reached[cell].len);
             })?;
             outlet.deliver(&text).map_err(at(&self.destination))?;
         }
-        self.state.update(reached.values(), |cursor, position| {
-            (cursor.delivered, cursor.head) = (position.len, position.head);
+        self.state.update(reached.keys().chain(&abandoned), |cell, cursor| {
+            cursor.is_abandoned = abandoned.contains(cell);
+            if let Some(position) = reached.get(cell) {
+                (cursor.delivered, cursor.head) = (position.len, position.head);
+            }
         })?;
         Ok(lines)
+    }
+}
+
+impl Round {
+    /// Notes that a cell may have newer records than those that were read.
+    fn note_failure(&mut self, cell: &str, gap: Gap) {
+        // Without the lengths, which change, the same failure reads the same in each round.
+        let problem = match gap {
+            Gap::Behind { .. } => format!("{cell}: no node that answered has its newest records"),
+            _ => Note::new(cell, gap).to_string(),
+        };
+        self.failures.push(Error::Refused(problem));
     }
 }

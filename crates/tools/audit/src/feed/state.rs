@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use qgate_durable as durable;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, at};
-use crate::search::Position;
 use crate::signers::Hex;
 
 const FORMAT: &str = "qgate feed 1";
@@ -36,6 +36,9 @@ pub(super) struct Cursor {
     pub(super) head: Option<Hex<32>>,
     /// It may have received those below this index.
     pub(super) attempted: u64,
+    /// It has been told that no node is left to read the cell from.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_abandoned: bool,
 }
 
 impl State {
@@ -65,14 +68,20 @@ impl State {
         self.contents.cells.get(cell).copied().unwrap_or_default()
     }
 
+    /// The cells in which it has a place, and that it hasn't given up.
+    pub(super) fn followed(&self) -> impl Iterator<Item = String> {
+        let cells = self.contents.cells.iter().filter(|(_, cursor)| !cursor.is_abandoned);
+        cells.map(|(cell, _)| cell.clone())
+    }
+
     /// Changes the cursors of some cells, on disk and then in memory.
     pub(super) fn update<'a>(
         &mut self,
-        positions: impl Iterator<Item = &'a Position>,
-        change: impl Fn(&mut Cursor, &Position),
+        names: impl Iterator<Item = &'a Arc<str>>,
+        change: impl Fn(&str, &mut Cursor),
     ) -> Result<(), Error> {
         let mut cells = self.contents.cells.clone();
-        positions.for_each(|at| change(cells.entry(at.cell.to_string()).or_default(), at));
+        names.for_each(|cell| change(cell, cells.entry(cell.to_string()).or_default()));
         if cells != self.contents.cells {
             let contents = Contents { format: FORMAT.into(), cells };
             let text = serde_json::to_vec(&contents).expect("it has only plain fields");

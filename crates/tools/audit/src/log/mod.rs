@@ -28,8 +28,8 @@ use crate::search::{Gap, Item, Searcher};
 
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
 
-/// Takes each [`Note`], with the number of lines printed before it. An error ends the search.
-pub type OnNote<'a> = dyn FnMut(&Note, u64) -> Result<(), Error> + 'a;
+/// Takes each [`Note`].
+pub type OnNote<'a> = dyn FnMut(&Note) + 'a;
 
 /// Prints the answer to `query`. If a chain can't be read to its end, it prints all else and then
 /// fails. It flushes `out` after each block, matches or not. When following, it returns only once
@@ -49,14 +49,14 @@ pub fn print(
         for item in searcher.search(&request)? {
             match item {
                 Ok(Item::Entry(entry)) => printer.push(entry)?,
-                Ok(Item::Gap(cell, gap)) => printer.note(&cell, gap),
+                Ok(Item::Gap(cell, gap) | Item::Declined(cell, gap)) => printer.note(&cell, gap)?,
                 Ok(Item::Position(position)) => {
                     request.resume_at(&position);
                     printer.flush()?;
                 }
                 Ok(Item::Progress | Item::Tallies(..)) => printer.flush()?,
                 Err(Error::Unanswered { cells, .. }) if query.partial && query.cell.is_none() => {
-                    cells.iter().for_each(|cell| printer.note(cell, Gap::Unanswered));
+                    cells.iter().try_for_each(|cell| printer.note(cell, Gap::Unanswered))?;
                 }
                 Err(error) => failure = failure.or(Some(error)),
             }

@@ -7,7 +7,7 @@ use std::mem::discriminant;
 use serde::Serialize;
 
 use super::text::Utc;
-use crate::error::abridged;
+use crate::error::{Error, abridged};
 use crate::search::Gap;
 
 /// A reason why the printed lines may not be the whole answer.
@@ -24,6 +24,15 @@ impl Note {
     /// A note on one cell.
     pub(crate) fn new(cell: &str, gap: Gap) -> Self {
         Self { gap, cells: [cell.to_owned()].into() }
+    }
+
+    /// The error for a caller who wants a whole answer or none.
+    pub(crate) fn refusal(&self) -> Error {
+        let cure = match self.gap {
+            Gap::Archived { .. } => "Use the archive for those, or start at a later time",
+            _ => "Add partial=true to get the rest with such notes",
+        };
+        Error::Refused(format!("{self}. {cure}"))
     }
 
     /// Takes in another cell's gap, if that is of the same kind.
@@ -102,8 +111,27 @@ impl fmt::Display for Note {
             ),
             Gap::NoQuorum => write!(
                 f,
-                "the node that answered is not part of a quorum. Its newest records may be \
-                 missing, and writes that are refused now are logged once there is a quorum"
+                "the node that answered is not part of a quorum, or none could confirm it. Its \
+                 newest records may be missing, and writes that are refused now are logged once \
+                 there is a quorum"
+            ),
+            Gap::Behind { held, owed } if self.cells.len() == 1 => write!(
+                f,
+                "this copy has only {held} of {owed} committed records, so the newest are missing. \
+                 Read another node's"
+            ),
+            Gap::Behind { .. } => {
+                write!(f, "these copies lack the newest committed records. Read another node's")
+            }
+            Gap::Removed => write!(
+                f,
+                "the cell has left the plant, and so have its nodes. Search their folders or the \
+                 archive for its records"
+            ),
+            Gap::Lost => write!(
+                f,
+                "an operator accepted a loss of records, so writes of this time may be missing. Its \
+                 events say when"
             ),
             Gap::Released => write!(
                 f,

@@ -1,8 +1,9 @@
 //! Prints entries in one of the formats, and holds notes back until they are complete.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::io::{self, Write};
+use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
 
 use qgate_chain::{Hash, Record};
@@ -42,6 +43,8 @@ pub(super) struct Printer<'a, 'b> {
     /// That of the next page, if the query has one.
     cursor: Option<Cursor>,
     notes: Vec<Note>,
+    /// The lasting gaps of this round of following, and those of the one before.
+    lasting: [HashSet<(String, Discriminant<Gap>)>; 2],
     /// To be said if nothing matches.
     hint: Option<Note>,
     lines: u64,
@@ -111,6 +114,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             newest: newest.map(|lines| usize::try_from(lines).unwrap_or(usize::MAX)),
             cursor: query.cursor.as_ref().map(|_| Cursor::default()),
             notes: Vec::new(),
+            lasting: Default::default(),
             hint: numbering,
             lines: 0,
             printed_at: Instant::now(),
@@ -141,13 +145,22 @@ impl<'a, 'b> Printer<'a, 'b> {
         Ok(())
     }
 
-    pub(super) fn note(&mut self, cell: &str, gap: Gap) {
-        // Each round of following would repeat these.
-        let is_news =
-            !self.has_heading || !matches!(gap, Gap::NoQuorum | Gap::Excerpt { .. } | Gap::Untimed);
-        if (is_news || !self.query.follow) && !self.notes.iter_mut().any(|n| n.absorb(cell, gap)) {
+    pub(super) fn note(&mut self, cell: &str, gap: Gap) -> Result<(), Error> {
+        if self.query.whole_only && gap.is_omission() {
+            return Err(Note::new(cell, gap).refusal());
+        }
+        // Each round of following would repeat these, so they are said when they begin.
+        if gap.is_passing() || matches!(gap, Gap::Excerpt { .. } | Gap::Untimed | Gap::Removed) {
+            let kind = (cell.to_owned(), discriminant(&gap));
+            self.lasting[0].insert(kind.clone());
+            if self.lasting[1].contains(&kind) {
+                return Ok(());
+            }
+        }
+        if !self.notes.iter_mut().any(|note| note.absorb(cell, gap)) {
             self.notes.push(Note::new(cell, gap));
         }
+        Ok(())
     }
 
     /// Shows that the search is at work, and prints the lines that have waited long enough.
@@ -175,6 +188,7 @@ impl<'a, 'b> Printer<'a, 'b> {
     /// Prints all that is left of one search.
     pub(super) fn end_round(&mut self) -> Result<(), Error> {
         self.newest = None;
+        self.lasting = [HashSet::new(), std::mem::take(&mut self.lasting[0])];
         self.print_waiting()?;
         self.notes.extend(self.hint.take().filter(|_| self.lines == 0));
         self.print_notes(|_| true)?;
@@ -204,7 +218,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             if note.gap == Gap::Diverged {
                 return Err(Error::Refused(note.to_string()));
             }
-            (self.on_note)(&note, self.lines)?;
+            (self.on_note)(&note);
         }
         Ok(())
     }

@@ -99,6 +99,10 @@ pub struct Query {
     /// Print each note on what the answer may lack as a line of its own.
     #[arg(skip)]
     pub partial: bool,
+    /// Fail at the first sign that the answer is not whole.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub whole_only: bool,
     /// Print those notes, and no match.
     #[arg(skip)]
     pub notes_only: bool,

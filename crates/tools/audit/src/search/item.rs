@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qgate_chain::{Outcome, Record, Topic, WallTime, Write};
+use qgate_chain::{Outcome, Record, WallTime, Write};
 use qgate_history::Linked;
 use qgate_modbus::Exception;
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -17,6 +17,8 @@ pub enum Item {
     Entry(Entry),
     /// A reason why the entries of this cell may not be the whole answer.
     Gap(Arc<str>, Gap),
+    /// All that a node says of a cell which it may decline, if its copy has this gap.
+    Declined(Arc<str>, Gap),
     /// How far the search of a cell has come.
     Position(Position),
     /// Counts of a cell's writes since its last position, in place of their entries.
@@ -93,8 +95,14 @@ pub enum Gap {
     OldValues { unread_before: u64 },
     /// An operator had released the cell, so stations may have written past the gate.
     Released,
-    /// The node that answered isn't part of a quorum, so it may lack the newest records.
+    /// An operator accepted that committed records were lost, and some may have been of this time.
+    Lost,
+    /// No quorum could say how long the chain is, so the copy may lack the newest records.
     NoQuorum,
+    /// The copy has fewer records than are known to be committed.
+    Behind { held: u64, owed: u64 },
+    /// The cell has left the plant, and so have its nodes.
+    Removed,
     /// None of the cell's nodes could search it to the end.
     Unanswered,
     /// The chain is no longer the one that an earlier search read.
@@ -112,6 +120,31 @@ pub struct Position {
     pub head: Option<Hex<32>>,
     /// Whether this is the cell's last item.
     pub is_last: bool,
+}
+
+impl Item {
+    /// The cell that it is about.
+    pub(super) fn cell(&self) -> Option<&Arc<str>> {
+        match self {
+            Self::Entry(Entry { cell, .. }) | Self::Gap(cell, _) | Self::Declined(cell, _) => {
+                Some(cell)
+            }
+            Self::Position(position) | Self::Tallies(position, _) => Some(&position.cell),
+            Self::Progress => None,
+        }
+    }
+}
+
+impl Gap {
+    /// Whether an answer with this gap is not whole. Only a mere hint leaves it so.
+    pub(crate) fn is_omission(self) -> bool {
+        !matches!(self, Self::Numbering { .. })
+    }
+
+    /// Whether it is about the newest records, which a later search may yet find.
+    pub fn is_passing(self) -> bool {
+        matches!(self, Self::NoQuorum | Self::Behind { .. } | Self::Unanswered)
+    }
 }
 
 impl Entry {
@@ -179,11 +212,6 @@ pub(super) fn period(record: &Record<'_>) -> Option<(WallTime, WallTime)> {
         Record::Write(write) => Some((write.earliest(), write.time)),
         _ => record.time().map(|time| (time, time)),
     }
-}
-
-/// Whether a record says that the controllers may have had writes which the chain lacks.
-pub(super) fn is_about_release(record: &Record<'_>) -> bool {
-    matches!(record, Record::Note { topic: Topic::Released | Topic::Resumed, .. })
 }
 
 fn valid_body<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {

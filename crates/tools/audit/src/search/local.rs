@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use qgate_chain::WallTime;
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::BLOCK_RECORDS;
+use rayon::prelude::*;
 
 use super::item::Gap;
 use super::merge::merge;
@@ -20,7 +22,7 @@ use super::{Items, Searcher};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::signers::Signers;
-use crate::source::Source;
+use crate::source::{FLUSH_WAIT, Source};
 
 /// Searches the chains in one place.
 pub struct Local<'a> {
@@ -57,15 +59,30 @@ impl<'a> Local<'a> {
         }
     }
 
+    /// Has each cell owe all that its folder has heads for, and says whether any falls short.
+    fn owe_signed_records(&self, request: &mut Request) -> bool {
+        let falls_short = |(cell, bounds): (&String, &mut Bounds)| {
+            // The scan reports a chain that can't be read.
+            let Ok(chain) = self.source.chain(cell) else { return false };
+            let heads = chain.snapshot().newest_heads().iter();
+            bounds.owed = heads.map(|head| head.len).fold(bounds.owed, u64::max);
+            chain.range().end < bounds.owed
+        };
+        request.cells.par_iter_mut().map(falls_short).reduce(|| false, |one, other| one || other)
+    }
+
     /// What opens the scan of one cell, on any thread.
     fn opener(
         &self,
         request: &Arc<Request>,
         cell: &str,
+        deadline: Instant,
     ) -> impl FnOnce() -> Result<Scan, Error> + Send + use<> {
         let signers = self.plant.zip(self.keys.as_ref()).filter(|_| request.signed);
         let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
         let present = self.plant.and_then(|plant| plant.cell(cell));
+        // A removed cell has no controllers, and so no present names.
+        let present = present.filter(|cell| !cell.controllers.is_empty());
         let controllers =
             present.map(|it| it.controllers.iter().map(|it| it.name.clone()).collect());
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
@@ -73,7 +90,8 @@ impl<'a> Local<'a> {
         let budget = self.budget(request);
         let (source, request, cell) = (self.source.clone(), request.clone(), cell.to_owned());
         move || {
-            let mut pages = Pages::new(source.chain(&cell)?, request.clone(), signers, batch_len);
+            let chain = source.chain_reaching(&cell, request.cells[&cell].owed, deadline)?;
+            let mut pages = Pages::new(chain, request.clone(), signers, batch_len);
             (pages.controllers, pages.budget) = (controllers, budget);
             scan(&source, pages, &request, &request.cells[&cell])
         }
@@ -94,13 +112,16 @@ impl Searcher for Local<'_> {
     }
 
     fn search(&mut self, request: &Request) -> Result<Items, Error> {
-        if std::mem::replace(&mut self.is_stale, true) {
+        let mut request = request.clone();
+        // A running node may have signed records since its log was read.
+        let may_lag = self.source.owner().is_some() && self.owe_signed_records(&mut request);
+        if std::mem::replace(&mut self.is_stale, true) || may_lag {
             self.source = Arc::new(self.source.reopen()?);
         }
-        let shared = Arc::new(request.clone());
+        let (request, deadline) = (&Arc::new(request), Instant::now() + FLUSH_WAIT);
         let reading = if self.uses_all_cores() { Reading::Ahead } else { Reading::OnDemand };
         let items_of = |cell: &String| -> Items {
-            let open = self.opener(&shared, cell);
+            let open = self.opener(request, cell, deadline);
             if request.cells.len() > 1 {
                 return Box::new(Slices::new(reading, self.budget(request), open));
             }
@@ -114,7 +135,7 @@ impl Searcher for Local<'_> {
 }
 
 fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Result<Scan, Error> {
-    let (chain, Bounds { records: wanted, prev }) = (&pages.resolver.chain, bounds);
+    let (chain, Bounds { records: wanted, prev, .. }) = (&pages.resolver.chain, bounds);
     let head = prev.map(|_| chain.hash_at(wanted.start)).transpose()?.flatten();
     if prev.zip(head).is_some_and(|(prev, head)| prev.0 != head.0) {
         return Ok(Scan::diverged(pages));
@@ -130,8 +151,15 @@ fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Re
     } else if reaches_archive(chain, wanted.start, request.times.as_ref())? {
         archived = Some(Gap::Archived { archived_before: chain.range().start });
     }
+    let (held, owed) = (chain.range().end, bounds.owed.max(bounds.read_before()));
+    let behind = (held < owed).then_some(Gap::Behind { held, owed });
+    // The newest matches seldom reach the archive, and the search says so if they do.
+    let lack = behind.or(archived.filter(|_| request.last.is_none()));
+    if let Some(gap) = lack.filter(|_| bounds.may_decline) {
+        return Ok(Scan::declined(pages, gap));
+    }
     let mut scan = Scan::new(pages, records, request.last, archived, damage)?;
-    excerpt.into_iter().for_each(|gap| scan.begin_with(gap));
+    excerpt.into_iter().chain(behind).for_each(|gap| scan.begin_with(gap));
     Ok(scan)
 }
 

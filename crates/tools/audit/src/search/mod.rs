@@ -6,11 +6,13 @@
 
 mod changes;
 mod earlier;
+mod holes;
 mod item;
 mod local;
 mod merge;
 mod outcomes;
 mod pages;
+mod parts;
 mod pass;
 mod remote;
 mod request;
@@ -20,6 +22,7 @@ mod running;
 mod scan;
 mod shapes;
 mod slices;
+mod standing;
 mod tally;
 mod values;
 
@@ -28,11 +31,13 @@ pub(crate) use earlier::ValuesBefore;
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::reaches_archive;
-pub use remote::{Nodes, Remote, Replica};
+pub use remote::Remote;
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request};
 pub(crate) use room::Budget;
 pub use running::RunningTallies;
 pub(crate) use scan::extent;
+pub(crate) use standing::Standing;
+pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};
 pub(crate) use values::{Value, Values, ends_old_values, span_of};
 

@@ -4,11 +4,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_chain::{Category, Record, Topic, WallTime, Write};
+use qgate_chain::{Category, Record, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
-use super::item::{Entry, Gap, is_about_release};
+use super::holes::{self, hole_in};
+use super::item::{Entry, Gap};
 use super::outcomes::{Resolved, Resolver};
 use super::request::{Fate, Kinds, Request};
 use super::retries;
@@ -37,6 +38,8 @@ pub(super) struct Pages {
     pub(super) batch_len: usize,
     /// The last two runs that begin before the request's times, once there is a plan.
     lead_in: Vec<u64>,
+    /// The first runs that end after those times.
+    lead_out: Vec<u64>,
     shapes: Option<Shapes>,
 }
 
@@ -70,6 +73,7 @@ impl Pages {
             budget: Budget::default(),
             batch_len,
             lead_in: Vec::new(),
+            lead_out: Vec::new(),
             shapes,
         }
     }
@@ -88,6 +92,8 @@ impl Pages {
         if let Some(times) = &self.request.times {
             let earlier = scopes.iter().filter(|(_, scope)| scope.earliest < times.start);
             self.lead_in = earlier.map(|&(run, _)| run).rev().take(2).collect();
+            let later = scopes.iter().skip_while(|(_, scope)| scope.latest < times.end);
+            self.lead_out = later.map(|&(run, _)| run).take(BACKLOG_RUNS_MAX + 2).collect();
         }
         let in_time =
             |place| self.request.times.as_ref().is_none_or(|t| may_cover(&scopes, place, t));
@@ -95,27 +101,17 @@ impl Pages {
         Ok(runs.filter(|run| *run < records.end && run + BLOCK_RECORDS > records.start).collect())
     }
 
-    /// Whether a search for writes begins during a release. Such a cell logs little but hourly
-    /// reminders, so one of those is among the last records before that time.
-    pub(super) fn begins_released(&self, records: &Range<u64>) -> bool {
+    /// The holes that a search for writes reaches, though their notes lie outside its times.
+    pub(super) fn holes_around(&self, records: &Range<u64>) -> Vec<Gap> {
         let (Kinds::Writes, Some(times)) = (self.request.kinds, &self.request.times) else {
-            return false;
+            return Vec::new();
         };
         let chain = &self.resolver.chain;
-        // Damage out here is an error only for a search that covers it.
-        let last_word = |&index: &u64| {
-            chain.may_have(index, is_about_release).ok().filter(|&may_have| may_have)?;
-            let run = chain.run(index).ok()?;
-            let read = run.iter().filter(|linked| linked.index >= records.start);
-            let notes = read.filter_map(|linked| match linked.record() {
-                Record::Note {
-                    topic: topic @ (Topic::Released | Topic::Resumed), time, ..
-                } => (time < times.start).then_some(topic),
-                _ => None,
-            });
-            notes.last()
-        };
-        self.lead_in.iter().find_map(last_word) == Some(Topic::Released)
+        let mut gaps = holes::noted_after(chain, &self.lead_out, records, times.end);
+        let is_released = holes::is_released_at(chain, &self.lead_in, records, times.start);
+        gaps.extend(is_released.then_some(Gap::Released));
+        chain.forget_runs();
+        gaps
     }
 
     /// The pages of `runs`, cut to `records`, without old values.
@@ -193,8 +189,8 @@ impl Pages {
                     gaps.push(Gap::Counted { count, from: time, until });
                     false
                 }
-                _ if *kinds == Kinds::Writes && is_about_release(&record) => {
-                    gaps.push(Gap::Released);
+                Record::Note { .. } if *kinds == Kinds::Writes => {
+                    gaps.extend(hole_in(&record));
                     false
                 }
                 _ => kinds.has_events(),

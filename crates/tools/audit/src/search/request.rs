@@ -47,6 +47,12 @@ pub struct Bounds {
     pub records: Range<u64>,
     /// The hash that the first of them must link to, when an earlier search is being continued.
     pub prev: Option<Hex<32>>,
+    /// How many records are known to be committed. A node gives its disk a moment to get them.
+    #[serde(default)]
+    pub owed: u64,
+    /// Another copy can be tried, so one that lacks records should say only that.
+    #[serde(default)]
+    pub may_decline: bool,
 }
 
 /// Which kinds of record a search finds.
@@ -151,10 +157,15 @@ impl Request {
 }
 
 impl Bounds {
+    /// How many records an earlier search has read, if it is being continued.
+    pub(super) fn read_before(&self) -> u64 {
+        self.prev.map_or(0, |_| self.records.start)
+    }
+
     /// Leaves out the records before `position`.
     pub(super) fn resume_at(&mut self, &Position { len, head, .. }: &Position) {
         if self.records.start <= len {
-            *self = Self { records: len..self.records.end, prev: head };
+            (self.records.start, self.prev) = (len, head);
         }
     }
 }
@@ -168,7 +179,7 @@ impl Default for Bounds {
 
 impl From<Range<u64>> for Bounds {
     fn from(records: Range<u64>) -> Self {
-        Self { records, prev: None }
+        Self { records, prev: None, owed: 0, may_decline: false }
     }
 }
 

@@ -68,7 +68,9 @@ impl RunningTallies {
                     kept.tallies += &new;
                     kept.unread.resume_at(&end);
                 }
-                Item::Gap(cell, Gap::Diverged) => _ = self.cells.remove(&*cell),
+                Item::Gap(cell, Gap::Diverged | Gap::Behind { .. } | Gap::Removed) => {
+                    _ = self.cells.remove(&*cell)
+                }
                 Item::Position(end) if end.is_last => {
                     let Some(kept) = self.cells.get_mut(&*end.cell) else { continue };
                     if !open.contains_key(&end.cell) {

@@ -60,7 +60,7 @@ impl Scan {
         damage: Option<Error>,
     ) -> Result<Self, Error> {
         let runs = pages.plan(&records)?;
-        let released = pages.begins_released(&records).then_some(Gap::Released);
+        let holes = pages.holes_around(&records);
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
@@ -76,16 +76,23 @@ impl Scan {
         let archived = archived.filter(|_| seek.is_none());
         let end = damage.map_or(Ok(Item::Position(position)), Err);
         let mut scan = Self { records, pass: Pass::of(runs), seek, ..Self::empty(pages, end) };
-        archived.into_iter().chain(released).for_each(|gap| scan.begin_with(gap));
+        archived.into_iter().chain(holes).for_each(|gap| scan.begin_with(gap));
         Ok(scan)
     }
 
     /// Says only that the chain isn't the one that an earlier search read.
     pub(super) fn diverged(pages: Pages) -> Self {
-        let end = Position { cell: pages.cell.clone(), len: 0, head: None, is_last: true };
+        let len = pages.resolver.chain.range().end;
+        let end = Position { cell: pages.cell.clone(), len, head: None, is_last: true };
         let mut scan = Self::empty(pages, Ok(Item::Position(end)));
         scan.begin_with(Gap::Diverged);
         scan
+    }
+
+    /// Says only that the copy has `gap`, so that another can be tried.
+    pub(super) fn declined(pages: Pages, gap: Gap) -> Self {
+        let cell = pages.cell.clone();
+        Self::empty(pages, Ok(Item::Declined(cell, gap)))
     }
 
     fn empty(pages: Pages, end: Result<Item, Error>) -> Self {

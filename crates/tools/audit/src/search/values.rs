@@ -6,7 +6,8 @@ use foldhash::HashMap;
 use qgate_chain::{Outcome, Record, Write};
 use qgate_modbus::{Span, Table};
 
-use super::item::{Resolution, is_about_release};
+use super::holes::hole_in;
+use super::item::Resolution;
 use super::room::{Budget, Room};
 
 /// What the last write left at an address. It is `None` if that write was in doubt or used masks.
@@ -120,7 +121,7 @@ impl Values {
 
 /// Whether the writes before a record say nothing of what any address holds after it.
 pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
-    is_about_release(record)
+    hole_in(record).is_some()
 }
 
 /// The addresses that a write names, if its function says.

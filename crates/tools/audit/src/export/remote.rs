@@ -1,0 +1,115 @@
+//! An export that a node makes for a command.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use qgate_config::{Plant, PublicKeys};
+
+use super::{Manifest, extent, lines, with_outcomes, write_within};
+use crate::chain::Chain;
+use crate::error::Error;
+use crate::jsonl;
+use crate::log::{Note, Query, Window};
+use crate::search::{Budget, Gap, Remote, Standing, reaches_archive};
+use crate::signers::Signers;
+use crate::source::{FLUSH_WAIT, Source};
+use crate::tags::Tags;
+use crate::verify::{self, Report};
+
+/// Nodes sign once a second, and ask each other as often.
+const SIGNATURES_WAIT: Duration = Duration::from_secs(4);
+
+/// What [`fetch`] wrote.
+#[derive(Debug)]
+pub struct Fetched {
+    /// Its check against the plant's keys.
+    pub report: Report,
+    /// How many of the window's records were left out because two nodes haven't signed them yet.
+    pub unsigned: u64,
+    /// Why the window may have still more records.
+    pub note: Option<Note>,
+}
+
+/// Has one of the cell's nodes make the export, adds `tags`, and checks it against the plant's keys
+/// as it goes to `out`. Once some of it has, no other node is asked.
+pub fn fetch(
+    remote: &Remote,
+    plant: &Plant,
+    cell: &str,
+    window: &Window,
+    tags: &Tags,
+    out: &mut dyn Write,
+) -> Result<Fetched, Error> {
+    window.check()?;
+    let keys = PublicKeys::load(plant)?;
+    let Standing { candidates, owed, doubt, .. } =
+        remote.standings(&[cell]).remove(cell).unwrap_or_default();
+    let fields = [
+        serde_urlencoded::to_string([("cell", cell), ("owed", &owed.to_string())]),
+        serde_urlencoded::to_string(window),
+    ];
+    let query = fields.map(|fields| fields.expect("every field is text or a number")).join("&");
+    let mut failures = Vec::new();
+    for node in candidates.into_iter().map(|candidate| candidate.node) {
+        match remote.nodes().ask(&node, "export", &query) {
+            Ok(answer) => {
+                let (place, mut unsigned) = (format!("the export from {node}"), 0);
+                let copied = lines(answer).enumerate().map(|(number, line)| {
+                    let mut line = line?;
+                    if number == 0 {
+                        (line, unsigned) = with_tags(&line, tags)?;
+                    }
+                    out.write_all(&line).map(|()| line)
+                });
+                let source = Source::of_export(&Path::new(&place).into(), copied)?;
+                out.flush()?;
+                source.check_plant(&keys)?;
+                source.named_cell(cell)?;
+                let report = verify::check_export(&source, Signers::of(plant, &keys, cell))?;
+                return Ok(Fetched { report, unsigned, note: doubt.map(|it| Note::new(cell, it)) });
+            }
+            Err(why) => failures.push(format!("{node}: {why}")),
+        }
+    }
+    Err(Error::Unanswered { cells: vec![cell.to_owned()], failures })
+}
+
+/// The first line with `tags`, and how many records it says were left out.
+fn with_tags(first_line: &[u8], tags: &Tags) -> io::Result<(Vec<u8>, u64)> {
+    let (mut manifest, mut line) = (serde_json::from_slice::<Manifest>(first_line)?, Vec::new());
+    manifest.tags = tags.listed_for(&manifest.signers.cell);
+    jsonl::write(&mut line, &manifest).map(|()| (line, manifest.left_out))
+}
+
+/// A node's side. It gives the window's newest writes a moment to get outcomes and signatures.
+pub(crate) fn answer(
+    source: &Source,
+    plant: &Plant,
+    query: &str,
+    out: &mut dyn Write,
+) -> Result<(), Error> {
+    let (owed, rest): (Vec<_>, Vec<_>) = query.split('&').partition(|it| it.starts_with("owed="));
+    let owed = owed.first().map_or(Ok(0), |pair| pair["owed=".len()..].parse());
+    let owed = owed.map_err(|_| Error::Refused("owed: write a whole number".into()))?;
+    let Query { cell, window, .. } = Query::from_url_query(&rest.join("&"))?;
+    let cell = cell.ok_or_else(|| Error::Refused("name a cell".into()))?;
+
+    let chain = source.chain_reaching(&cell, owed, Instant::now() + FLUSH_WAIT)?;
+    let held = chain.range();
+    if held.end < owed {
+        let note = Note::new(&cell, Gap::Behind { held: held.end, owed });
+        return Err(Error::Refused(note.to_string()));
+    } else if reaches_archive(&chain, window.indexes().start, window.times().as_ref())? {
+        return Err(Note::new(&cell, Gap::Archived { archived_before: held.start }).refusal());
+    }
+    let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
+    let wanted = extent(&chain, &window)?;
+    let is_signed = |chain: &Chain| {
+        let len = with_outcomes(chain, wanted.clone())?;
+        let is_reached = signers.prove(chain, len)?.first().is_some_and(|head| head.len >= len);
+        Ok(is_reached && chain.settled_len()? >= wanted.end)
+    };
+    let chain = source.await_chain(&cell, Instant::now() + SIGNATURES_WAIT, is_signed)?;
+    write_within(Budget::of_searches(), &chain, wanted, &signers, &Tags::default(), out).map(drop)
+}

@@ -1,0 +1,83 @@
+//! The times in which the controllers may have had writes that the chain lacks: a release, or an
+//! accepted loss. The note that says so is logged when it can be, which may be after that time.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use jiff::Timestamp;
+use qgate_chain::{Outcome, Record, Topic, WallTime};
+
+use super::item::Gap;
+use crate::chain::Chain;
+
+/// The gap that a record speaks of, if it is such a note.
+pub(super) fn hole_in(record: &Record<'_>) -> Option<Gap> {
+    match record {
+        Record::Note { topic: Topic::Released | Topic::Resumed, .. } => Some(Gap::Released),
+        Record::Note { topic: Topic::LossAccepted, .. } => Some(Gap::Lost),
+        _ => None,
+    }
+}
+
+/// Whether the cell was released at `start`. Such a cell logs little but hourly reminders, so one of
+/// those is in `runs`, which are the last before that time, newest first.
+pub(super) fn is_released_at(
+    chain: &Chain,
+    runs: &[u64],
+    records: &Range<u64>,
+    start: WallTime,
+) -> bool {
+    // Damage out here is an error only for a search that covers it.
+    let last_word = |&index: &u64| {
+        let may_have = chain.may_have(index, |record| hole_in(record) == Some(Gap::Released));
+        let run = chain.run(may_have.ok()?.then_some(index)?).ok()?;
+        let read = run.iter().filter(|linked| linked.index >= records.start);
+        let notes = read.filter_map(|linked| match linked.record() {
+            Record::Note { topic: topic @ (Topic::Released | Topic::Resumed), time, .. } => {
+                (time < start).then_some(topic)
+            }
+            _ => None,
+        });
+        notes.last()
+    };
+    runs.iter().find_map(last_word) == Some(Topic::Released)
+}
+
+/// The holes that began before `end` and are noted after it, in `runs`. It reads only until a later
+/// write has been forwarded, since the cell had a quorum by then, and had logged what it owed.
+pub(super) fn noted_after(
+    chain: &Chain,
+    runs: &[u64],
+    records: &Range<u64>,
+    end: WallTime,
+) -> Vec<Gap> {
+    let (mut gaps, mut later_writes) = (Vec::new(), BTreeSet::new());
+    for run in runs.iter().map_while(|&index| chain.run(index).ok()) {
+        for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
+            let record = linked.record();
+            let is_later = record.time().is_some_and(|time| time >= end);
+            match record {
+                Record::Write(_) if is_later => _ = later_writes.insert(linked.index),
+                Record::Outcomes(mut outcomes) => {
+                    let is_sent = |outcome| matches!(outcome, Outcome::Forwarded { .. });
+                    if outcomes.any(|(of, outcome)| later_writes.contains(&of) && is_sent(outcome))
+                    {
+                        return gaps;
+                    }
+                }
+                Record::Note { topic, text, .. } if is_later => {
+                    let reaches_back = topic == Topic::LossAccepted || names_time_before(text, end);
+                    gaps.extend(hole_in(&record).filter(|gap| reaches_back && !gaps.contains(gap)));
+                }
+                _ => {}
+            }
+        }
+    }
+    gaps
+}
+
+/// A note on a release says when that began.
+fn names_time_before(text: &str, end: WallTime) -> bool {
+    let mut times = text.split([' ', ',']).filter_map(|word| word.parse::<Timestamp>().ok());
+    times.any(|time| time.as_microsecond() < end.0)
+}

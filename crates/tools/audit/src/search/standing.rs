@@ -1,0 +1,185 @@
+//! What a reader of a live plant is owed, which it finds out before it reads anything.
+//!
+//! The cells come from the plant file and the roster, and each one's length from the nodes that
+//! keep it. Only a copy that reaches that length can give a whole answer.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
+use std::thread;
+use std::time::Duration;
+
+use qgate_config::Plant;
+use qgate_config::keys::Roster;
+
+use super::item::Gap;
+use crate::error::Error;
+
+/// A cell that is between two leaders has one again after this.
+const ELECTION_PAUSE: Duration = Duration::from_millis(200);
+
+/// How a plant's nodes are reached.
+pub trait Nodes: Send + Sync {
+    /// What each of `nodes` says of the chains that it keeps.
+    fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account>;
+
+    /// Whether new accounts could say more than the last.
+    fn are_accounts_fresh(&self) -> bool {
+        true
+    }
+
+    /// Those of `nodes` that don't even accept a connection. They are tried all at once.
+    fn dead_among(&self, _nodes: &[&str]) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
+
+    /// Reads `node`'s answer to a query of one of its audit routes, or says why there is none.
+    fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String>;
+}
+
+/// What a node says of the chains that it keeps.
+#[derive(Clone, Debug)]
+pub enum Account {
+    /// Its replica of each cell. A cell that has moved away isn't among them.
+    Keeps(BTreeMap<String, Replica>),
+    /// It kept the question waiting.
+    Silent,
+    /// It couldn't be asked, or gave no usable answer.
+    Failed,
+}
+
+/// One node's replica of a cell's chain.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Replica {
+    /// Whether the node takes a full part in a quorum.
+    pub has_quorum: bool,
+    /// Whether it is the leader.
+    pub leads: bool,
+    /// Whether it has found damage in its history.
+    pub is_damaged: bool,
+    /// How many records it knows to be committed. Its disk may have fewer.
+    pub committed: u64,
+    /// How many records it has, committed or not.
+    pub len: u64,
+}
+
+/// Where to read one cell, and how much there is.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Standing {
+    /// The nodes to try, best first.
+    pub(crate) candidates: Vec<Candidate>,
+    /// How many records are known to be committed.
+    pub(crate) owed: u64,
+    /// No committed record lies beyond this length, since two nodes of a quorum would have it.
+    pub(crate) ceiling: Option<u64>,
+    /// Why there may be more than `owed`.
+    pub(crate) doubt: Option<Gap>,
+}
+
+/// A node that may have a cell's chain.
+#[derive(Clone, Debug)]
+pub(crate) struct Candidate {
+    pub(crate) node: String,
+    /// It has a quorum and a sound copy.
+    pub(crate) is_fit: bool,
+    /// It says that it keeps the cell.
+    pub(crate) keeps: bool,
+}
+
+/// Every cell that a plant has had, and where it is expected.
+pub(super) struct Homes {
+    /// Each cell's nodes, as far as the plant file still lists them.
+    pub(super) cells: BTreeMap<String, Vec<String>>,
+    nodes: Vec<String>,
+}
+
+impl Homes {
+    pub(super) fn of(plant: &Plant) -> Result<Self, Error> {
+        let roster = Roster::load(&plant.keys)?.unwrap_or_default();
+        let listed = |nodes: &[String; 3]| {
+            Vec::from_iter(nodes.iter().filter(|node| plant.node(node).is_some()).cloned())
+        };
+        let placed = roster.cells().map(|(cell, it)| (cell.to_owned(), listed(&it.nodes)));
+        let mut cells = BTreeMap::from_iter(placed);
+        for cell in &plant.cells {
+            // The roster is behind the file if it names nodes that have left.
+            if cells.get(&cell.name).is_none_or(|nodes| nodes.len() < cell.nodes.len()) {
+                cells.insert(cell.name.clone(), cell.nodes.to_vec());
+            }
+        }
+        Ok(Self { cells, nodes: plant.nodes.iter().map(|node| node.name.clone()).collect() })
+    }
+
+    /// Asks the cells' nodes. If that leaves a doubt, it asks every node, since a cell may have
+    /// moved without this machine's knowledge.
+    pub(super) fn standings(
+        &self,
+        nodes: &dyn Nodes,
+        cells: &[&str],
+    ) -> BTreeMap<String, Standing> {
+        let expected = cells.iter().flat_map(|cell| self.home(cell)).map(String::as_str);
+        let mut accounts = nodes.accounts(&Vec::from_iter(BTreeSet::from_iter(expected)));
+        let is_open = |cell: &&str| self.standing(cell, &accounts).doubt == Some(Gap::NoQuorum);
+        let is_unknown = |cell: &&str| !self.cells.contains_key(*cell);
+        if nodes.are_accounts_fresh() && cells.iter().any(|it| is_unknown(it) || is_open(it)) {
+            thread::sleep(ELECTION_PAUSE);
+            let awake = self.nodes.iter().filter(|node| !is_silent(&accounts, node));
+            let again = nodes.accounts(&Vec::from_iter(awake.map(String::as_str)));
+            accounts.extend(again);
+        }
+        // A search would wait for a dead cell's nodes one after another.
+        let homes = cells.iter().map(|cell| self.home(cell));
+        let silent = homes.filter(|home| home.iter().all(|node| is_silent(&accounts, node)));
+        let silent = BTreeSet::from_iter(silent.flatten().map(String::as_str));
+        let dead = nodes.dead_among(&Vec::from_iter(silent));
+        let standing = |&cell: &&str| {
+            let mut standing = self.standing(cell, &accounts);
+            standing.candidates.retain(|candidate| !dead.contains(&candidate.node));
+            (cell.to_owned(), standing)
+        };
+        cells.iter().map(standing).collect()
+    }
+
+    fn home(&self, cell: &str) -> &[String] {
+        self.cells.get(cell).map_or(&[], Vec::as_slice)
+    }
+
+    fn standing(&self, cell: &str, accounts: &BTreeMap<String, Account>) -> Standing {
+        let replica = |node: &String| match accounts.get(node)? {
+            Account::Keeps(cells) => cells.get(cell).copied(),
+            Account::Silent | Account::Failed => None,
+        };
+        let keepers = accounts.keys().filter(|node| replica(node).is_some());
+        let mut nodes = Vec::from_iter(BTreeSet::from_iter(keepers.chain(self.home(cell))));
+        let replicas = Vec::from_iter(nodes.iter().filter_map(|node| replica(node)));
+        let in_quorum = || replicas.iter().filter(|replica| replica.has_quorum);
+        // A follower alone may be far behind the other two, and not know it.
+        let is_vouched = in_quorum().any(|replica| replica.leads || replicas.len() > 1);
+        let has_left = replicas.is_empty() && self.home(cell).len() < 2;
+        let mut lens = Vec::from_iter(in_quorum().map(|replica| replica.len));
+        lens.sort_unstable();
+
+        let is_fit =
+            |node: &String| replica(node).is_some_and(|it| it.has_quorum && !it.is_damaged);
+        // Among fit copies, the leader's comes last, since it has the most to do.
+        nodes.sort_by_key(|node| {
+            let leads = is_fit(node) && replica(node).is_some_and(|it| it.leads);
+            (!is_fit(node), leads, Reverse(replica(node).map(|it| it.committed)))
+        });
+        let candidate = |node: &String| Candidate {
+            node: node.clone(),
+            is_fit: is_fit(node),
+            keeps: replica(node).is_some(),
+        };
+        Standing {
+            candidates: nodes.into_iter().map(candidate).collect(),
+            owed: in_quorum().map(|replica| replica.committed).max().unwrap_or(0),
+            ceiling: lens.get(1).copied(),
+            doubt: (!is_vouched).then_some(if has_left { Gap::Removed } else { Gap::NoQuorum }),
+        }
+    }
+}
+
+fn is_silent(accounts: &BTreeMap<String, Account>, node: &str) -> bool {
+    matches!(accounts.get(node), Some(Account::Silent))
+}
