@@ -17,7 +17,8 @@ pub(crate) const ADDRESSES_MAX: usize = 4096;
 pub struct Members {
     /// Their names.
     pub nodes: [String; 3],
-    /// The index of that record.
+    /// The index of that record, or its origin's sequence if that is greater. So it rises with each
+    /// move, even after a restore has set the chain back behind an earlier one.
     pub since: u64,
 }
 
@@ -73,9 +74,9 @@ impl Assignments {
     /// Folds in the record at `index`.
     pub(crate) fn apply(&mut self, record: &Record<'_>, index: u64) {
         match *record {
-            Record::Members { nodes, .. } => {
-                self.members =
-                    Some(Box::new(Members { nodes: nodes.map(str::to_owned), since: index }));
+            Record::Members { origin, nodes, .. } => {
+                let (nodes, since) = (nodes.map(str::to_owned), index.max(origin.sequence));
+                self.members = Some(Box::new(Members { nodes, since }));
             }
             Record::Address { address, holder, .. } => {
                 self.holders.retain(|earlier| earlier.address != address);

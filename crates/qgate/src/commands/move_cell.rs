@@ -15,6 +15,8 @@ use qgate_config::{Cell, Plant};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long the cell may go without the old node before that takes its place again.
 const STEP_TIME_MAX: Duration = Duration::from_secs(2);
+/// A node gives one try at a connection only two deadlines, which a busy machine can miss.
+const LINK_TIME_MAX: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// Move a running cell, with its chain, to the nodes that the plant file now names
@@ -71,8 +73,7 @@ impl Move<'_> {
                 return self.cell.nodes.iter().try_for_each(|node| self.await_member(node));
             };
             self.replace(&old, new)?;
-            let Placement { nodes, since, .. } = &self.placement;
-            println!("{}: record {since} names {}", self.cell.name, nodes.join(", "));
+            println!("{}: the chain now names {}", self.cell.name, self.placement.nodes.join(", "));
         }
     }
 
@@ -92,6 +93,9 @@ impl Move<'_> {
         stayers.iter().try_for_each(|node| self.await_member(node))?;
         self.check_plant_file(new)?;
         self.order(new, MoveStep::Prepare).with_context(|| format!("{new} can't take the cell"))?;
+        // The old node doesn't come back once it has been replaced.
+        self.check_links(new, &stayers)?;
+        stayers.iter().try_for_each(|node| self.check_links(node, &[new.to_owned()]))?;
 
         // If it doesn't answer, the leader checks that it's really gone.
         self.order(old, MoveStep::Leave).ok();
@@ -162,6 +166,15 @@ impl Move<'_> {
             }
             thread::sleep(RETRY_AFTER);
         }
+    }
+
+    fn check_links(&self, node: &str, peers: &[String]) -> anyhow::Result<()> {
+        let started = Instant::now();
+        while let Err(error) = self.order(node, MoveStep::Reach(peers.to_vec())) {
+            ensure!(started.elapsed() < LINK_TIME_MAX, "asking {node} to try its links: {error}");
+            thread::sleep(RETRY_AFTER);
+        }
+        Ok(())
     }
 
     fn check_plant_file(&self, node: &str) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ use std::thread;
 
 use qgate_admin::Client;
 use qgate_config::Node;
-use qgate_config::keys::{MoveOrder, MoveStep, Roster};
+use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
 
 use crate::rig::{QGATE, Rig, Running, eventually};
 
@@ -61,6 +61,13 @@ impl Site {
 
     fn move_cell(&self) -> Output {
         self.qgate("move").args(["--cell", &self.rig.plant.cells[0].name]).output().unwrap()
+    }
+
+    fn accept_loss(&self) {
+        eventually(|| {
+            let output = self.qgate("accept-loss").arg("--all").output().unwrap();
+            output.status.success().then_some(()).ok_or(format!("{output:?}"))
+        });
     }
 
     fn await_cells(&self, node: usize, count: usize) {
@@ -224,4 +231,106 @@ fn a_node_that_cannot_save_its_roster_turns_stations_away_and_says_why() {
     assert!(!placement.has(&site.rig.plant.nodes[0].name));
     site.rig.station(3, 0).set(3);
     assert_eq!(site.rig.devices[0].values(), [1, 2, 3]);
+}
+
+#[test]
+fn no_node_leaves_for_one_that_its_peers_cannot_reach() {
+    let mut site = Site::start(1);
+    // It shows its peers a key that they haven't been given.
+    site.added[0] = None;
+    assert_succeeds(
+        Command::new(QGATE)
+            .args(["key", "replace", "--node", "added9"])
+            .arg(site.rig.plant_file())
+            .output()
+            .unwrap(),
+    );
+    site.added[0] = Some(site.run(3));
+    site.await_cells(3, 0);
+    let output = site.move_cell();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("gets no link"), "{output:?}");
+    site.rig.cluster.nodes[2].kill();
+    let name = site.rig.plant.nodes[2].name.clone();
+    site.rig.await_snapshot(0, |it| {
+        it.cells[0].status.writable && it.cells[0].status.leader.as_ref() != Some(&name)
+    });
+    site.rig.station(0, 0).set(2);
+}
+
+#[test]
+fn a_loss_can_be_accepted_while_a_move_is_pending() {
+    let mut site = Site::start(3);
+    site.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    for node in &mut site.rig.cluster.nodes[..2] {
+        std::fs::remove_dir_all(&node.data).unwrap();
+        node.start().unwrap();
+    }
+    site.accept_loss();
+    site.await_cells(2, 1);
+    site.rig.station(2, 0).set(2);
+}
+
+#[test]
+fn a_node_that_awaits_its_replacement_can_be_declared_lost() {
+    let mut site = Site::start(1);
+    site.rig.cluster.nodes[0].kill();
+    let lost = &site.rig.plant.nodes[0].name;
+    eventually(|| {
+        let output = site.qgate("declare-lost").args(["--node", lost]).output().unwrap();
+        let is_done = String::from_utf8_lossy(&output.stdout).contains("is declared lost");
+        is_done.then_some(()).ok_or(format!("{output:?}"))
+    });
+}
+
+#[test]
+fn a_cell_that_was_restored_to_before_its_move_can_move_again() {
+    let mut site = Site::start(1);
+    site.await_signed(&[1]);
+    let cell = site.rig.plant.cells[0].name.clone();
+    let archive = tempfile::tempdir().unwrap();
+    let mut command = site.qgate("archive");
+    assert_succeeds(command.arg(site.data(1)).arg("--to").arg(archive.path()).output().unwrap());
+    let mut station = site.rig.station(1, 0);
+    (2..200).for_each(|value| station.set(value));
+    assert_succeeds(site.move_cell());
+
+    site.added[0] = None;
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    for node in 0..4 {
+        std::fs::remove_dir_all(site.data(node)).unwrap();
+    }
+    for histories in (1..4).map(|node| site.data(node).join("history")) {
+        std::fs::create_dir_all(&histories).unwrap();
+        let mut copy = Command::new("cp");
+        assert_succeeds(
+            copy.arg("-r").arg(archive.path().join(&cell)).arg(histories).output().unwrap(),
+        );
+    }
+    site.rig.plant.cells[0].nodes[0] = site.rig.plant.nodes[0].name.clone();
+    site.rig.save();
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    site.added[0] = Some(site.run(3));
+    site.accept_loss();
+    site.await_cells(0, 0);
+    assert_succeeds(site.move_cell());
+    site.rig.station(0, 0).set(200);
+    site.await_signed(&[0, 1, 2]);
+}
+
+#[test]
+fn changes_to_the_roster_that_run_side_by_side_all_count() {
+    let rig = Rig::prepare();
+    let cells = Vec::from_iter((0..16).map(|number| format!("c{number}")));
+    thread::scope(|scope| {
+        for (cell, plant) in cells.iter().zip(std::iter::repeat(&rig.plant)) {
+            let placement = Placement::new(plant.cells[0].nodes.clone(), 1);
+            let note = move |roster: &mut Roster| {
+                roster.note_placement(cell, placement);
+                Ok(())
+            };
+            scope.spawn(move || Roster::update(plant, note).unwrap());
+        }
+    });
+    let roster = Roster::load(&rig.plant.keys).unwrap().unwrap();
+    assert!(cells.iter().all(|cell| roster.placement(cell).is_some()));
 }

@@ -45,7 +45,8 @@ fn new_nodes_beside_the_old_leave_the_cell_where_it_is() {
     for node in 3..6 {
         await_snapshot(&plant, node, |it| it.cells.is_empty() && !it.plant_digest.is_empty());
     }
-    assert_eq!(qgate("status", &file).output().unwrap().status.code(), Some(1));
+    let status = assert_succeeds(qgate("status", &file));
+    assert!(status.contains("runs on other nodes") && !status.contains("refused"), "{status}");
 
     // An old node keeps the cell too, through a restart on the new file.
     rig.plant = plant;

@@ -6,7 +6,7 @@ use std::process::Command;
 use qgate_admin::Client;
 use serde_json::Value;
 
-use crate::rig::{QGATE, Rig, eventually, write};
+use crate::rig::{Device, QGATE, Rig, eventually, write};
 
 /// The exit code, and all that was printed.
 fn release(rig: &Rig, options: &[&str]) -> (Option<i32>, String) {
@@ -100,4 +100,19 @@ fn a_release_needs_no_quorum_and_its_end_needs_one() {
     eventually(|| {
         Some(status()).filter(|it| !it.status.success()).map_or(Ok(()), |it| Err(format!("{it:?}")))
     });
+}
+
+#[test]
+fn the_port_of_a_released_cell_opens_for_the_next_cell_that_gets_it() {
+    let mut rig = Rig::start();
+    assert_eq!(release(&rig, &[]).0, Some(0));
+    let cell = &mut rig.plant.cells[0];
+    cell.name = "successor".into();
+    cell.controllers.truncate(1);
+    cell.controllers[0].address.port += 7;
+    let device = Device::start(&cell.controllers[0]);
+    crate::one_chain::change(&rig, &[]);
+    rig.await_snapshot(0, |it| it.cell("successor").is_some_and(|it| it.status.writable));
+    rig.station(0, 0).set(1);
+    assert_eq!(device.values(), [1]);
 }

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Placement {
     /// Their names. A move puts the new node in the old one's position.
     pub nodes: [String; 3],
-    /// The index of the record that named these nodes, or 0 if the cell has never moved.
+    /// Rises with each move, from 0. It's the index of the record that named these nodes, unless a
+    /// restore had set the chain back behind an earlier one.
     pub since: u64,
     /// The nodes that have left, each with the index of the record that replaced it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -35,6 +36,8 @@ pub enum MoveStep {
     Stay,
     /// Check that it could take the cell on.
     Prepare,
+    /// Check that it can connect to these nodes, and then do as for [`Self::Stay`].
+    Reach(Vec<String>),
     /// Hand the cell over and stop guarding it, until a reload or a restart.
     Leave,
     /// As the leader, put one node in the place of another that has left.

@@ -61,9 +61,7 @@ impl Consensus {
             return Err(MoveError::NotLeader);
         }
         let logged = self.tip().and_then(Summary::members);
-        if logged.is_some_and(|it| it.since > self.members.since)
-            || self.log().len() <= self.members.since
-        {
+        if logged.is_some_and(|it| it.since > self.members.since) {
             return Err(MoveError::UnderWay);
         }
         let has_left = |&peer: &PeerIndex| {
@@ -77,8 +75,10 @@ impl Consensus {
         }
         let members = self.members.nodes.clone();
         let nodes = members.each_ref().map(|node| if node == old { new } else { node });
-        // It's never proposed again, so it stands outside this process's sequence of records.
-        let (origin, time) = (Origin { incarnation: host.draw(), sequence: 0 }, host.now.wall);
+        // It's never proposed again, so it stands outside this process's sequence of records. Its own
+        // sequence puts it after the last move, whose record a restore may have lost.
+        let origin = Origin { incarnation: host.draw(), sequence: self.members.since + 1 };
+        let time = host.now.wall;
         self.propose_record(host, &Record::Members { origin, time, nodes });
         Ok(())
     }
@@ -96,7 +96,8 @@ impl Consensus {
         if members.since <= self.members.since {
             return;
         }
-        let has_record = self.phase() == Phase::Active && self.log().len() > members.since;
+        let has_record = self.phase() == Phase::Active
+            && (self.log().len() > members.since || self.log().tip().members() == Some(&members));
         let peers = peers_among(host, &members.nodes);
         self.members = members;
         self.changes.push_back(Change::Moved);

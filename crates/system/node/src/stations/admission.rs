@@ -53,7 +53,10 @@ impl Stations {
         for plan in plans {
             let socket = plan.listener.socket.as_raw_fd();
             let slot = self.ports.insert(Port::new(plan));
-            if !self.ports[slot].is_listening() {
+            // The socket's former port may have shut it.
+            let socket_listens =
+                socket2::SockRef::from(&self.ports[slot].plan.listener.socket).is_listener()?;
+            if !(self.ports[slot].is_listening() && socket_listens) {
                 self.ports[slot].serve(None);
             }
             let token = EventSource::Port(slot).into();

@@ -47,7 +47,9 @@ impl Client {
 
     /// Asks all nodes at once how they are. Those that don't answer cost 1.5 s together.
     pub fn overview(&self) -> Overview {
-        Overview::new(&self.plant, &self.reports())
+        // If the roster can't place the cells, the nodes' reports say what is amiss.
+        let placed = Plant::clone(&self.plant).placed().ok();
+        Overview::during_moves(&self.plant, placed.as_ref().unwrap_or(&self.plant), &self.reports())
     }
 
     /// What [`Self::overview`] is made from.

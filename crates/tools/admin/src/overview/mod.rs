@@ -125,6 +125,20 @@ impl Overview {
         Self::with_fingerprint(plant, plant.fingerprint().to_string(), reports)
     }
 
+    /// The same for a `file` whose cells are where `placed` has them.
+    pub(crate) fn during_moves(file: &Plant, placed: &Plant, reports: &Reports) -> Self {
+        let mut overview = Self::with_fingerprint(placed, file.fingerprint().to_string(), reports);
+        for ((wanted, cell), state) in file.cells.iter().zip(&placed.cells).zip(&mut overview.cells)
+        {
+            let leaving = Vec::from_iter(cell.nodes.iter().filter(|node| !wanted.has_node(node)));
+            if !leaving.is_empty() {
+                state.health = Health::Critical;
+                problems::add_pending_move(&mut overview.problems, &cell.name, &leaving);
+            }
+        }
+        overview
+    }
+
     /// For a large plant, taking its fingerprint costs more than all the rest.
     pub(crate) fn with_fingerprint(plant: &Plant, fingerprint: String, reports: &Reports) -> Self {
         let views: Vec<_> = plant.cells.iter().map(|cell| Views::of(cell, reports)).collect();

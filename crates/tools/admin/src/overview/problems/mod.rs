@@ -18,6 +18,9 @@ use crate::ClientError;
 const REPLACE_LAST: &str = "If the machine is broken, move its disk to another. Start a node on an \
     empty folder only if its disk is destroyed, and never on a backup, which would hide what is lost.";
 
+const ELSEWHERE: &str = "A cell runs on other nodes than the plant file names";
+const MOVE_IT: &str = "Run `qgate move PLANT --cell NAME`, or put the old names back.";
+
 /// One kind of trouble, with everything that has it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Problem {
@@ -69,6 +72,16 @@ pub(super) fn find(
     found.losses(cells);
     found.problems.sort_by_key(|problem| problem.severity);
     found.problems
+}
+
+/// Adds a cell that has yet to be moved off the `leaving` nodes.
+pub(super) fn add_pending_move(problems: &mut Vec<Problem>, cell: &str, leaving: &[&String]) {
+    let by_title = problems.iter().map(|it| it.title.clone()).zip(0..).collect();
+    let mut found = Found { problems: std::mem::take(problems), by_title };
+    let problem = found.add(Health::Critical, ELSEWHERE, MOVE_IT).cell(cell);
+    problem.nodes.extend(leaving.iter().copied().cloned());
+    *problems = found.problems;
+    problems.sort_by_key(|problem| problem.severity);
 }
 
 #[derive(Default)]

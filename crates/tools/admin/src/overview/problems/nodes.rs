@@ -2,7 +2,7 @@
 
 use qgate_config::{FencePolicy, Plant};
 
-use super::{Found, REPLACE_LAST};
+use super::{ELSEWHERE, Found, MOVE_IT, REPLACE_LAST};
 use crate::overview::Health::{Critical, Warning};
 use crate::{ClientError, FenceMode, Report};
 
@@ -75,9 +75,7 @@ impl Found {
         }
         let is_elsewhere = |name: &str| plant.cell(name).is_some_and(|cell| !cell.has_node(node));
         for cell in snapshot.cells.iter().filter(|cell| is_elsewhere(&cell.name)) {
-            let title = "A cell runs on other nodes than the plant file names";
-            let advice = "Run `qgate move PLANT --cell NAME`, or put the old names back.";
-            self.add(Critical, title, advice).node(node).cell(&cell.name);
+            self.add(Critical, ELSEWHERE, MOVE_IT).node(node).cell(&cell.name);
         }
     }
 }
