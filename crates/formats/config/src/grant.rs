@@ -65,10 +65,10 @@ impl Controller {
             // With four bytes to a register, a device that goes by the bytes writes twice as many.
             Some(span) => match pdu[0] {
                 function::WRITE_COILS => (span, word(3)?),
+                function::WRITE_REGISTER => (span, (pdu.len() as u16 - 3) / 2),
                 function::WRITE_REGISTERS => (span, u16::from(pdu[5]) / 2),
                 function::WRITE_READ_REGISTERS => {
-                    let read = Span::new(span.table, word(1)?, word(3)?);
-                    if self.logged_reads.iter().any(|logged| logged.overlaps(&read)) {
+                    if self.logs_read(span.table, pdu) {
                         return None;
                     }
                     (span, u16::from(pdu[9]) / 2)

@@ -287,11 +287,28 @@ impl Controller {
         if self.enron { Dialect::Enron } else { Dialect::Standard }
     }
 
+    /// Whether a reply is known by its transaction id.
+    pub fn has_ids(&self) -> bool {
+        (self.protocol, self.match_replies, self.fixed_transaction)
+            == (Protocol::Tcp, MatchReplies::Id, None)
+    }
+
     /// Like [`qgate_modbus::classify`], but a read of [`Self::logged_reads`] counts as a write.
     pub fn classify(&self, pdu: &[u8]) -> Result<Access, Malformed> {
         let access = self.dialect().classify(pdu)?;
-        let logged = |logged| Span::read_by(pdu).is_some_and(|read| read.overlaps(logged));
-        Ok(if self.logged_reads.iter().any(logged) { Access::Write } else { access })
+        let is_logged = !self.logged_reads.is_empty()
+            && Span::read_by(pdu).is_some_and(|read| self.logs_read(read.table, pdu));
+        Ok(if is_logged { Access::Write } else { access })
+    }
+
+    /// Whether a well-formed request with function 1 to 4 or 23 reads any of [`Self::logged_reads`].
+    /// A device may wrap around at the end of a table.
+    pub(crate) fn logs_read(&self, table: Table, pdu: &[u8]) -> bool {
+        let [start, count] = [1, 3].map(|at| u16::from_be_bytes([pdu[at], pdu[at + 1]]));
+        let (last, wraps) = start.overflowing_add(count.saturating_sub(1));
+        let wrapped = wraps.then_some(Span { table, start: 0, last });
+        let mut parts = [Span::new(table, start, count)].into_iter().chain(wrapped);
+        parts.any(|part| self.logged_reads.iter().any(|logged| logged.overlaps(&part)))
     }
 
     /// The request that reads [`Self::probe`].

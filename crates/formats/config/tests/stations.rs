@@ -1,6 +1,7 @@
 //! Who may read, and who may write what.
 
 use qgate_config::{Draft, Plant, PlantError};
+use qgate_modbus::{Span, Table};
 
 const PLANT: &str = include_str!("plant.toml");
 const STATIONS: &str = r#"
@@ -82,6 +83,27 @@ fn a_read_with_effects_needs_a_rule_like_a_write() {
     let plant = parse(&STATIONS.replace("*/mixer unit 3", "paint/mixer input 100-109")).unwrap();
     let reads = |host, count| admits(&plant, host, ("mixer", 1), &[4, 0, 100, 0, count]);
     assert!(reads("10.0.3.7", 10) && !reads("10.0.3.7", 11) && !reads("10.0.3.8", 1));
+}
+
+#[test]
+fn a_read_that_wraps_around_into_a_logged_range_needs_a_rule() {
+    let mut plant = parse(STATIONS).unwrap();
+    let oven = &mut plant.cells[0].controllers[0];
+    oven.logged_reads = vec![Span::new(Table::HoldingRegisters, 2, 2)];
+    for (count, expected) in [(4, true), (5, false)] {
+        let read = [3, 0xff, 0xfe, 0, count];
+        let both = [23, 0xff, 0xfe, 0, count, 0, 40, 0, 1, 2, 0, 0];
+        assert_eq!(admits(&plant, "10.0.3.8", ("oven", 1), &read), expected);
+        assert_eq!(admits(&plant, "10.0.3.7", ("oven", 1), &both), expected);
+    }
+}
+
+#[test]
+fn enron_s_function_6_with_four_bytes_counts_as_two_registers() {
+    let mut plant = parse(STATIONS).unwrap();
+    plant.cells[0].controllers[0].enron = true;
+    let writes = |address| admits(&plant, "10.0.3.7", ("oven", 1), &[6, 0, address, 1, 2, 3, 4]);
+    assert!(writes(58) && !writes(59));
 }
 
 #[test]

@@ -24,6 +24,9 @@ pub const ENCAPSULATED: u8 = 43;
 
 /// The second byte of an [`ENCAPSULATED`] request that reads the device's identification.
 pub const DEVICE_IDENTIFICATION: u8 = 14;
+/// How the request begins after which a device answers nothing, and heeds only the next one here.
+pub const LISTEN_ONLY: [u8; 3] = [DIAGNOSTICS, 0, 4];
+pub const RESTART_COMMUNICATIONS: [u8; 3] = [DIAGNOSTICS, 0, 1];
 /// Set in a reply's function code if the reply is an exception.
 pub const EXCEPTION_BIT: u8 = 0x80;
 

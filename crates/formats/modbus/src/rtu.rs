@@ -43,6 +43,24 @@ impl<'a> Frame<'a> {
         })
     }
 
+    /// Like [`Self::parse_reply`], for a reply without a fixed layout that is all of `stream` but
+    /// for some zeros.
+    ///
+    /// A frame passes its CRC again with each zero behind it, so its own bytes can't say where it
+    /// ends. Of the ends that pass, this takes the last that leaves room for the usual `padding`.
+    pub fn parse_padded_reply(stream: &'a [u8], padding: usize) -> Result<Option<Self>, Error> {
+        let zeros = stream.iter().rev().take_while(|&&byte| byte == 0).count();
+        let ends = stream.len() - zeros..=stream.len();
+        let frames = ends.filter_map(|end| Self::parse_reply(&stream[..end]).ok()?);
+        let best =
+            frames.reduce(
+                |best, longer| {
+                    if longer.wire_len() + padding <= stream.len() { longer } else { best }
+                },
+            );
+        best.map_or_else(|| Self::parse_reply(stream), |frame| Ok(Some(frame)))
+    }
+
     /// Like [`Self::parse_reply`], for the server's side of the stream.
     pub fn parse_request(stream: &'a [u8]) -> Result<Option<Self>, Error> {
         Self::parse_request_in(Dialect::Standard, stream)

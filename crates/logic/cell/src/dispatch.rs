@@ -44,6 +44,8 @@ pub struct Backlog {
     pub due_at: Instant,
     /// Whether this node leads, and so may use all the connections that the device allows.
     pub leads: bool,
+    /// Whether the cell is past its first term, and so may have had another leader.
+    pub has_predecessor: bool,
     /// Whether another node may have taken the lead without this one's help.
     pub is_deposed: bool,
 }
@@ -55,8 +57,8 @@ pub enum Dispatch<W = Permit, P = Poll> {
     Write(W),
     /// A read. Report its end with `Engine::handle_poll_result`.
     Poll(P),
-    /// An earlier leader may have left a write unread in the device. Accept no write until the
-    /// device has answered a read that is sent from now on.
+    /// An earlier leader may have left a write unread in the device. Accept no write until
+    /// reads that are sent from now on show that it is gone.
     Probe {
         /// The unit id of that write.
         unit: u8,

@@ -1,10 +1,11 @@
-//! A device's framing: where a reply ends, and which request it belongs to.
+//! A device's framing: how a request is sent, and where a reply ends.
 
-use qgate_config::{Controller, MatchReplies, Protocol};
+use qgate_cell::Instant;
+use qgate_config::{Controller, Protocol};
 use qgate_modbus::function::*;
 use qgate_modbus::{
-    Dialect, Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, Length, PDU_LEN_MAX,
-    may_confirm_itself, reply_length_fits, rtu,
+    Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, Length, PDU_LEN_MAX, may_confirm_itself,
+    reply_length_fits, rtu,
 };
 
 /// How requests and replies look on one connection.
@@ -26,8 +27,11 @@ pub(crate) enum Parsed<'a> {
         length: usize,
         padding: usize,
     },
-    /// A frame that is whole by its header, and short by its layout. The rest may yet come.
-    Short(Frame<'a>),
+    /// A frame of `length` bytes that is whole by its header or its CRC, though more of it may yet come.
+    Short {
+        frame: Frame<'a>,
+        length: usize,
+    },
     /// This many bytes that a serial adapter has sent back.
     Echo(usize),
     /// This many bytes of noise.
@@ -46,10 +50,10 @@ pub(crate) enum Garbled {
 
 impl Codec {
     pub(crate) fn of(controller: &Controller) -> Self {
-        match (controller.protocol, controller.match_replies, controller.fixed_transaction) {
-            (Protocol::RtuOverTcp, ..) => Self::Rtu,
-            (Protocol::Tcp, MatchReplies::Id, None) => Self::Ids,
-            (Protocol::Tcp, _, fixed) => Self::Order(fixed),
+        match controller.protocol {
+            _ if controller.has_ids() => Self::Ids,
+            Protocol::Tcp => Self::Order(controller.fixed_transaction),
+            Protocol::RtuOverTcp => Self::Rtu,
         }
     }
 
@@ -64,21 +68,16 @@ impl Codec {
         }
     }
 
+    /// An id to count on from. A late reply may come on another node's connection, so no two nodes
+    /// should count alike, and no two read the very same time.
+    pub(crate) fn first_transaction(now: Instant) -> u16 {
+        (now.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
+    }
+
     pub(crate) fn encode(self, request: Frame<'_>, out: &mut Vec<u8>) {
         match self {
             Self::Rtu => rtu::Frame { unit: request.unit, pdu: request.pdu }.encode(out),
             Self::Ids | Self::Order(_) => request.encode(out),
-        }
-    }
-
-    /// Whether `reply` belongs to `request`. The unit id is no help: devices fill it in at whim.
-    pub(crate) fn answers(self, dialect: Dialect, request: Frame<'_>, reply: Frame<'_>) -> bool {
-        match self {
-            Self::Ids => reply.transaction == request.transaction,
-            _ if dialect.may_read_records(request.pdu) => {
-                reply.pdu[0] & !EXCEPTION_BIT == request.pdu[0]
-            }
-            Self::Order(_) | Self::Rtu => has_the_shape(request.pdu, reply.pdu),
         }
     }
 }
@@ -126,7 +125,9 @@ pub(crate) fn parse_tcp<'a>(
             Parsed::Reply { frame, length: frame.wire_len(), padding }
         }
         // Half of the data that was asked for is never passed on as an answer.
-        (None, Ok(Some(frame))) if !is_data(laid_out) => Parsed::Short(frame),
+        (None, Ok(Some(frame))) if !is_data(laid_out) => {
+            Parsed::Short { frame, length: frame.wire_len() }
+        }
         (None, _) => Parsed::Incomplete,
     })
 }
@@ -140,49 +141,53 @@ pub(crate) fn starts_frame(input: &[u8]) -> bool {
 ///
 /// A serial line picks up stray bytes, so a reply is taken to begin with the request's unit and
 /// function. A two-wire adapter may first send the request back. Where that looks just like a
-/// confirmation, only `expects_echo` can tell.
+/// confirmation, only `expects_echo` can tell. The adapter adds `padding` zeros to each reply.
 pub(crate) fn parse_rtu<'a>(
     input: &'a [u8],
     request: Frame<'_>,
     sent: &[u8],
     expects_echo: bool,
+    padding: usize,
 ) -> Result<Parsed<'a>, Garbled> {
     // Some devices also answer to a reserved id, and sign the answer with their own.
     let is_universal = request.unit > *rtu::UNITS.end();
     let may_begin = |bytes: &[u8]| {
         (bytes[0] == request.unit || is_universal && rtu::UNITS.contains(&bytes[0]))
             && bytes.get(1).is_none_or(|code| code & !EXCEPTION_BIT == request.pdu[0])
+            || may_confirm_new_id(request.pdu, bytes)
     };
     let noise = (0..input.len()).take_while(|&at| !may_begin(&input[at..])).count();
     if noise > 0 {
         return Ok(Parsed::Noise(noise));
     }
-    let reply = |pdu: &'a [u8]| {
-        let frame = Frame { transaction: 0, unit: request.unit, pdu };
-        Parsed::Reply { frame, length: rtu::OVERHEAD + pdu.len(), padding: 0 }
-    };
+    let frame = |pdu: &'a [u8]| Frame { transaction: 0, unit: input[0], pdu };
+    let reply =
+        |pdu| Parsed::Reply { frame: frame(pdu), length: rtu::OVERHEAD + pdu.len(), padding: 0 };
+    let is_open = Length::of_reply(&input[1..]) == Length::Open;
     if input.starts_with(sent) {
-        let is_echo = expects_echo || !may_confirm_itself(request.pdu);
-        let repeated = &input[1..=request.pdu.len()];
-        return Ok(if is_echo { Parsed::Echo(sent.len()) } else { reply(repeated) });
-    }
-    Ok(match rtu::Frame::parse_reply(input) {
-        parsed if sent.starts_with(input) && (expects_echo || parsed.is_err()) => {
-            Parsed::Incomplete
+        if expects_echo || !may_confirm_itself(request.pdu) {
+            return Ok(Parsed::Echo(sent.len()));
+        } else if !is_open {
+            return Ok(reply(&input[1..=request.pdu.len()]));
         }
-        parsed => parsed?.map_or(Parsed::Incomplete, |frame| reply(frame.pdu)),
+    }
+    let parsed = match is_open {
+        true => rtu::Frame::parse_padded_reply(input, padding),
+        false => rtu::Frame::parse_reply(input),
+    };
+    Ok(match parsed {
+        _ if sent.starts_with(input) && (expects_echo || parsed.is_err()) => Parsed::Incomplete,
+        Ok(Some(it)) if is_open => Parsed::Short { frame: frame(it.pdu), length: it.wire_len() },
+        parsed => parsed?.map_or(Parsed::Incomplete, |it| reply(it.pdu)),
     })
 }
 
-/// Without ids, a reply's function and its length or address are all that tell it from the reply
-/// to an earlier request.
-fn has_the_shape(request: &[u8], reply: &[u8]) -> bool {
-    reply[0] & !EXCEPTION_BIT == request[0]
-        && match reply[0] {
-            EXCEPTION_BIT.. => true,
-            WRITE_COIL | WRITE_REGISTER | WRITE_COILS | WRITE_REGISTERS | MASK_WRITE_REGISTER => {
-                reply.get(1..3) == request.get(1..3)
-            }
-            _ => reply_length_fits(request, reply.len()) != Some(false),
-        }
+/// Whether `bytes` begin a confirmation of `request` from the unit whose id is the value written.
+/// A device whose id is in a register may answer under its new one.
+fn may_confirm_new_id(request: &[u8], bytes: &[u8]) -> bool {
+    matches!(
+        *request,
+        [WRITE_REGISTER, _, _, 0, id] | [WRITE_REGISTERS, _, _, 0, 1, 2, 0, id]
+        if id == bytes[0] && rtu::UNITS.contains(&id)
+    ) && bytes[1..].iter().zip(&request[..5]).all(|(got, sent)| got == sent)
 }

@@ -27,8 +27,8 @@ pub(crate) struct Flight<Q: RequestSource> {
     pub(crate) sent_at: Instant,
     /// When to stop waiting for its answer.
     pub(crate) timeout_at: Instant,
-    /// The number of the latest demand for a read when it was sent.
-    pub(crate) demand: u64,
+    /// The probe's turn when it was sent.
+    pub(crate) turn: u64,
     /// Whether the kernel got it so late that the fence may have stopped it.
     pub(crate) has_missed_fence: bool,
     /// Whether it was seen unacknowledged for longer than devices usually take.
@@ -39,6 +39,8 @@ pub(crate) struct Flight<Q: RequestSource> {
     pub(crate) is_broadcast: bool,
     /// Whether a serial adapter has sent its bytes back.
     pub(crate) is_echoed: bool,
+    /// A reply with the wrong size or address, which is its own unless a better one comes in time.
+    pub(crate) odd_reply: Option<Vec<u8>>,
     pub(crate) circumstance: Circumstance,
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_modbus::Exception;
+use qgate_modbus::{Exception, Span};
 
 use crate::codec::Garbled;
 use crate::sockets::DialError;
@@ -66,8 +66,8 @@ pub(crate) enum Trouble {
     TooFewConnections { served: usize },
     #[error("it serves only one request on each connection; set reuse_connections = false")]
     SingleUse,
-    #[error("it closed the connection while idle; set keep_alive_ms = {}", idle.as_millis() / 2)]
-    ClosedIdle { idle: Duration },
+    #[error("it closed the connection while idle; set {key} = {}", idle.as_millis() / 2)]
+    ClosedIdle { key: &'static str, idle: Duration },
     #[error("it closed the connection; if it does so for a newer client, set max_connections = 1")]
     Closed,
     #[error("the connection broke: {0}")]
@@ -102,6 +102,21 @@ pub(crate) enum Trouble {
     UnitDown(u8),
     #[error("it didn't answer the probe; set probe and probe_unit to a read that it answers")]
     ProbeIgnored,
+    #[error(
+        "it has answered nothing, not even the probe {0}; or set probe and probe_unit to a read \
+         that it answers"
+    )]
+    NeverAnswered(String),
+    #[error(
+        "unit {unit} ignores a station's read {read}, so that is only tried now and then; correct \
+         the station, or to try it every time, set back_off_dead_units = false"
+    )]
+    PollIgnored { unit: u8, read: String },
+    #[error(
+        "unit {0} gave a reply of the wrong size or address, which passed only after timeout_ms; \
+         if it speaks Enron Modbus, set enron = true"
+    )]
+    OddReply(u8),
 }
 
 /// What was special about the moment of sending. If no answer comes, this hints at why.
@@ -205,7 +220,10 @@ impl Diagnostics {
             LineState::Up => latest,
             LineState::Down => self.outage.as_ref().or(latest),
         };
-        let is_probe_in_vain = matches!(trouble, Some(Trouble::ProbeIgnored | Trouble::TurnedAway));
+        let is_probe_in_vain = matches!(
+            trouble,
+            Some(Trouble::ProbeIgnored | Trouble::NeverAnswered(_) | Trouble::TurnedAway)
+        );
         let held = (holds_writes && is_probe_in_vain).then_some(
             "writes wait until it answers a read, so if it never answers any, set \
              answers_reads = false",
@@ -240,12 +258,7 @@ impl Trouble {
     /// A request got no answer. The circumstances suggest what the device needs.
     pub(crate) fn silence(unit: u8, circumstance: Circumstance, settings: &Controller) -> Self {
         let hint = match circumstance {
-            Circumstance::FreshConnection => format!(
-                "on a new connection; if it needs time there, set settle_ms = {}; if it takes a \
-                 single id, set fixed_transaction = 0; if it is a serial gateway, set protocol = \
-                 \"rtu-over-tcp\"",
-                ample(2 * settings.settle.max(RETEST_AFTER)),
-            ),
+            Circumstance::FreshConnection => fresh_connection_hint(settings),
             Circumstance::Pipelined => {
                 "one of several requests in flight; set max_in_flight = 1".to_owned()
             }
@@ -259,6 +272,17 @@ impl Trouble {
             ),
         };
         Self::Silent { unit, hint }
+    }
+
+    /// A probe got no answer from a device that has never given one.
+    pub(crate) fn never_answered(settings: &Controller) -> Self {
+        Self::NeverAnswered(fresh_connection_hint(settings))
+    }
+
+    pub(crate) fn poll_ignored(unit: u8, pdu: &[u8]) -> Self {
+        let by_function = || format!("with function {}", pdu[0]);
+        let read = Span::read_by(pdu).map_or_else(by_function, |span| format!("of {span}"));
+        Self::PollIgnored { unit, read }
     }
 
     /// Whether it says why there is no connection.
@@ -279,6 +303,14 @@ impl fmt::Display for TooSlow {
         let each = self.each.as_millis();
         write!(f, "it takes {each} ms for a request, so writes may expire while they wait; {cure}")
     }
+}
+
+fn fresh_connection_hint(settings: &Controller) -> String {
+    format!(
+        "on a new connection; if it needs time there, set settle_ms = {}; if it takes a single id, \
+         set fixed_transaction = 0; if it is a serial gateway, set protocol = \"rtu-over-tcp\"",
+        ample(2 * settings.settle.max(RETEST_AFTER)),
+    )
 }
 
 fn recent<T>(noted: &Option<(T, Instant)>, now: Instant) -> Option<&T> {

@@ -12,8 +12,8 @@
 //! | `dialer` | Handshakes: their pace, and the port that they come from |
 //! | `connection` | The requests in flight on one socket, their replies and their timers |
 //! | `stream` | How far a socket's bytes have got, and the fence's deadline for them |
-//! | `codec` | Where a reply ends, and which request it belongs to |
-//! | `device` | What the line learns about its controller: `probe`, `reuse`, `speed` and `units` |
+//! | `codec` | How a request is sent, and where a reply ends |
+//! | `device` | What the line learns about its controller: `adapter`, `debts`, `probe`, `reuse`, `shapes`, `speed` and `units` |
 //! | `health` | Counters, and the diagnosis that names a setting |
 
 #![forbid(unsafe_code)]

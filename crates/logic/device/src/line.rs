@@ -35,6 +35,8 @@ struct Connections<Q: RequestSource> {
     /// Settings that apply as soon as the present connections have finished their work.
     new_settings: Option<Box<Controller>>,
     is_wanted: bool,
+    /// This node has had a device without ids to itself since it last took it over.
+    is_alone: bool,
     /// The connection was closed for being idle, and the next request will open another.
     is_released: bool,
     /// What the queue was last told, and how many connections had been made by then.
@@ -54,6 +56,7 @@ impl<Q: RequestSource> Line<Q> {
             source: WriteSource::Own,
             new_settings: None,
             is_wanted: false,
+            is_alone: false,
             is_released: false,
             reached: None,
             judged_at: (0, 0),
@@ -142,14 +145,14 @@ impl<Q: RequestSource> Connections<Q> {
     fn drive(&mut self, step: &mut Step<'_, Q>) -> Instant {
         self.set_wanted(step, step.queue.wants_line(step.key));
         let mode = loop {
+            self.watch_for_takeover(step);
             let mode = self.mode(step);
             self.writes.drive(step, mode);
-            let asked = (step.device.probe.latest_demand(), step.device.must_reconnect);
+            let asked = (step.device.probe.turn(), step.device.must_reconnect);
             let is_serving = mode != ChannelMode::Rest && self.writes.has_been_accepted();
             self.polls.drive(step, is_serving);
             // Either part may have learnt something that changes the other's work.
-            let is_settled =
-                asked == (step.device.probe.latest_demand(), step.device.must_reconnect);
+            let is_settled = asked == (step.device.probe.turn(), step.device.must_reconnect);
             if !self.apply_settings(step) && is_settled && self.mode(step) == mode {
                 break mode;
             }
@@ -177,8 +180,20 @@ impl<Q: RequestSource> Connections<Q> {
         if self.writes.connection.is_none() {
             self.writes.close(step);
             if is_wanted {
+                step.device.last_transaction = Codec::first_transaction(step.instant());
                 meet(step.device);
             }
+        }
+    }
+
+    /// Without ids, a new leader may get the replies that an earlier one was owed.
+    fn watch_for_takeover(&mut self, step: &mut Step<'_, Q>) {
+        let is_alone = step.device.codec() != Codec::Ids && self.is_wanted && step.backlog().leads;
+        if !std::mem::replace(&mut self.is_alone, is_alone)
+            && is_alone
+            && step.backlog().has_predecessor
+        {
+            step.device.debts.take_over();
         }
     }
 
@@ -214,7 +229,13 @@ impl<Q: RequestSource> Connections<Q> {
             return false;
         }
         self.close(step);
-        step.device.settings = *self.new_settings.take().expect("there are new settings");
+        let (settings, device) =
+            (*self.new_settings.take().expect("there are new settings"), &mut *step.device);
+        if (&settings.address, Codec::of(&settings)) != (&device.settings.address, device.codec()) {
+            (device.debts, device.shapes, device.adapter, self.is_alone) = Default::default();
+        }
+        device.former_backlog_max = device.backlog_max();
+        device.settings = settings;
         step.sockets.configure(&step.device.settings);
         step.device.health.forget_advice();
         step.device.units = Units::default();
@@ -305,6 +326,6 @@ impl<Q: RequestSource> Connections<Q> {
 /// whether it echoes, since the echo of a write looks just like its confirmation.
 fn meet(device: &mut Device) {
     if device.is_short_of_connections() || device.codec() == Codec::Rtu {
-        device.probe.demand(None);
+        device.probe.demand();
     }
 }

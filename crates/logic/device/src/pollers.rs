@@ -44,7 +44,9 @@ impl<Q: RequestSource> Pollers<Q> {
 
     /// Whether polls have, or are about to get, connections of their own.
     pub(crate) fn take_polls(&self, step: &Step<'_, Q>) -> bool {
-        limit(step) > 0 && (self.serving() > 0 || step.instant() >= self.grow_at)
+        limit(step) > 0
+            && !step.device.has_unread_broadcast
+            && (self.serving() > 0 || step.instant() >= self.grow_at)
     }
 
     /// Drives the connections, adds one while polls wait for want of it, and drops idle ones.

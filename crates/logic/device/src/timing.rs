@@ -28,6 +28,12 @@ pub(crate) const UNREACHABLE_AFTER: Duration = ACK_DELAY_USUAL.saturating_mul(2)
 /// How long the line keeps to a conclusion about its device before it tests it again.
 pub(crate) const RETEST_AFTER: Duration = ACK_DELAY_MAX.saturating_mul(2);
 
+/// A device's Modbus task can hang while its TCP stack lives, and a new connection often cures it.
+/// So a connection is replaced once this many requests have timed out since the last that was answered.
+pub(crate) const SILENCES_MAX: u32 = 3;
+/// How long the rest of a vendor's RTU reply may take, once its start has passed for the whole.
+pub(crate) const FRAME_GAP: Duration = ACK_POLL.saturating_mul(10);
+
 /// One of `parts` equal parts of `span`.
 pub(crate) const fn part(span: Duration, parts: u32) -> Duration {
     span.checked_div(parts).expect("there is at least one part")

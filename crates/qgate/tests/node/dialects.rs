@@ -3,13 +3,14 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Instant;
 use std::{iter, thread};
 
 use qgate_config::Protocol;
 use qgate_modbus::rtu;
 
-use crate::rig::{QGATE, Rig, eventually, read, write};
+use crate::rig::{DEADLINE, QGATE, Rig, eventually, frame, read, write};
 
 #[test]
 fn enron_requests_pass_once_the_advice_is_followed() {
@@ -94,7 +95,7 @@ fn a_flow_computer_behind_a_serial_gateway_gives_its_history_and_takes_wide_writ
         while let Ok(len @ 1..) = socket.read(&mut bytes) {
             let reply = match &bytes[1..len - 2] {
                 pdu if pdu == archive_read => &sent_record,
-                [3, ..] => &[3, 2, 0, 7][..],
+                pdu @ [3, ..] => &sevens(pdu),
                 pdu => pdu,
             };
             _ = socket.write_all(&rtu_frame(reply));
@@ -122,13 +123,69 @@ fn a_flow_computer_behind_a_serial_gateway_gives_its_history_and_takes_wide_writ
     }
 }
 
+#[test]
+fn a_read_back_does_not_wait_for_a_broadcast_s_answer() {
+    let rig = behind_gateway(|request| (request.unit != 0).then(|| sevens(request.pdu)));
+    let mut station = rig.station(rig.follower(), 0);
+    let (mut broadcast, start) = (frame(9, &[6, 0, 0, 0, 7]), Instant::now());
+    broadcast[6] = 0;
+    station.socket.write_all(&broadcast).unwrap();
+    assert_eq!(station.ask(&read(0)), [3, 2, 0, 7]);
+    assert!(start.elapsed() < DEADLINE);
+}
+
+#[test]
+fn a_node_without_a_leader_polls_only_the_controllers_whose_replies_have_ids() {
+    let (heard, has_heard) = mpsc::channel();
+    let mut rig = behind_gateway(move |request| {
+        _ = heard.send(request.pdu.to_vec());
+        Some(sevens(request.pdu))
+    });
+    let alone = rig.follower();
+    (0..3).filter(|&node| node != alone).for_each(|node| rig.cluster.nodes[node].kill());
+    let (mut serial, mut modern) = (rig.station(alone, 0), rig.station(alone, 1));
+    modern.ask(&read(1));
+    serial.send(&read(9));
+    (0..200).for_each(|_| _ = modern.ask(&read(1)));
+    assert!(has_heard.try_iter().all(|pdu| pdu != read(9)));
+}
+
+/// A plant whose first controller is a serial gateway that takes broadcasts, and answers so.
+fn behind_gateway(answer: impl Fn(rtu::Frame<'_>) -> Option<Vec<u8>> + Send + 'static) -> Rig {
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = gateway.local_addr().unwrap();
+    let answer = Arc::new(Mutex::new(answer));
+    let serve = move |mut socket: TcpStream| {
+        let mut request = [0; 8];
+        while socket.read_exact(&mut request).is_ok() {
+            let request = rtu::Frame::parse_request(&request).unwrap().unwrap();
+            _ = answer.lock().unwrap()(request).map(|pdu| socket.write_all(&rtu_frame(&pdu)));
+        }
+    };
+    thread::spawn(move || {
+        for (socket, serve) in gateway.incoming().flatten().zip(iter::repeat(serve)) {
+            thread::spawn(move || serve(socket));
+        }
+    });
+    Rig::start_with(|plant| {
+        let controller = &mut plant.cells[0].controllers[0];
+        (controller.protocol, controller.address) = (Protocol::RtuOverTcp, address.into());
+        controller.broadcast_unit_0 = true;
+    })
+}
+
 fn serve_rtu(mut socket: TcpStream) -> std::io::Result<()> {
     let mut request = [0; 8];
     loop {
         socket.read_exact(&mut request)?;
         let pdu = rtu::Frame::parse_request(&request).unwrap().unwrap().pdu;
-        socket.write_all(&rtu_frame(if pdu[0] == 3 { &[3, 2, 0, 7] } else { pdu }))?;
+        socket.write_all(&rtu_frame(&if pdu[0] == 3 { sevens(pdu) } else { pdu.to_vec() }))?;
     }
+}
+
+/// The answer to a read of registers that all hold 7.
+fn sevens(read: &[u8]) -> Vec<u8> {
+    [vec![3, 2 * read[4]], [0, 7].repeat(read[4].into())].concat()
 }
 
 fn rtu_frame(pdu: &[u8]) -> Vec<u8> {

@@ -36,6 +36,7 @@ impl<J: Journal> Engine<J> {
     pub fn backlog(&self, ControllerId { cell, slot }: ControllerId) -> Backlog {
         let backlog = |it: &Replica| Backlog {
             leads: it.consensus.is_leader(),
+            has_predecessor: it.consensus.term() > 1,
             is_deposed: it.is_deposed(&self.host),
             ..it.gate.controllers().backlog(slot)
         };

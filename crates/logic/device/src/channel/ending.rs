@@ -62,7 +62,7 @@ impl<Q: RequestSource> Channel<Q> {
             self.dialer.reuse(source, closed.has_unknown_write || closed.was_unacknowledged);
         }
         if self.carries_writes() && !is_done_with && step.device.is_short_of_connections() {
-            step.device.probe.demand(None);
+            step.device.probe.demand();
         }
         let Ending::Failed(trouble) = ending else { return };
         if matches!(trouble, Trouble::MissedFence) {
@@ -79,7 +79,7 @@ impl<Q: RequestSource> Channel<Q> {
                 self.was_turned_away = true;
                 self.dialer.back_off(now);
                 if self.carries_writes() {
-                    step.device.probe.demand(None);
+                    step.device.probe.demand();
                 }
             }
         }
@@ -107,7 +107,10 @@ fn explain_close<Q: RequestSource>(
             return Ending::Spent;
         }
         Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
-        _ if connection.is_idle() && idle >= REACTION_MAX => Trouble::ClosedIdle { idle },
+        _ if connection.is_idle() && idle >= connection.probation => {
+            let key = if step.settings().answers_reads { "keep_alive_ms" } else { "idle_close_ms" };
+            Trouble::ClosedIdle { key, idle }
+        }
         _ => how,
     })
 }

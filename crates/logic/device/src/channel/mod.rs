@@ -17,7 +17,7 @@ use crate::health::Trouble;
 use crate::sockets::SocketId;
 use crate::source::RequestSource;
 use crate::step::Step;
-use crate::timing::{CLOSE_WAIT, REACTION_MAX};
+use crate::timing::CLOSE_WAIT;
 
 pub(crate) struct Channel<Q: RequestSource> {
     pub(crate) dialer: Dialer,
@@ -120,12 +120,17 @@ impl<Q: RequestSource> Channel<Q> {
         };
         let accepted_at = match self.is_accepted(now, device) {
             true => Instant::NEVER,
-            false => connection.opened_at + REACTION_MAX,
+            false => connection.opened_at + connection.probation,
         };
-        [accepted_at, keep_alive_at(connection, device), spent_at(connection, device)]
-            .into_iter()
-            .filter(|&at| at > now)
-            .fold(connection.wake_at(now, device), Instant::min)
+        [
+            accepted_at,
+            device.probe.next_at,
+            keep_alive_at(connection, device),
+            spent_at(connection, device),
+        ]
+        .into_iter()
+        .filter(|&at| at > now)
+        .fold(connection.wake_at(now, device), Instant::min)
     }
 
     fn carries_writes(&self) -> bool {
@@ -198,7 +203,9 @@ impl<Q: RequestSource> Channel<Q> {
         }
         // A write that expires at the last moment leaves its room to the next request.
         while let Some(accepts) = self.intake(step, connection, mode) {
-            if connection.requests == 0 || !step.device.is_single_use() {
+            if let Some(restart) = self.restart(step, connection, accepts) {
+                self.batch.push(restart);
+            } else if connection.requests == 0 || !step.device.is_single_use() {
                 self.fill_batch(step, connection, accepts);
             } else if connection.is_idle() && is_on_trial(connection, now, step.device) {
                 self.batch.extend(probe(step));
@@ -242,7 +249,7 @@ impl<Q: RequestSource> Channel<Q> {
 }
 
 fn has_worked<Q: RequestSource>(connection: &DeviceConnection<Q>, now: Instant) -> bool {
-    connection.answers > 0 || now >= connection.opened_at + REACTION_MAX
+    connection.answers > 0 || now >= connection.opened_at + connection.probation
 }
 
 /// Whether to find out if the device serves a second request on this connection after all.

@@ -2,10 +2,12 @@
 
 use qgate_cell::{Accepts, Dispatch, Instant, WriteResult};
 use qgate_chain::DropReason;
+use qgate_modbus::function::RESTART_COMMUNICATIONS;
 
 use super::Channel;
+use crate::codec::Codec;
 use crate::connection::DeviceConnection;
-use crate::device::Device;
+use crate::device::{Device, probe_unlike};
 use crate::flight::Job;
 use crate::source::{RequestSource, Sendable};
 use crate::step::Step;
@@ -22,7 +24,9 @@ impl<Q: RequestSource> Channel<Q> {
         while self.batch.len() < room {
             let Some(job) = self.next_job(step, connection, offered) else { break };
             let is_broadcast = step.device.is_broadcast(job.unit());
-            let backs_off = step.device.units.backs_off(job.unit(), job.is_write(), step.instant());
+            let (units, now) = (&step.device.units, step.instant());
+            let backs_off = units.backs_off(job.unit(), job.is_write(), now)
+                || units.ignores(job.unit(), job.pdu(), now);
             if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
                 continue;
@@ -33,7 +37,7 @@ impl<Q: RequestSource> Channel<Q> {
             }
         }
         let is_stale = step.instant() >= keep_alive_at(connection, step.device);
-        if room > 0 && self.batch.is_empty() && is_stale {
+        if room > 0 && self.batch.is_empty() && is_stale && may_probe(step) {
             let unit = step.device.probe_unit(None).unwrap_or(1);
             self.batch.push(Job::Probe(unit, step.settings().probe_pdu()));
         }
@@ -53,48 +57,114 @@ impl<Q: RequestSource> Channel<Q> {
             {
                 return (connection.requests == 0 && self.batch.is_empty()).then(|| probe(step))?;
             }
-            let needs_read = self.needs_read(step.device, connection);
-            let holds_polls = step.device.holds_polls();
+            if !self.carries_writes() && step.device.has_unread_broadcast {
+                return None;
+            }
+            if let Some(probe) = probe_for_debts(step) {
+                return Some(probe);
+            }
+            let needs_read = self.needs_read(step, connection);
             if needs_read
-                && (holds_polls || !step.device.probe.has_failed())
+                && !step.device.probe.has_failed()
                 && let Some(probe) = probe(step)
             {
                 return Some(probe);
             }
             let takes_writes = !step.device.holds_writes() && !self.was_turned_away;
             let accepts = if takes_writes { offered } else { Accepts::Polls(self.dialer.socket.0) };
-            match (!holds_polls).then(|| step.queue.next_request(step.now, step.key, accepts))? {
-                Some(Dispatch::Write(permit)) => {
-                    let timing = step.queue.timing_of(step.key);
-                    let head_start = connection.stream.head_start(step.sockets, &timing);
-                    let send_by = permit.send_by() - head_start;
-                    return Some(Job::Write(permit, send_by));
-                }
-                Some(Dispatch::Poll(poll)) => return Some(Job::Poll(poll)),
-                // Requests that are in hand were ordered before this, so they can't meet it.
-                Some(Dispatch::Probe { unit }) => step.device.probe.demand(Some(unit)),
-                Some(Dispatch::Reconnect) => {
-                    step.device.must_reconnect = true;
-                    return None;
-                }
+            match step.queue.next_request(step.now, step.key, accepts) {
+                Some(order @ Dispatch::Probe { .. }) => _ = accept(step, connection, order),
+                Some(dispatch) => return accept(step, connection, dispatch),
                 None => return needs_read.then(|| probe(step))?,
             }
         }
     }
 
-    /// Whether requests wait for an answer that nothing under way would give.
-    fn needs_read(&self, device: &Device, connection: &DeviceConnection<Q>) -> bool {
-        let latest = device.probe.latest_demand();
-        self.carries_writes()
-            && (device.holds_writes() || device.holds_polls())
-            && self.batch.iter().all(Job::is_write)
-            && !connection.flights().any(|it| it.demand == latest && !it.job.is_write())
+    /// The command that wakes a device which this line has told to only listen, if it is waiting.
+    ///
+    /// Such a device answers no read, so none is waited for. It would ignore any other write.
+    pub(super) fn restart(
+        &self,
+        step: &mut Step<'_, Q>,
+        connection: &mut DeviceConnection<Q>,
+        offered: Accepts,
+    ) -> Option<Job<Q>> {
+        while step.device.only_listens()
+            && !matches!(offered, Accepts::Polls(_))
+            && !self.was_turned_away
+            && step.backlog().writes > 0
+            && connection.flights().all(|flight| !flight.job.is_write())
+            && connection.abandon_reads(step)
+            && connection.room(step.instant(), step.device) > 0
+        {
+            let dispatch = step.queue.next_request(step.now, step.key, Accepts::Writes)?;
+            match accept(step, connection, dispatch) {
+                Some(job) if job.pdu().starts_with(&RESTART_COMMUNICATIONS) => {
+                    step.device.probe.forget_failures();
+                    return Some(job);
+                }
+                Some(job) => job.finish(step, WriteResult::NotSent(DropReason::ControllerDown)),
+                None => {}
+            }
+        }
+        None
     }
+
+    /// Whether requests wait for an answer that nothing under way would give.
+    fn needs_read(&self, step: &Step<'_, Q>, connection: &DeviceConnection<Q>) -> bool {
+        let probe = &step.device.probe;
+        self.carries_writes()
+            && step.device.holds_writes()
+            && step.instant() >= probe.next_at
+            && self.batch.iter().all(Job::is_write)
+            && !connection.flights().any(|it| it.turn == probe.turn() && !it.job.is_write())
+    }
+}
+
+/// Turns what the queue has given out into a job, or notes what it asks for.
+fn accept<Q: RequestSource>(
+    step: &mut Step<'_, Q>,
+    connection: &mut DeviceConnection<Q>,
+    dispatch: Dispatch<Q::Permit, Q::Poll>,
+) -> Option<Job<Q>> {
+    match dispatch {
+        Dispatch::Write(permit) => {
+            let timing = step.queue.timing_of(step.key);
+            let send_by = permit.send_by() - connection.stream.head_start(step.sockets, &timing);
+            return Some(Job::Write(permit, send_by));
+        }
+        Dispatch::Poll(poll) => return Some(Job::Poll(poll)),
+        // Requests that are in hand were ordered before this, so they can't meet it.
+        Dispatch::Probe { unit } => {
+            // No later request passes one on its own connection.
+            let is_here = connection.has_unanswered_write();
+            let reads = if is_here { 1 } else { step.device.backlog_max() };
+            step.device.probe.demand_drain(unit, reads);
+        }
+        Dispatch::Reconnect => step.device.must_reconnect = true,
+    }
+    None
 }
 
 pub(super) fn probe<Q: RequestSource>(step: &Step<'_, Q>) -> Option<Job<Q>> {
     let unit = step.device.probe_unit(step.backlog().last_unit)?;
-    Some(Job::Probe(unit, step.device.probe.pdu(step.settings())))
+    may_probe(step).then(|| Job::Probe(unit, step.settings().probe_pdu()))
+}
+
+/// The probe that would bring a unit without ids back into step, if one is due.
+fn probe_for_debts<Q: RequestSource>(step: &mut Step<'_, Q>) -> Option<Job<Q>> {
+    if step.device.codec() == Codec::Ids || !step.settings().answers_reads || !may_probe(step) {
+        return None;
+    }
+    let wanted = step.backlog().last_unit.filter(|&unit| !step.device.is_broadcast(unit));
+    let unit = step.device.debts.take_probe(wanted)?;
+    let lost = Vec::from_iter(step.device.debts.requests(unit).map(|(_, pdu)| pdu));
+    Some(Job::Probe(unit, probe_unlike(step.settings(), &lost)))
+}
+
+/// Without ids, the leader could take the reply to another node's probe for its own.
+fn may_probe<Q: RequestSource>(step: &Step<'_, Q>) -> bool {
+    step.device.codec() == Codec::Ids || step.backlog().leads
 }
 
 pub(super) fn keep_alive_at<Q: RequestSource>(

@@ -1,8 +1,9 @@
 //! The requests in flight on one socket.
 //!
-//! This file sends them and ends them. `replies` reads what comes back, and `timers` decides what
-//! to do when nothing does.
+//! This file sends them and ends them. `replies` reads what comes back, `order` says whose it
+//! is if it has no id, and `timers` decides what to do when nothing comes.
 
+mod order;
 mod replies;
 mod timers;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use qgate_cell::{Fifo, Instant, WriteResult};
 use qgate_chain::DropReason;
+use qgate_modbus::function::LISTEN_ONLY;
 use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 use qgate_prefetch::prefetch_end;
 
@@ -23,7 +25,7 @@ use crate::sockets::{SocketId, SocketPath, Sockets};
 use crate::source::RequestSource;
 use crate::step::Step;
 use crate::stream::SocketStream;
-use crate::timing::{ACK_POLL, TURNAROUND, part};
+use crate::timing::{ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part};
 
 /// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
 const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
@@ -33,6 +35,8 @@ const BAUD_USUAL: u32 = 9_600;
 pub(crate) struct DeviceConnection<Q: RequestSource> {
     pub(crate) stream: SocketStream,
     pub(crate) opened_at: Instant,
+    /// A device that keeps it open for this long has not turned it away.
+    pub(crate) probation: Duration,
     /// When a request was last sent or answered.
     pub(crate) active_at: Instant,
     pub(crate) first_answer_at: Option<Instant>,
@@ -56,8 +60,9 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     short_reply_at: Instant,
     acknowledgements_checked_at: Instant,
     overdue: Option<Overdue>,
-    /// Timeouts since the last answer.
+    /// Requests that have timed out, and are newer than the last that was answered.
     silences: u32,
+    has_answered_late: bool,
     /// Bytes since the last answer that belonged to no request.
     stray_bytes: usize,
     /// The id of the last such frame that we don't recall having sent.
@@ -82,6 +87,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         Self {
             stream: SocketStream::new(socket, path),
             opened_at: now,
+            // Without reads, only time can show that, and the device may soon close it for being idle.
+            probation: if device.settings.answers_reads { REACTION_MAX } else { UNREACHABLE_AFTER },
             active_at: now + device.settings.settle,
             first_answer_at: None,
             requests: 0,
@@ -98,6 +105,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             acknowledgements_checked_at: now,
             overdue: None,
             silences: 0,
+            has_answered_late: false,
             stray_bytes: 0,
             stray_transaction: None,
             abandoned: VecDeque::new(),
@@ -137,6 +145,11 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     /// Since when it has had nothing to do, or [`Instant::NEVER`].
     pub(crate) fn idle_since(&self) -> Instant {
         if self.is_idle() { self.active_at } else { Instant::NEVER }
+    }
+
+    /// Whether the newest write that has had no answer is on this connection.
+    pub(crate) fn has_unanswered_write(&self) -> bool {
+        self.unanswered_write.is_some()
     }
 
     /// Whether a request has timed out before the device has answered any.
@@ -209,8 +222,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
                 flight.job.finish(step, WriteResult::NotSent(reason));
                 continue;
             }
-            if self.codec != Codec::Ids && !flight.is_broadcast && !step.device.is_single_use() {
-                step.device.probe.note_lost(job.pdu(), job.is_probe());
+            if self.codec != Codec::Ids && !flight.is_broadcast {
+                step.device.note_lost(job);
             }
             unanswered_unit = job.is_write().then(|| job.unit()).or(unanswered_unit);
             if flight.bytes.end <= acknowledged && !peer_reset {
@@ -220,8 +233,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
                 flight.job.finish(step, WriteResult::Unknown);
             }
         }
-        if unanswered_unit.is_some() {
-            step.device.probe.demand(unanswered_unit);
+        if let Some(unit) = unanswered_unit {
+            step.device.probe.demand_drain(unit, step.device.backlog_max());
         }
         Closed { was_unacknowledged: acknowledged < written, has_unknown_write }
     }
@@ -252,12 +265,13 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             bytes,
             sent_at,
             timeout_at: sent_at + patience.min(device.settings.timeout),
-            demand: device.probe.latest_demand(),
+            turn: device.probe.turn(),
             has_missed_fence: false,
             was_ack_delayed: false,
             stalled_at: None,
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
+            odd_reply: None,
             circumstance,
             job,
         };
@@ -265,6 +279,15 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             self.pause_after_broadcast(&flight, sent_at, device);
         } else {
             device.health.silent_since.get_or_insert(sent_at);
+        }
+        if self.codec != Codec::Ids {
+            device.adapter.note_request(sent_at);
+            if !flight.is_broadcast {
+                device.debts.meet(flight.job.unit());
+            }
+        }
+        if flight.job.pdu().starts_with(&LISTEN_ONLY) {
+            device.listener = Some((flight.job.unit(), sent_at));
         }
         self.flights.push_back(flight);
         self.requests += 1;
@@ -285,7 +308,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// Nothing is sent before this.
     fn ready_at(&self, device: &Device) -> Instant {
-        device.quiet_until.max(self.opened_at + device.settings.settle)
+        let ready_at = device.quiet_until.max(self.opened_at + device.settings.settle);
+        if self.codec == Codec::Ids { ready_at } else { ready_at.max(device.debts.silent_until()) }
     }
 
     fn unacknowledged(&self) -> impl Iterator<Item = &Flight<Q>> {

@@ -5,16 +5,17 @@ use std::mem;
 use std::time::Duration;
 
 use qgate_cell::Instant;
-use qgate_modbus::{Exception, Frame, may_confirm_itself};
+use qgate_modbus::{Exception, Frame, Length, may_confirm_itself};
 
 use super::DeviceConnection;
 use crate::codec::{self, Codec, Garbled, Parsed};
+use crate::device::Adapter;
 use crate::flight::Flight;
 use crate::health::Trouble;
 use crate::sockets::SocketId;
 use crate::source::RequestSource;
 use crate::step::Step;
-use crate::timing::{ACK_DELAY_USUAL, HANDSHAKE_WAIT};
+use crate::timing::{ACK_DELAY_USUAL, FRAME_GAP, HANDSHAKE_WAIT};
 
 /// Far more than the late answers that a device can owe.
 const STRAY_BYTES_MAX: usize = 64 << 10;
@@ -81,7 +82,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         while !rest.is_empty() {
             // With nothing owed, padding or noise can't be the start of anything.
             let is_owed = !self.flights.is_empty() || !self.abandoned.is_empty();
-            let length = match self.parse(rest, step.device.echoes) {
+            let length = match self.parse(rest, &step.device.adapter) {
                 Ok(Parsed::Reply { frame, length, padding }) => {
                     // A frame that was cut short ends with the start of the next, and garbage follows.
                     let is_next_owed = self.flights.len() + self.abandoned.len() > 1;
@@ -89,22 +90,25 @@ impl<Q: RequestSource> DeviceConnection<Q> {
                         Frame::parse(&rest[length..])?;
                     }
                     self.padding = padding;
-                    self.take_reply(step, frame, length)
+                    self.take_reply(step, frame, &rest[..length])
                 }
-                Ok(Parsed::Short(frame)) if is_all => {
-                    self.take_reply(step, frame, frame.wire_len())
+                Ok(Parsed::Short { frame, length }) if is_all => {
+                    self.take_reply(step, frame, &rest[..length])
                 }
-                Ok(Parsed::Short(_)) => {
-                    self.short_reply_at = step.instant() + ACK_DELAY_USUAL;
+                Ok(Parsed::Short { .. }) => {
+                    let wait = if self.codec == Codec::Rtu { FRAME_GAP } else { ACK_DELAY_USUAL };
+                    self.short_reply_at = step.instant() + wait;
                     break;
                 }
                 Ok(Parsed::Echo(length)) => {
-                    step.device.echoes = true;
+                    if self.flights.iter().any(|flight| !may_confirm_itself(flight.job.pdu())) {
+                        step.device.adapter.note_echo();
+                    }
                     self.flights.iter_mut().for_each(|flight| flight.is_echoed = true);
                     length
                 }
-                Ok(Parsed::Noise(length)) => self.discard(step, length),
-                Ok(Parsed::Incomplete) | Err(_) if !is_owed => self.discard(step, rest.len()),
+                Ok(Parsed::Noise(length)) => self.discard(step, &rest[..length]),
+                Ok(Parsed::Incomplete) | Err(_) if !is_owed => self.discard(step, rest),
                 Ok(Parsed::Incomplete) => break,
                 Err(garbled) => return Err(garbled),
             };
@@ -113,7 +117,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         Ok(input.len() - rest.len())
     }
 
-    fn parse<'a>(&self, input: &'a [u8], echoes: bool) -> Result<Parsed<'a>, Garbled> {
+    fn parse<'a>(&self, input: &'a [u8], adapter: &Adapter) -> Result<Parsed<'a>, Garbled> {
         let mut awaited = self.flights.iter().filter(|flight| !flight.is_broadcast);
         let flight = match (self.codec, input) {
             (Codec::Ids, &[high, low, ..]) => {
@@ -124,78 +128,98 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         match (self.codec, flight) {
             (Codec::Rtu, None) => Ok(Parsed::Noise(input.len())),
             (Codec::Rtu, Some(flight)) => {
-                codec::parse_rtu(input, flight.request(), &self.output, echoes && !flight.is_echoed)
+                let expects_echo = adapter.echoes && !flight.is_echoed;
+                codec::parse_rtu(
+                    input,
+                    flight.request(),
+                    &self.output,
+                    expects_echo,
+                    adapter.padding(),
+                )
             }
             _ if self.padding > 0 && !codec::starts_frame(input) => Ok(Parsed::Noise(1)),
             _ => codec::parse_tcp(input, flight.map(|flight| flight.job.pdu())),
         }
     }
 
-    /// Gives a frame of `length` bytes to its request, if it has one, and returns that length.
-    fn take_reply(&mut self, step: &mut Step<'_, Q>, reply: Frame<'_>, length: usize) -> usize {
-        if let Some(flight) = self.take_owner(step, reply) {
+    /// Gives the frame that came as `bytes` to its request, if it has one, and returns its length.
+    fn take_reply(&mut self, step: &mut Step<'_, Q>, reply: Frame<'_>, bytes: &[u8]) -> usize {
+        let is_taken = match self.codec {
+            Codec::Ids => self.take_by_id(step, reply),
+            Codec::Order(_) | Codec::Rtu => self.take_in_order(step, reply),
+        };
+        if !is_taken {
+            self.discard(step, bytes);
+        }
+        if self.codec == Codec::Rtu && Length::of_reply(reply.pdu) != Length::Open {
+            let (now, device) = (step.instant(), &mut *step.device);
+            device.quiet_until = device.quiet_until.max(now + device.adapter.note_end(now));
+        }
+        bytes.len()
+    }
+
+    /// Says whether a request in flight has the reply's id. The unit id is no help: devices fill it
+    /// in at whim.
+    fn take_by_id(&mut self, step: &mut Step<'_, Q>, reply: Frame<'_>) -> bool {
+        let position = self.flights.iter().position(|it| it.transaction == reply.transaction);
+        if let Some(flight) = position.and_then(|position| self.flights.remove(position)) {
+            // The id came back, so the request and all before it have arrived.
+            self.stream.acknowledged = self.stream.acknowledged.max(flight.bytes.end);
             self.note_answer(step, &flight, reply.pdu);
             flight.finish_arrived(step, Some(reply.pdu));
-            return length;
+            return true;
         }
-        if self.codec == Codec::Ids {
-            let position = self.abandoned.iter().position(|&(id, _)| id == reply.transaction);
-            match position.and_then(|position| self.abandoned.remove(position)) {
-                Some(_) if step.device.is_broadcast(reply.unit) => self.silences = 0,
-                Some((_, sent_at)) => {
-                    self.silences = 0;
+        match self.abandoned.iter().position(|&(id, _)| id == reply.transaction) {
+            Some(newer) => {
+                let (_, sent_at) = self.abandoned.remove(newer).expect("it has just been found");
+                // The newer ones may still lie in the device.
+                (self.silences, self.has_answered_late) = (self.silences.min(newer as u32), true);
+                if !step.device.is_broadcast(reply.unit) {
                     step.note(Trouble::Late { took: step.instant().since(sent_at) });
                 }
-                None => self.stray_transaction = Some(reply.transaction),
             }
+            None => self.stray_transaction = Some(reply.transaction),
         }
-        self.discard(step, length)
+        false
     }
 
-    /// Removes the request that `reply` belongs to.
-    fn take_owner(&mut self, step: &Step<'_, Q>, reply: Frame<'_>) -> Option<Flight<Q>> {
-        let (by_id, dialect) = (self.codec == Codec::Ids, step.device.settings.dialect());
-        let owns = |flight: &Flight<Q>| {
-            (by_id || !flight.is_broadcast) && self.codec.answers(dialect, flight.request(), reply)
-        };
-        let position = self.flights.iter().position(owns)?;
-        let end = self.flights[position].bytes.end;
-        if by_id {
-            // The id came back, so the request and all before it have arrived.
-            self.stream.acknowledged = self.stream.acknowledged.max(end);
-        } else {
-            self.stream.refresh_acknowledged(step.sockets);
-        }
-        (end <= self.stream.acknowledged).then(|| self.flights.remove(position))?
-    }
-
-    /// Learns all that an answer shows about the connection and the device.
-    fn note_answer(&mut self, step: &mut Step<'_, Q>, flight: &Flight<Q>, pdu: &[u8]) {
-        let (now, job) = (step.instant(), &flight.job);
+    /// Learns what a reply shows even if it may be another request's: the device serves this connection.
+    pub(super) fn note_life(&mut self, step: &mut Step<'_, Q>, flight: &Flight<Q>) {
+        let (now, device) = (step.instant(), &mut *step.device);
         self.answers += 1;
         self.active_at = now;
         self.first_answer_at.get_or_insert(now);
         (self.silences, self.stray_bytes, self.stray_transaction) = (0, 0, None);
-        self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
-
-        let device = &mut *step.device;
         (device.health.answered_at, device.health.has_timed_out) = (Some(now), false);
         device.health.silent_since = self.flights.front().map(|_| now);
-        device.health.note_answer(now, job.unit(), job.is_write(), pdu);
-        if self.stream.socket == SocketId::WRITES {
-            device.probe.note_answer(flight.demand);
-        }
-        if job.is_probe() {
+        if flight.job.is_probe() {
             device.probe.note_success();
         }
         if self.answers == 2 {
             device.reuse.note_second_answer();
         }
-        if self.codec == Codec::Rtu && !may_confirm_itself(job.pdu()) {
-            device.echoes = flight.is_echoed;
-        }
         if !device.settings.gap.is_zero() {
             device.quiet_until = device.quiet_until.max(step.sockets.now() + device.settings.gap);
+        }
+    }
+
+    /// Learns all that a request's own answer shows about the connection and the device.
+    pub(super) fn note_answer(&mut self, step: &mut Step<'_, Q>, flight: &Flight<Q>, pdu: &[u8]) {
+        let (now, job, had_noise) = (step.instant(), &flight.job, self.stray_bytes > 0);
+        self.note_life(step, flight);
+        self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
+        if self.stream.socket == SocketId::WRITES {
+            Self::count_for_probe(step, flight, pdu);
+            step.device.has_unread_broadcast &= self.unanswered_write.is_some();
+        }
+        let device = &mut *step.device;
+        device.health.note_answer(now, job.unit(), job.is_write(), pdu);
+        if self.codec == Codec::Rtu
+            && !may_confirm_itself(job.pdu())
+            && !flight.is_echoed
+            && device.adapter.note_no_echo(had_noise)
+        {
+            device.probe.demand();
         }
         let took = now.since(flight.sent_at);
         if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
@@ -204,7 +228,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             }
             return;
         }
-        device.units.note_answer(job.unit());
+        device.units.note_answer(job.unit(), job.pdu());
+        device.listener.take_if(|&mut (unit, since)| {
+            (unit == job.unit() || unit == 0) && since <= flight.sent_at
+        });
         if flight.stalled_at.is_none() {
             let (was_slow, speed) = (device.speed.is_slow(), &mut device.speed);
             speed.note_answer(now, took);
@@ -212,6 +239,16 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             if was_slow || speed.is_slow() {
                 step.queue.handle_answer_time(step.key, speed.answer_time());
             }
+        }
+    }
+
+    fn count_for_probe(step: &mut Step<'_, Q>, Flight { job, turn, .. }: &Flight<Q>, pdu: &[u8]) {
+        let probe = &mut step.device.probe;
+        if !probe.is_evaded_by(pdu) {
+            let timeout_at = step.now.instant + step.device.settings.timeout;
+            probe.note_answer(*turn, job.is_probe().then(|| job.unit()), timeout_at);
+        } else if job.is_probe() && probe.note_evasion(step.now.instant) {
+            step.note(Trouble::ProbeIgnored);
         }
     }
 
@@ -223,10 +260,14 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             && step.device.units.note_failure(job.unit(), job.is_write(), now, waited)
     }
 
-    fn discard(&mut self, step: &mut Step<'_, Q>, length: usize) -> usize {
-        self.stray_bytes += length;
-        step.device.health.bad_answers += u64::from(self.padding == 0);
-        self.padding = self.padding.saturating_sub(length);
-        length
+    /// Returns the length of `bytes`.
+    fn discard(&mut self, step: &mut Step<'_, Q>, bytes: &[u8]) -> usize {
+        let device = &mut *step.device;
+        self.stray_bytes += bytes.len();
+        device.health.bad_answers += u64::from(self.padding == 0);
+        self.padding = self.padding.saturating_sub(bytes.len());
+        device.debts.note_stray(bytes, step.now.instant + device.settings.timeout);
+        device.adapter.note_stray(bytes);
+        bytes.len()
     }
 }

@@ -17,14 +17,12 @@ use crate::health::Trouble;
 use crate::sockets::Guard;
 use crate::source::RequestSource;
 use crate::step::Step;
-use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL};
+use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, SILENCES_MAX};
 
 /// Linux repeats a lone segment no sooner than 200 ms after sending it.
 const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
 /// How long a ping has to be answered before the path counts as stalled.
 const PING_GRACE: Duration = ACK_POLL.saturating_mul(4);
-/// A device's Modbus task can hang while its TCP stack lives, and a new connection often cures it.
-const SILENCES_MAX: u32 = 3;
 const ABANDONED_MAX: usize = 16;
 
 /// A request has gone unacknowledged for longer than its device usually needs.
@@ -65,6 +63,11 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             while self.flights.front().is_some_and(is_timed_out) {
                 self.time_out_oldest(step)?;
             }
+        }
+        if self.codec != Codec::Ids && now >= step.device.debts.due_at() {
+            self.is_readable = true;
+            self.receive(step)?;
+            step.device.debts.advance(now, step.device.settings.timeout);
         }
         if !self.is_idle() {
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
@@ -210,30 +213,57 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// The oldest request has been acknowledged, but not answered in time.
     fn time_out_oldest(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        if self.take_odd_reply(step) {
+            return Ok(());
+        }
         self.silences += 1;
         let flight = &self.flights[0];
-        if self.answers == 1 && (step.device.is_single_use() || self.silences >= SILENCES_MAX) {
+        let is_hung = self.silences >= SILENCES_MAX && !self.has_answered_late;
+        if self.answers == 1 && (step.device.is_single_use() || is_hung) {
             return Err(Trouble::SingleUse);
         }
-        let (unit, timeout) = (flight.job.unit(), step.settings().timeout);
+        let (now, unit, timeout) = (step.instant(), flight.job.unit(), step.settings().timeout);
         let backs_off = Self::note_unit_failure(step, flight);
+        let is_ignored = matches!(flight.job, Job::Poll(_))
+            && step.settings().back_off_dead_units
+            && step.device.units.note_ignored(unit, flight.job.pdu(), now, timeout);
+        let is_new = step.device.health.answered_at.is_none();
         let trouble = match self.stray_transaction {
             _ if !self.input.is_empty() => Trouble::CutShort { timeout },
             Some(got) if got != flight.transaction => Trouble::WrongId(got),
+            _ if flight.job.is_probe() && is_new => Trouble::never_answered(step.settings()),
             _ if flight.job.is_probe() => Trouble::ProbeIgnored,
             _ if unit == 0 && step.device.units.last_heard != Some(0) => Trouble::SilentUnitZero,
+            _ if is_ignored => Trouble::poll_ignored(unit, flight.job.pdu()),
             _ if backs_off => Trouble::UnitDown(unit),
             _ => Trouble::silence(unit, flight.circumstance, step.settings()),
         };
         step.device.health.timeouts += 1;
         step.device.health.has_timed_out = true;
-        // Without ids, the late answer would pass for the next one.
+        // Without ids, most devices then send the late answer to nobody.
         if self.codec != Codec::Ids || !self.input.is_empty() || self.silences >= SILENCES_MAX {
             return Err(trouble);
         }
         step.note(trouble);
         self.abandon(step, 0);
         Ok(())
+    }
+
+    /// Stops waiting for the reads whose answers are overdue, and says whether nothing is left.
+    pub(crate) fn abandon_reads(&mut self, step: &mut Step<'_, Q>) -> bool {
+        self.stream.refresh_acknowledged(step.sockets);
+        while let Some(oldest) = self.flights.front()
+            && !oldest.job.is_write()
+            && oldest.bytes.end <= self.stream.acknowledged
+            && step.instant() >= oldest.sent_at + step.device.speed.answer_patience()
+        {
+            if self.codec != Codec::Ids {
+                step.device.note_lost(&oldest.job);
+            }
+            self.silences += 1;
+            self.abandon(step, 0);
+        }
+        self.is_idle()
     }
 
     /// Stops waiting for the answer to an acknowledged request.
@@ -246,6 +276,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         }
         if flight.job.is_write() {
             self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
+            step.device.has_unread_broadcast |= flight.is_broadcast;
         } else if flight.job.is_probe() {
             step.device.probe.note_failure();
             step.device.probe.note_silence();

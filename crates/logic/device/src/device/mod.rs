@@ -1,19 +1,29 @@
 //! What a line knows about its controller. It outlives every connection.
 
+mod adapter;
+mod debts;
 mod probe;
 mod reuse;
+mod shapes;
 mod speed;
 mod units;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
+use qgate_modbus::rtu;
 
-pub(crate) use self::probe::Probe;
+pub(crate) use self::adapter::Adapter;
+pub(crate) use self::debts::Debts;
+pub(crate) use self::probe::{Probe, probe_unlike};
 pub(crate) use self::reuse::Reuse;
+pub(crate) use self::shapes::{Fit, Shapes};
 pub(crate) use self::speed::Speed;
 pub(crate) use self::units::Units;
 use crate::codec::Codec;
+use crate::flight::Job;
 use crate::health::Diagnostics;
+use crate::source::RequestSource;
+use crate::timing::SILENCES_MAX;
 
 #[derive(Default)]
 pub(crate) struct Device {
@@ -25,8 +35,8 @@ pub(crate) struct Device {
     pub(crate) units: Units,
     /// Ids go on across connections, since a device may deliver a late reply on the next one.
     pub(crate) last_transaction: u16,
-    /// Whether its serial adapter sends each request back before the reply.
-    pub(crate) echoes: bool,
+    /// The most requests that a connection could hold under earlier settings.
+    pub(crate) former_backlog_max: usize,
     /// Nothing is sent before this: the device needs a pause, or its serial line is busy.
     pub(crate) quiet_until: Instant,
     /// When the newest connection was made.
@@ -35,6 +45,14 @@ pub(crate) struct Device {
     pub(crate) has_evicted: bool,
     /// The queue has asked for a new handshake on the write connection.
     pub(crate) must_reconnect: bool,
+    /// A broadcast may lie unread on the write connection, and no poll may pass it on another.
+    pub(crate) has_unread_broadcast: bool,
+    /// The unit that was told to only listen and has not answered since, and when that was.
+    pub(crate) listener: Option<(u8, Instant)>,
+    /// These three matter only without ids.
+    pub(crate) debts: Debts,
+    pub(crate) shapes: Shapes,
+    pub(crate) adapter: Adapter,
 }
 
 impl Device {
@@ -69,9 +87,25 @@ impl Device {
         self.settings.answers_reads && self.probe.is_demanded()
     }
 
-    /// Whether nothing but a probe may be sent.
-    pub(crate) fn holds_polls(&self) -> bool {
-        self.settings.answers_reads && self.probe.is_out_of_step()
+    /// Whether writes wait for a read that the device has been told not to answer.
+    pub(crate) fn only_listens(&self) -> bool {
+        self.listener.is_some() && self.holds_writes() && self.probe.has_failed()
+    }
+
+    /// The most requests that a connection of any node can have left unread in the device.
+    pub(crate) fn backlog_max(&self) -> usize {
+        let present = match self.codec() {
+            Codec::Ids => self.settings.max_in_flight + SILENCES_MAX as usize - 1,
+            Codec::Order(_) | Codec::Rtu => 1,
+        };
+        present.max(self.former_backlog_max)
+    }
+
+    /// Notes a request without an id that has ended while its reply may yet come.
+    pub(crate) fn note_lost<Q: RequestSource>(&mut self, job: &Job<Q>) {
+        let is_unsigned = self.codec() != Codec::Rtu || job.unit() > *rtu::UNITS.end();
+        self.debts.note_lost(job.unit(), job.pdu(), is_unsigned, self.units.last_heard);
+        self.shapes.forget_replies();
     }
 
     /// The unit to probe. Each failure moves on to the next of those that might answer.
@@ -83,6 +117,6 @@ impl Device {
         let mut choices = choices.filter(|&unit| !self.is_broadcast(unit)).cycle();
         // On a serial line a wrong guess costs a whole timeout, so there we wait for a hint.
         let guess = (self.codec() != Codec::Rtu || last_asked_for.is_some()).then_some(1);
-        choices.nth(usize::from(self.probe.failures)).or(guess)
+        self.probe.proven.or(choices.nth(usize::from(self.probe.failures))).or(guess)
     }
 }

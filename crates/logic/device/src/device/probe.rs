@@ -1,66 +1,93 @@
-//! When the line must hear from its device before it goes on.
+//! When the line must hear from its device before it sends a write.
 //!
 //! A stalled device may hold an unanswered write on an old connection, and run it after newer
-//! ones: a reset doesn't take back bytes that wait to be read. An answer to a later read shows
-//! that the stall is over. No length of silence shows that, so a demand for a read never lapses.
-//!
-//! Without ids there is a second danger. A serial gateway may deliver a late reply on the next
-//! connection, and only a recognised reply to a later request shows that it can't come any more.
+//! ones: a reset doesn't take back bytes that wait to be read. Many devices serve one request on
+//! each connection in each scan, so an answered read shows only that one of the old requests is
+//! gone. It takes one read after another for each that the old connection may hold. No length of
+//! silence shows anything, so a demand for reads never lapses.
 
+use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_modbus::Access;
+use qgate_modbus::{Access, Exception};
 
-/// How many probes may fail before polls are risked, if the device is known to answer probes.
-const RESYNC_TRIES: u8 = 8;
+use crate::timing::ACK_DELAY_USUAL;
+
+/// After this many failures every unit that might answer has been tried.
+const ROUND: u8 = 4;
 
 #[derive(Default)]
 pub(crate) struct Probe {
-    /// Counts the demands for a read.
-    demands: u64,
-    /// The last demand that an answer has met.
-    met: u64,
+    /// How many more reads must be answered.
+    owed: usize,
+    /// Moves on with each demand and each answer that counts.
+    turn: u64,
     /// The unit of the write that is in question.
     pub(super) suspect: Option<u8>,
     /// Probes that have gone unanswered since the last answer that helped.
     pub(super) failures: u8,
+    /// The unit that has answered the last probe, and so gets the next.
+    pub(super) proven: Option<u8>,
+    /// No probe is sent before this, since it would be turned away or keep a better read waiting.
+    pub(crate) next_at: Instant,
     /// Whether the device has ever answered a probe, once one has been tried.
     has_been_answered: Option<bool>,
-    /// The start of a station's request, and of a probe, whose replies may still come.
-    lost: [Option<[u8; 5]>; 2],
 }
 
 impl Probe {
     /// Holds writes until a read that is sent from now on is answered on their connection.
-    pub(crate) fn demand(&mut self, suspect: Option<u8>) {
-        self.demands += 1;
-        self.suspect = suspect.or(self.suspect);
+    pub(crate) fn demand(&mut self) {
+        (self.owed, self.turn) = (self.owed.max(1), self.turn + 1);
     }
 
-    /// The number of the latest demand. Only the answer to a read that bears it can meet it.
-    pub(crate) fn latest_demand(&self) -> u64 {
-        self.demands
+    /// Holds them for this many `reads`, since a write to `suspect` may lie unread in the device.
+    pub(crate) fn demand_drain(&mut self, suspect: u8, reads: usize) {
+        self.demand();
+        (self.owed, self.suspect) = (self.owed.max(reads), Some(suspect));
+    }
+
+    /// Only the answer to a read that was sent in the present turn counts.
+    pub(crate) fn turn(&self) -> u64 {
+        self.turn
     }
 
     pub(super) fn is_demanded(&self) -> bool {
-        self.met < self.demands
-    }
-
-    pub(super) fn is_out_of_step(&self) -> bool {
-        let tries = if self.has_been_answered == Some(true) { RESYNC_TRIES } else { 1 };
-        self.lost != [None; 2] && self.failures < tries
+        self.owed > 0
     }
 
     /// Whether a probe has been tried in vain, so that a station's poll is the better bet.
     pub(crate) fn has_failed(&self) -> bool {
-        self.failures > 0
+        self.failures > 0 && self.proven.is_none()
     }
 
-    /// Notes an answer on the write connection, to a request that bore this `demand`.
-    pub(crate) fn note_answer(&mut self, demand: u64) {
-        self.met = self.met.max(demand);
-        self.lost = [None; 2];
+    /// Whether an answer leaves a write that is in question where it was. These exceptions needn't
+    /// come from the task that runs writes.
+    pub(crate) fn is_evaded_by(&self, answer: &[u8]) -> bool {
+        self.suspect.is_some()
+            && matches!(
+                Exception::of_reply(answer),
+                Some(Exception::BUSY | Exception::GATEWAY_NO_PATH | Exception::GATEWAY_NO_ANSWER)
+            )
+    }
+
+    /// Notes that a probe got such an answer, and says whether that keeps happening.
+    pub(crate) fn note_evasion(&mut self, now: Instant) -> bool {
+        self.note_failure();
+        if self.failures >= ROUND {
+            self.next_at = now + ACK_DELAY_USUAL;
+        }
+        self.failures >= ROUND
+    }
+
+    /// Notes an answer on the write connection, to a request that was sent in this `turn`. If that
+    /// was a probe, `probed` is its unit. The next probe would wait until `timeout_at` in vain.
+    pub(crate) fn note_answer(&mut self, turn: u64, probed: Option<u8>, timeout_at: Instant) {
+        if self.is_demanded() && turn == self.turn {
+            (self.owed, self.turn) = (self.owed - 1, turn + 1);
+            self.proven = probed.or(self.proven);
+            self.next_at = if self.has_failed() { timeout_at } else { Instant::default() };
+        }
         if !self.is_demanded() {
-            (self.suspect, self.failures) = (None, 0);
+            (self.suspect, self.failures, self.proven, self.next_at) = Default::default();
         }
     }
 
@@ -69,7 +96,12 @@ impl Probe {
     }
 
     pub(crate) fn note_failure(&mut self) {
-        self.failures = self.failures.checked_add(1).unwrap_or(RESYNC_TRIES);
+        (self.failures, self.proven) = (self.failures.checked_add(1).unwrap_or(ROUND), None);
+    }
+
+    /// Notes that there is reason to hope for an answer again.
+    pub(crate) fn forget_failures(&mut self) {
+        self.failures = 0;
     }
 
     /// Notes that a probe has timed out.
@@ -80,25 +112,19 @@ impl Probe {
     pub(super) fn is_ignored(&self) -> bool {
         self.has_been_answered == Some(false)
     }
+}
 
-    /// Notes a request without an id whose connection closed before its reply came.
-    pub(crate) fn note_lost(&mut self, pdu: &[u8], was_probe: bool) {
-        self.lost[usize::from(was_probe)] = Some(pdu.first_chunk().copied().unwrap_or_default());
-    }
-
-    /// The read to send. Its size changes if its reply would look like a lost one.
-    pub(crate) fn pdu(&self, controller: &Controller) -> [u8; 5] {
-        let usual @ [function, high, low, _, count] = controller.probe_pdu();
-        let differs = |&count: &u8| {
-            let mut alike = self.lost.iter().flatten().filter(|lost| lost[0] == function);
-            // Devices with 32-bit registers make a count look like its double.
-            alike.all(|&[.., lost]| {
-                let (fewer, more) = (u16::from(count.min(lost)), u16::from(count.max(lost)));
-                more != fewer && more != 2 * fewer
-            })
-        };
-        let counts = [count, 1, 3, 5].into_iter().filter(differs);
-        let mut reads = counts.map(|count| [function, high, low, 0, count]);
-        reads.find(|pdu| controller.classify(pdu) == Ok(Access::Read)).unwrap_or(usual)
-    }
+/// The probe, in a size whose reply is unlike that of any `lost` request if there is one.
+pub(crate) fn probe_unlike(controller: &Controller, lost: &[&[u8]]) -> [u8; 5] {
+    let usual @ [function, high, low, _, count] = controller.probe_pdu();
+    let differs = |&count: &u8| {
+        // Devices with 32-bit registers make a count look like its double.
+        lost.iter().filter(|lost| lost[0] == function).all(|lost| {
+            let (fewer, more) = (u16::from(count.min(lost[4])), u16::from(count.max(lost[4])));
+            more != fewer && more != 2 * fewer
+        })
+    };
+    let counts = [count, 1, 3, 5].into_iter().filter(differs);
+    let mut reads = counts.map(|count| [function, high, low, 0, count]);
+    reads.find(|pdu| controller.classify(pdu) == Ok(Access::Read)).unwrap_or(usual)
 }

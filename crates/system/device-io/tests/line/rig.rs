@@ -1,5 +1,6 @@
 //! The node's side: a first-come queue, and an event loop for one line.
 
+use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
@@ -31,13 +32,18 @@ pub(crate) struct Rig<N> {
     pub(crate) queue: Script,
     pub(crate) network: N,
     settings: Controller,
-    /// Each request has an address of its own, so its answer is unlike any other.
-    last_address: u16,
+}
+
+thread_local! {
+    /// Each request of a test has an address of its own, so its answer is unlike any other.
+    static LAST_ADDRESS: Cell<u16> = const { Cell::new(100) };
 }
 
 #[derive(Default)]
 pub(crate) struct Script {
     pub(crate) wanted: bool,
+    pub(crate) is_follower: bool,
+    pub(crate) has_predecessor: bool,
     pub(crate) waiting: VecDeque<Dispatch<Permit, Order>>,
     pub(crate) reached: Option<bool>,
     pub(crate) handshakes: Vec<Supersedes>,
@@ -57,7 +63,7 @@ pub(crate) struct Order {
 }
 
 /// A write and its deadline.
-pub(crate) struct Permit(Order, Instant);
+pub(crate) struct Permit(pub(crate) Order, pub(crate) Instant);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -75,7 +81,7 @@ impl<N: Network> Rig<N> {
     pub(crate) fn on(mut network: N, settings: Controller) -> Self {
         let queue = Script { wanted: true, ..Script::default() };
         let line = Line::new((), settings.clone(), network.sockets());
-        Self { line, queue, network, settings, last_address: 100 }
+        Self { line, queue, network, settings }
     }
 
     pub(crate) fn queue_write(&mut self, unit: u8, within: Duration) -> Order {
@@ -98,6 +104,7 @@ impl<N: Network> Rig<N> {
 
     pub(crate) fn queue_pdu(&mut self, unit: u8, pdu: &[u8]) -> Order {
         let order = Order { unit, pdu: pdu.to_vec() };
+        self.queue.last_unit = Some(unit);
         self.queue.waiting.push_back(Dispatch::Write(Permit(order.clone(), N::now() + AMPLE)));
         order
     }
@@ -180,14 +187,19 @@ impl<N: Network> Rig<N> {
     }
 
     fn order(&mut self, unit: u8, function: u8, last_byte: u8) -> Order {
-        self.last_address += 1;
+        LAST_ADDRESS.set(LAST_ADDRESS.get() + 1);
         self.queue.last_unit = Some(unit);
-        let [high, low] = self.last_address.to_be_bytes();
+        let [high, low] = LAST_ADDRESS.get().to_be_bytes();
         Order { unit, pdu: vec![function, high, low, 0, last_byte] }
     }
 }
 
 impl Script {
+    /// Lets the same requests be made again.
+    pub(crate) fn forget(&mut self) {
+        self.fates.clear();
+    }
+
     fn settle(&mut self, order: Order, fate: Fate) {
         let is_right = fate == Fate::AnsweredWith(answer_to(&order.pdu));
         let earlier = self.fates.insert(order, if is_right { Fate::Answered } else { fate });
@@ -211,7 +223,8 @@ impl RequestSource for Script {
     fn backlog(&self, (): ()) -> Backlog {
         let polls = self.waiting.iter().filter(|it| matches!(it, Dispatch::Poll(_))).count();
         let (writes, last_unit) = (self.waiting.len() - polls, self.last_unit);
-        Backlog { writes, polls, last_unit, leads: true, ..Backlog::default() }
+        let (leads, has_predecessor) = (!self.is_follower, self.has_predecessor);
+        Backlog { writes, polls, last_unit, leads, has_predecessor, ..Backlog::default() }
     }
 
     fn next_request(

@@ -221,7 +221,8 @@ fn engine_controller(
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
         timeout: controller.timeout,
         max_in_flight: controller.max_in_flight,
-        polls_without_leader: controller.max_connections != Some(1),
+        // Without ids, two nodes could take each other's replies.
+        polls_without_leader: controller.max_connections != Some(1) && controller.has_ids(),
     }
 }
 

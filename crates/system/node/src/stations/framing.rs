@@ -10,7 +10,9 @@ use std::io;
 use qgate_modbus::function::{
     MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
 };
-use qgate_modbus::{Access, Dialect, Frame, FramingError, classify, function, rtu};
+use qgate_modbus::{
+    Access, Dialect, Frame, FramingError, HEADER_LEN, Length, classify, function, rtu,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Framing {
@@ -130,12 +132,25 @@ fn count_frames(mut stream: &[u8], length: impl Fn(&[u8]) -> Option<usize>) -> u
 
 fn detect(start: &[u8]) -> Option<Framing> {
     match rtu::Frame::parse_request(start) {
-        // No read goes to unit 0, which is where a first transaction id of 1 would send it.
-        Ok(Some(rtu::Frame { unit: 0, pdu: [0..=4, ..] })) => Some(Framing::Mbap),
+        // A first transaction id under 5 looks like a read of unit 0.
+        Ok(Some(rtu::Frame { unit: 0, pdu: [0, ..] })) => Some(Framing::Mbap),
+        Ok(Some(rtu::Frame { unit: 0, pdu: [1..=4, ..] })) => match Frame::parse(start) {
+            _ if count_rtu_frames(start) > 1 => Some(Framing::Rtu),
+            Ok(Some(frame)) if is_plausible(frame) => Some(Framing::Mbap),
+            Ok(None) if may_begin_a_standard_request(start) => None,
+            _ => Some(Framing::Rtu),
+        },
         Ok(Some(_)) => Some(Framing::Rtu),
         Ok(None) if may_begin_an_rtu_write(start) => None,
         Ok(None) | Err(_) => Some(Framing::Mbap),
     }
+}
+
+/// Whether a Modbus TCP header is followed by a function of the standard that can have its length.
+fn may_begin_a_standard_request(start: &[u8]) -> bool {
+    let (stated, pdu) = (usize::from(start[5]), &start[HEADER_LEN..]);
+    function::name(pdu[0]).is_some()
+        && !matches!(Length::of_request(pdu), Length::Known(length) if length + 1 != stated)
 }
 
 fn may_begin_an_rtu_write(start: &[u8]) -> bool {
@@ -227,6 +242,21 @@ mod tests {
         rtu::Frame { unit: 1, pdu: &[6, 0, 0, 0, 6] }.encode(&mut write);
         assert_eq!(Framing::choose(&write, false), Ok(None));
         assert_eq!(Framing::choose(&write.repeat(2), false), Err(BadFraming::UnexpectedRtu));
+    }
+
+    #[test]
+    fn an_rtu_read_of_unit_0_is_served_as_rtu_by_its_second_try() {
+        let mut waits = 0;
+        for (function, count) in (1..=4).flat_map(|it| (1..=255).map(move |count| (it, count))) {
+            for address in [0, 1] {
+                let mut read = Vec::new();
+                rtu::Frame { unit: 0, pdu: &[function, 0, address, 0, count] }.encode(&mut read);
+                assert_ne!(Framing::choose(&read, true), Ok(Some(Framing::Mbap)), "{read:02x?}");
+                assert_eq!(Framing::choose(&read.repeat(2), true), Ok(Some(Framing::Rtu)));
+                waits += usize::from(Framing::choose(&read, true) == Ok(None));
+            }
+        }
+        assert!(waits < 50, "{waits} first tries get no answer");
     }
 
     #[test]

@@ -333,13 +333,13 @@ fn old_leader_that_is_still_connected_gives_back_a_devices_only_connection() {
 }
 
 #[test]
-fn read_comes_between_an_unanswered_write_and_the_next_leaders_first() {
+fn reads_come_between_an_unanswered_write_and_the_next_leaders_first() {
     on_one_loopback_cell(|mut world| {
         world.inject(Fault::PowerCut(A, Moment::AfterWrite), FOR_GOOD);
         write(&mut world, B);
         assert!(forwards(&mut world, B));
         let writes = world.history().deliveries.iter().map(|got| got.write.is_some());
-        assert_eq!(writes.collect::<Vec<_>>(), [true, false, true]);
+        assert_eq!(writes.collect::<Vec<_>>(), [true, false, false, false, true]);
     });
 }
 

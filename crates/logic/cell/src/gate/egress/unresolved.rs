@@ -112,6 +112,8 @@ impl Egress {
         self.terms_led.retain(|&term| term >= consensus.log().applied().term());
         self.terms_led.push(consensus.term());
         self.controllers.iter_mut().for_each(|controller| controller.holds.handle_elected());
+        // A line that is already connected must hear that it has been taken over.
+        self.controllers.attend_all(host);
         self.inherit(host, consensus, |_| true);
     }
 

@@ -26,7 +26,7 @@ pub(super) struct Peer {
     pub(super) unread: Vec<u8>,
     /// How long to wait for a request.
     pub(super) patience: Duration,
-    protocol: Protocol,
+    pub(super) protocol: Protocol,
     log: Log,
 }
 

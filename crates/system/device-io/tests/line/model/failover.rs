@@ -7,9 +7,9 @@ use qgate_cell::Dispatch;
 use qgate_config::{Controller, MatchReplies};
 use qgate_device::LineState;
 
-use super::Rig;
 use super::clock::{sleep, until};
 use super::device::Device;
+use super::{Rig, TIMEOUT};
 use crate::requests::PROBE;
 use crate::rig::{AMPLE, Fate, MS};
 
@@ -58,7 +58,7 @@ fn no_write_is_risked_while_the_device_still_holds_a_connection_that_we_reset() 
     assert_eq!([rig.read(1), rig.read(SILENT_UNIT)], [Fate::Answered, Fate::Silence]);
     assert_eq!(rig.write(1), Fate::Answered);
 
-    rig.line.reconfigure(Controller { timeout: AMPLE, ..settings });
+    rig.line.reconfigure(Controller { timeout: 2 * TIMEOUT, ..settings });
     assert_eq!(rig.write(1), Fate::Answered);
 }
 
@@ -126,7 +126,7 @@ fn the_queue_can_ask_for_a_probe_and_an_exception_is_answer_enough() {
     let mut rig = Rig::new(device.address, |_| {});
     rig.queue.waiting.push_back(Dispatch::Probe { unit: 9 });
     assert_eq!(rig.write(1), Fate::Answered);
-    assert_eq!(device.log.all().iter().map(|it| it.unit).collect::<Vec<_>>(), [9, 1]);
+    assert_eq!(device.log.all().iter().map(|it| it.unit).collect::<Vec<_>>(), [9, 9, 9, 1]);
     assert_eq!(rig.report().timeouts, 0);
 }
 
@@ -151,7 +151,7 @@ fn no_length_of_silence_lets_a_write_past_an_unanswered_one() {
 }
 
 #[test]
-fn a_device_that_ignores_the_probe_or_hangs_up_on_it_gets_writes_after_a_poll_or_with_the_advice() {
+fn a_device_that_ignores_the_probe_or_hangs_up_on_it_gets_writes_after_polls_or_with_the_advice() {
     for (hangs_up, is_polled) in [(false, false), (false, true), (true, false), (true, true)] {
         let device = Device::on_request(async move |peer, request| match request.pdu == PROBE {
             true if hangs_up => peer.stream.hang_up(),
@@ -164,7 +164,7 @@ fn a_device_that_ignores_the_probe_or_hangs_up_on_it_gets_writes_after_a_poll_or
         rig.run_until(|rig| rig.report().diagnosis.is_some());
         assert!(device.log.receipts(&write).is_empty());
         match is_polled {
-            true => assert_eq!(rig.read(1), Fate::Answered),
+            true => assert!((0..3).all(|_| rig.read(1) == Fate::Answered)),
             false => rig.follow_advice("answers_reads"),
         }
         assert_eq!(rig.fate(&write), Fate::Answered);
@@ -181,7 +181,7 @@ fn a_probe_of_a_dead_unit_moves_on_to_one_that_stations_use() {
     let mut rig = Rig::new(device.address, |_| {});
     rig.queue.waiting.push_back(Dispatch::Probe { unit: 2 });
     assert_eq!(rig.write(7), Fate::Answered);
-    assert_eq!(device.log.all().iter().map(|it| it.unit).collect::<Vec<_>>(), [2, 7, 7]);
+    assert_eq!(device.log.all().iter().map(|it| it.unit).collect::<Vec<_>>(), [2, 7, 7, 7, 7]);
 }
 
 #[test]

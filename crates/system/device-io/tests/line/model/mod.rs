@@ -1,14 +1,19 @@
 //! The line on virtual time and in-memory sockets. Every run of a test is the same.
 
+mod bus;
 mod chaos;
 mod clock;
 mod deadlines;
 mod device;
 mod failover;
+mod ignored;
+mod late_replies;
 mod lengths;
 mod network;
+mod odd_replies;
 mod quirks;
 mod rtu;
+mod scans;
 mod slow;
 
 use std::net::SocketAddr;
@@ -26,5 +31,11 @@ impl Rig {
             Controller { address: address.into(), timeout: TIMEOUT, ..Controller::default() };
         adjust(&mut settings);
         Self::on(network::Memory::default(), settings)
+    }
+
+    /// Waits until no reply to an earlier leader is expected any more.
+    fn in_step(mut self) -> Self {
+        self.run_for(4 * TIMEOUT);
+        self
     }
 }

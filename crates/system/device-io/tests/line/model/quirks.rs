@@ -132,7 +132,7 @@ fn a_device_that_takes_only_id_0_needs_fixed_transaction_and_reconnects_after_a_
     rig.follow_advice("fixed_transaction");
     let fates = [rig.write(1), rig.read(2), rig.read(1)];
     assert_eq!(fates, [Fate::Answered, Fate::Silence, Fate::Answered]);
-    assert_eq!(rig.report().connects, 3);
+    assert_eq!(rig.report().connects, 4, "the probe of unit 2 times out too");
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Found {
                  these writes with exception 10 or 11.",
             ),
             Outage::Hung => (
-                "Controller hung: it is connected, and answers nothing".into(),
+                format!("Controller hung, though it is connected{cause}"),
                 "Check the device, and restart it if need be. If it has never answered, check its \
                  protocol and unit ids.",
             ),

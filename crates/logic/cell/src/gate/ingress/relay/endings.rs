@@ -180,7 +180,8 @@ impl Relay {
         reply: Reply,
         waited: Option<Duration>,
     ) {
-        if reply != Reply::Silence {
+        // A broadcast never gets an answer, so it is over once it has been forwarded.
+        if reply != Reply::Silence || ticket.unit == 0 && waited.is_some() {
             self.ended.push((ticket.connection, sequence));
         }
         host.events.push_back(Event::Reply { ticket, reply, waited });

@@ -1,0 +1,107 @@
+//! Devices that say nothing to some requests, and must still get the others.
+
+use std::cell::Cell;
+
+use qgate_cell::Dispatch;
+use qgate_config::Protocol::{RtuOverTcp, Tcp};
+
+use super::clock::{now, sleep};
+use super::device::Device;
+use super::{Rig, TIMEOUT};
+use crate::rig::{Fate, MS, Order, Permit};
+
+#[test]
+fn a_poll_that_is_always_ignored_is_only_tried_now_and_then() {
+    for protocol in [Tcp, RtuOverTcp] {
+        let bad = Order { unit: 1, pdu: vec![3, 0x23, 0x28, 0, 1] };
+        let device = Device::speaking(protocol, async |peer, request| {
+            if request.pdu[1] != 0x23 {
+                peer.answer(&request);
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| it.protocol = protocol);
+        for _ in 0..20 {
+            rig.queue.forget();
+            rig.queue.waiting.push_back(Dispatch::Poll(bad.clone()));
+            assert_eq!((rig.fate(&bad), rig.read(1)), (Fate::Silence, Fate::Answered));
+        }
+        assert_eq!(device.log.receipts(&bad).len(), 2);
+        rig.assert_advice("holding 9000");
+        rig.run_for(8 * TIMEOUT);
+        rig.queue.forget();
+        rig.queue.waiting.push_back(Dispatch::Poll(bad.clone()));
+        rig.fate(&bad);
+        assert_eq!(device.log.receipts(&bad).len(), 3);
+    }
+}
+
+#[test]
+fn a_device_that_only_listens_gets_its_restart_and_no_other_write() {
+    const LISTEN_ONLY: [u8; 5] = [8, 0, 4, 0, 0];
+    const RESTART: [u8; 5] = [8, 0, 1, 0, 0];
+    for protocol in [Tcp, RtuOverTcp] {
+        let only_listens = Cell::new(false);
+        let device = Device::speaking(protocol, async move |peer, request| {
+            if request.pdu == LISTEN_ONLY || request.pdu == RESTART {
+                only_listens.set(request.pdu == LISTEN_ONLY);
+            } else if !only_listens.get() {
+                peer.answer(&request);
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| it.protocol = protocol);
+        assert_eq!(rig.write_pdu(&LISTEN_ONLY), Fate::Delivered);
+        rig.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+        rig.run_for(5 * TIMEOUT / 2);
+        let other = rig.queue_write(1, 45 * MS);
+        let restart = Order { unit: 1, pdu: RESTART.to_vec() };
+        let permit = Permit(restart.clone(), now() + 45 * MS);
+        rig.queue.waiting.push_back(Dispatch::Write(permit));
+        assert!(matches!(rig.fate(&other), Fate::NotSent(_)));
+        assert_eq!((rig.fate(&restart), rig.write(1)), (Fate::Delivered, Fate::Answered));
+    }
+}
+
+#[test]
+fn a_device_that_ignores_large_ids_is_told_fixed_transaction_though_it_is_only_written_to() {
+    let device = Device::on_request(async |peer, request| {
+        if request.transaction == 0 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+    rig.run_for(5 * TIMEOUT / 2);
+    rig.follow_advice("fixed_transaction");
+    assert_eq!(rig.write(1), Fate::Answered);
+}
+
+#[test]
+fn a_device_without_reads_that_soon_closes_idle_connections_gets_its_writes() {
+    let device = Device::on_connection(async |mut peer| {
+        peer.patience = 200 * MS;
+        peer.behave().await;
+    });
+    let mut rig = Rig::new(device.address, |it| it.answers_reads = false);
+    for _ in 0..4 {
+        rig.run_for(830 * MS);
+        let write = rig.queue_write(1, 45 * MS);
+        assert_eq!(rig.fate(&write), Fate::Answered);
+    }
+    rig.assert_advice("idle_close_ms = 100");
+}
+
+#[test]
+fn no_poll_passes_a_broadcast_on_another_connection() {
+    let device = Device::on_request(async |peer, request| {
+        sleep(60 * MS).await;
+        if request.unit != 0 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.broadcast_unit_0, it.max_connections) = (true, Some(4)));
+    assert_eq!([rig.read(1), rig.write(0)], [Fate::Answered, Fate::Delivered]);
+    let poll = rig.queue_poll(1, 1);
+    assert_eq!(rig.fate(&poll), Fate::Answered);
+    assert_eq!(device.log.receipts(&poll)[0].connection, 0);
+}

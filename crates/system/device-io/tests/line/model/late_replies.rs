@@ -1,0 +1,222 @@
+//! Replies that are still owed when another request, connection or leader comes.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::thread;
+
+use fastrand::Rng;
+use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
+
+use super::bus::{Bus, UNITS};
+use super::clock::stall;
+use super::device::Device;
+use super::{Rig, TIMEOUT};
+use crate::requests::{PROBE, Received, answer_to};
+use crate::rig::{Fate, MS, Order};
+
+const FRAMINGS: [Protocol; 2] = [RtuOverTcp, Tcp];
+
+/// A bus whose units answer in 5 ms, except for one request after each `set` of the cell.
+fn stalling(protocol: Protocol, buffers: bool) -> (Bus, Rc<Cell<std::time::Duration>>) {
+    let pause = Rc::new(Cell::new(5 * MS));
+    let next = pause.clone();
+    let serve = move |it: &Received| (next.replace(5 * MS), Some(answer_to(&it.pdu)));
+    (Bus::new(protocol, buffers, serve), pause)
+}
+
+/// No poll gets another's value, and service comes back.
+#[track_caller]
+fn assert_own_answers(rig: &mut Rig, unit: u8) {
+    let fates = Vec::from_iter((0..20).map(|_| rig.read(unit)));
+    assert!(fates.iter().all(|it| matches!(it, Fate::Answered | Fate::Silence)), "{fates:?}");
+    assert_eq!(fates.last(), Some(&Fate::Answered));
+}
+
+#[test]
+fn a_new_leader_gives_nobody_the_reply_that_its_predecessor_was_owed() {
+    for protocol in FRAMINGS {
+        for (unit, takes) in [(1, 30 * MS), (1, 5 * TIMEOUT), (2, 2 * TIMEOUT)] {
+            let (bus, pause) = stalling(protocol, true);
+            let mut old = bus.leader(|_| {}).in_step();
+            pause.set(takes);
+            old.queue_poll(unit, 1);
+            old.run_for(MS);
+            drop(old);
+            let mut new = bus.leader(|_| {});
+            assert_own_answers(&mut new, 1);
+            assert_own_answers(&mut new, unit);
+        }
+    }
+}
+
+#[test]
+fn a_stall_of_a_new_leader_s_first_probe_shifts_no_answer() {
+    for protocol in FRAMINGS {
+        let (bus, pause) = stalling(protocol, true);
+        let mut old = bus.leader(|_| {}).in_step();
+        old.queue_poll(1, 1);
+        old.run_for(MS);
+        drop(old);
+        pause.set(TIMEOUT * 3 / 2);
+        assert_own_answers(&mut bus.leader(|_| {}), 1);
+    }
+}
+
+#[test]
+fn one_stall_shifts_no_answer_however_long_it_lasts() {
+    for protocol in FRAMINGS {
+        for (halves, reuses) in (3..20).step_by(2).flat_map(|it| [(it, true), (it, false)]) {
+            let (bus, pause) = stalling(protocol, true);
+            let mut rig = bus.leader(|it| it.reuse_connections = reuses).in_step();
+            pause.set(TIMEOUT / 2 * halves);
+            assert_own_answers(&mut rig, 1);
+        }
+    }
+}
+
+#[test]
+fn a_late_exception_does_not_pass_for_the_answer_to_the_probe() {
+    for protocol in FRAMINGS {
+        let bus = Bus::new(protocol, true, |request| match request.pdu[4] {
+            10 => (TIMEOUT + 100 * MS, Some(vec![0x83, 4])),
+            _ => (5 * MS, Some(answer_to(&request.pdu))),
+        });
+        let mut rig = bus.leader(|_| {}).in_step();
+        rig.queue_poll(1, 10);
+        assert_own_answers(&mut rig, 1);
+    }
+}
+
+#[test]
+fn one_unit_s_answer_says_nothing_of_what_another_owes() {
+    for protocol in FRAMINGS {
+        for takes in [TIMEOUT + 100 * MS, 2 * TIMEOUT + 100 * MS] {
+            let (bus, pause) = stalling(protocol, false);
+            let mut rig = bus.leader(|_| {}).in_step();
+            assert_eq!(rig.read(1), Fate::Answered);
+            pause.set(takes);
+            assert_eq!(rig.read(2), Fate::Silence);
+            assert_own_answers(&mut rig, 2);
+        }
+    }
+}
+
+#[test]
+fn a_line_without_reads_comes_back_into_step() {
+    let write = |value: u8| [16, 0, 40, 0, 1, 2, 0, value];
+    let reply = |pdu: &[u8]| if pdu[7].is_multiple_of(2) { vec![0x90, 3] } else { answer_to(pdu) };
+    let bus = Bus::new(RtuOverTcp, true, move |request| {
+        (if request.pdu[7] == 5 { TIMEOUT + 100 * MS } else { 5 * MS }, Some(reply(&request.pdu)))
+    });
+    let mut rig = bus.leader(|it| it.answers_reads = false).in_step();
+    for value in 0..20 {
+        let expected = match value {
+            5 | 6 => Fate::Delivered,
+            _ if value % 2 == 0 => Fate::AnsweredWith(vec![0x90, 3]),
+            _ => Fate::Answered,
+        };
+        assert_eq!(rig.write_pdu(&write(value)), expected, "write {value}");
+    }
+}
+
+#[test]
+fn a_dead_unit_or_an_ignored_probe_does_not_shut_the_line() {
+    for protocol in FRAMINGS {
+        let bus = Bus::new(protocol, true, |request| {
+            (5 * MS, (request.pdu[..3] != PROBE[..3]).then(|| answer_to(&request.pdu)))
+        });
+        let mut rig = bus.leader(|_| {});
+        for _ in 0..3 {
+            assert_own_answers(&mut rig, 1);
+            assert_eq!((rig.write(1), rig.read(9)), (Fate::Answered, Fate::Silence));
+        }
+    }
+}
+
+#[test]
+fn a_missed_request_costs_no_further_wait_if_the_probe_s_answer_is_unmistakable() {
+    let bus = Bus::new(RtuOverTcp, true, |request| {
+        (5 * MS, (request.pdu[4] != 10).then(|| answer_to(&request.pdu)))
+    });
+    let mut rig = bus.leader(|_| {}).in_step();
+    let (_, write) = (rig.queue_poll(1, 10), rig.queue_write(1, TIMEOUT + 30 * MS));
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
+fn a_node_that_does_not_lead_sends_no_read_of_its_own_without_ids() {
+    let (bus, _) = stalling(RtuOverTcp, true);
+    let mut rig = bus.leader(|it| (it.probe_unit, it.keep_alive) = (Some(1), 50 * MS));
+    rig.queue.is_follower = true;
+    rig.run_for(TIMEOUT);
+    assert!(bus.device.log.all().is_empty());
+}
+
+#[test]
+fn a_new_leader_does_not_repeat_its_predecessor_s_ids() {
+    let owed = RefCell::new(Vec::new());
+    let gateway = Device::on_request(async move |peer, request| {
+        owed.borrow_mut().push(request);
+        if peer.number > 0 {
+            owed.take().iter().for_each(|request| peer.answer(request));
+        }
+    });
+    let mut old = Rig::new(gateway.address, |_| {});
+    old.queue_poll(1, 1);
+    old.run_for(MS);
+    drop(old);
+    assert_eq!(Rig::new(gateway.address, |_| {}).write(1), Fate::Answered);
+}
+
+/// Set `CHAOS_SEEDS` for a longer run.
+#[test]
+fn stalls_refusals_and_takeovers_give_nobody_another_s_answer() {
+    let seeds = std::env::var("CHAOS_SEEDS").map_or(128, |seeds| seeds.parse().unwrap());
+    for seeds in Vec::from_iter(0..seeds).chunks(16) {
+        thread::scope(|scope| seeds.iter().for_each(|&seed| _ = scope.spawn(move || run(seed))));
+    }
+}
+
+fn run(seed: u64) {
+    const TIMEOUT_MS: u32 = 20;
+    let mut rng = Rng::with_seed(seed);
+    let (protocol, buffers, reuses) = (FRAMINGS[rng.usize(..2)], rng.bool(), rng.u8(..4) > 0);
+    let refuses_probes = rng.bool();
+    let reply = move |pdu: &[u8]| match pdu[1..3] {
+        [0, 0] if !refuses_probes => answer_to(pdu),
+        [_, low] if low.is_multiple_of(5) => vec![pdu[0] | 0x80, low],
+        _ => answer_to(pdu),
+    };
+    // Nothing tells two stalls in a row from one stall and a request that went unheard.
+    let (calm_for, chance) = (UNITS.map(|_| Cell::new(0_u32)), RefCell::new(rng.fork()));
+    let bus = Bus::new(protocol, buffers, move |request| {
+        let (calm_for, mut rng) = (&calm_for[usize::from(request.unit - 1)], chance.borrow_mut());
+        let stalls = calm_for.replace(calm_for.get().saturating_sub(1)) == 0 && rng.u8(..6) == 0;
+        if stalls {
+            calm_for.set(8);
+        }
+        let takes = rng.u32(1..if stalls { 3 * TIMEOUT_MS } else { 4 }) * MS;
+        (takes, (!stalls || rng.u8(..4) > 0).then(|| reply(&request.pdu)))
+    });
+    let mut answered = 0;
+    for _ in 0..6 {
+        let mut rig =
+            bus.leader(|it| (it.timeout, it.reuse_connections) = (TIMEOUT_MS * MS, reuses));
+        let mut queue = |rig: &mut Rig| match (UNITS[rng.usize(..2)], rng.u8(..4)) {
+            (unit, 0) => rig.queue_write(unit, crate::rig::AMPLE),
+            (unit, registers) => rig.queue_poll(unit, registers),
+        };
+        for _ in 0..40 {
+            let order: Order = queue(&mut rig);
+            match rig.fate(&order) {
+                Fate::AnsweredWith(pdu) => assert_eq!(pdu, reply(&order.pdu), "seed {seed}"),
+                fate => answered += usize::from(fate == Fate::Answered),
+            }
+        }
+        queue(&mut rig);
+        rig.run_for(rng.u32(1..2 * TIMEOUT_MS) * MS / 8);
+        drop(rig);
+        stall(rng.u32(..5) * MS);
+    }
+    assert!(answered > 60, "seed {seed}: {answered} answers prove nothing");
+}

@@ -1,0 +1,154 @@
+//! Without ids: replies that are damaged or doubled, or that don't look as their request says.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use qgate_config::Protocol::RtuOverTcp;
+
+use super::clock::{now, sleep};
+use super::device::Device;
+use super::{Rig, TIMEOUT};
+use crate::requests::{Received, answer_to};
+use crate::rig::{Fate, MS};
+
+fn rig_for(gateway: &Device) -> Rig {
+    Rig::new(gateway.address, |it| it.protocol = RtuOverTcp)
+}
+
+#[test]
+fn one_damaged_echo_does_not_let_the_next_confirm_a_write() {
+    for damaged in 0..4 {
+        let count = Cell::new(0);
+        let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+            let mut echo = peer.frame(&request, &request.pdu);
+            echo[0] ^= if count.replace(count.get() + 1) == damaged { 0xf0 } else { 0 };
+            peer.send(&echo);
+            sleep(5 * MS).await;
+            match request.pdu[0] {
+                6 => peer.answer_with(&request, &[0x86, 3]),
+                _ => peer.answer(&request),
+            }
+        });
+        let mut rig = rig_for(&gateway);
+        for _ in 0..3 {
+            assert_ne!(rig.write(1), Fate::Answered, "echo {damaged} is damaged");
+            assert_eq!(rig.read(1), Fate::Answered);
+        }
+    }
+}
+
+#[test]
+fn an_adapter_that_stops_echoing_gets_its_writes_confirmed_again() {
+    let is_echoing = Rc::new(Cell::new(true));
+    let echoes = is_echoing.clone();
+    let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+        if echoes.get() {
+            peer.answer_with(&request, &request.pdu);
+        }
+        peer.answer(&request);
+    });
+    let mut rig = rig_for(&gateway);
+    assert_eq!(rig.write(1), Fate::Answered);
+    is_echoing.set(false);
+    assert!((0..5).any(|_| rig.write(1) == Fate::Answered));
+}
+
+#[test]
+fn a_second_copy_of_one_write_s_reply_does_not_confirm_the_next() {
+    let writes: [[&[u8]; 2]; 2] = [
+        [&[6, 0, 40, 0, 100], &[6, 0, 40, 0, 255]],
+        [&[16, 0, 40, 0, 1, 2, 0, 100], &[16, 0, 40, 0, 2, 4, 0, 1, 0, 255]],
+    ];
+    let last = RefCell::new(Vec::new());
+    let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+        if request.pdu.ends_with(&[255]) {
+            peer.send(&last.borrow());
+            sleep(5 * MS).await;
+            return peer.answer_with(&request, &[request.pdu[0] | 0x80, 3]);
+        }
+        last.replace(peer.frame(&request, &answer_to(&request.pdu)));
+        peer.answer(&request);
+    });
+    let mut rig = rig_for(&gateway);
+    for [good, bad] in writes {
+        assert_eq!(rig.write_pdu(good), Fate::Answered);
+        assert_eq!(rig.write_pdu(bad), Fate::AnsweredWith(vec![bad[0] | 0x80, 3]));
+    }
+}
+
+#[test]
+fn a_device_that_confirms_a_clamped_value_is_heard_at_once() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, mut request| {
+        request.pdu[4] = request.pdu[4].min(100);
+        peer.answer(&request);
+    });
+    let (mut rig, start) = (rig_for(&gateway), now());
+    for value in [200, 201] {
+        let clamped = Fate::AnsweredWith(vec![6, 0, 40, 0, 100]);
+        assert_eq!(rig.write_pdu(&[6, 0, 40, 0, value]), clamped);
+    }
+    assert!(now() < start + TIMEOUT);
+}
+
+#[test]
+fn a_reply_of_the_wrong_size_or_address_counts_once_no_better_one_has_come() {
+    let exchanges: [(&[u8], &[u8]); 2] = [
+        (&[3, 0, 100, 0, 1], &[3, 8, 1, 2, 3, 4, 5, 6, 7, 8]),
+        (&[16, 0, 40, 0, 1, 2, 0, 7], &[16, 0, 0, 0, 1]),
+    ];
+    let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+        match exchanges.iter().find(|it| it.0 == request.pdu) {
+            Some((_, reply)) => peer.answer_with(&request, reply),
+            None => peer.answer(&request),
+        }
+    });
+    let mut rig = rig_for(&gateway);
+    for (request, reply) in exchanges {
+        for is_first in [true, false, false] {
+            let start = now();
+            assert_eq!(rig.write_pdu(request), Fate::AnsweredWith(reply.to_vec()));
+            assert_eq!(now() >= start + TIMEOUT, is_first);
+            rig.queue.forget();
+        }
+    }
+    rig.assert_advice("enron = true");
+}
+
+#[test]
+fn a_reply_of_the_wrong_size_gives_way_to_one_of_the_right_size() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
+        peer.answer_with(&request, &[request.pdu[0], 6, 1, 2, 3, 4, 5, 6]);
+        sleep(TIMEOUT / 2).await;
+        peer.answer(&request);
+    });
+    assert_eq!(rig_for(&gateway).read(1), Fate::Answered);
+}
+
+#[test]
+fn a_unit_may_confirm_its_new_id_under_that_id_and_no_other() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
+        let unit = if request.pdu[0] == 6 { 2 } else { request.unit };
+        peer.answer(&Received { unit, ..request });
+    });
+    let mut rig = rig_for(&gateway);
+    assert_eq!(rig.write_pdu(&[6, 7, 208, 0, 2]), Fate::Answered);
+    assert_eq!(rig.write_pdu(&[6, 7, 208, 0, 3]), Fate::Delivered);
+}
+
+#[test]
+fn a_vendor_s_reply_passes_whole_and_without_padding_whatever_its_crc() {
+    for (padding, in_pieces) in [(0, true), (1, false), (1, true), (2, false)] {
+        let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+            let frame = [peer.frame(&request, &answer_to(&request.pdu)), vec![0; padding]].concat();
+            for piece in frame.chunks(if in_pieces { 1 } else { frame.len() }) {
+                peer.send(piece);
+                sleep(MS).await;
+            }
+        });
+        let mut rig = rig_for(&gateway);
+        for last in 0..=255 {
+            let fate = rig.write_pdu(&[65, 0x12, 0x34, 0, last, 9]);
+            assert_eq!(fate, Fate::Answered, "{last} with {padding} bytes of padding");
+        }
+    }
+}
