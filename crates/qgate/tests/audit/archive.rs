@@ -50,6 +50,7 @@ fn a_quiet_cell_is_archived_as_it_grows() {
     let middle = "shelf/paint/0000000000004096-0000000000009000.part";
     site.flip(middle, 20_000);
     site.qgate("verify plant shelf").expect(1, "NOT INTACT at record 4");
+    site.qgate("archive plant a --to shelf").expect(1, "shelf/paint is not intact");
     fs::remove_file(site.path(middle)).unwrap();
     site.qgate("verify plant shelf").expect(1, "NOT INTACT at record 4");
     site.qgate("archive plant a --to shelf").expect(0, "newer records copied: 15904;");

@@ -12,8 +12,9 @@ use qgate_history::{Folder, History, SignedHead, Snapshot, segment_of};
 
 use crate::error::Error;
 use crate::folder;
-use crate::format::{Checkpoint, RecordBuffer};
-use crate::notice::{Notice, Notifier};
+use crate::format::{Checkpoint, LogEntry, RecordBuffer};
+use crate::notice::{Inbox, Notice, Notifier};
+use crate::schedule::Demand;
 use crate::services::Network;
 use crate::shared::Shared;
 use crate::turns::Place;
@@ -85,7 +86,8 @@ impl StoredCell {
         let mut history = self.history.lock();
         history.sync()?;
         self.is_guarded.store(true, Ordering::Release);
-        let (committed, signed, restored) = {
+        let is_contradicted = self.contradicts_log(shared, &history);
+        let (committed, logged, signed, restored) = {
             let mut flushed = shared.flushed();
             let Checkpoint { owner, cells, .. } = &mut flushed.state;
             let log = cells.entry(self.cell).or_default();
@@ -96,26 +98,57 @@ impl StoredCell {
                     && (head.node == owner.node || head.len > history.summary().len())
             };
             let signed = history.newest_heads().iter().filter(is_proof).map(|head| head.len).max();
-            let signed = signed.filter(|_| !log.damaged).map(|len| (len, log.records.end()));
-            log.damaged |= signed.is_some();
-            (log.committed, signed, log.restore(history.summary().clone()))
+            let signed = signed.filter(|_| !log.damaged);
+            log.damaged |= signed.is_some() || is_contradicted;
+            (log.committed, log.records.end(), signed, log.restore(history.summary().clone()))
         };
         *self.lost_heads.lock() =
             history.heads_beyond(restored.base.len() + restored.records.len() as u64);
-        if let Some((signed, logged)) = signed {
+        if logged < restored.base.len() && !restored.damaged {
+            self.log_restart(shared, restored.base.len());
+        }
+        if let Some(signed) = signed {
             self.report(format!("the log ends after {logged} records, but {signed} were signed"));
         }
         self.announced.store(restored.base.len(), Ordering::Relaxed);
-        if restored.committed < committed {
+        if restored.committed < committed || is_contradicted {
             // The checkpoint has the records that no longer join on, and is about to lose them.
             let evidence = shared.folder.evidence(&self.name)?;
             folder::link(&shared.folder.checkpoint(), &evidence.join("checkpoint"))?;
             let (kept, place) = (restored.committed, evidence.display());
-            self.report(format!(
-                "only {kept} of {committed} committed records are left; see {place}"
-            ));
+            self.report(match is_contradicted {
+                true => format!("the history contradicts the log's committed records; see {place}"),
+                false => {
+                    format!("only {kept} of {committed} committed records are left; see {place}")
+                }
+            });
         }
         Ok(restored)
+    }
+
+    /// Whether the log holds other committed records than those of `history` that supersede them.
+    fn contradicts_log(&self, shared: &Shared, history: &History) -> bool {
+        let last = shared.flushed().state.cells.get(&self.cell).and_then(|log| {
+            let len = log.committed.min(history.summary().len());
+            Some((len, log.records.get(len.checked_sub(1)?)?.0))
+        });
+        last.is_some_and(|(len, hash)| self.sealed_hash(history, len).is_some_and(|it| it != hash))
+    }
+
+    /// The hash of the first `len` records of `history`, if it can be read.
+    fn sealed_hash(&self, history: &History, len: u64) -> Option<Hash> {
+        if history.summary().len() == len {
+            return Some(history.summary().head());
+        }
+        Snapshot::open(&self.path).and_then(|snapshot| snapshot.hash_at(len)).ok().flatten()
+    }
+
+    /// Has the log go on from the history, which a crash during a catch-up leaves ahead of it. The
+    /// node is about to sign those records, and its next start would take that for a loss.
+    fn log_restart(&self, shared: &Shared, len: u64) {
+        let mut payload = Vec::new();
+        LogEntry::RestartAt { len }.encode(self.cell, &mut payload);
+        shared.queue.push(&payload, Demand::AT_ONCE, &Inbox::new(|| ()).0);
     }
 
     /// Sets aside the heads whose records were lost, once a ballot has recorded that loss. If the cell

@@ -236,7 +236,7 @@ fn check_same_chain(
     Ok(())
 }
 
-/// Reads a few of the archive's segments again. Hourly runs take them all in turn.
+/// Reads the archive's parts again, and a few of its segments. Hourly runs take them all in turn.
 fn recheck(
     chain: &Chain,
     storage: &Arc<dyn Storage>,
@@ -257,7 +257,11 @@ fn recheck(
         };
         checked_copy(chain.cell(), storage, first, head)?;
     }
-    Ok(())
+    let snapshot = Snapshot::of_archive(Arc::clone(storage))?;
+    let parts = segment_of(snapshot.range().end)..snapshot.range().end;
+    let copy = Chain::new(chain.cell(), storage.to_string(), snapshot);
+    copy.damage().map_or(Ok(()), |damage| Err(copy.damaged(damage.clone())))?;
+    copy.walk(parts).try_for_each(|run| run.map(drop))
 }
 
 fn segments_in(names: &BTreeSet<FileName>) -> Vec<u64> {

@@ -128,3 +128,14 @@ fn a_history_that_was_signed_for_another_cell_is_refused() {
     });
     assert!(matches!(a.node.store.restore("other"), Err(Error::ForeignHistory { .. })));
 }
+
+#[test]
+fn kills_during_a_catch_up_are_not_taken_for_a_loss() {
+    // Its history is ahead of its log, as after the first kill.
+    let mut a = Member::with(&Switch::default(), "a", &chain(CELL, 30, 1));
+    eventually(|| a.signed()[0] == 30);
+    a.node.flush();
+    let copy = Machine::new("a");
+    copy_dir(&a.machine.data(), &copy.data());
+    assert!(!copy.start().restore(CELL).damaged);
+}

@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::{Answer, DropReason, Outcome, WriteRef};
+use qgate_history::History;
 use qgate_store::format::SECTOR_BYTES;
 use qgate_store::{Error, LogDamage, Options, Store, read_tail};
 
@@ -238,6 +239,18 @@ fn a_lost_history_is_damage_and_the_log_goes_on_from_what_is_left() {
     node.commit("c", &chain, 0);
     drop(node);
     assert_holds(&machine.start().restore("c"), &chain);
+}
+
+#[test]
+fn committed_records_that_a_longer_history_contradicts_are_kept_as_evidence() {
+    let (machine, _) = killed_with(&chain("c", 10, 1));
+    let (mut history, _) = History::open(&machine.data().join("history/c")).unwrap();
+    history.append(chain("c", 20, 2).iter().map(|record| &record.1)).unwrap();
+    history.sync().unwrap();
+    let mut node = machine.start();
+    assert!(node.restore("c").damaged);
+    node.wait_for_note("contradicts the log");
+    assert!(files_in(&machine.data().join("evidence"))[0].join("checkpoint").exists());
 }
 
 #[test]
