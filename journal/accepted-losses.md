@@ -33,3 +33,21 @@ The same gap was worse than vague: a power cut just after the recovery lost comm
 
 The debt is flushed no later than the recovery that makes the loss real, and spreads by status. A leader that owes the note logs it before any outcome.
 The chain may then have two notes of one loss, the leader's and the operator's. The checker is unchanged.
+
+## A lost disk that comes back
+
+Raft orders logs by term and length, which works only while terms never repeat. After an accepted loss they went on from the survivor's, so the abandoned chain
+often had the higher one, and its node won the next election.
+
+| option | verdict |
+| --- | --- |
+| Refuse a node that was declared lost | An old folder can come back without any declaration, and the declaration may have been lost with a disk |
+| Compare hashes in every recovery | It finds the contradiction, but when all three recover together it doesn't say which chain is the cell's |
+| Add a constant to the term | Two restores from one archive reach the same terms |
+| Take the term's upper bits, its era, from the clock whenever a note of a loss is owed | Chosen. It decides every election and recovery, unless the clock has gone back |
+| Compare hashes if both peers are full members | Chosen too. It needs no clock, and covers losses that an older release accepted |
+
+The era also tells a node that was away that it has missed a loss, so that it doubts the writes that it had proposed.
+A halted node answers its peers' recoveries as an empty disk would. When it gave no answer, one reboot beside it stopped the cell.
+
+The halted node doesn't give up its chain by itself, since tampering looks the same from inside, and its records may exist nowhere else.

@@ -27,3 +27,10 @@ are left can't know whether the rebooted disk is old. Declaring a node lost besi
 - An empty node at first copied and signed whatever history a peer gave it. It now wants a second node's signature. See [catch-up](sealing-and-catch-up.md).
 
 Who leads afterwards, and how outcomes survive a change of leader, are in [deadline-as-lease.md](deadline-as-lease.md) and [failover-cost.md](failover-cost.md).
+
+## When the memo calls a folder behind
+A folder that is known to be old counts as a lost disk, so that two rollbacks can't lose records in silence. The memo first took any run that it didn't know for an older one.
+That condemned a sound folder after a run on an empty one, or a run with another memo. Taking every such run for a mere reboot would have given up the protection.
+
+The memo now keeps the last run in which the node finished a recovery or was vouched for, since no other run has promised anything. File numbers order runs, because each
+run starts above that one's, in whichever folder. The mark is one for the whole node: a run on the wrong folder that takes part in one cell makes the right folder old for all.

@@ -92,3 +92,9 @@ If each node sent its heads, the receiver would have to hold those that are ahea
 to remember who has what, across wipes. Instead a node asks each peer to sign the length that it has
 committed itself, and the peer signs that or its own shorter length. The answer can always be checked at
 once, and a wiped node asks by itself. The request names no hash, so a peer can't be talked into signing one.
+
+## The end that only one node has signed
+Two nodes commit a record, and one of them dies before it signs. The third, which lagged, must take the record on the survivor's word, or one dead node stops the cell.
+A forger with the survivor's key can present just the same files, and can send the records as a live leader instead. So no rule at the receiver can refuse the one and take the other.
+
+What is left is a check at the source, which stops a swap of files under an unchanged program: a node signs only what its log has held, so a head of its own beyond the log makes it recover.

@@ -1,0 +1,28 @@
+# 47: a node signs a history that is foreign, or that one key forged
+
+## Found by
+A model that had written none of the product, on commit 49e09ef.
+
+## How it showed
+A restore from another plant's archive, or from another cell's folder, was taken and signed. And one node's history was swapped for one with 25 more writes
+that only its key had signed. With the third node down, a sound node copied and signed them.
+
+## Cause
+Opening a history checked no signature. A node took a history that was ahead of its own log for a catch-up that a crash had interrupted,
+and its peer takes the newest records of a copy on the source's word.
+
+## Fix
+A node exits if a history has heads and the plant's keys signed none of them for this cell. A node whose own head lies beyond its log counts as damaged.
+It then needs both peers to recover, and halts if they are full members without those records.
+
+This is a partial fix. A forger who also removes that head, or rebuilds the log and the memo, can still add up to 30 busy seconds at the end while the third node is down or recovering.
+
+## Test
+The store's `a_history_that_was_signed_for_another_cell_is_refused` and `a_history_that_the_node_signed_beside_another_log_is_not_trusted`.
+
+## Cost
+One signature is checked for each cell at start-up. One foreign history keeps the whole node from starting.
+
+## Attempts
+I looked for a rule by which the receiver refuses the forged end, and [there is none](../sealing-and-catch-up.md#the-end-that-only-one-node-has-signed) that lets a cell
+survive one dead node. Taking such records without signing them fails too, because every later head covers them.
