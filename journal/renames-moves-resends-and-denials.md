@@ -8,7 +8,7 @@ The engine found a controller's state by its name, and derived the source port f
 - **Keeping the first name in the roster** would have kept the ports of 0.2.0. But nodes' rosters can differ, and every leader must choose the same port.
 - **Chosen: the address is the device.** State follows the address, and failing that the name, since a new address may be another spelling of the old one.
 
-Records still bear names, so a process remembers the names that it has seen. An open write under a name that it never knew holds every controller.
+Records still bear names. An open write holds every controller unless [its layout](layouts.md) is the node's own.
 The ports change once with the upgrade. A handshake therefore ends no hold of a write that was in the log before the process started, or before the address changed.
 That can cost `transit_max_ms` after two nodes have restarted with a write open.
 
