@@ -37,9 +37,8 @@ pub trait Sockets {
     /// Takes some of `bytes` for sending, and says how many.
     fn send(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize>;
 
-    /// When the kernel got the last bytes that were taken for sending, once it has. They were
-    /// offered at `offered_at`.
-    fn sent_at(&self, socket: SocketId, offered_at: Instant) -> Option<Instant>;
+    /// When the kernel got the last bytes that were taken for sending, once it has.
+    fn sent_at(&self, socket: SocketId) -> Option<Instant>;
 
     /// Reads into the spare capacity of `input`. Zero bytes are the end of the stream.
     fn receive(&mut self, socket: SocketId, input: &mut Vec<u8>) -> io::Result<usize>;

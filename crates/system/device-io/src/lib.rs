@@ -3,6 +3,7 @@
 //! [`TcpSockets`] makes the system calls and decides nothing. The line's logic is all in
 //! `qgate-device`, which the simulator runs too.
 
+mod departure;
 mod resolver;
 mod sockets;
 mod sys;

@@ -17,14 +17,13 @@ use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
+use crate::departure::Departure;
 use crate::resolver::Resolver;
 use crate::sys;
 
 /// `TC_PRIO_INTERACTIVE`: the first band of `pfifo_fast`, `prio` and `fq`.
 const PRIORITY_INTERACTIVE: u32 = 6;
 const IDLE_CHECK: Duration = Duration::from_secs(2);
-/// The length of the kernel's tick at the usual 250 Hz.
-const TICK: Duration = Duration::from_millis(4);
 /// Gives a lost request two more chances inside the default deadline.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
 
@@ -45,8 +44,7 @@ pub struct TcpSockets {
 
 struct Open {
     stream: TcpStream,
-    /// When its latest send returned.
-    sent_at: Option<Instant>,
+    departure: Departure,
     route: Route,
     is_shared: bool,
     is_established: bool,
@@ -151,7 +149,7 @@ impl TcpSockets {
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
         self.open[id.0] = Some(Open {
             stream,
-            sent_at: None,
+            departure: Departure::default(),
             route,
             is_shared: dial.is_shared,
             is_established: false,
@@ -223,24 +221,24 @@ impl Sockets for TcpSockets {
     }
 
     fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
-        let len = self.get_mut(id).stream.write(bytes)?;
-        self.get_mut(id).sent_at = Some(self.now());
+        let Open { stream, departure, .. } = self.get_mut(id);
+        departure.prepare(&*stream);
+        let began_at = Instant(now_ns());
+        let len = stream.write(bytes)?;
+        departure.note_sent(began_at, Instant(now_ns()));
         Ok(len)
     }
 
-    fn sent_at(&self, id: SocketId, offered_at: Instant) -> Option<Instant> {
-        let returned_at = self.get(id).sent_at?;
-        if returned_at.since(offered_at) < TICK {
-            return Some(returned_at);
-        }
-        // A pause came before the bytes left or after, and the kernel knows which to within a tick.
-        let ago = sys::tcp_info(&self.get(id).stream).tcpi_last_data_sent;
-        Some((self.now() - Duration::from_millis(ago.into())).clamp(offered_at, returned_at))
+    fn sent_at(&self, id: SocketId) -> Option<Instant> {
+        let Open { stream, departure, .. } = self.get(id);
+        departure.time(stream, || self.now())
     }
 
     fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
-        let (room, flags) = (spare_capacity(input), RecvFlags::empty());
-        Ok(rustix::net::recv(&self.get(id).stream, room, flags)?.0)
+        let Open { stream, departure, .. } = self.get_mut(id);
+        let len = rustix::net::recv(&*stream, spare_capacity(input), RecvFlags::empty())?.0;
+        departure.note_received(Instant(now_ns()));
+        Ok(len)
     }
 
     fn acknowledge(&mut self, id: SocketId) -> io::Result<()> {

@@ -192,7 +192,7 @@ impl Sockets for ModelledSockets<'_> {
         Ok(bytes.len() - rest.len())
     }
 
-    fn sent_at(&self, id: SocketId, _: Instant) -> Option<Instant> {
+    fn sent_at(&self, id: SocketId) -> Option<Instant> {
         self.socket(id).sent_at.filter(|_| self.bytes_in_outbox(id) == 0)
     }
 

@@ -186,8 +186,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     /// at the clock and the system call.
     pub(crate) fn date_requests(&mut self, sockets: &dyn Sockets) {
         if self.dated < self.stream.written
-            && let Some(newest) = self.flights.back()
-            && let Some(sent_at) = sockets.sent_at(self.stream.socket, newest.sent_at)
+            && !self.is_idle()
+            && let Some(sent_at) = sockets.sent_at(self.stream.socket)
         {
             for flight in self.flights.iter_mut().rev().take_while(|it| it.bytes.end > self.dated) {
                 (flight.sent_at, flight.has_missed_fence) =

@@ -212,7 +212,7 @@ impl Sockets for Memory {
         Ok(bytes.len())
     }
 
-    fn sent_at(&self, _: SocketId, _: Instant) -> Option<Instant> {
+    fn sent_at(&self, _: SocketId) -> Option<Instant> {
         Some(self.sent_at)
     }
 
