@@ -27,7 +27,8 @@ list. Three rules for the whole kind were weighed:
 | Refuse by words in the title | It misses `Anschluss`, and a column without a title. |
 | **Refuse by the title or by the contents** | Chosen. A column of numbers that include 502, 1502 or 5020, or of protocol names that include RTU, is suspect in any language. `--ignore` is the way out. |
 
-A column in another language that holds only an unusual port or a timeout still gets just the note. Looking for more of
+That missed a column in another language with only an unusual port or a timeout. So any column of numbers is now suspect,
+unless it counts the rows or has one of a few common titles. Looking for more of
 the kind found two others. A later list without ports reset a device's port to 502, and with three port columns one was dropped.
 
 Respelling names (`Kühler` to `Kuhler`) brought a new risk, since `Zone #1` and `Zone 1` would merge into one cell. That

@@ -117,6 +117,9 @@ fn a_column_that_may_be_a_setting_is_read_or_refused() {
     for (title, field, meant) in [
         ("Port no.", "5021", "device_port"),
         ("Anschluss", "5020", "device_port"),
+        ("Anschluss", "10502", "device_port"),
+        ("Zeitlimit", "3000 ms", "timeout_ms"),
+        ("Délai", "2.5 s", "timeout_ms"),
         ("", "5020", "device_port"),
         ("Timeout (s)", "3", "timeout_ms"),
         ("Max. TCP connections", "1", "title it"),
@@ -215,4 +218,44 @@ fn only_new_cells_learn_their_rules() {
     let (list, options) = (format!("{list}c2,oven,10.0.2.2"), Options { rules: Report, ..options });
     let plant = import(list.as_bytes(), first, &options).unwrap().plant;
     assert_eq!(Vec::from_iter(plant.cells.iter().map(|cell| cell.rules)), [Enforce, Report]);
+}
+
+/// Imports `rows` onto a plant whose cells are at 10.0.2.1 and 10.0.3.1, with addresses to give out.
+fn with_addresses(rows: &str) -> (Plant, Plant) {
+    let nodes = pool(["a1", "b1", "c1"]);
+    let first = b"cell,name,ip\nnear,oven,10.0.2.1\nfar,oven,10.0.3.1\n";
+    let base = import(first, Plant::default(), &nodes).unwrap().plant;
+    let source_addresses = vec!["10.0.2.200-10.0.2.250".parse().unwrap()];
+    let options = Options { source_addresses, keep_addresses: true, ..nodes };
+    let list = format!("cell,name,ip\n{rows}");
+    (base.clone(), import(list.as_bytes(), base, &options).unwrap().plant)
+}
+
+#[test]
+fn a_later_list_changes_nothing_that_it_does_not_name() {
+    let (base, plant) = with_addresses("new,mixer,10.0.2.9\n");
+    assert_eq!(plant.cells[..2], base.cells);
+    assert_eq!(plant.cells[2].source_address, "10.0.2.200".parse().ok());
+    assert_eq!(plant.cells[2].controllers[0].floating_address, "10.0.2.9".parse().ok());
+
+    let (base, plant) = with_addresses("near,mixer,10.0.2.9\n");
+    assert_eq!(plant.cells[0].controllers[0], base.cells[0].controllers[0]);
+}
+
+#[test]
+fn a_cell_that_may_be_running_gets_no_source_address_of_another_network() {
+    let (_, plant) = with_addresses("near,oven,10.0.2.1\nfar,oven,10.0.3.1\n");
+    let sources = Vec::from_iter(plant.cells.iter().map(|cell| cell.source_address));
+    assert_eq!(sources, ["10.0.2.200".parse().ok(), None]);
+}
+
+#[test]
+fn a_retrofit_with_a_new_address_does_not_keep_the_old_one_unasked() {
+    let (_, base) = with_addresses("near,oven,10.0.2.1\n");
+    let list = b"cell,name,ip\nnear,oven,10.0.2.7\n";
+    let error = import(list, base.clone(), &Options::default()).unwrap_err();
+    assert!(error.line == 2 && error.message.contains("its old address, 10.0.2.1"), "{error}");
+    let options = Options { keep_addresses: true, ..Options::default() };
+    let plant = import(list, base, &options).unwrap().plant;
+    assert_eq!(plant.cells[0].controllers[0].floating_address, "10.0.2.7".parse().ok());
 }

@@ -23,10 +23,10 @@ pub(crate) struct Args {
     /// Like --nodes, from a list with the columns name, host and perhaps hall
     #[arg(long, value_name = "CSV")]
     machines: Option<PathBuf>,
-    /// Free addresses on the controllers' networks, from which each cell gets a source_address
+    /// Free addresses on the controllers' networks, from which each listed cell gets a source_address
     #[arg(long, value_delimiter = ',', value_name = "FIRST-LAST")]
     source_addresses: Vec<AddressRange>,
-    /// Have the nodes answer stations at each controller's own address, so that no station changes
+    /// Have the nodes answer stations at each listed controller's own address, so that no station changes
     #[arg(long)]
     keep_addresses: bool,
     /// Give each new cell rules = "report", so that it denies nothing while its rules are learnt

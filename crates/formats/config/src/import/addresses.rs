@@ -9,6 +9,9 @@ use crate::check::{Checked, Section};
 use crate::limits::CELLS_MAX;
 use crate::values::ip_of;
 
+/// Addresses that differ only in these last bits are taken to share a network.
+const HOST_BITS_USUAL: u32 = 8;
+
 /// Free IPv4 addresses on a controllers' network, spelled `FIRST-LAST`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AddressRange {
@@ -35,8 +38,14 @@ impl AddressRange {
     }
 }
 
-/// Gives each cell that has no source address one from the range nearest to its controllers.
-pub(super) fn choose_source_addresses(plant: &mut Plant, ranges: &[AddressRange]) -> Checked {
+/// Gives each listed cell that has no source address one from the range nearest to its controllers.
+/// The first `known_cells` may be running, so theirs must come from their controllers' own network.
+pub(super) fn choose_source_addresses(
+    plant: &mut Plant,
+    ranges: &[AddressRange],
+    is_listed: impl Fn(Section) -> bool,
+    known_cells: usize,
+) -> Checked {
     let devices = plant.controllers().map(|(.., controller)| controller);
     let devices = devices.flat_map(|it| [ip_of(&it.address.host), it.floating_address]);
     let nodes = plant.nodes.iter().map(|node| ip_of(&node.host));
@@ -49,11 +58,14 @@ pub(super) fn choose_source_addresses(plant: &mut Plant, ranges: &[AddressRange]
     let mut supplies: Vec<_> = ranges.iter().map(|range| (range, free(range))).collect();
     let mut given = HashSet::new();
 
-    for (c, cell) in plant.cells.iter_mut().enumerate() {
+    let cells = plant.cells.iter_mut().enumerate();
+    for (c, cell) in cells.filter(|&(c, _)| is_listed(Section::Cell(c))) {
         let device = cell.controllers.iter().find_map(|it| ip_of(&it.address.host));
         let (None, Some(IpAddr::V4(device))) = (cell.source_address, device) else { continue };
         let nearest = supplies.iter_mut().min_by_key(|(range, _)| range.distance(device));
-        let Some((AddressRange { first, last }, supply)) = nearest else { break };
+        let is_near = |range: &AddressRange| range.distance(device) <= HOST_BITS_USUAL;
+        let nearest = nearest.filter(|(range, _)| c >= known_cells || is_near(range));
+        let Some((AddressRange { first, last }, supply)) = nearest else { continue };
         cell.source_address = supply.find(|&address| given.insert(address));
         if cell.source_address.is_none() {
             let message = format!("{first}-{last} has no address left for this cell; widen it");
@@ -63,10 +75,14 @@ pub(super) fn choose_source_addresses(plant: &mut Plant, ranges: &[AddressRange]
     Ok(())
 }
 
-/// Has the nodes answer stations at each controller's own address, so that no station changes.
-pub(super) fn float_device_addresses(plant: &mut Plant) -> Checked {
+/// Has the nodes answer stations at each listed controller's own address, so that no station changes.
+pub(super) fn float_device_addresses(
+    plant: &mut Plant,
+    is_listed: impl Fn(Section) -> bool,
+) -> Checked {
     for (c, cell) in plant.cells.iter_mut().enumerate() {
         let controllers = cell.controllers.iter_mut().enumerate();
+        let controllers = controllers.filter(|&(k, _)| is_listed(Section::Controller(c, k)));
         for (k, controller) in controllers.filter(|(_, it)| it.floating_address.is_none()) {
             let address = &controller.address;
             controller.floating_address = ip_of(&address.host);

@@ -26,6 +26,28 @@ const HINTS: [(&str, &str); 16] = [
     ("logged", "logged_reads"),
 ];
 
+/// Words in the titles of columns whose numbers are no port and no time.
+const HARMLESS: [&str; 18] = [
+    "asset",
+    "comment",
+    "comments",
+    "description",
+    "firmware",
+    "floor",
+    "id",
+    "line",
+    "model",
+    "note",
+    "notes",
+    "rack",
+    "serial",
+    "slave",
+    "slot",
+    "unit",
+    "vlan",
+    "year",
+];
+
 /// The column that a title's words stand for.
 pub(super) fn alias(words: &str) -> &str {
     match words {
@@ -94,19 +116,29 @@ fn is_known(column: &str) -> bool {
 /// by its title or, since that may be in any language, by what it holds.
 fn likely_setting<'a>(words: &str, fields: impl Iterator<Item = &'a str>) -> Option<&'static str> {
     let fields: Vec<_> = fields.filter(|field| !field.is_empty()).collect();
-    let all = |test: &dyn Fn(&str) -> bool| fields.iter().all(|field| test(field));
-    let any = |test: &dyn Fn(&str) -> bool| fields.iter().any(|field| test(field));
-    let is_protocol = |field: &str| {
-        let words = ["modbus", "tcp", "ip", "rtu", "over"];
-        title_words(field).split('_').all(|word| words.contains(&word))
+    let is_rtu = |field: &&str| {
+        let (words, known) = (title_words(field), ["modbus", "tcp", "ip", "rtu", "over"]);
+        words.contains("rtu") && words.split('_').all(|word| known.contains(&word))
     };
-    let is_modbus_port = |field: &str| matches!(whole_number(field), Some(502 | 1502 | 5020));
+    let is_number = |field: &&&str| {
+        let digits = field.trim_end_matches(['m', 's', ' ']);
+        !digits.is_empty()
+            && digits.chars().all(|c| c.is_ascii_digit() || ".,".contains(c))
+            && digits.matches('.').count() < 2
+            || whole_number(field).is_some()
+    };
+    let holds_numbers = 2 * fields.iter().filter(is_number).count() >= fields.len();
+    let has_modbus_port =
+        fields.iter().any(|it| matches!(whole_number(it), Some(502 | 1502 | 5020)));
+    let counts_rows = fields.iter().zip(1..).all(|(field, row)| whole_number(field) == Some(row));
+    let is_harmless = counts_rows || words.split('_').any(|word| HARMLESS.contains(&word));
     let hinted = HINTS.iter().find(|(start, _)| format!("_{words}").contains(&format!("_{start}")));
     match hinted {
         _ if fields.is_empty() => None,
         Some((_, meant)) => Some(meant),
-        None if all(&|f| whole_number(f).is_some()) && any(&is_modbus_port) => Some("device_port"),
-        None if all(&is_protocol) && any(&|f| title_words(f).contains("rtu")) => Some("protocol"),
+        None if holds_numbers && has_modbus_port => Some("device_port"),
+        None if holds_numbers && !is_harmless => Some("device_port, timeout_ms or the like"),
+        None if fields.iter().any(is_rtu) => Some("protocol"),
         None => None,
     }
 }

@@ -15,6 +15,7 @@ use self::pool::Pool;
 use crate::check::{Checked, Section, is_name_char};
 use crate::limits::CONTROLLERS_MAX;
 use crate::sheet::{Sheet, SheetError};
+use crate::values::ip_of;
 use crate::{Cell, Controller, Node, Plant, RuleMode};
 
 const PEER_PORT: u16 = 7400;
@@ -26,9 +27,9 @@ const STATION_PORT_FIRST: u16 = 6001;
 pub struct Options {
     /// Where to place new cells whose rows name no nodes.
     pub pool: Vec<Machine>,
-    /// Where to take source addresses from, for the cells that have none.
+    /// Where to take source addresses from, for the listed cells that have none.
     pub source_addresses: Vec<AddressRange>,
-    /// Make each controller's own address its floating address.
+    /// Make each listed controller's own address its floating address.
     pub keep_addresses: bool,
     /// What each new cell does about the station rules.
     pub rules: RuleMode,
@@ -49,12 +50,13 @@ pub fn import(csv: &[u8], base: Plant, options: &Options) -> Result<Imported, Sh
     let known_cells = base.cells.len();
     let mut builder = Builder { plant: base, ..Builder::default() };
     for row in &sheet.rows {
-        let added = Entry::new(&columns.names, row).and_then(|entry| builder.add(&entry, row.line));
+        let added = Entry::new(&columns.names, row)
+            .and_then(|entry| builder.add(&entry, row.line, options));
         added.map_err(|message| row.error(message))?;
     }
     builder.plant.cells[known_cells..].iter_mut().for_each(|cell| cell.rules = options.rules);
     let ports_chosen = builder.choose_ports();
-    builder.complete(options).map_err(|mistake| {
+    builder.complete(options, known_cells).map_err(|mistake| {
         let line = builder.lines.get(&mistake.section).copied().unwrap_or(sheet.header.line);
         SheetError { line, message: mistake.message }
     })?;
@@ -86,7 +88,7 @@ struct Builder {
 }
 
 impl Builder {
-    fn add(&mut self, entry: &Entry, line: u64) -> Result<(), String> {
+    fn add(&mut self, entry: &Entry, line: u64, options: &Options) -> Result<(), String> {
         let spelling = entry.required("cell")?;
         let (cell_name, name) = (self.name(spelling), self.name(entry.required("controller")?));
         let hall = entry.optional("hall")?.map(|hall| self.name(hall));
@@ -120,8 +122,25 @@ impl Builder {
         if let Some(first) = self.lines.insert(Section::Controller(c, k), line) {
             return Err(format!("line {first} already lists {name} in this cell; rename one"));
         }
-        cell.controllers[k].name = name;
-        entry.apply(&mut cell.controllers[k])
+        let controller = &mut cell.controllers[k];
+        let own = ip_of(&controller.address.host);
+        let kept = controller.floating_address.filter(|&floating| Some(floating) == own);
+        controller.name = name;
+        entry.apply(controller)?;
+        let Some(kept) = kept.filter(|_| ip_of(&controller.address.host) != own) else {
+            return Ok(());
+        };
+        match entry.optional("floating_address")? {
+            Some(_) => {}
+            None if options.keep_addresses => controller.floating_address = None,
+            None => {
+                return Err(format!(
+                    "stations reach this controller at its old address, {kept}; give the row the \
+                     floating_address that they are to use, or add --keep-addresses for its new one"
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn name(&mut self, text: &str) -> String {
@@ -165,13 +184,15 @@ impl Builder {
         Ok(node.name.clone())
     }
 
-    fn complete(&mut self, options: &Options) -> Checked {
+    fn complete(&mut self, options: &Options, known_cells: usize) -> Checked {
         self.plant.check_size()?;
         self.place_cells(&options.pool)?;
+        let is_listed = |section| self.lines.contains_key(&section);
         if options.keep_addresses {
-            addresses::float_device_addresses(&mut self.plant)?;
+            addresses::float_device_addresses(&mut self.plant, is_listed)?;
         }
-        addresses::choose_source_addresses(&mut self.plant, &options.source_addresses)?;
+        let ranges = &options.source_addresses;
+        addresses::choose_source_addresses(&mut self.plant, ranges, is_listed, known_cells)?;
         self.plant.check()
     }
 
