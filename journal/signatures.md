@@ -17,6 +17,9 @@ What it leaves open: a forger with one key can invent the last 30 busy seconds o
 aren't signed, and any second copy or a witness exposes them. A node that had just caught up failed on its own until its peers' heads arrived, so `verify` now waits up to 3 s for them.
 Beside three running nodes at 30,000 writes a second, with a witness and three archivers going, 49 runs of `verify` raised no alarm.
 
+Clocks that differ give one second several names, so the count is also bounded by the seconds that pass on any one node's clock. A forger who uses three clocks can stretch the limit to about 90 s.
+`log` notes any line past the stored heads, and `verify` checks those heads whenever they would hide that note.
+
 ## Which heads to keep
 Three heads a second are 350 bytes, which in a cell with one write a second is ten times the rest. A later head covers all earlier records, so old ones only help to locate a rewrite
 and to end an export. We keep one for each node and block, at 0.16 bytes a write. At first that was the block's first head. An archive then ended up to a whole block after its last signature, which in a quiet cell is hours and would

@@ -18,6 +18,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
+from itertools import chain
 from pathlib import Path
 
 import zstandard
@@ -26,6 +27,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 TERM, WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE = 1, 2, 7, 12, 3, 6
 LOSS_ACCEPTED = 8
+IN_DOUBT, DROPPED = 0, 1
+SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
 # Where the time lies in each kind of record that has one.
 TIME_OFFSETS = {1: 9, 13: 1} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12), 17)
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
@@ -223,31 +226,88 @@ def frames(data: bytes, kinds: bytes) -> Iterator[Reader]:
             yield Reader(content[1:])
 
 
-def archived_records(folder: Path) -> Iterator[Record]:
-    length, head = 0, bytes(32)
-    for path in sorted(folder.glob("*.seg")):
+def parts(folder: Path, length: int) -> Iterator[bytes]:
+    """The frames of the parts that go on from a segment's start at `length`, with no gap."""
+    files = {(int(p.stem[:16]), int(p.stem[17:])): p for p in folder.glob("*-*.part")}
+    first = length
+    while later := [span for span in files if span[1] > length]:
+        joining = [(end, start) for start, end in later if first <= start <= length]
+        if not joining:
+            raise NotIntact(f"record {length} is missing")
+        length, start = max(joining)
+        data = files[start, length].read_bytes()
+        if not data.startswith(b"qgatePT1"):
+            raise NotIntact(f"{files[start, length].name} is not a part")
+        yield data[8:]
+
+
+def archived_blocks(folder: Path) -> Iterator[Reader]:
+    segments = sorted(folder.glob("*.seg"))
+    for path in segments:
         data = path.read_bytes()
         if not data.startswith((b"qgateSG1", b"qgateSG2", b"qgateSG3", b"qgateSG4")):
             raise NotIntact(f"{path.name} is not a segment")
-        for block in frames(data[8:], b"BDE"):
-            first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)
-            prev, last, checks = block.take(32), block.take(32), block.take(count)
-            if (first, prev) != (length, head):
-                raise NotIntact(f"record {length} doesn't follow from the one before")
-            columns = Columns(block.rest())
-            for check in checks:
-                body = columns.body()
-                length, head = length + 1, link(head, body)
-                if head[0] != check or (length == first + count and head != last):
-                    raise NotIntact(f"record {length - 1} doesn't have its hash")
-                yield Record(length - 1, body, head)
+        yield from frames(data[8:], b"BDE")
+    # Each part begins with a longer copy of the block in which the one before ends.
+    growing = parts(folder, len(segments) * SEGMENT_RECORDS)
+    yield from {b.data[:8]: b for part in growing for b in frames(part, b"BDE")}.values()
+
+
+def archived_records(folder: Path) -> Iterator[Record]:
+    length, head = 0, bytes(32)
+    for block in archived_blocks(folder):
+        first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)
+        prev, last, checks = block.take(32), block.take(32), block.take(count)
+        if (first, prev) != (length, head):
+            raise NotIntact(f"record {length} doesn't follow from the one before")
+        columns = Columns(block.rest())
+        for check in checks:
+            body = columns.body()
+            length, head = length + 1, link(head, body)
+            if head[0] != check or (length == first + count and head != last):
+                raise NotIntact(f"record {length - 1} doesn't have its hash")
+            yield Record(length - 1, body, head)
 
 
 def archived_heads(folder: Path) -> Iterator[Head]:
-    for path in sorted(folder.glob("*.heads")):
-        for head in frames(path.read_bytes(), b"H"):
+    sealed = len(list(folder.glob("*.seg"))) * SEGMENT_RECORDS
+    # A file of heads is copied just before its segment.
+    files = [path for path in sorted(folder.glob("*.heads")) if int(path.stem) < sealed]
+    for data in chain((path.read_bytes() for path in files), parts(folder, sealed)):
+        for head in frames(data, b"H"):
             length, digest, signature = head.unsigned(8), head.take(32), head.take(64)
             yield Head(head.rest().decode(), length, digest, signature)
+
+
+def busy_seconds(records: Iterable[Record]) -> int:
+    """In how many seconds the records show writes as forwarded, even if the nodes' clocks differ."""
+    waiting: dict[int, tuple[bytes, int]] = {}
+    clocks: dict[bytes, int] = {}
+    seconds, passed = set[int](), 0
+    for record in records:
+        if record.body[0] in (WRITE_1, WRITE_2, WRITE_3):
+            waiting[record.index] = record.body[1:9], record.time() or 0
+        for index, code, _ in outcomes(record.body) if record.body[0] == OUTCOMES else []:
+            if code == IN_DOUBT or index not in waiting:
+                continue
+            clock, time = waiting.pop(index)
+            if code == DROPPED:
+                continue
+            seconds.add(time // SECOND)
+            if abs(clocks[clock] - time) >= SECOND if clock in clocks else len(clocks) == 3:
+                passed, clocks = passed + 1, {}
+            clocks.setdefault(clock, time)
+    return min(len(seconds), passed + 1)
+
+
+def check_archive(folder: Path, key_folder: Path) -> Proof:
+    signers = read_keys(key_folder, folder.resolve().name)
+    proof = prove(archived_records(folder), archived_heads(folder), signers)
+    if proof.signed < proof.length:
+        unsigned = (record for record in archived_records(folder) if record.index >= proof.signed)
+        if busy_seconds(unsigned) > UNSIGNED_SECONDS_MAX:
+            raise NotIntact(f"from {proof.signed} on, the records lack two nodes' signatures")
+    return proof
 
 
 def exported_records(first: int, lines: Iterable[str]) -> Iterator[Record]:
@@ -263,13 +323,13 @@ def exported_records(first: int, lines: Iterable[str]) -> Iterator[Record]:
         yield Record(index, body, head)
 
 
-def outcomes(body: bytes) -> Iterator[tuple[int, int | None]]:
-    """The index of each write that a record of outcomes names, and its wait if it was forwarded."""
+def outcomes(body: bytes) -> Iterator[tuple[int, int, int | None]]:
+    """Each outcome's index and code, and its wait if the write was forwarded."""
     fields = Reader(body[1:])
     while fields.offset < len(fields.data):
         index, code = fields.unsigned(8), fields.unsigned(1)
-        fields.take(1 if code == 1 else 0)
-        yield index, fields.unsigned(4) if code >= 2 else None
+        fields.take(1 if code == DROPPED else 0)
+        yield index, code, fields.unsigned(4) if code > DROPPED else None
         fields.take(fields.unsigned({3: 1, 5: 2}.get(code, 0)))
 
 
@@ -280,7 +340,7 @@ def logged_by(record: Record, arrivals: dict[int, int | None]) -> int | None:
     if record.body[0] in (WRITE_1, WRITE_2, WRITE_3):
         arrivals[record.index] = record.time()
     elif record.body[0] == OUTCOMES:
-        for index, wait in outcomes(record.body):
+        for index, _, wait in outcomes(record.body):
             arrival = arrivals.pop(index, None)
             if arrival is not None and wait is not None:
                 return arrival + wait
@@ -289,7 +349,7 @@ def logged_by(record: Record, arrivals: dict[int, int | None]) -> int | None:
 
 def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) -> Proof:
     """Holds the records against the heads."""
-    waiting = sorted(filter(signers.counts, heads), key=lambda head: -head.length)
+    waiting = sorted(heads, key=lambda head: -head.length)
     proof, time = Proof(), None
     start, arrivals = None, dict[int, int | None]()
     # Each node's longest head, and the times at which the records below it start and end.
@@ -301,10 +361,12 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
             proof.losses.append(record.index)
         while waiting and waiting[-1].length <= proof.length:
             head = waiting.pop()
+            if not signers.counts(head) and signers.signed(head):
+                continue
             if (head.length, head.hash) != (proof.length, record.hash) or not signers.signed(head):
                 raise NotIntact(f"{head.node!r} didn't sign these first {head.length} records")
             longest[head.node] = proof.length, start, time
-    if waiting:
+    if any(map(signers.counts, waiting)):
         raise NotIntact(f"the records from {proof.length} on were cut off")
     if len(longest) < 2:
         raise NotIntact("the records lack the signatures of two nodes")
@@ -367,8 +429,7 @@ def main() -> int:
         parser.error("an archive carries no keys; give --keys")
     try:
         if args.path.is_dir():
-            signers = read_keys(args.keys, args.path.resolve().name)
-            proof = prove(archived_records(args.path), archived_heads(args.path), signers)
+            proof = check_archive(args.path, args.keys)
         else:
             proof = check_export(args.path, args.keys)
     except OSError as error:

@@ -16,7 +16,7 @@ One budget, in `search/room.rs`, now covers the entries, the old values and each
 `a_node_refuses_to_keep_more_old_values_than_it_has_room_for` in `tests/audit/old_values.rs`.
 
 ## Cost
-A node refuses a search that needs old values of over about 40 million addresses.
+A node refuses a search that needs old values of over about 35 million addresses.
 
 ## Attempts
 Keeping only the wanted addresses, and reading back again for each page, would have given an answer. It was dropped on paper: its time is quadratic, and many cells or searches would still have needed a shared bound.

@@ -127,6 +127,8 @@ pub enum Record<'a> {
         digest: u64,
         /// The longest deadline in the list, in microseconds.
         deadline_us: u32,
+        /// Whether a name of the list before may be gone, or mean another device.
+        renames: bool,
     },
 }
 
@@ -246,6 +248,7 @@ impl<'a> Record<'a> {
                 time: time(reader)?,
                 digest: reader.u64()?,
                 deadline_us: reader.u32()?,
+                renames: reader.bool()?,
             },
             _ => return Err(DecodeError::Invalid("kind")),
         };
@@ -307,11 +310,12 @@ impl<'a> Record<'a> {
                 out.push(is_exempt.into());
                 out.extend(device.as_bytes());
             }
-            Self::Layout { time, digest, deadline_us } => {
+            Self::Layout { time, digest, deadline_us, renames } => {
                 out.push(LAYOUT);
                 out.extend(time.0.to_be_bytes());
                 out.extend(digest.to_be_bytes());
                 out.extend(deadline_us.to_be_bytes());
+                out.push(renames.into());
             }
         }
     }

@@ -99,7 +99,12 @@ impl Fields {
             },
             9 => Record::Address { origin, time, address: station.ip(), holder: &self.name },
             11 => Record::Exemption { origin, time, is_exempt: self.flag, device: &self.text },
-            13 => Record::Layout { time, digest: number, deadline_us: !number as u32 },
+            13 => Record::Layout {
+                time,
+                digest: number,
+                deadline_us: !number as u32,
+                renames: self.flag,
+            },
             _ => Record::Members { origin, time, nodes: ["a", &self.name, "c"] },
         }
     }

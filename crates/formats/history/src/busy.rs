@@ -11,12 +11,22 @@ use crate::records::Linked;
 /// removed signatures that they couldn't forge. Idle time and clock steps don't add to the count.
 pub const UNSIGNED_SECONDS_MAX: usize = 30;
 
+/// A cell has no more clocks than nodes.
+const CLOCKS_MAX: usize = 3;
+const SECOND_US: i64 = 1_000_000;
+
 /// The different seconds in which a stretch of a chain shows writes as forwarded.
+///
+/// Where the nodes' clocks differ, one second has several names. So it also counts how often a whole
+/// second has passed on any one clock, and goes by the lower count.
 #[derive(Debug, Default)]
 pub struct BusySeconds {
-    /// The second of each write that has no final outcome yet, by its index.
-    open: BTreeMap<u64, i64>,
+    /// The incarnation and the time of each write that has no final outcome yet, by its index.
+    open: BTreeMap<u64, (u64, i64)>,
     seconds: BTreeSet<i64>,
+    passed: usize,
+    /// The first time of each incarnation since a second last passed.
+    clocks: BTreeMap<u64, i64>,
 }
 
 impl BusySeconds {
@@ -24,14 +34,17 @@ impl BusySeconds {
     pub fn add(&mut self, linked: Linked<'_>) {
         match linked.record() {
             Record::Write(write) => {
-                self.open.insert(linked.index, write.time.0.div_euclid(1_000_000));
+                self.open.insert(linked.index, (write.origin.incarnation, write.time.0));
             }
             // Writes refused during an outage are logged together after it, with their times.
             Record::Outcomes(outcomes) => {
                 // A write in doubt stays open, since `log` shows what it's amended to.
                 for (index, outcome) in outcomes.filter(|(_, outcome)| outcome.is_final()) {
-                    let forwarded = matches!(outcome, Outcome::Forwarded { .. });
-                    self.seconds.extend(self.open.remove(&index).filter(|_| forwarded));
+                    if let (Some((clock, time)), Outcome::Forwarded { .. }) =
+                        (self.open.remove(&index), outcome)
+                    {
+                        self.note_forwarded(clock, time);
+                    }
                 }
             }
             _ => {}
@@ -40,6 +53,19 @@ impl BusySeconds {
 
     /// How many there are so far.
     pub fn count(&self) -> usize {
-        self.seconds.len()
+        self.seconds.len().min(self.passed + 1)
+    }
+
+    fn note_forwarded(&mut self, clock: u64, time: i64) {
+        self.seconds.insert(time.div_euclid(SECOND_US));
+        let has_passed = match self.clocks.get(&clock) {
+            Some(first) => first.abs_diff(time) >= SECOND_US.unsigned_abs(),
+            None => self.clocks.len() == CLOCKS_MAX,
+        };
+        if has_passed {
+            self.passed += 1;
+            self.clocks.clear();
+        }
+        self.clocks.entry(clock).or_insert(time);
     }
 }

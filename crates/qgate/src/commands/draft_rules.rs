@@ -1,5 +1,6 @@
 //! `qgate draft-rules`
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -38,9 +39,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let named = named.collect::<Result<Vec<_>, _>>()?;
     let listed = || plant.cells.iter().map(|cell| cell.name.clone()).collect();
     let cells: Vec<_> = if named.is_empty() { listed() } else { named };
+    let is_past = args.from.is_none_or(|from| from.in_future().is_none());
+    ensure!(is_past, "that time is still to come; for an earlier day, give its date");
     let from = args.from.map(|from| from.0.as_microsecond());
     // A host that has read since then may last have been noted this much earlier.
     let noted_from = from.map(|from| from - READER_NOTE_INTERVAL.as_micros() as i64);
+    let (mut former, mut is_whole) = (BTreeSet::new(), true);
     for (kinds, from) in [(Kinds::Writes, from), (Kinds::Events, noted_from)] {
         let request = Request {
             cells: cells.iter().map(|cell| (cell.clone(), Bounds::default())).collect(),
@@ -51,17 +55,31 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         };
         for item in searcher.search(&request)? {
             match item? {
-                Item::Entry(entry) => learn(&mut draft, &entry),
+                Item::Entry(entry) => {
+                    former.extend(former_controller(&plant, &entry));
+                    learn(&mut draft, &entry);
+                }
                 // Refused writes need no rule, but any other gap may hide one that does.
                 Item::Gap(_, Gap::Counted { .. }) => {}
                 Item::Gap(cell, gap) if kinds == Kinds::Writes => {
+                    is_whole = false;
                     eprintln!("note: {}", Note { gap, cells: [cell.to_string()].into() });
                 }
                 _ => {}
             }
         }
     }
+    for place in &former {
+        eprintln!(
+            "note: the writes to {place} were left out, since the plant file no longer has that name. \
+             If it was renamed, draft again once its stations have written to the new name"
+        );
+    }
     if draft.stations().is_empty() {
+        if !is_whole || !former.is_empty() {
+            eprintln!("The rest of the log needs no new rule.");
+            return Ok(ExitCode::SUCCESS);
+        }
         ensure!(!plant.stations.is_empty(), "the log has no write or reader to draft rules from");
         eprintln!("The rules already allow all that was let through.");
         return Ok(ExitCode::SUCCESS);
@@ -72,6 +90,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let warning = if is_open_unseen { READERS_UNKNOWN } else { "" };
     write!(io::stdout(), "\n{HEADING}{warning}\n{}", draft.to_toml())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The controller of a write, as `CELL/NAME`, if the plant file no longer has it.
+fn former_controller(plant: &Plant, entry: &Entry) -> Option<String> {
+    let name = entry.write()?.controller;
+    let present = plant.cell(&entry.cell).and_then(|cell| cell.controller(name));
+    present.is_none().then(|| format!("{}/{}", entry.cell, name.escape_debug()))
 }
 
 fn learn(draft: &mut Draft<'_>, entry: &Entry) {

@@ -3,9 +3,11 @@
 use std::fs;
 
 use qgate_audit::log::{Time, Utc};
-use qgate_chain::{Record, Topic, WallTime, Write, WriteVersion};
+use qgate_chain::{Outcome, Record, Topic, WallTime, Write, WriteVersion};
 
-use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, pad, settle};
+use crate::records::{
+    CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, settle, write,
+};
 use crate::site::{Site, traffic};
 
 const SET_40: &[u8] = &[6, 0, 40, 0, 3];
@@ -123,6 +125,47 @@ fn verify_reports_a_loss_that_was_accepted() {
     let output = Site::honest(&["a"], &bodies).qgate("verify plant a");
     let output = output.expect(0, &format!("paint in a: LOSS ACCEPTED at record {index}"));
     assert!(output.out.ends_with("An operator accepted a loss of records in paint.\n"));
+}
+
+#[test]
+fn a_time_is_read_as_it_was_meant_or_refused() {
+    let site = Site::honest(&["a"], &traffic(10));
+    let log = |from: &str| site.qgate(&format!("log a --format jsonl --from {from}"));
+    for unclear in ["15:00+01:00", "15:00-01", "15:00[Etc/GMT-1]", "2027"] {
+        log(unclear).expect(2, "write a time as");
+    }
+    assert_eq!(log("2027-01-01T05:00[Etc/GMT-5]").json().len(), 10);
+    assert!(log("2027-01-01T05:01[Etc/GMT-5]").json().is_empty());
+    log("2999-01-01").expect(0, "is still to come");
+    assert!(site.serve("log", "cell=paint&from=2999-01-01").unwrap_err().contains("still to come"));
+}
+
+#[test]
+fn only_a_doubt_is_amended_and_a_search_by_time_finds_that() {
+    let mut bodies = traffic(0);
+    let doubted = settle(&mut bodies, command("oven", SECOND, SET_40), Outcome::InDoubt);
+    let [slow, doubted_later] = [0, 1].map(|_| {
+        bodies.push(write("oven", SECOND, SET_40));
+        bodies.len() as u64 - 1
+    });
+    pad(&mut bodies, 3 * 4096);
+    bodies.push(outcome(doubted_later, Outcome::InDoubt));
+    pad(&mut bodies, 6 * 4096);
+    settle(&mut bodies, command("oven", 20 * SECOND, SET_40), CONFIRMED);
+    bodies.extend([doubted, slow, doubted_later].map(|index| outcome(index, CONFIRMED)));
+    settle(&mut bodies, command("oven", 30 * SECOND, SET_40), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    let amended = |words: &str| {
+        let lines =
+            site.qgate(&format!("log a --cell paint --events --format jsonl {words}")).json();
+        Vec::from_iter(lines.iter().filter_map(|line| line["writes"][0].as_u64()))
+    };
+    let at = |second| Utc(after(second * SECOND));
+    for words in ["--start 0".into(), "--start 24576".into(), format!("--from {}", at(25))] {
+        assert_eq!(amended(&words), [doubted, doubted_later], "{words}");
+    }
+    assert!(amended(&format!("--to {}", at(15))).is_empty());
+    assert!(amended(&format!("--from {}", at(31))).is_empty());
 }
 
 impl Site {

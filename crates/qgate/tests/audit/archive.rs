@@ -274,7 +274,7 @@ fn python_checks_an_archive() {
     fs::create_dir(site.path("shelf")).unwrap();
     site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
     site.python("shelf/paint --keys keys")
-        .expect(0, "Intact up to record 1048575")
+        .expect(0, "Intact up to record 1142027")
         .expect(0, "LOSS ACCEPTED at record 116");
     site.flip(ARCHIVED, 50_000);
     site.python("shelf/paint --keys keys").expect(1, "NOT INTACT");

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use qgate_chain::{Hash, Record, Write};
-use qgate_history::SignedHead;
+use qgate_chain::{Hash, Origin, Record, Summary, Write};
+use qgate_history::{Block, Folder, Part, SignedHead, Snapshot};
 use serde_json::{Value, json};
 
 use crate::records::{CONFIRMED, DROPPED, SECOND, command, outcome, settle, write};
@@ -181,4 +181,83 @@ fn a_removed_cell_cannot_be_erased_behind_the_witness() {
     fs::write(site.path("plant"), plant.replace("'paint'", "'wash'")).unwrap();
     let output = site.qgate("verify plant a b c --witness witness");
     assert_eq!(output.located("b"), (0, 0));
+}
+
+/// A folder with unsigned writes, ten a second for `seconds`, each with its node's incarnation and the offset of its clock.
+fn unsigned_for(seconds: i64, clock_of: impl Fn(i64) -> (u64, i64)) -> Site {
+    let mut bodies = traffic(0);
+    let (site, signed) = (Site::new(), bodies.clone());
+    for tenth in 0..10 * seconds {
+        let (incarnation, offset) = clock_of(tenth);
+        let write = command("oven", offset + tenth * SECOND / 10, SET_40);
+        settle(
+            &mut bodies,
+            Write { origin: Origin { incarnation, sequence: 1 }, ..write },
+            CONFIRMED,
+        );
+    }
+    site.fill("a", &bodies, &site.sign(&NODES, &signed));
+    site
+}
+
+#[test]
+fn clocks_that_differ_do_not_multiply_the_unsigned_seconds() {
+    let skewed = |tenth| ((tenth % 3) as u64, tenth % 3 * 60_400_000);
+    unsigned_for(25, skewed).qgate("verify plant a").expect(0, "Intact");
+    unsigned_for(45, skewed).qgate("verify plant a").expect(1, "lack the signatures");
+    // A forger gains nothing from a new clock for each write.
+    unsigned_for(45, |tenth| (tenth as u64, 0)).qgate("verify plant a").expect(1, "lack the");
+}
+
+/// An archive of one part, whose last write only `heads` cover.
+fn archive_with(heads: impl Fn(&Site, &Bodies) -> Vec<SignedHead>) -> Site {
+    let (mut bodies, site) = (traffic(3_000), Site::new());
+    let mut all = site.sign(&NODES, &bodies);
+    settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
+    all.extend(heads(&site, &bodies));
+    site.fill("a", &bodies, &all);
+    shelved(site)
+}
+
+/// Copies all of folder `a` to one part of an archive, whether it is signed or not.
+fn shelved(site: Site) -> Site {
+    let snapshot = Snapshot::open(&site.path("a/history/paint")).unwrap();
+    let whole = (snapshot.blocks_end() > 0).then(|| snapshot.segment(0).unwrap().block(0).unwrap());
+    let blocks = whole.into_iter().chain(snapshot.recent().map(Block::encode)).collect();
+    let part = Part { start: Summary::default(), blocks, heads: snapshot.heads(0).unwrap() };
+    fs::create_dir_all(site.path("shelf/paint")).unwrap();
+    part.put(&Folder(site.path("shelf/paint"))).unwrap();
+    site
+}
+
+fn by_strangers(site: &Site, bodies: &Bodies) -> Vec<SignedHead> {
+    let head = site.sign(&["a"], bodies).pop().unwrap();
+    ["x", "y"].map(|node| SignedHead { node: node.into(), ..head.clone() }).into()
+}
+
+#[test]
+fn log_marks_what_verify_passes_without_two_signatures() {
+    let signed = archive_with(|site, bodies| site.sign(&["a", "b"], bodies));
+    let (unsigned, forged) = (archive_with(|_, _| Vec::new()), archive_with(by_strangers));
+    for place in ["a", "shelf"] {
+        let is_marked =
+            |site: &Site| site.qgate(&format!("log {place}")).err.contains("haven't signed");
+        assert_eq!([&signed, &unsigned].map(is_marked), [false, true]);
+        unsigned.qgate(&format!("verify plant {place}")).expect(0, "Intact");
+        forged.qgate(&format!("verify plant {place}")).expect(1, "the signature of x is false");
+    }
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_judges_an_archives_parts_as_verify_does() {
+    let check = |site: Site| site.python("shelf/paint --keys keys");
+    check(archive_with(|site, bodies| site.sign(&["a", "b"], bodies))).expect(0, "Intact");
+    check(archive_with(|_, _| Vec::new())).expect(0, "Intact");
+    check(archive_with(by_strangers)).expect(1, "NOT INTACT");
+
+    let skewed = |tenth| ((tenth % 3) as u64, tenth % 3 * 60_400_000);
+    for (seconds, code) in [(25, 0), (45, 1)] {
+        check(shelved(unsigned_for(seconds, skewed))).expect(code, "");
+    }
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod archive;
+mod changes;
 mod export;
 mod feed;
 mod forgeries;

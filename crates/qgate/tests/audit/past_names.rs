@@ -68,3 +68,14 @@ fn a_tag_is_not_searched_where_another_takes_its_place() {
     assert_eq!(indexes(log("speed,,oven,2,40", " --unit 1")), json!([first]));
     assert_eq!(log("speed,wash,oven,,40", "").json().len(), 2);
 }
+
+#[test]
+fn a_list_of_stations_that_may_have_been_cut_rules_no_station_out() {
+    let names = Vec::from_iter((1..=15).map(|n| format!("c{n:02}-operators-x"))).join(",");
+    let mut bodies = traffic(0);
+    settle(&mut bodies, Write { station_name: &names, ..command("oven", 0, SET_40) }, CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    site.extend_plant("[[station]]\nname='c20-operators-x'\nhosts=['10.0.0.7']\n");
+    let output = site.qgate("log a --plant plant --station c20-operators-x");
+    output.expect(0, "1 write can't be told by a station's name");
+}

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use crate::site::{Output, Site};
+use crate::records::{CONFIRMED, command, settle};
+use crate::site::{Output, Site, traffic};
 
 fn read(site: &Site, sheet: &str, options: &str) -> Output {
     fs::write(site.path("tags.csv"), sheet).unwrap();
@@ -121,4 +122,31 @@ fn init_checks_the_list_against_the_plant() {
     assert!(!output.err.contains("Oven"), "{output:?}");
     read(&site, "name,controller,address,swap\nspeed,oven,1,yes", "");
     site.qgate("init plant").expect(2, "\"swap\"");
+}
+
+#[test]
+fn a_skipped_row_still_takes_the_place_of_a_more_general_tag() {
+    let mut bodies = traffic(0);
+    settle(&mut bodies, command("oven", 0, &[6, 0, 40, 0, 3]), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    let is_named =
+        |words: &str| site.qgate(&format!("log {words}")).expect(0, "").out.contains("heat");
+    for (row, is_there) in [
+        ("paint,,40,uint32,BADC", false),
+        (",1,37,float64,", false),
+        ("paint,,35-44,,", false),
+        ("paint,,40.3,bool,", false),
+        ("paint,,41,uint32,BADC", true),
+        ("wash,,40,uint32,BADC", true),
+        (",,40.3,bool,", true),
+    ] {
+        let header = "name,controller,cell,unit id,wire address,type,word order";
+        let sheet = format!("{header}\nheat,oven,,,40,,\nspeed,oven,{row}\n");
+        fs::write(site.path("own.csv"), read(&site, &sheet, " --csv").expect(0, "").out).unwrap();
+        let export = site.qgate("export plant a --cell paint --tags tags.csv").expect(0, "").out;
+        fs::write(site.path("export"), export).unwrap();
+        let places = ["a --tags tags.csv", "a --tags own.csv", "export"];
+        assert_eq!(places.map(is_named), [is_there; 3], "{row}");
+        assert_eq!(site.qgate("log a --tags tags.csv --tag heat").code == 0, is_there, "{row}");
+    }
 }

@@ -1,8 +1,10 @@
 //! A controller under a new name is still the same device.
 
+use std::process::Command;
+
 use qgate_chain::DropReason;
 
-use crate::rig::{Rig, eventually, write};
+use crate::rig::{QGATE, Rig, eventually, write};
 
 /// Gives the cell's two controllers these names, on the nodes that `keep_two_nodes` has left.
 fn rename(rig: &mut Rig, names: [String; 2]) {
@@ -60,4 +62,42 @@ fn stations_stay_connected_to_their_devices_when_two_swap_names() {
     stations[0].set(2);
     stations[1].set(3);
     assert_eq!([0, 1].map(|device| rig.devices[device].values()), [[1, 2], [1, 3]]);
+}
+
+#[test]
+fn searches_and_drafts_tell_of_a_change_of_names_and_of_no_other_change() {
+    let mut rig = Rig::start();
+    let (leader, _) = rig.keep_two_nodes();
+    let run = |rig: &Rig, [command, options]: [&str; 2]| {
+        let mut qgate = Command::new(QGATE);
+        qgate.args(command.split(' ')).arg(rig.plant_file()).args(options.split_whitespace());
+        let output = qgate.output().unwrap();
+        [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap())
+    };
+    let changes = |rig: &Rig| {
+        // The write to the other controller shows when the first has its outcome in the log.
+        let mark = rig.devices[1].values().len() as u16 + 100;
+        rig.station(leader, 0).set(1);
+        rig.station(leader, 1).set(mark);
+        let search = ["log --plant", "--changes --outcome forwarded --format jsonl"];
+        let is_logged = || run(rig, search)[0].contains(&format!("\"values\":[{mark}]"));
+        eventually(|| is_logged().then_some(()).ok_or("the write isn't logged".into()));
+        let [lines, notes] = run(rig, search);
+        (
+            lines.matches("\"values\":[1]").count(),
+            notes.contains("a name may stand for two devices"),
+        )
+    };
+    assert_eq!(changes(&rig), (1, false));
+    let [first, second] = names(&rig);
+    rig.plant.cells[0].controllers[1].deadline = Some(rig.plant.deadline * 2);
+    rename(&mut rig, [first.clone(), second.clone()]);
+    assert_eq!(changes(&rig), (1, false));
+
+    rename(&mut rig, ["renamed".into(), second.clone()]);
+    let [_, notes] = run(&rig, ["draft-rules", ""]);
+    assert!(notes.contains(&format!("{first} were left out")), "{notes}");
+    rig.station(leader, 0).set(2);
+    rename(&mut rig, [first, second]);
+    assert_eq!(changes(&rig), (2, true));
 }

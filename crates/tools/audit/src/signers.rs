@@ -74,8 +74,12 @@ impl Signers {
 
     /// Whether a node of the cell signed this.
     pub(crate) fn signed(&self, head: &SignedHead) -> bool {
-        let keys =
-            self.keys.get(&head.node).filter(|_| self.may_sign(head)).into_iter().flatten().rev();
+        self.may_sign(head) && self.is_genuine(head)
+    }
+
+    /// The same, even if it had left the cell by then.
+    pub(crate) fn is_genuine(&self, head: &SignedHead) -> bool {
+        let keys = self.keys.get(&head.node).into_iter().flatten().rev();
         keys.filter_map(|key| VerifyingKey::from_bytes(&key.0).ok())
             .any(|key| head.is_signed_by(&key, &self.plant, &self.cell))
     }
@@ -124,6 +128,17 @@ pub(crate) fn reach(lens: impl IntoIterator<Item = u64>) -> u64 {
     let mut lens: Vec<u64> = lens.into_iter().collect();
     lens.sort_unstable();
     lens.into_iter().nth_back(SIGNERS_MIN - 1).unwrap_or(0)
+}
+
+/// The longest stored head under each node's name that lies within the chain, with its signature
+/// unchecked. A reader without keys goes by these, and `verify` makes sure that it may.
+pub(crate) fn claimed_heads(chain: &Chain) -> Result<Vec<SignedHead>, Error> {
+    let (mut longest, len) = (BTreeMap::new(), chain.range().end);
+    for first in chain.segments(len.saturating_sub(qgate_history::SEGMENT_RECORDS)..len) {
+        let heads = chain.heads(first)?.into_iter().filter(|head| head.len <= len);
+        longest.extend(heads.map(|head| (head.node.clone(), head)));
+    }
+    Ok(longest.into_values().collect())
 }
 
 /// Whether `records` are few enough that their signatures may just not have come yet.

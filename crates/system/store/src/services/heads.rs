@@ -3,11 +3,13 @@
 //! A node asks for what its own folder lacks, so no one has to remember what was delivered, and a
 //! signature always comes back for records that the asker can check it against.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
+
+use qgate_cell::CellId;
 
 use super::wire::{HistoryConnection, PeerError, SignRequest};
 use super::{ServiceState, Stream};
@@ -16,6 +18,8 @@ use crate::stored_cell::{FindingKind, StoredCell};
 use crate::turns::Place;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// The first rounds come sooner, or a node that never runs for long would gather no signatures.
+const FIRST_INTERVAL: Duration = Duration::from_millis(20);
 /// A peer may close a connection that has been quiet for much longer than this.
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
@@ -23,7 +27,9 @@ pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
     let node = context.node();
     // A thread for each peer, so that a silent one delays nobody else's signatures.
     let mut askers: HashMap<String, SyncSender<Vec<SignRequest>>> = HashMap::new();
-    while context.rest(INTERVAL) {
+    let mut interval = FIRST_INTERVAL;
+    while context.rest(interval) {
+        interval = INTERVAL.min(2 * interval);
         let mut requests: HashMap<String, Vec<SignRequest>> = HashMap::new();
         for stored in context.cells() {
             stored.retire_lost_heads(&context.shared)?;
@@ -77,11 +83,12 @@ fn keep_asking(
     peer: &str,
     rounds: &Receiver<Vec<SignRequest>>,
 ) -> Result<(), Error> {
+    let mut flushed = HashSet::new();
     while let Ok(first) = rounds.recv() {
         let more = std::iter::from_fn(|| rounds.recv_timeout(IDLE_MAX).ok());
         let result = context.connect(peer).map_err(PeerError::from).and_then(|mut connection| {
             let mut all = std::iter::once(first).chain(more);
-            all.try_for_each(|requests| ask(context, peer, requests, &mut connection))
+            all.try_for_each(|requests| ask(context, peer, requests, &mut connection, &mut flushed))
         });
         match result {
             Ok(()) => {}
@@ -92,11 +99,14 @@ fn keep_asking(
     Ok(())
 }
 
+/// Each cell's first head of this run is flushed at once, and the cell noted in `flushed`. It covers
+/// the records whose heads a power cut took, so that one cut after another can't add those up.
 fn ask(
     context: &ServiceState,
     peer: &str,
     requests: Vec<SignRequest>,
     connection: &mut HistoryConnection<impl Stream>,
+    flushed: &mut HashSet<CellId>,
 ) -> Result<(), PeerError> {
     for (cell, head) in connection.sign(requests)? {
         let Some(stored) = context.cell_shared_with(peer, cell) else { continue };
@@ -106,7 +116,11 @@ fn ask(
             continue;
         }
         let trouble = if head.hash == ours {
-            stored.history.lock().add_heads(&[head])?;
+            let mut history = stored.history.lock();
+            history.add_heads(&[head])?;
+            if flushed.insert(cell) {
+                history.sync()?;
+            }
             None
         } else {
             let (len, theirs) = (head.len, head.hash);

@@ -8,5 +8,6 @@ mod format;
 mod rig;
 mod sealing;
 mod services;
+mod signatures;
 mod startup;
 mod trio;

@@ -76,9 +76,11 @@ fn a_stranger_gets_no_history_and_nonsense_ends_the_connection() {
         [&[1, 0, 0, 0, 9 + from.len() as u8, 1][..], &CellId::of(CELL).0.to_le_bytes(), from]
             .concat()
     };
-    assert!(answer("b", &segment(&[0])).len() > 200);
+    eventually(|| a.signed()[0] == 20);
+    let whole = answer("b", &segment(&[0])).len();
     assert!(answer("z", &segment(&[0])).ends_with("doesn't share the cell with this node"));
-    assert!(answer("b", &segment(&[255, 255, 255, 255, 255, 255, 255, 255, 255, 1])).len() < 200);
+    let no_block = answer("b", &segment(&[255, 255, 255, 255, 255, 255, 255, 255, 255, 1])).len();
+    assert!(no_block + 200 < whole, "{no_block} {whole}");
     for nonsense in [&[2, 0, 0, 0, 0][..], &[1, 255, 255, 255, 255], &[1, 0, 0, 0, 1, 77], &[1, 0]]
     {
         assert_eq!(answer("b", nonsense), "");

@@ -50,9 +50,10 @@ impl<'a> EventLine<'a> {
                 let verb = if is_exempt { "is" } else { "is no longer" };
                 (None, format!("{device} {verb} exempt from the source address"))
             }
-            Record::Layout { digest, deadline_us, .. } => {
-                let deadline_ms = deadline_us.div_ceil(1000);
-                (None, format!("controllers {digest:016x}, with deadlines up to {deadline_ms} ms"))
+            Record::Layout { digest, deadline_us, renames, .. } => {
+                let deadline = format!("with deadlines up to {} ms", deadline_us.div_ceil(1000));
+                let names = if renames { ", whose names may have changed" } else { "" };
+                (None, format!("controllers {digest:016x}, {deadline}{names}"))
             }
             Record::Outcomes(outcomes) => (None, amendments(outcomes, &entry.amended)),
             Record::Write(_) => unreachable!("a write is not an event"),

@@ -237,11 +237,18 @@ fn narrow_to_tag(request: &mut Request, name: &str, tags: &Tags) -> Result<(), E
         Vec::from_iter(others.iter().filter(|other| other.is_in(cell) && other.overrides(tag)))
     };
     let applies = |rival: &&&Tag| rival.unit.is_none() || rival.unit == unit;
-    let is_there =
-        |cell: &str, tag: &Tag| tag.is_in(cell) && !rivals(cell, tag).iter().any(applies);
+    // Without a unit, only a row that hides it in every unit settles the matter.
+    let is_hidden = |cell: &str, tag: &Tag| {
+        unit.map_or(0..=u8::MAX, |unit| unit..=unit).all(|it| tags.is_hidden(tag, cell, Some(it)))
+    };
+    let has_rival =
+        |cell: &str, tag: &Tag| !rivals(cell, tag).is_empty() || tags.is_hidden(tag, cell, None);
+    let is_there = |cell: &str, tag: &Tag| {
+        tag.is_in(cell) && !rivals(cell, tag).iter().any(applies) && !is_hidden(cell, tag)
+    };
     cells.retain(|cell, _| named.iter().any(|tag| is_there(cell, tag)));
     let in_some_unit =
-        |cell: &String| named.iter().all(|tag| !tag.is_in(cell) || !rivals(cell, tag).is_empty());
+        |cell: &String| named.iter().all(|tag| !tag.is_in(cell) || has_rival(cell, tag));
     if cells.is_empty() {
         return Err(Error::Refused(format!("another tag takes the place of {name:?} there")));
     } else if unit.is_none() && cells.keys().any(in_some_unit) {

@@ -10,6 +10,16 @@ use super::text::Utc;
 use crate::error::{Error, abridged};
 use crate::search::Gap;
 
+// What is said of some writes that a search can neither match nor rule out.
+const UNKNOWN_EFFECT: &str = "used a function that doesn't say which addresses it changes. To see \
+    such writes, search without an address";
+const FORMER_CONTROLLER: &str = "went to a controller under a name that the plant file no longer \
+    has. If this one was renamed, search for its former name too";
+const BROADCAST: &str = "went to unit 0, which may be a broadcast to this unit too. To see such \
+    writes, search for unit 0";
+const UNNAMED: &str = "can't be told by a station's name, since the log has none for the host at \
+    that time, or had no room for all. To see such writes, search by address";
+
 /// A reason why the printed lines may not be the whole answer.
 #[derive(Clone, Debug, Serialize)]
 pub struct Note {
@@ -46,6 +56,7 @@ impl Note {
             }
             (Gap::UnknownEffect { count }, Gap::UnknownEffect { count: more })
             | (Gap::FormerController { count }, Gap::FormerController { count: more })
+            | (Gap::Broadcast { count }, Gap::Broadcast { count: more })
             | (Gap::Unnamed { count }, Gap::Unnamed { count: more }) => *count += more,
             (own, other) if discriminant(own) == discriminant(&other) => {}
             _ => return false,
@@ -77,23 +88,25 @@ impl fmt::Display for Note {
                 Utc(from),
                 Utc(until)
             ),
-            Gap::UnknownEffect { count } => write!(
+            Gap::UnknownEffect { count } => write!(f, "{} {UNKNOWN_EFFECT}", writes(count)),
+            Gap::FormerController { count } => write!(f, "{} {FORMER_CONTROLLER}", writes(count)),
+            Gap::Broadcast { count } => write!(f, "{} {BROADCAST}", writes(count)),
+            Gap::Unnamed { count } => write!(f, "{} {UNNAMED}", writes(count)),
+            Gap::Renamed => write!(
                 f,
-                "{} used a function that doesn't say which addresses it changes. To see such \
-                 writes, search without an address",
-                writes(count)
+                "the controllers changed during this time, so a name may stand for two devices, or a \
+                 device have two names. The event `layout` says when"
             ),
-            Gap::FormerController { count } => write!(
+            Gap::Unsigned { from } if self.cells.len() == 1 => {
+                write!(f, "in this copy, two nodes haven't signed the records from {from} on yet")
+            }
+            Gap::Unsigned { .. } => {
+                write!(f, "in these copies, two nodes haven't signed the newest records yet")
+            }
+            Gap::Future { from } => write!(
                 f,
-                "{} went to a controller under a name that the plant file no longer has. If this one \
-                 was renamed, search for its former name too",
-                writes(count)
-            ),
-            Gap::Unnamed { count } => write!(
-                f,
-                "{} can't be told by a station's name, since the log has none for the host at that \
-                 time. To see such writes, search by address",
-                writes(count)
+                "the search begins at {}, which is still to come. For an earlier day, give its date",
+                Utc(from)
             ),
             Gap::Excerpt { from, until } => {
                 write!(f, "this copy covers only the time from {} to {}", Utc(from), Utc(until))

@@ -16,7 +16,7 @@ use super::cursor::Cursor;
 use super::event_line::EventLine;
 use super::names::Labels;
 use super::notes::Note;
-use super::query::{Format, Query};
+use super::query::{Format, Query, Time};
 use super::text::{csv_row, printable, spreadsheet_text};
 use super::write_line::WriteLine;
 use crate::error::Error;
@@ -105,6 +105,11 @@ impl<'a, 'b> Printer<'a, 'b> {
             let cells = request.cells.keys().cloned().collect();
             Some(Note { gap: Gap::Numbering { register, on_wire }, cells })
         });
+        let future = query.window.from.and_then(Time::in_future).filter(|_| !query.follow);
+        let future = future.map(|from| Note {
+            gap: Gap::Future { from },
+            cells: request.cells.keys().cloned().collect(),
+        });
         Self {
             style,
             query,
@@ -115,7 +120,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             cursor: query.cursor.as_ref().map(|_| Cursor::default()),
             notes: Vec::new(),
             lasting: Default::default(),
-            hint: numbering,
+            hint: future.or(numbering),
             lines: 0,
             printed_at: Instant::now(),
             has_heading: false,
@@ -157,6 +162,9 @@ impl<'a, 'b> Printer<'a, 'b> {
                 return Ok(());
             }
         }
+        if matches!(gap, Gap::Unsigned { .. }) && self.query.follow && self.has_heading {
+            return Ok(());
+        }
         if !self.notes.iter_mut().any(|note| note.absorb(cell, gap)) {
             self.notes.push(Note::new(cell, gap));
         }
@@ -190,7 +198,9 @@ impl<'a, 'b> Printer<'a, 'b> {
         self.newest = None;
         self.lasting = [HashSet::new(), std::mem::take(&mut self.lasting[0])];
         self.print_waiting()?;
-        self.notes.extend(self.hint.take().filter(|_| self.lines == 0));
+        if let Some(Note { gap, cells }) = self.hint.take().filter(|_| self.lines == 0) {
+            cells.iter().try_for_each(|cell| self.note(cell, gap))?;
+        }
         self.print_notes(|_| true)?;
         self.print_heading()?;
         if let Some(cursor) = self.cursor.take().filter(|_| Some(self.lines) == self.query.last) {

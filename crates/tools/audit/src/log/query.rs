@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use jiff::{Timestamp, Zoned, civil};
+use jiff::{SignedDuration, Timestamp, Zoned, civil};
 use qgate_chain::WallTime;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -239,6 +239,14 @@ impl Format {
     }
 }
 
+impl Time {
+    /// The moment, if it lies further ahead than clocks are likely to differ.
+    pub fn in_future(self) -> Option<WallTime> {
+        let is_ahead = self.0.duration_since(Timestamp::now()) > SignedDuration::from_mins(1);
+        is_ahead.then(|| WallTime(self.0.as_microsecond()))
+    }
+}
+
 impl FromStr for Time {
     type Err = String;
 
@@ -247,10 +255,17 @@ impl FromStr for Time {
             return Ok(Self(moment));
         }
         let now = Zoned::now();
-        let today = || text.parse().map(|time| now.date().to_datetime(time));
-        let local: civil::DateTime = text.parse().or_else(|_| today()).map_err(|_| {
-            "write a time as 2027-01-05T02:00:00Z, \"2027-01-05 02:00\" or 02:00".to_owned()
-        })?;
+        let problem = || "write a time as 2027-01-05T02:00:00Z, \"2027-01-05 02:00\" or 02:00";
+        // The parsers of local times accept a zone or an offset, and ignore it.
+        if text.contains('[') {
+            return text
+                .parse()
+                .map(|it: Zoned| Self(it.timestamp()))
+                .map_err(|_| problem().into());
+        }
+        let is_time_of_day = text.contains(':') && !text.contains(['+', '-']);
+        let today = || Some(now.date().to_datetime(text.parse().ok().filter(|_| is_time_of_day)?));
+        let local: civil::DateTime = text.parse().ok().or_else(today).ok_or_else(problem)?;
         let moment = now.time_zone().to_ambiguous_timestamp(local).unambiguous();
         moment.map(Self).map_err(|_| "the clocks changed at that time; add Z or an offset".into())
     }

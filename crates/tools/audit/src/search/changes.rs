@@ -87,8 +87,10 @@ impl Changes {
             let Record::Write(write) = record else { continue };
             if let Some(((place, entry), span)) = entry.and_then(|it| Some((it, span_of(&write)?)))
             {
+                let is_unsure = resolved.is_out_of_order(linked.index);
                 let old_value = |address| {
                     let found = self.since.get(&write, span.table, address);
+                    let found = if is_unsure { Some(None) } else { found };
                     let is_earlier = found.is_none() && !self.has_met_end;
                     self.lacking.extend(is_earlier.then_some((place, address)));
                     found.flatten()

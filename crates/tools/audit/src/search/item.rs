@@ -83,12 +83,20 @@ pub enum Gap {
     UnknownEffect { count: u64 },
     /// Writes passed the other filters, and went to controllers that the cell has no longer.
     FormerController { count: u64 },
-    /// Writes passed the other filters, and their records name no station.
+    /// A controller's name may mean one device in part of the search, and another in the rest.
+    Renamed,
+    /// Writes passed the other filters, and went to unit 0, which may be a broadcast.
+    Broadcast { count: u64 },
+    /// Writes passed the other filters, and their records name no station, or not all.
     Unnamed { count: u64 },
     /// The copy is an export or an archive, whose records cover only this time.
     Excerpt { from: WallTime, until: WallTime },
     /// The same, where no record shows a time that the copy covers.
     Untimed,
+    /// Some matches lie at or after this index, where the copy's heads of two nodes end.
+    Unsigned { from: u64 },
+    /// Nothing matched, and the search begins at a time that is still to come.
+    Future { from: WallTime },
     /// Nothing matched a register whose number looks as if it were counted from 40001.
     Numbering { register: u16, on_wire: u16 },
     /// Old values are missing that may lie before this index, which the copy lacks or can't read.
@@ -136,9 +144,9 @@ impl Item {
 }
 
 impl Gap {
-    /// Whether an answer with this gap is not whole. Only a mere hint leaves it so.
+    /// Whether an answer with this gap is not whole. A hint or a mark leaves it so.
     pub(crate) fn is_omission(self) -> bool {
-        !matches!(self, Self::Numbering { .. })
+        !matches!(self, Self::Numbering { .. } | Self::Unsigned { .. })
     }
 
     /// Whether it is about the newest records, which a later search may yet find.

@@ -21,7 +21,7 @@ use super::slices::{Reading, Slices};
 use super::{Items, Searcher};
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::signers::Signers;
+use crate::signers::{Signers, claimed_heads, reach};
 use crate::source::{FLUSH_WAIT, Source};
 
 /// Searches the chains in one place.
@@ -87,12 +87,17 @@ impl<'a> Local<'a> {
             present.map(|it| it.controllers.iter().map(|it| it.name.clone()).collect());
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
         let batch_len = (4 * threads / request.cells.len()).max(1);
-        let budget = self.budget(request);
+        let (budget, is_on_node) = (self.budget(request), self.keys.is_some());
         let (source, request, cell) = (self.source.clone(), request.clone(), cell.to_owned());
         move || {
             let chain = source.chain_reaching(&cell, request.cells[&cell].owed, deadline)?;
             let mut pages = Pages::new(chain, request.clone(), signers, batch_len);
             (pages.controllers, pages.budget) = (controllers, budget);
+            if !is_on_node && source.export().is_none() {
+                // Heads that can't be read vouch for nothing.
+                let heads = claimed_heads(&pages.resolver.chain).unwrap_or_default();
+                pages.signed_len = Some(reach(heads.iter().map(|head| head.len)));
+            }
             scan(&source, pages, &request, &request.cells[&cell])
         }
     }

@@ -1,6 +1,7 @@
 //! Finds what became of writes. An outcome is a later record, and may be amended days afterwards.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use qgate_chain::{Answer, Category, Outcome, Record};
@@ -24,7 +25,7 @@ pub(super) struct Resolver {
 pub(super) struct Statements {
     /// Each with the index of the record that holds it, and that of its write.
     outcomes: Vec<(u64, u64, Outcome)>,
-    late: Vec<(u64, Late)>,
+    late: Vec<(u64, u64, Late)>,
     /// The writes that were dropped, put in doubt, or forwarded without an answer.
     pub(super) unanswered: Vec<u64>,
 }
@@ -33,6 +34,8 @@ pub(super) struct Statements {
 pub(super) struct Resolved {
     pub(super) run: Arc<Records>,
     resolutions: Vec<Resolution>,
+    /// From each write that was overtaken to the record that says so.
+    disorder: Vec<Range<u64>>,
 }
 
 impl Resolver {
@@ -78,27 +81,25 @@ impl Resolver {
         let later = &self.amending[self.amending.partition_point(|&(run, _)| run <= next)..];
         let later = later.iter().filter(|&&(_, from)| from < next).map(|&(run, _)| run);
         let resolutions = run.range().map(|_| Resolution::default()).collect();
-        let mut resolved = Resolved { run, resolutions };
+        let mut resolved = Resolved { run, resolutions, disorder: Vec::new() };
         for index in self.chain.runs(first..next + 1).chain(later) {
             resolved.apply(&*self.statements(index)?);
         }
         Ok(resolved)
     }
 
-    /// An entry for each record in `run` that settles a write which had been in doubt. A write from
-    /// before the previous run is taken to have been.
+    /// An entry for each record in `run` that settles a write which had been in doubt.
     pub(super) fn amendments(&self, cell: &Arc<str>, run: &Records) -> Result<Vec<Entry>, Error> {
         let first = run.range().start;
-        let previous = self.chain.runs_before(first, BLOCK_RECORDS).next();
-        let seen_from = previous.unwrap_or(first);
-        let previous = previous.and_then(|index| self.statements(index).ok()).unwrap_or_default();
-        let (mut doubted, mut entries) = (BTreeSet::new(), Vec::<Entry>::new());
-        for (at, write, outcome) in
-            previous.outcomes.iter().chain(&self.statements(first)?.outcomes)
-        {
+        let statements = self.statements(first)?;
+        let settled = statements.outcomes.iter().filter(|(.., outcome)| outcome.is_final());
+        let homes = settled.map(|&(_, write, _)| block_of(write)).collect();
+        let (mut doubted, read_from) = self.doubts(&homes, block_of(first));
+        let mut entries = Vec::<Entry>::new();
+        for (at, write, outcome) in &statements.outcomes {
             if !outcome.is_final() {
                 doubted.insert(*write);
-            } else if (doubted.remove(write) || *write < seen_from)
+            } else if (doubted.remove(write) || *write < read_from)
                 && let Some(linked) = run.get(*at)
             {
                 if entries.last().is_none_or(|entry| entry.index != *at) {
@@ -108,6 +109,31 @@ impl Resolver {
             }
         }
         Ok(entries)
+    }
+
+    /// The writes in the runs `homes` that were in doubt before the run `end`, and the index from
+    /// which that could be read. One from before is taken to be, as few others wait so long.
+    fn doubts(&self, homes: &BTreeSet<u64>, end: u64) -> (BTreeSet<u64>, u64) {
+        let (mut doubted, mut read_from) = (BTreeSet::new(), self.chain.range().start);
+        // A write is spoken of in its own run, in the next, and in those that reach further back.
+        let near = homes.iter().flat_map(|&home| self.chain.runs(home..home + BLOCK_RECORDS + 1));
+        let mut runs = BTreeSet::from_iter(near);
+        let far = homes.first().map_or(end, |oldest| oldest + 2 * BLOCK_RECORDS)..end;
+        for (run, scope) in self.chain.segments(far).flat_map(|it| self.chain.scopes(it)).flatten()
+        {
+            runs.extend((scope.settles_from < run.saturating_sub(BLOCK_RECORDS)).then_some(run));
+        }
+        runs.retain(|&run| run < end);
+        for run in runs {
+            let Ok(statements) = self.statements(run) else {
+                read_from = run + BLOCK_RECORDS;
+                continue;
+            };
+            for (_, write, outcome) in &statements.outcomes {
+                _ = if outcome.is_final() { doubted.remove(write) } else { doubted.insert(*write) };
+            }
+        }
+        (doubted, read_from)
     }
 }
 
@@ -123,7 +149,7 @@ impl Statements {
                     }
                 }
                 Record::Late { of, late_us, overtaken, .. } if of < linked.index => {
-                    all.late.push((of, Late { late_us, overtaken }));
+                    all.late.push((linked.index, of, Late { late_us, overtaken }));
                 }
                 _ => {}
             }
@@ -138,6 +164,11 @@ impl Resolved {
         &self.resolutions[(index - self.run.range().start) as usize]
     }
 
+    /// Whether an earlier write may have reached its controller just before or after the one at `index`.
+    pub(super) fn is_out_of_order(&self, index: u64) -> bool {
+        self.disorder.iter().any(|records| records.contains(&index))
+    }
+
     fn apply(&mut self, statements: &Statements) {
         let records = self.run.range();
         let place = |write: &u64| records.contains(write).then(|| (write - records.start) as usize);
@@ -149,8 +180,9 @@ impl Resolved {
                 *known = Some(outcome.clone());
             }
         }
-        for (at, late) in statements.late.iter().filter_map(|(of, late)| Some((place(of)?, late))) {
-            self.resolutions[at].late = Some(*late);
+        for &(at, write, late) in &statements.late {
+            place(&write).into_iter().for_each(|place| self.resolutions[place].late = Some(late));
+            self.disorder.extend(late.overtaken.then_some(write..at));
         }
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Pages {
     signers: Option<Signers>,
     /// The names that the cell's controllers have now, if those are known.
     pub(super) controllers: Option<Vec<String>>,
+    /// How far the stored heads reach, if the entries won't say for themselves whether they are signed.
+    pub(super) signed_len: Option<u64>,
     /// Bounds the old values that it keeps.
     pub(super) budget: Budget,
     /// How many pages are made at once.
@@ -70,6 +72,7 @@ impl Pages {
             request,
             signers,
             controllers: None,
+            signed_len: None,
             budget: Budget::default(),
             batch_len,
             lead_in: Vec::new(),
@@ -146,15 +149,23 @@ impl Pages {
             }
             retries::label(&self.resolver, &run, &mut entries)?;
         }
-        if kinds.has_events() && self.request.times.is_none() {
-            let amendments = self.resolver.amendments(&self.cell, &run)?;
-            entries.extend(amendments.into_iter().filter(|entry| records.contains(&entry.index)));
+        if kinds.has_events() {
+            let mut amendments = self.resolver.amendments(&self.cell, &run)?;
+            amendments.retain(|entry| {
+                let is_in_time = |times| may_be_logged_in(&run, entry.index, times);
+                records.contains(&entry.index) && self.request.times.as_ref().is_none_or(is_in_time)
+            });
+            entries.extend(amendments);
             entries.sort_by_key(|entry| entry.index);
         }
         if let (Some(signers), false) = (&self.signers, entries.is_empty()) {
             let heads = signers.prove(&self.resolver.chain, run.range().end)?;
             let signed_len = heads.first().map_or(0, |shorter| shorter.len);
             entries.iter_mut().for_each(|entry| entry.signed = Some(entry.index < signed_len));
+        }
+        if let Some(from) = self.signed_len.filter(|&len| entries.iter().any(|it| it.index >= len))
+        {
+            gaps.push(Gap::Unsigned { from });
         }
         if filter.changes || !filter.admits_fate(Fate::Dropped) {
             gaps.retain(|gap| !matches!(gap, Gap::Counted { .. }));
@@ -189,6 +200,12 @@ impl Pages {
                     gaps.push(Gap::Counted { count, from: time, until });
                     false
                 }
+                Record::Layout { renames, .. } if *kinds == Kinds::Writes => {
+                    gaps.extend(
+                        (renames && self.request.filter.goes_by_names()).then_some(Gap::Renamed),
+                    );
+                    false
+                }
                 Record::Note { .. } if *kinds == Kinds::Writes => {
                     gaps.extend(hole_in(&record));
                     false
@@ -211,18 +228,16 @@ impl Pages {
             return false;
         }
         let is_former = |names: &Vec<String>| !names.iter().any(|name| name == write.controller);
-        let device = if filter.admits_device(write) {
-            Some(true)
-        } else if filter.admits_unit(write) && self.controllers.as_ref().is_some_and(is_former) {
-            None
-        } else {
-            return false;
-        };
-        let count = match (device, filter.admits_station(write), filter.admits_addresses(write)) {
-            (_, Some(false), _) | (_, _, Some(false)) => return false,
-            (None, ..) => &mut undecided.former_controller,
-            (_, None, _) => &mut undecided.unnamed,
-            (.., None) => &mut undecided.unknown_effect,
+        let may_be_renamed = || self.controllers.as_ref().is_some_and(is_former);
+        let controller =
+            Some(filter.admits_controller(write)).filter(|&it| it || !may_be_renamed());
+        let (unit, station) = (filter.admits_unit(write), filter.admits_station(write));
+        let count = match [controller, unit, station, filter.admits_addresses(write)] {
+            verdicts if verdicts.contains(&Some(false)) => return false,
+            [None, ..] => &mut undecided.former_controller,
+            [_, None, ..] => &mut undecided.broadcast,
+            [.., None, _] => &mut undecided.unnamed,
+            [.., None] => &mut undecided.unknown_effect,
             _ => return true,
         };
         *count += 1;
@@ -234,6 +249,7 @@ impl Pages {
 #[derive(Default)]
 struct Undecided {
     former_controller: u64,
+    broadcast: u64,
     unnamed: u64,
     unknown_effect: u64,
 }
@@ -243,11 +259,20 @@ impl Undecided {
         let gap = |count, gap: fn(u64) -> Gap| (count > 0).then(|| gap(count));
         let gaps = [
             gap(self.former_controller, |count| Gap::FormerController { count }),
+            gap(self.broadcast, |count| Gap::Broadcast { count }),
             gap(self.unnamed, |count| Gap::Unnamed { count }),
             gap(self.unknown_effect, |count| Gap::UnknownEffect { count }),
         ];
         gaps.into_iter().flatten()
     }
+}
+
+/// Whether a record that has no time may have been logged in `times`, by those around it.
+fn may_be_logged_in(run: &Records, index: u64, times: &Range<WallTime>) -> bool {
+    let timed = || run.iter().filter_map(|linked| Some((linked.index, linked.record().time()?)));
+    let before = timed().take_while(|&(at, _)| at < index).map(|(_, time)| time).max();
+    let after = timed().find(|&(at, time)| at > index && Some(time) >= before);
+    before.is_none_or(|time| time < times.end) && after.is_none_or(|(_, time)| time >= times.start)
 }
 
 /// Whether the run at `place` may have a record that speaks of `times`.

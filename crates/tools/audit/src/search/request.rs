@@ -8,13 +8,13 @@ use std::sync::LazyLock;
 
 use clap::builder::PossibleValue;
 use qgate_chain::{DropReason, Outcome, Record, WallTime, Write};
-use qgate_config::Subnet;
+use qgate_config::{NAME_LEN_MAX, Subnet};
 use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use super::item::{Position, period};
-use super::values::span_of;
+use super::values::{may_be_one_unit, span_of};
 use crate::error::Error;
 use crate::signers::Hex;
 
@@ -204,9 +204,13 @@ impl Filter {
         self.registers.map(span(Table::HoldingRegisters)).or(self.coils.map(span(Table::Coils)))
     }
 
-    pub(super) fn admits_device(&self, write: &Write<'_>) -> bool {
+    /// Whether it takes the writes to one controller's name for those to one device.
+    pub(super) fn goes_by_names(&self) -> bool {
+        self.controller.is_some() || self.changes || self.first_of_shape
+    }
+
+    pub(super) fn admits_controller(&self, write: &Write<'_>) -> bool {
         self.controller.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(write.controller))
-            && self.admits_unit(write)
     }
 
     /// Whether a search for changes must remember what a write left.
@@ -217,18 +221,25 @@ impl Filter {
             let (start, last) = (start.saturating_sub(REACH), last.saturating_add(REACH));
             span_of(write).is_some_and(|span| span.overlaps(&Span { table, start, last }))
         };
-        self.admits_device(write) && self.span().is_none_or(is_near)
+        self.admits_controller(write)
+            && self.unit.is_none_or(|unit| may_be_one_unit(unit, write.unit))
+            && self.span().is_none_or(is_near)
     }
 
-    pub(super) fn admits_unit(&self, write: &Write<'_>) -> bool {
-        self.unit.is_none_or(|unit| unit == write.unit)
+    /// Whether the write went to the unit asked about, unless it may have been a broadcast.
+    pub(super) fn admits_unit(&self, write: &Write<'_>) -> Option<bool> {
+        let is_named = self.unit.is_none_or(|unit| unit == write.unit);
+        (is_named || write.unit != 0).then_some(is_named)
     }
 
-    /// Whether the write came from the station asked about, unless its record names none.
+    /// Whether the write came from the station asked about, unless its record may not name all.
     pub(super) fn admits_station(&self, write: &Write<'_>) -> Option<bool> {
         if let Some(name) = &self.station {
-            let is_among = |names: &str| names.split(',').any(|it| it.eq_ignore_ascii_case(name));
-            return Some(write.station_name).filter(|names| !names.is_empty()).map(is_among);
+            let names = write.station_name;
+            let is_among = names.split(',').any(|it| it.eq_ignore_ascii_case(name));
+            // A list is cut where the next name has no room.
+            let is_whole = !names.is_empty() && names.len() + NAME_LEN_MAX < u8::MAX.into();
+            return (is_among || is_whole).then_some(is_among);
         }
         let has_host = |hosts: &Vec<Subnet>| hosts.iter().any(|h| h.contains(write.station.ip()));
         let has_port = self.port.is_none_or(|port| port == write.station.port());

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use crate::error::Error;
 
 /// What all the searches on a node may hold, and likewise all the feeds. That is a slice of
-/// ordinary writes for each of 400 busy cells, or old values for some 40 million addresses.
+/// ordinary writes for each of 400 busy cells, or old values for some 35 million addresses.
 pub(super) const HELD_BYTES_MAX: usize = 256 << 20;
 
 static HELD_BY_SEARCHES: AtomicUsize = AtomicUsize::new(0);

@@ -4,35 +4,40 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use qgate_chain::{Outcome, Record, Write};
-use qgate_modbus::{Span, Table};
+use qgate_modbus::{Exception, Span, Table};
 
 use super::holes::hole_in;
 use super::item::Resolution;
 use super::room::{Budget, Room};
 
-/// What the last write left at an address. It is `None` if that write was in doubt or used masks.
+/// What the last write left at an address. It is `None` if the log doesn't say for certain.
 pub(crate) type Value = Option<u32>;
 
 /// Stations write neighbouring addresses together, so one look-up serves this many.
 const GROUP_LEN: u16 = 64;
+/// What a unit's part of a group takes, with its share of tables that may be half empty.
+const UNIT_BYTES: usize = size_of::<Unit>() + 160;
 
 /// The value of each address that some writes have set. A [`Write`] names the device.
 #[derive(Default)]
 pub(crate) struct Values {
-    controllers: HashMap<String, Groups>,
+    controllers: HashMap<String, HashMap<(Table, u16), Group>>,
     room: Room,
     /// Set once it has had no room for some address, after which nothing that it says can be used.
     has_overflowed: bool,
 }
 
-/// One controller's groups, by unit, table and number.
-type Groups = HashMap<(u8, Table, u16), Box<Group>>;
-
-/// What a group takes, with its share of a table that may be half empty.
-const GROUP_BYTES: usize = size_of::<Group>() + 64;
-
-/// Each mask has a bit for each address.
+/// Some neighbouring addresses, in all units of a controller. Each mask has a bit for each address.
+#[derive(Default)]
 struct Group {
+    units: Vec<(u8, Box<Unit>)>,
+    /// The addresses that were set under any unit id,
+    set_by_any: u64,
+    /// and under one that may stand for every unit.
+    set_by_wildcard: u64,
+}
+
+struct Unit {
     is_set: u64,
     is_certain: u64,
     values: [u32; GROUP_LEN as usize],
@@ -49,21 +54,18 @@ impl Values {
 
     /// The value of an address, unless none was set.
     pub(crate) fn get(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
-        let groups = self.controllers.get(write.controller)?;
-        let group = groups.get(&(write.unit, table, address / GROUP_LEN))?;
+        let group = self.controllers.get(write.controller)?.get(&(table, address / GROUP_LEN))?;
         let place = usize::from(address % GROUP_LEN);
-        let value = (group.is_certain >> place & 1 == 1).then_some(group.values[place]);
-        (group.is_set >> place & 1 == 1).then_some(value)
+        let unit = group.unit(write.unit).filter(|unit| unit.is_certain >> place & 1 == 1);
+        (group.set_for(write.unit) >> place & 1 == 1).then(|| unit.map(|unit| unit.values[place]))
     }
 
     /// Whether every address in `span` was set.
     pub(crate) fn covers(&self, write: &Write<'_>, span: Span) -> bool {
         let Some(groups) = self.controllers.get(write.controller) else { return false };
         parts(span).all(|(number, part)| {
-            let mask =
-                u64::MAX >> (u32::from(GROUP_LEN) - part.count()) << (part.start % GROUP_LEN);
-            let group = groups.get(&(write.unit, span.table, number));
-            group.is_some_and(|group| group.is_set & mask == mask)
+            let group = groups.get(&(span.table, number));
+            group.is_some_and(|group| mask_of(part) & !group.set_for(write.unit) == 0)
         })
     }
 
@@ -98,30 +100,77 @@ impl Values {
         }
         let groups = self.controllers.get_mut(write.controller).expect("it is there by now");
         for (number, part) in parts(span) {
-            let group = match groups.entry((write.unit, span.table, number)) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) if self.room.grow(GROUP_BYTES) => {
-                    place.insert(Box::new(Group { is_set: 0, is_certain: 0, values: [0; _] }))
-                }
-                Entry::Vacant(_) => return self.has_overflowed = true,
-            };
-            for address in part.start..=part.last {
-                let place = usize::from(address % GROUP_LEN);
-                if replaces || group.is_set >> place & 1 == 0 {
-                    let value = value_at(address);
-                    group.is_set |= 1 << place;
-                    group.is_certain &= !(1 << place);
-                    group.is_certain |= u64::from(value.is_some()) << place;
-                    group.values[place] = value.unwrap_or(0);
-                }
+            let place = groups.entry((span.table, number));
+            let has_unit =
+                matches!(&place, Entry::Occupied(it) if it.get().unit(write.unit).is_some());
+            if !has_unit && !self.room.grow(UNIT_BYTES) {
+                return self.has_overflowed = true;
             }
+            let group = place.or_default();
+            if !has_unit {
+                let unit = Unit { is_set: 0, is_certain: 0, values: [0; _] };
+                group.units.push((write.unit, Box::new(unit)));
+            }
+            group.update(write.unit, part, replaces, &value_at);
         }
     }
+}
+
+impl Group {
+    fn unit(&self, id: u8) -> Option<&Unit> {
+        self.units.iter().find(|(other, _)| *other == id).map(|(_, unit)| &**unit)
+    }
+
+    /// The addresses that were set in this unit, or may have been.
+    fn set_for(&self, id: u8) -> u64 {
+        let by_others = if is_wildcard(id) { self.set_by_any } else { self.set_by_wildcard };
+        by_others | self.unit(id).map_or(0, |unit| unit.is_set)
+    }
+
+    fn update(&mut self, id: u8, part: Span, replaces: bool, value_at: impl Fn(u16) -> Value) {
+        let mask = mask_of(part);
+        let news = if replaces { mask } else { mask & !self.set_for(id) };
+        for (other, unit) in &mut self.units {
+            if *other == id {
+                (unit.is_set, unit.is_certain) = (unit.is_set | news, unit.is_certain & !news);
+                for address in part.start..=part.last {
+                    let place = usize::from(address % GROUP_LEN);
+                    if let Some(value) = value_at(address).filter(|_| news >> place & 1 == 1) {
+                        (unit.is_certain, unit.values[place]) =
+                            (unit.is_certain | 1 << place, value);
+                    }
+                }
+            } else if replaces && may_be_one_unit(*other, id) {
+                unit.is_certain &= !mask;
+            }
+        }
+        self.set_by_any |= mask;
+        self.set_by_wildcard |= if is_wildcard(id) { mask } else { 0 };
+    }
+}
+
+/// Whether writes under these two unit ids may reach the same registers.
+pub(super) fn may_be_one_unit(one: u8, other: u8) -> bool {
+    one == other || is_wildcard(one) || is_wildcard(other)
+}
+
+/// Unit 0 is a broadcast behind a gateway, and both ids mean the device itself in Modbus TCP.
+fn is_wildcard(unit: u8) -> bool {
+    matches!(unit, 0 | 255)
+}
+
+/// The bits of the addresses in `part`, which lies in one group.
+fn mask_of(part: Span) -> u64 {
+    u64::MAX >> (u32::from(GROUP_LEN) - part.count()) << (part.start % GROUP_LEN)
 }
 
 /// Whether the writes before a record say nothing of what any address holds after it.
 pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
     hole_in(record).is_some()
+        || matches!(
+            record,
+            Record::Late { overtaken: true, .. } | Record::Layout { renames: true, .. }
+        )
 }
 
 /// The addresses that a write names, if its function says.
@@ -143,9 +192,19 @@ fn effect<'a>(
     write: &Write<'a>,
     resolution: &Resolution,
 ) -> Option<(Span, impl Fn(u16) -> Value + use<'a>)> {
+    // After any other exception, the write may have been carried out in whole or in part.
+    const REJECTIONS: [Exception; 5] = [
+        Exception::ILLEGAL_FUNCTION,
+        Exception::ILLEGAL_ADDRESS,
+        Exception::ILLEGAL_VALUE,
+        Exception::BUSY,
+        Exception::GATEWAY_NO_PATH,
+    ];
+    let exception = resolution.exception(write.pdu);
     let had_no_effect = matches!(resolution.outcome, Some(Outcome::Dropped(_)))
-        || resolution.exception(write.pdu).is_some();
-    let is_certain = matches!(resolution.outcome, Some(Outcome::Forwarded { .. }));
+        || exception.is_some_and(|it| REJECTIONS.contains(&it));
+    let is_certain =
+        matches!(resolution.outcome, Some(Outcome::Forwarded { .. })) && exception.is_none();
     let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| !had_no_effect)?;
     Some((effect.span, move |address| effect.value_at(address).filter(|_| is_certain)))
 }

@@ -31,7 +31,7 @@ enum WritableTable {
 }
 
 impl Tags {
-    /// The tags that a write in `cell` can set.
+    /// The tags that a write in `cell` can set. One that is hidden in any unit is left out.
     pub(crate) fn listed_for(&self, cell: &str) -> Vec<ListedTag> {
         let listed = |tag: &Tag| {
             let Tag { name, cell, controller, unit, span, encoding, units } = tag.clone();
@@ -56,7 +56,10 @@ impl Tags {
                 units,
             })
         };
-        self.iter().filter(|tag| tag.is_in(cell)).filter_map(listed).collect()
+        self.iter()
+            .filter(|tag| tag.is_in(cell) && !self.is_hidden(tag, cell, None))
+            .filter_map(listed)
+            .collect()
     }
 
     pub(crate) fn of_listed(mut listed: Vec<ListedTag>) -> Self {

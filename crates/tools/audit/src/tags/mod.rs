@@ -1,5 +1,6 @@
 //! A list of tags, which gives registers and coils their names, types and scales.
 
+mod blank;
 mod cache;
 mod columns;
 mod listed;
@@ -23,6 +24,8 @@ use qgate_modbus::Span;
 pub use sheet::Hints;
 pub(crate) use value::Reading;
 
+use self::blank::Blank;
+use self::sheet::Contents;
 use self::unusable::summarize;
 use self::value::Encoding;
 use crate::error::{Error, at};
@@ -34,6 +37,8 @@ pub struct Tags {
     /// By cell and controller in lower case, and in the order of their addresses. The cell is empty
     /// for the tags of every cell.
     by_controller: BTreeMap<(String, String), Vec<Tag>>,
+    /// By the same keys.
+    blanks: BTreeMap<(String, String), Vec<Blank>>,
     /// The rows that gave no tag, and why.
     skipped: Vec<String>,
 }
@@ -62,7 +67,7 @@ impl Tags {
     /// Reads one that doesn't say everything for itself.
     pub fn load_export(path: &Path, hints: &Hints) -> Result<Self, Error> {
         let bytes = qgate_config::read_limited(path).map_err(at(path.display()))?;
-        let (tags, skipped) = sheet::read(&bytes, hints)
+        let Contents { tags, blanks: all_blanks, skipped } = sheet::read(&bytes, hints)
             .map_err(|mistakes| Error::Refused(summarize(path, mistakes).join("\n")))?;
         let mut by_controller = BTreeMap::<_, Vec<_>>::new();
         for tag in tags {
@@ -70,7 +75,12 @@ impl Tags {
             by_controller.entry(key).or_default().push(tag);
         }
         by_controller.values_mut().for_each(|tags| tags.sort_by_key(|tag| tag.span.start));
-        Ok(Self { by_controller, skipped: summarize(path, skipped) })
+        let mut blanks = BTreeMap::<_, Vec<_>>::new();
+        for blank in all_blanks {
+            let key = key(blank.cell.as_deref().unwrap_or_default(), &blank.controller);
+            blanks.entry(key).or_default().push(blank);
+        }
+        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped) })
     }
 
     /// The rows that gave no tag, and why.
@@ -112,8 +122,17 @@ impl Tags {
         let counts =
             |tag: &&Tag| tag.span.overlaps(&span) && !near.iter().any(|it| it.overrides(tag));
         let mut tags = Vec::from_iter(near.iter().copied().filter(counts));
+        tags.retain(|tag| !self.is_hidden(tag, cell, Some(unit)));
         tags.sort_by_key(|tag| tag.span.start);
         tags
+    }
+
+    /// Whether a skipped row takes the place of `tag` in `cell`, in `unit` or else in any unit.
+    pub(crate) fn is_hidden(&self, tag: &Tag, cell: &str, unit: Option<u8>) -> bool {
+        let lists = [cell, ""].into_iter().filter(|_| !self.blanks.is_empty());
+        let mut blanks =
+            lists.filter_map(|it| self.blanks.get(&key(it, &tag.controller))).flatten();
+        blanks.any(|blank| blank.hides(tag, cell, unit))
     }
 }
 
@@ -124,10 +143,13 @@ impl Tag {
 
     /// Whether it takes the place of `other`, in the cells and units where both apply.
     pub(crate) fn overrides(&self, other: &Self) -> bool {
-        let precision = |tag: &Self| (tag.cell.is_some(), tag.unit.is_some());
         self.span.overlaps(&other.span)
-            && precision(self) > precision(other)
+            && self.precision() > other.precision()
             && self.controller.eq_ignore_ascii_case(&other.controller)
+    }
+
+    fn precision(&self) -> (bool, bool) {
+        (self.cell.is_some(), self.unit.is_some())
     }
 
     /// Whether the two lie at the same place, each in its own cell.

@@ -3,6 +3,7 @@
 use std::io;
 
 use super::Tags;
+use super::blank::Blank;
 use super::numbers::unambiguous;
 
 const HEADER: &str =
@@ -21,6 +22,11 @@ impl Tags {
             let stored = (encoding.kind.to_string(), (span.count() > 1).then_some(order));
             let scaling = [encoding.scale, encoding.offset].map(unambiguous);
             csv.serialize((owner, place, stored, scaling, &tag.units))?;
+        }
+        // These are skipped again, and go on hiding the tags of this list or of one that it joins.
+        for Blank { cell, controller, unit, span } in self.blanks.values().flatten() {
+            let place = (span.table.name(), format!("{}-{}", span.start, span.last));
+            csv.serialize(("(skipped)", cell, controller, unit, place, [""; 5]))?;
         }
         csv.flush()
     }

@@ -1,7 +1,7 @@
 //! Works out a row's table and address, under whichever numbering its list uses.
 
 use qgate_config::sheet::{Row, title_words};
-use qgate_modbus::Table;
+use qgate_modbus::{Span, Table};
 
 use super::columns::Columns;
 use super::numbers::whole;
@@ -63,8 +63,39 @@ impl Numbering {
         if is_bool && has_bit || columns.field(row, "bit").is_some() {
             return Err(Unusable::Skipped("it is one bit of a register, which has no tag".into()));
         }
+        Ok(self.address(text, named, is_bool)?)
+    }
+
+    /// The addresses of a row that gives no tag, as far as they can be made out.
+    pub(super) fn reach(self, columns: &Columns<'_>, row: &Row) -> Option<Span> {
+        /// Of the types that tags lack, only strings are wider than 64 bits.
+        const UNKNOWN_REGISTERS: u16 = 4;
+        let (named, field) = (named_table(columns, row).ok()?, |name| columns.field(row, name));
+        let (text, kind) = (field("address")?, field("type").map(Type::named));
+        let end = text.find(['-', '–', '[', '.', ':', '/']).unwrap_or(text.len());
+        let (first, rest) = (text[..end].trim(), text[end..].trim());
+        let is_coil = kind == Some(Some(Type::Bool)) && rest.is_empty() && field("bit").is_none();
+        let (table, start) = self.address(first, named, is_coil).ok()?;
+        let number_in = |text: &str| whole(text.trim_matches(|c: char| !c.is_ascii_digit()));
+        let last = rest.strip_prefix(['-', '–']).map(|it| self.address(it.trim(), named, is_coil));
+        let counts = [
+            kind.map(|known| known.map_or(UNKNOWN_REGISTERS, Type::registers)),
+            field("size").and_then(whole),
+            field("type").filter(|it| it.to_lowercase().contains("str")).and_then(number_in),
+            Some(rest).filter(|rest| rest.starts_with('[')).and_then(number_in),
+            last.and_then(|last| last.ok()?.1.checked_sub(start)?.checked_add(1)),
+        ];
+        Some(Span::new(table, start, counts.into_iter().flatten().max().unwrap_or(1)))
+    }
+
+    fn address(
+        self,
+        text: &str,
+        named: Option<Table>,
+        is_bool: bool,
+    ) -> Result<(Table, u16), String> {
         let first = match self {
-            Self::Modicon => return Ok(reference(text, named)?),
+            Self::Modicon => return reference(text, named),
             Self::FromZero => 0,
             Self::FromOne => 1,
         };

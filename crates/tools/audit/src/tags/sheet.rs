@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use qgate_config::sheet::{Row, Sheet, SheetError, title_words};
 use qgate_modbus::{Span, Table};
 
+use super::blank::Blank;
 use super::columns::{self, Columns};
 use super::numbers::whole;
 use super::place::Numbering;
@@ -41,11 +42,15 @@ fn retitling(text: &str) -> Result<(String, String), &'static str> {
     Ok((title_words(old), new.trim().to_owned()))
 }
 
-/// The tags and the rows that were skipped, or every mistake in the list.
-pub(super) fn read(
-    bytes: &[u8],
-    hints: &Hints,
-) -> Result<(Vec<Tag>, Vec<SheetError>), Vec<SheetError>> {
+/// What a list without mistakes holds.
+pub(super) struct Contents {
+    pub(super) tags: Vec<Tag>,
+    pub(super) blanks: Vec<Blank>,
+    pub(super) skipped: Vec<SheetError>,
+}
+
+/// Reads a list, or gives every mistake in it.
+pub(super) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Vec<SheetError>> {
     let Sheet { mut header, rows } = Sheet::read(bytes, &["name", "address"], |words| {
         let words = hints.new_title(words).map_or(words.into(), |new| title_words(new));
         columns::named(&words).unwrap_or_default()
@@ -69,11 +74,15 @@ pub(super) fn read(
         complain("there are no tags under the header");
     }
 
-    let mut places = HashMap::new();
+    let (mut places, mut blanks) = (HashMap::new(), Vec::new());
     for row in &rows {
         // While the numbering is open, a guess still finds the rows' other mistakes.
-        match tag(&columns, numbering.unwrap_or(Numbering::FromZero), hints, row) {
-            Err(Unusable::Skipped(why)) => skipped.push(row.error(why)),
+        let numbering = numbering.unwrap_or(Numbering::FromZero);
+        match tag(&columns, numbering, hints, row) {
+            Err(Unusable::Skipped(why)) => {
+                skipped.push(row.error(why));
+                blanks.extend(blank(&columns, numbering, hints, row));
+            }
             Err(Unusable::Wrong(why)) => mistakes.push(row.error(why)),
             Ok(tag) => {
                 let owner = key(tag.cell.as_deref().unwrap_or_default(), &tag.controller);
@@ -94,7 +103,7 @@ pub(super) fn read(
                        title, or title it \"value offset\" if it is added to the values";
         mistakes.push(header.error(problem.into()));
     }
-    if mistakes.is_empty() { Ok((tags, skipped)) } else { Err(mistakes) }
+    if mistakes.is_empty() { Ok(Contents { tags, blanks, skipped }) } else { Err(mistakes) }
 }
 
 /// Many register maps call the address on the wire an offset.
@@ -153,13 +162,33 @@ fn tag(
     let (scale, offset) = scaling::of(columns, row)?;
     Ok(Tag {
         name: plain(field("name").ok_or("the name is missing".to_owned())?)?,
-        cell: field("cell").or(hints.cell.as_deref()).filter(|&it| it != "*").map(str::to_owned),
+        cell: cell_of(columns, hints, row),
         controller: controller.to_owned(),
         unit: unit.transpose()?,
         span: Span::new(table, start, kind.registers()),
         encoding: Encoding { kind, low_word_first, scale, offset },
         units: plain(units)?,
     })
+}
+
+/// The place of a skipped row, if it is narrow enough to take that of some tag.
+fn blank(columns: &Columns<'_>, numbering: Numbering, hints: &Hints, row: &Row) -> Option<Blank> {
+    let (cell, unit) =
+        (cell_of(columns, hints, row), columns.field(row, "unit_id").and_then(whole));
+    let controller = columns.field(row, "controller").or(hints.controller.as_deref())?.to_owned();
+    let span = numbering.reach(columns, row)?;
+    let is_written = matches!(span.table, Table::Coils | Table::HoldingRegisters);
+    (is_written && (cell.is_some() || unit.is_some())).then_some(Blank {
+        cell,
+        controller,
+        unit,
+        span,
+    })
+}
+
+fn cell_of(columns: &Columns<'_>, hints: &Hints, row: &Row) -> Option<String> {
+    let cell = columns.field(row, "cell").or(hints.cell.as_deref());
+    cell.filter(|&it| it != "*").map(str::to_owned)
 }
 
 /// Text with ordinary spaces, so that a search for it can be typed.

@@ -8,7 +8,7 @@ use super::finding::{Finding, Problem, Verdict};
 use super::stretch::Stretch;
 use super::{Cell, Copy, kept_heads};
 use crate::error::Error;
-use crate::signers::{are_recent, reach};
+use crate::signers::{SIGNERS_MIN, are_recent, claimed_heads, reach};
 
 pub(super) fn verdicts(cell: &Cell<'_>, wholes: &[Stretch]) -> Result<Vec<Verdict>, Error> {
     let judge = Judge { cell, wholes };
@@ -112,12 +112,21 @@ impl Judge<'_> {
         Some(Problem::Cut { node: head.node.clone(), len: head.len }.at(len))
     }
 
+    /// A finding if false heads would make a reader take records from `first` on for signed.
+    fn false_claim(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
+        let mut heads = claimed_heads(&copy.chain)?;
+        heads.retain(|head| head.len > first);
+        let false_one = heads.iter().find(|head| !self.cell.signers.is_genuine(head));
+        let deciding = false_one.filter(|_| heads.len() >= SIGNERS_MIN);
+        Ok(deciding.map(|head| Problem::Forged(head.node.clone()).at(first)))
+    }
+
     /// A finding, unless the records from `first` on are few enough to be just the newest.
     fn unsigned(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
         Ok(match copy.source.export() {
             // Its last records only lead from one head to the other, and are never shown.
             Some(export) if export.is_signed_by(&self.cell.signers) => None,
-            None if are_recent(&copy.chain, first..u64::MAX)? => None,
+            None if are_recent(&copy.chain, first..u64::MAX)? => self.false_claim(copy, first)?,
             _ => Some(Problem::Unsigned.at(first)),
         })
     }

@@ -29,6 +29,8 @@ pub(crate) struct Controllers {
     former_names: Vec<FormerName>,
     /// That of the present list's [`Layout`](qgate_chain::Layout).
     digest: u64,
+    /// Those of the earlier lists in which every name meant the device that it means now.
+    digests_alike: Vec<u64>,
     /// The index and slot of each queued write whose record isn't committed.
     uncommitted: InlineFifo<(u64, usize), 3>,
     /// The slots that have been given out for a change, by bit, since their work was announced.
@@ -83,6 +85,7 @@ impl Controllers {
             slots: Vec::new(),
             former_names: Vec::new(),
             digest: 0,
+            digests_alike: Vec::new(),
             uncommitted: InlineFifo::default(),
             touched: 0,
             troubled: 0,

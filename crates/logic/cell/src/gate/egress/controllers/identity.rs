@@ -3,6 +3,8 @@
 //! Nodes reload in turn, so one name can mean two devices at once. Requests therefore carry their
 //! [`DeviceId`]. Records bear only a name, which is trusted only under this node's own [`Layout`].
 
+use std::collections::BTreeMap;
+
 use qgate_chain::{Hash, Layout, Record};
 use qgate_consensus::{Consensus, micros};
 
@@ -26,7 +28,7 @@ impl Controllers {
         configs: Vec<ControllerConfig>,
         log_len: u64,
     ) -> Vec<usize> {
-        self.digest = digest_of(&configs);
+        self.note_digest(&configs);
         let kept = self.match_slots(&configs);
         let was_listed = Vec::from_iter(self.slots.iter().map(|known| known.place.is_some()));
         for (slot, known) in self.slots.iter_mut().enumerate() {
@@ -116,8 +118,20 @@ impl Controllers {
         if logged.is_none_or(|layout| layout.digest != self.digest) {
             let listed = self.slots.iter().filter(|it| it.place.is_some());
             let deadline_us = micros(listed.map(|it| it.config.deadline).max().unwrap_or_default());
-            let layout = Record::Layout { time: host.now.wall, digest: self.digest, deadline_us };
-            consensus.propose_record(host, &layout);
+            let renames = logged.is_some_and(|it| !self.digests_alike.contains(&it.digest));
+            let (time, digest) = (host.now.wall, self.digest);
+            consensus.propose_record(host, &Record::Layout { time, digest, deadline_us, renames });
+        }
+    }
+
+    fn note_digest(&mut self, configs: &[ControllerConfig]) {
+        let devices = BTreeMap::from_iter(configs.iter().map(|it| (&it.name, it.id.address)));
+        let mut listed = self.slots.iter().filter(|it| it.place.is_some()).map(|it| &it.config);
+        let before = std::mem::replace(&mut self.digest, digest_of(configs));
+        if !listed.all(|old| devices.get(&old.name) == Some(&old.id.address)) {
+            self.digests_alike.clear();
+        } else if !self.digests_alike.contains(&before) {
+            self.digests_alike.push(before);
         }
     }
 }

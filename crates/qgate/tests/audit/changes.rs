@@ -1,0 +1,112 @@
+//! `--changes` hides a write only if nothing can have changed its addresses since the last.
+
+use std::fs;
+
+use qgate_audit::feed::{Destination, Format};
+use qgate_chain::{Answer, Outcome, Record, Write};
+use serde_json::{Value, json};
+
+use crate::feed::{folders, open, round};
+use crate::records::{CONFIRMED, ORIGIN, after, command, pad, settle};
+use crate::site::{Bodies, Site, traffic};
+
+fn set(bodies: &mut Bodies, unit: u8, value: u8, end: Outcome<&[u8]>) -> u64 {
+    settle(bodies, Write { unit, ..command("oven", 0, &[6, 0, 40, 0, value]) }, end)
+}
+
+/// The old value of the last write if it is shown, by a search of all, of only that, and by a feed.
+fn last_change(bodies: &Bodies) -> Option<Value> {
+    let (folders, index) = (folders(bodies), bodies.len() - 2);
+    let old_value = |lines: Vec<Value>| {
+        lines.into_iter().find(|line| line["index"] == index).map(|it| it["old_values"][0].clone())
+    };
+    let log = |more: &str| {
+        old_value(
+            folders
+                .site
+                .qgate(&format!("log a --cell paint --changes --format jsonl{more}"))
+                .json(),
+        )
+    };
+    let out = folders.site.path("out");
+    let mut feed = open(&folders, Destination::File(out.clone()), Format::Jsonl);
+    feed.keep_to_changes();
+    round(&mut feed, &folders).unwrap();
+    let fed = fs::read_to_string(out).unwrap().lines().map(|it| it.parse().unwrap()).collect();
+    assert_eq!(log(""), old_value(fed));
+    assert_eq!(log(""), log(&format!(" --start {index}")));
+    log("")
+}
+
+/// A write of 100 to unit `own`, what `between` adds, and the same write again.
+fn twice(own: u8, between: impl Fn(&mut Bodies)) -> Vec<Option<Value>> {
+    let in_chain = |padding: usize| {
+        let mut bodies = traffic(0);
+        set(&mut bodies, own, 100, CONFIRMED);
+        between(&mut bodies);
+        let len = bodies.len() + padding;
+        pad(&mut bodies, len);
+        set(&mut bodies, own, 100, CONFIRMED);
+        last_change(&bodies)
+    };
+    let mut results = vec![in_chain(0), in_chain(5_000)];
+    results.dedup();
+    results
+}
+
+const HIDDEN: [Option<Value>; 1] = [None];
+const UNKNOWN: [Option<Value>; 1] = [Some(Value::Null)];
+
+#[test]
+fn units_0_and_255_may_stand_for_any_other() {
+    for (own, other) in [(1, 0), (1, 255), (0, 1), (255, 1), (255, 0)] {
+        assert_eq!(twice(own, |it| _ = set(it, other, 200, CONFIRMED)), UNKNOWN, "{own} {other}");
+    }
+    assert_eq!(twice(1, |it| _ = set(it, 2, 200, CONFIRMED)), HIDDEN);
+    assert_eq!(twice(255, |it| _ = set(it, 255, 200, CONFIRMED)), [Some(json!(200))]);
+}
+
+#[test]
+fn a_search_of_one_unit_knows_of_broadcasts() {
+    let mut bodies = traffic(0);
+    for (unit, value) in [(1, 100), (0, 200), (1, 100)] {
+        set(&mut bodies, unit, value, CONFIRMED);
+    }
+    let output = Site::honest(&["a"], &bodies).qgate("log a --unit 1 --changes --format jsonl");
+    assert_eq!(output.expect(0, "1 write went to unit 0").json().len(), 2);
+}
+
+#[test]
+fn only_an_exception_that_rejects_a_write_leaves_the_old_value() {
+    for (code, expected) in [(2, HIDDEN), (6, HIDDEN), (4, UNKNOWN), (5, UNKNOWN), (11, UNKNOWN)] {
+        let end = Outcome::Forwarded { waited_us: 5, answer: Answer::Pdu(&[0x86, code][..]) };
+        assert_eq!(twice(1, |it| _ = set(it, 1, 200, end)), expected, "{code}");
+    }
+}
+
+#[test]
+fn no_value_is_certain_around_a_write_that_was_overtaken() {
+    let late = |of| {
+        Record::Late { origin: ORIGIN, time: after(0), of, late_us: 9, overtaken: true }.to_body()
+    };
+    let overtake = |bodies: &mut Bodies| {
+        let overtaken = set(bodies, 1, 50, CONFIRMED);
+        set(bodies, 1, 100, CONFIRMED);
+        overtaken
+    };
+    let with_mark = |bodies: &mut Bodies| {
+        let overtaken = overtake(bodies);
+        bodies.push(late(overtaken));
+    };
+    assert_eq!(twice(1, with_mark), UNKNOWN);
+
+    // The mark may be logged long after the write has arrived.
+    let mut bodies = traffic(0);
+    let overtaken = overtake(&mut bodies);
+    pad(&mut bodies, 9_000);
+    let again = set(&mut bodies, 1, 100, CONFIRMED);
+    pad(&mut bodies, 18_000);
+    bodies.push(late(overtaken));
+    let words = format!("log a --cell paint --changes --start {again} --format jsonl");
+    assert_eq!(Site::honest(&["a"], &bodies).qgate(&words).json()[0]["old_values"], json!([null]));
+}
