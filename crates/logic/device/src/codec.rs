@@ -137,6 +137,13 @@ pub(crate) fn starts_frame(input: &[u8]) -> bool {
     input.iter().skip(2).take(3).all(|&byte| byte == 0) && input.get(5) != Some(&0)
 }
 
+/// Whether `input` begins like a reply to `request`, whatever length it states.
+pub(crate) fn starts_reply_to(request: &[u8], input: &[u8]) -> bool {
+    input.iter().skip(2).take(2).all(|&byte| byte == 0)
+        && input.get(4..6) != Some(&[0, 0])
+        && input.get(HEADER_LEN).is_none_or(|code| code & !EXCEPTION_BIT == request[0])
+}
+
 /// Reads the RTU reply to `request`, which went out as the bytes `sent`.
 ///
 /// A serial line picks up stray bytes, so a reply is taken to begin with the request's unit and

@@ -60,7 +60,7 @@ impl<Q: RequestSource> Channel<Q> {
             if !self.carries_writes() && step.device.has_unread_broadcast {
                 return None;
             }
-            if let Some(probe) = probe_for_debts(step) {
+            if let Some(probe) = probe_for_debts(step).or_else(|| probe_for_echo(step)) {
                 return Some(probe);
             }
             let needs_read = self.needs_read(step, connection);
@@ -160,6 +160,13 @@ fn probe_for_debts<Q: RequestSource>(step: &mut Step<'_, Q>) -> Option<Job<Q>> {
     let unit = step.device.debts.take_probe(wanted)?;
     let lost = Vec::from_iter(step.device.debts.requests(unit).map(|(_, pdu)| pdu));
     Some(Job::Probe(unit, probe_unlike(step.settings(), &lost)))
+}
+
+/// The echo of a write looks just like its confirmation, and an adapter echoes even a read that is ignored.
+fn probe_for_echo<Q: RequestSource>(step: &mut Step<'_, Q>) -> Option<Job<Q>> {
+    let is_due =
+        step.device.probes_for_echo() && may_probe(step) && step.device.adapter.take_test();
+    is_due.then(|| Job::Probe(step.settings().probe_unit.unwrap_or(1), step.settings().probe_pdu()))
 }
 
 /// Without ids, the leader could take the reply to another node's probe for its own.

@@ -259,7 +259,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         };
         // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
         let is_trial = self.requests > 0 && device.is_single_use();
-        let patience = if is_trial { device.speed.answer_patience() } else { Duration::MAX };
+        let awaits_only_echo = job.is_probe() && device.probes_for_echo();
+        let patience = match (is_trial, awaits_only_echo) {
+            (true, _) => device.speed.answer_patience(),
+            (_, true) => device.settings.timeout / 2,
+            _ => Duration::MAX,
+        };
         let flight = Flight {
             transaction,
             bytes,
@@ -282,7 +287,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         }
         if self.codec != Codec::Ids {
             device.adapter.note_request(sent_at);
-            if !flight.is_broadcast {
+            if !flight.is_broadcast && !awaits_only_echo {
                 device.debts.meet(flight.job.unit());
             }
         }

@@ -125,6 +125,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             }
             _ => awaited.next(),
         };
+        let starts_reply = || {
+            codec::starts_frame(input)
+                || flight.is_some_and(|it| codec::starts_reply_to(it.job.pdu(), input))
+        };
         match (self.codec, flight) {
             (Codec::Rtu, None) => Ok(Parsed::Noise(input.len())),
             (Codec::Rtu, Some(flight)) => {
@@ -137,7 +141,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
                     adapter.padding(),
                 )
             }
-            _ if self.padding > 0 && !codec::starts_frame(input) => Ok(Parsed::Noise(1)),
+            _ if self.padding > 0 && !starts_reply() => Ok(Parsed::Noise(1)),
             _ => codec::parse_tcp(input, flight.map(|flight| flight.job.pdu())),
         }
     }

@@ -216,6 +216,11 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         if self.take_odd_reply(step) {
             return Ok(());
         }
+        if self.flights[0].job.is_probe() && step.device.probes_for_echo() && self.input.is_empty()
+        {
+            self.end_echo_test(step);
+            return Ok(());
+        }
         self.silences += 1;
         let flight = &self.flights[0];
         let is_hung = self.silences >= SILENCES_MAX && !self.has_answered_late;
@@ -247,6 +252,15 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         step.note(trouble);
         self.abandon(step, 0);
         Ok(())
+    }
+
+    fn end_echo_test(&mut self, step: &mut Step<'_, Q>) {
+        let flight = self.flights.remove(0).expect("it has timed out");
+        step.device.note_lost(&flight.job);
+        // Noise may have been a damaged echo.
+        if !flight.is_echoed && std::mem::take(&mut self.stray_bytes) == 0 {
+            step.device.adapter.note_no_echo(false);
+        }
     }
 
     /// Stops waiting for the reads whose answers are overdue, and says whether nothing is left.

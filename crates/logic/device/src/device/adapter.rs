@@ -6,6 +6,8 @@ use qgate_cell::Instant;
 
 /// Noise can spoil an echo, so only this many answers in a row without one show that there is none.
 const UNECHOED_MIN: u8 = 3;
+/// How often a device that answers no read is sent one in vain, to see whether that is echoed.
+const TESTS_MAX: u8 = 3;
 /// Padding follows its reply within this time.
 const PADDING_WAIT: Duration = Duration::from_millis(5);
 
@@ -15,6 +17,8 @@ pub(crate) struct Adapter {
     pub(crate) echoes: bool,
     /// Answers in a row that came without an echo.
     unechoed: u8,
+    /// How many of those reads have been sent.
+    tests: u8,
     /// How many zeros follow a reply, once that has been seen.
     padding: Option<usize>,
     /// When the last reply of a known length ended, and how many zeros have followed it.
@@ -32,6 +36,13 @@ impl Adapter {
         self.unechoed = self.unechoed.saturating_add(1);
         self.echoes &= self.unechoed < UNECHOED_MIN;
         had_noise && self.unechoed == 1 && !self.echoes
+    }
+
+    /// Whether to send a read only to see if it is echoed.
+    pub(crate) fn take_test(&mut self) -> bool {
+        let is_due = !self.echoes && self.unechoed == 0 && self.tests < TESTS_MAX;
+        self.tests += u8::from(is_due);
+        is_due
     }
 
     pub(crate) fn padding(&self) -> usize {

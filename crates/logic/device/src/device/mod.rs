@@ -87,6 +87,11 @@ impl Device {
         self.settings.answers_reads && self.probe.is_demanded()
     }
 
+    /// Whether the line's own reads expect nothing but an adapter's echo.
+    pub(crate) fn probes_for_echo(&self) -> bool {
+        !self.settings.answers_reads && self.codec() == Codec::Rtu
+    }
+
     /// Whether writes wait for a read that the device has been told not to answer.
     pub(crate) fn only_listens(&self) -> bool {
         self.listener.is_some() && self.holds_writes() && self.probe.has_failed()

@@ -8,6 +8,7 @@
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
+use qgate_modbus::function::READ_HOLDING_REGISTERS;
 use qgate_modbus::{Access, Exception};
 
 use crate::timing::ACK_DELAY_USUAL;
@@ -117,14 +118,18 @@ impl Probe {
 /// The probe, in a size whose reply is unlike that of any `lost` request if there is one.
 pub(crate) fn probe_unlike(controller: &Controller, lost: &[&[u8]]) -> [u8; 5] {
     let usual @ [function, high, low, _, count] = controller.probe_pdu();
+    // Bits come in whole bytes.
+    let step = if function < READ_HOLDING_REGISTERS { 8 } else { 1 };
+    let size = |count: u8| u16::from(count.div_ceil(step));
     let differs = |&count: &u8| {
         // Devices with 32-bit registers make a count look like its double.
         lost.iter().filter(|lost| lost[0] == function).all(|lost| {
-            let (fewer, more) = (u16::from(count.min(lost[4])), u16::from(count.max(lost[4])));
-            more != fewer && more != 2 * fewer
+            let (fewer, more) = (size(count.min(lost[4])), size(count.max(lost[4])));
+            more != fewer && (more != 2 * fewer || step > 1)
         })
     };
-    let counts = [count, 1, 3, 5].into_iter().filter(differs);
+    let others = if step > 1 { [1, 9, 17] } else { [1, 3, 5] };
+    let counts = [count].into_iter().chain(others).filter(differs);
     let mut reads = counts.map(|count| [function, high, low, 0, count]);
     reads.find(|pdu| controller.classify(pdu) == Ok(Access::Read)).unwrap_or(usual)
 }

@@ -6,6 +6,7 @@ use std::thread;
 
 use fastrand::Rng;
 use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
+use qgate_modbus::{Span, Table};
 
 use super::bus::{Bus, UNITS};
 use super::clock::stall;
@@ -88,6 +89,29 @@ fn a_late_exception_does_not_pass_for_the_answer_to_the_probe() {
 }
 
 #[test]
+fn a_late_reply_of_eight_coils_does_not_pass_for_a_probe_of_one() {
+    let bus = Bus::new(RtuOverTcp, true, |request| {
+        let takes = if request.pdu[2] == 16 { TIMEOUT + 100 * MS } else { 5 * MS };
+        (takes, Some(vec![1, 1, request.pdu[2]]))
+    });
+    let mut rig = bus.leader(|it| it.probe = Span::new(Table::Coils, 0, 1)).in_step();
+    let fates = [8, 16, 24, 32].map(|address| rig.write_pdu(&[1, 0, address, 0, 8]));
+    let own = |address| Fate::AnsweredWith(vec![1, 1, address]);
+    assert_eq!(fates, [own(8), Fate::Delivered, own(24), own(32)]);
+}
+
+#[test]
+fn a_poll_of_an_absent_unit_costs_two_timeouts_even_if_only_the_usual_probe_is_answered() {
+    let bus = Bus::new(RtuOverTcp, true, |request| {
+        (5 * MS, (request.pdu[0] == 6 || request.pdu == PROBE).then(|| answer_to(&request.pdu)))
+    });
+    let mut rig = bus.leader(|_| {}).in_step();
+    assert_eq!(rig.write(1), Fate::Answered);
+    let (_, write) = (rig.queue_poll(9, 1), rig.queue_write(1, 2 * TIMEOUT + 30 * MS));
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
 fn one_unit_s_answer_says_nothing_of_what_another_owes() {
     for protocol in FRAMINGS {
         for takes in [TIMEOUT + 100 * MS, 2 * TIMEOUT + 100 * MS] {
@@ -106,7 +130,8 @@ fn a_line_without_reads_comes_back_into_step() {
     let write = |value: u8| [16, 0, 40, 0, 1, 2, 0, value];
     let reply = |pdu: &[u8]| if pdu[7].is_multiple_of(2) { vec![0x90, 3] } else { answer_to(pdu) };
     let bus = Bus::new(RtuOverTcp, true, move |request| {
-        (if request.pdu[7] == 5 { TIMEOUT + 100 * MS } else { 5 * MS }, Some(reply(&request.pdu)))
+        let takes = if request.pdu.get(7) == Some(&5) { TIMEOUT + 100 * MS } else { 5 * MS };
+        (takes, (request.pdu[0] == 16).then(|| reply(&request.pdu)))
     });
     let mut rig = bus.leader(|it| it.answers_reads = false).in_step();
     for value in 0..20 {

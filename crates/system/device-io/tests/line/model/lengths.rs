@@ -103,3 +103,22 @@ fn long_frames_pass_in_both_directions() {
     let too_many = rig.queue_poll(1, 127);
     assert_eq!(rig.fate(&too_many), Fate::Answered);
 }
+
+#[test]
+fn the_padding_that_one_reply_promises_does_not_swallow_the_next() {
+    for matching in [MatchReplies::Id, MatchReplies::Order] {
+        for is_swapped in [true, false] {
+            let device = Device::on_request(async move |peer, request| {
+                let mut frame = peer.frame(&request, &answer_to(&request.pdu));
+                let stated = if is_swapped { u16::from(frame[5]) << 8 } else { frame.len() as u16 };
+                frame[4..6].copy_from_slice(&stated.to_be_bytes());
+                peer.send(&frame);
+            });
+            let mut rig = Rig::new(device.address, |it| it.match_replies = matching);
+            for _ in 0..4 {
+                let poll = rig.queue_poll(1, if is_swapped { 2 } else { 125 });
+                assert_eq!(rig.fate(&poll), Fate::Answered);
+            }
+        }
+    }
+}

@@ -38,6 +38,25 @@ fn one_damaged_echo_does_not_let_the_next_confirm_a_write() {
 }
 
 #[test]
+fn a_line_without_reads_finds_out_whether_its_adapter_echoes() {
+    for echoes in [true, false] {
+        let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+            if echoes {
+                peer.answer_with(&request, &request.pdu);
+            }
+            sleep(5 * MS).await;
+            if (request.unit, request.pdu[0]) == (1, 6) {
+                peer.answer(&request);
+            }
+        });
+        let mut rig =
+            Rig::new(gateway.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
+        assert_eq!([rig.write(77), rig.write(1)], [Fate::Delivered, Fate::Answered]);
+        assert_eq!((gateway.log.all().len(), rig.report().timeouts), (3, 1));
+    }
+}
+
+#[test]
 fn an_adapter_that_stops_echoing_gets_its_writes_confirmed_again() {
     let is_echoing = Rc::new(Cell::new(true));
     let echoes = is_echoing.clone();
