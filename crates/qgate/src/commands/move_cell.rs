@@ -66,6 +66,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 impl Move<'_> {
     fn finish(&mut self) -> anyhow::Result<()> {
+        self.check_one_chain()?;
         loop {
             self.share_placement()?;
             let new = self.cell.nodes.iter().find(|node| !self.placement.has(node));
@@ -77,11 +78,13 @@ impl Move<'_> {
         }
     }
 
-    /// A node that is down goes first, since each step needs the other two. The leader goes last.
+    /// A node that is down or can't flush goes first, since each step needs the other two. The
+    /// leader goes last.
     fn next_to_leave(&self) -> Option<String> {
         let leaving = self.placement.nodes.iter().filter(|node| !self.cell.nodes.contains(node));
         let usefulness = |node: &&String| {
             let status = self.status(node).ok()?;
+            self.order(node, MoveStep::Prove { peers: Vec::new() }).ok()?;
             Some((status.phase == Phase::Active, status.leader.as_ref() == Some(*node)))
         };
         leaving.min_by_key(usefulness).cloned()
@@ -94,8 +97,8 @@ impl Move<'_> {
         self.check_plant_file(new)?;
         self.order(new, MoveStep::Prepare).with_context(|| format!("{new} can't take the cell"))?;
         // The old node doesn't come back once it has been replaced.
-        self.check_links(new, &stayers)?;
-        stayers.iter().try_for_each(|node| self.check_links(node, &[new.to_owned()]))?;
+        self.check_fitness(new, &stayers)?;
+        stayers.iter().try_for_each(|node| self.check_fitness(node, &[new.to_owned()]))?;
 
         // If it doesn't answer, the leader checks that it's really gone.
         self.order(old, MoveStep::Leave).ok();
@@ -168,11 +171,31 @@ impl Move<'_> {
         }
     }
 
-    fn check_links(&self, node: &str, peers: &[String]) -> anyhow::Result<()> {
+    /// Has `node` show that it can flush, and connect to `peers`.
+    fn check_fitness(&self, node: &str, peers: &[String]) -> anyhow::Result<()> {
         let started = Instant::now();
-        while let Err(error) = self.order(node, MoveStep::Reach(peers.to_vec())) {
-            ensure!(started.elapsed() < LINK_TIME_MAX, "asking {node} to try its links: {error}");
+        while let Err(error) = self.order(node, MoveStep::Prove { peers: peers.to_vec() }) {
+            ensure!(
+                started.elapsed() < LINK_TIME_MAX,
+                "{node} is needed for the next step: {error}"
+            );
             thread::sleep(RETRY_AFTER);
+        }
+        Ok(())
+    }
+
+    /// Nodes that were given a roster from before the cell existed may have begun it afresh.
+    fn check_one_chain(&self) -> anyhow::Result<()> {
+        let others = self.plant.nodes.iter().filter(|node| !self.placement.has(&node.name));
+        for (node, roster) in self.client.rosters(others.map(|node| &*node.name)) {
+            let theirs = roster.ok().and_then(|it| it.placement(&self.cell.name).cloned());
+            let is_rival =
+                theirs.is_some_and(|it| it.since == self.placement.since && it.has(&node));
+            ensure!(
+                !(is_rival && self.status(&node).is_ok_and(|status| status.len > 0)),
+                "{node} holds another chain of the cell; stop one of the two sets of nodes, and \
+                 keep all their data folders"
+            );
         }
         Ok(())
     }

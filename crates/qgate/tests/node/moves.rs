@@ -63,6 +63,11 @@ impl Site {
         self.qgate("move").args(["--cell", &self.rig.plant.cells[0].name]).output().unwrap()
     }
 
+    fn release(&self, options: &[&str]) -> Output {
+        let cell = &self.rig.plant.cells[0].name;
+        self.qgate("release").args(["--cell", cell]).args(options).output().unwrap()
+    }
+
     fn accept_loss(&self) {
         eventually(|| {
             let output = self.qgate("accept-loss").arg("--all").output().unwrap();
@@ -333,4 +338,42 @@ fn changes_to_the_roster_that_run_side_by_side_all_count() {
     });
     let roster = Roster::load(&rig.plant.keys).unwrap().unwrap();
     assert!(cells.iter().all(|cell| roster.placement(cell).is_some()));
+}
+
+#[test]
+fn a_cell_is_released_on_the_nodes_that_hold_it() {
+    let site = Site::start(3);
+    assert_succeeds(site.release(&[]));
+    (0..3).for_each(|node| site.rig.await_snapshot(node, |it| it.cells[0].released));
+}
+
+#[test]
+fn a_node_that_missed_the_end_of_a_release_can_take_the_cell_back() {
+    let mut site = Site::start(1);
+    assert_succeeds(site.release(&[]));
+    site.rig.cluster.nodes[0].kill();
+    eventually(|| {
+        let said = String::from_utf8(site.release(&["--undo"]).stdout).unwrap();
+        (said.matches("again").count() == 2).then_some(()).ok_or(said)
+    });
+    assert_succeeds(site.move_cell());
+
+    site.rig.plant.cells[0].nodes[0] = site.rig.plant.nodes[0].name.clone();
+    site.rig.save();
+    site.rig.signal_reload();
+    site.rig.cluster.nodes[0].start().unwrap();
+    site.added[0] = None;
+    let digest = site.rig.plant.fingerprint().to_string();
+    (0..3).for_each(|node| site.rig.await_snapshot(node, |it| it.plant_digest == digest));
+    assert_succeeds(site.move_cell());
+    site.rig.station(0, 0).set(2);
+}
+
+#[test]
+fn no_node_leaves_while_one_that_stays_cannot_flush() {
+    let site = Site::start(1);
+    std::fs::create_dir(site.data(1).join("flush-test")).unwrap();
+    let output = site.move_cell();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("takes no write"), "{output:?}");
+    site.rig.station(0, 0).set(2);
 }

@@ -214,6 +214,24 @@ fn nodes_follow_a_cell_that_is_forgotten_and_planned_anew() {
     assert_refused(qgate("init", &rig.plant_file()).args(["--forget", "other"]), "has run");
 }
 
+#[test]
+fn a_roster_from_before_a_cell_existed_does_not_let_it_start_elsewhere() {
+    let mut rig = Rig::start();
+    let (removed, with_other) = pass_on_a_device(&rig.plant);
+    rig.plant = removed;
+    change(&rig, &[]);
+    let roster = rig.plant.keys.join("roster");
+    let backup = fs::read(&roster).unwrap();
+    rig.plant = with_other;
+    change(&rig, &[]);
+
+    fs::write(&roster, backup).unwrap();
+    let (old, mut plant) = (rig.plant.cells[1].nodes.clone(), rig.plant.clone());
+    plant.cells[1].nodes = [0, 1, 2].map(|place| add_node(&mut plant, place));
+    assert_succeeds(qgate("init", &write(&rig, &plant)));
+    assert_eq!(plant.placed().unwrap().cells[1].nodes, old);
+}
+
 /// The plant without its second controller, and then with that in a cell named `other`.
 fn pass_on_a_device(plant: &Plant) -> (Plant, Plant) {
     let mut removed = plant.clone();

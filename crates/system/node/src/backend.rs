@@ -10,15 +10,15 @@ use parking_lot::Mutex;
 use qgate_admin::{Backend, BackendError, Declaration, Disk, FenceMode, ReleaseOrder, Snapshot};
 use qgate_audit::Source;
 use qgate_cell::CellId;
-use qgate_config::keys::{MoveOrder, MoveStep, Placement};
+use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
 use qgate_fence::Mode;
 
 use crate::clock;
 use crate::command::{Command, LoopSnapshot};
 use crate::event_loop::Surroundings;
+use crate::fitness;
 use crate::loops::Loops;
 use crate::order::Order;
-use crate::transport::handshake::{self, Purpose};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 /// An order to leave a cell waits for its handover, and the end of a release for a commit.
@@ -150,15 +150,16 @@ impl Backend for AdminBackend {
     }
 
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
-        // This waits for the network, which the supervisor must not.
-        if let MoveStep::Reach(peers) = &order.step {
-            let setup = self.surroundings.setup.current();
-            for peer in peers {
-                handshake::connect(&setup, peer, Purpose::History)
-                    .map_err(|error| refused(format!("it gets no link to {peer}: {error}")))?;
-            }
+        // This waits for the disk and the network, which the supervisor must not.
+        if let MoveStep::Prove { peers } = &order.step {
+            let Surroundings { setup, store, .. } = &self.surroundings;
+            fitness::prove(&setup.current(), store.dir(), peers).map_err(refused)?;
         }
         self.order(|answer| Order::Move(order.clone(), answer))
+    }
+
+    fn roster(&self) -> Result<Roster, BackendError> {
+        Ok(self.surroundings.setup.current().roster.clone())
     }
 
     fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError> {

@@ -22,6 +22,7 @@ mod echo;
 mod error;
 mod event_loop;
 mod eviction;
+mod fitness;
 mod history;
 mod journal;
 mod lines;

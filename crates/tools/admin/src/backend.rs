@@ -2,7 +2,7 @@
 
 use std::io;
 
-use qgate_config::keys::{MoveOrder, Placement};
+use qgate_config::keys::{MoveOrder, Placement, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::Snapshot;
@@ -24,6 +24,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
     fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError>;
+
+    /// Where the node knows the plant's cells to be.
+    fn roster(&self) -> Result<Roster, BackendError>;
 
     /// Takes a cell out of its stations' way until further notice, or ends that.
     fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError>;

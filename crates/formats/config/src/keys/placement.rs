@@ -36,8 +36,11 @@ pub enum MoveStep {
     Stay,
     /// Check that it could take the cell on.
     Prepare,
-    /// Check that it can connect to these nodes, and then do as for [`Self::Stay`].
-    Reach(Vec<String>),
+    /// Show that it can flush and connect, and then do as for [`Self::Stay`].
+    Prove {
+        /// The nodes to connect to.
+        peers: Vec<String>,
+    },
     /// Hand the cell over and stop guarding it, until a reload or a restart.
     Leave,
     /// As the leader, put one node in the place of another that has left.

@@ -322,7 +322,18 @@ impl Roster {
         Ok(passed_on)
     }
 
-    /// Adds what the key folder's roster knows better than this one, which is a node's own.
+    /// Takes in a node's roster, as the key folder's, which may come from a backup or be one of
+    /// several copies.
+    pub fn learn_from(&mut self, node: Self) {
+        let own = std::mem::take(self);
+        *self = if node.revision > own.revision {
+            Self { format: own.format, plant: own.plant.clone(), ..node.merge(own) }
+        } else {
+            own.merge(node)
+        };
+    }
+
+    /// Adds what `shared` knows better than this roster, which wins where they tie.
     fn merge(mut self, shared: Self) -> Self {
         for (cell, &time) in &shared.forgotten {
             if Some(time) > self.forgotten_at(cell) {

@@ -70,8 +70,12 @@ impl Consensus {
         };
         let leaver = PEERS.into_iter().find(has_left);
         let stayer = third(leaver.ok_or_else(|| MoveError::HasNotLeft(old.to_owned()))?);
-        if self.possible_successor(host, stayer).is_none() {
+        // Only these two disks can commit the record, and nothing takes it back.
+        let committed = self.log().commit_len();
+        if self.possible_successor(host, stayer).is_none() || self.peers[stayer].acked < committed {
             return Err(MoveError::Behind(self.peer_name(host, stayer).to_owned()));
+        } else if self.storage.flushed_len() < committed {
+            return Err(MoveError::Behind(host.identity.name.clone()));
         }
         let members = self.members.nodes.clone();
         let nodes = members.each_ref().map(|node| if node == old { new } else { node });

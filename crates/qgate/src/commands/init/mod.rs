@@ -86,8 +86,7 @@ fn check_tags(plant: &Plant) -> anyhow::Result<()> {
 struct Change<'a> {
     plant: &'a Plant,
     forgotten: &'a [String],
-    /// The cells that a node says have run.
-    started: Vec<String>,
+    survey: Survey,
 }
 
 impl<'a> Change<'a> {
@@ -97,19 +96,17 @@ impl<'a> Change<'a> {
         if stored.is_none() {
             check_first_roster(plant)?;
         }
-        let stored = stored.unwrap_or_default();
-        let mut change = Self { plant, forgotten, started: Vec::new() };
+        let mut stored = stored.unwrap_or_default();
+        let mut change = Self { plant, forgotten, survey: Survey::quick(plant) };
+        let is_risky = |admitted: Admitted| !forgotten.is_empty() || !admitted.passed_on.is_empty();
+        if is_risky(change.make(&mut stored.clone())?) {
+            change.survey = Survey::patient(plant);
+        }
         let Admitted { moves, passed_on } = change.make(&mut stored.clone())?;
         moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
-        let survey = if !forgotten.is_empty() || !passed_on.is_empty() {
-            Survey::patient(plant)
-        } else if stored.cells().any(|(cell, _)| !stored.has_run(cell)) {
-            Survey::quick(plant)
-        } else {
-            return Ok(change);
-        };
-        change.started = survey.cells_that_have_run().map(str::to_owned).collect();
-        change.make(&mut stored.clone())?;
+        let survey = &change.survey;
+        survey.teach(&mut stored);
+        survey.require_unguarded(plant)?;
         for (cell, placement) in stored.cells().filter(|(it, _)| forgotten.iter().any(|f| f == it))
         {
             if let Some(node) = survey.running().find(|node| node.cell(cell).is_some()) {
@@ -119,14 +116,13 @@ impl<'a> Change<'a> {
             survey.require_quorum(cell, &placement.nodes)?;
         }
         for device in passed_on.iter().filter(|device| !forgotten.contains(&device.cell)) {
-            survey.require_unguarded(device)?;
             survey.require_answers(plant, &stored, device)?;
         }
         Ok(change)
     }
 
     fn make(&self, roster: &mut Roster) -> Result<Admitted, RosterError> {
-        self.started.iter().for_each(|cell| roster.note_run(cell));
+        self.survey.teach(roster);
         self.forgotten.iter().try_for_each(|cell| roster.forget(cell))?;
         roster.admit(&mut self.plant.clone(), None)
     }

@@ -1,12 +1,12 @@
 //! What the nodes say that they run. A node that can't be asked may run anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use qgate_admin::{Client, ClientError, ControllerSnapshot, Snapshot};
+use qgate_admin::{CellSnapshot, Client, ClientError, Snapshot};
 use qgate_config::keys::{Device, Roster};
 use qgate_config::{Address, Plant};
 
@@ -15,7 +15,10 @@ const TRIES: usize = 5;
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1500);
 
 /// One answer for each node that has a key. No other can have run.
-pub(super) struct Survey(BTreeMap<String, Answer>);
+pub(super) struct Survey {
+    answers: BTreeMap<String, Answer>,
+    rosters: Vec<Roster>,
+}
 
 enum Answer {
     Running(Box<Snapshot>),
@@ -41,7 +44,8 @@ impl Survey {
             Ok(client) => client,
             Err(error) => {
                 let unknown = |name: &String| (name.clone(), Answer::Unknown(error.to_string()));
-                return Self(plant.nodes.iter().map(|node| unknown(&node.name)).collect());
+                let answers = plant.nodes.iter().map(|node| unknown(&node.name)).collect();
+                return Self { answers, rosters: Vec::new() };
             }
         };
         let mut reports = client.reports();
@@ -52,6 +56,8 @@ impl Survey {
         }
         let links = reports.values().flatten().flat_map(|report| &report.snapshot.peers);
         let heard = Vec::from_iter(links.filter(|it| it.connected).map(|it| it.name.clone()));
+        let running = reports.iter().filter(|(_, report)| report.is_ok()).map(|(node, _)| &**node);
+        let rosters = client.rosters(running).into_values().flatten().collect();
         let answers = reports.into_iter().map(|(node, report)| {
             let answer = match report {
                 Ok(report) => Answer::Running(Box::new(report.snapshot)),
@@ -64,26 +70,28 @@ impl Survey {
             };
             (node, answer)
         });
-        Self(answers.collect())
+        Self { answers: answers.collect(), rosters }
     }
 
     /// The nodes that answered.
     pub(super) fn running(&self) -> impl Iterator<Item = &Snapshot> {
-        self.0.values().filter_map(|answer| match answer {
+        self.answers.values().filter_map(|answer| match answer {
             Answer::Running(snapshot) => Some(&**snapshot),
             _ => None,
         })
     }
 
-    /// The cells that some node has seen elect a leader or holds records of.
-    pub(super) fn cells_that_have_run(&self) -> impl Iterator<Item = &str> {
+    /// Has `roster` take in where the nodes know the cells to be, and which have run.
+    pub(super) fn teach(&self, roster: &mut Roster) {
+        self.rosters.iter().for_each(|theirs| roster.learn_from(theirs.clone()));
         let cells = self.running().flat_map(|node| node.cells.iter().chain(&node.removed_cells));
-        cells.filter(|it| it.status.term > 0 || it.status.len > 0).map(|it| &*it.name)
+        let started = cells.filter(|it| it.status.term > 0 || it.status.len > 0);
+        started.for_each(|cell| roster.note_run(&cell.name));
     }
 
     /// Fails if enough of a cell's `nodes` to run it couldn't be asked.
     pub(super) fn require_quorum(&self, cell: &str, nodes: &[String; 3]) -> anyhow::Result<()> {
-        let mut unknown = nodes.iter().filter_map(|node| match self.0.get(node)? {
+        let mut unknown = nodes.iter().filter_map(|node| match self.answers.get(node)? {
             Answer::Unknown(why) => Some((node, why)),
             _ => None,
         });
@@ -95,17 +103,25 @@ impl Survey {
         )
     }
 
-    /// Fails if a node has `device` in its old cell, whose chain could then write to it.
-    pub(super) fn require_unguarded(&self, device: &Device) -> anyhow::Result<()> {
-        let Device { address, cell, .. } = device;
-        let is_it = |it: &ControllerSnapshot| it.address.as_ref().is_none_or(|it| it == address);
+    /// Fails if a node has a device in a cell from which `plant` takes it for another.
+    pub(super) fn require_unguarded(&self, plant: &Plant) -> anyhow::Result<()> {
+        let mut owners = HashMap::<_, Vec<_>>::new();
+        for cell in &plant.cells {
+            for controller in &cell.controllers {
+                owners.entry(controller.address.canonical()).or_default().push(&cell.name);
+            }
+        }
         for node in self.running() {
-            ensure!(
-                !node.cell(cell).is_some_and(|cell| cell.controllers.iter().any(is_it)),
-                "{} still guards the device at {address} in cell {cell}; reload it with a plant \
-                 file that lacks the device before giving that to another cell",
-                node.name
-            );
+            for CellSnapshot { name: cell, controllers, .. } in &node.cells {
+                for address in controllers.iter().filter_map(|it| it.address.as_ref()) {
+                    ensure!(
+                        owners.get(address).is_none_or(|owners| owners.contains(&cell)),
+                        "{} still guards the device at {address} in cell {cell}; reload it with a \
+                         plant file that lacks the device before giving that to another cell",
+                        node.name
+                    );
+                }
+            }
         }
         Ok(())
     }
@@ -119,8 +135,9 @@ impl Survey {
         Device { address, cell, .. }: &Device,
     ) -> anyhow::Result<()> {
         for node in roster.members(cell).into_iter().flatten() {
-            let why = match self.0.get(node) {
-                Some(Answer::Running(_)) => continue,
+            let why = match self.answers.get(node) {
+                Some(Answer::Running(node)) if names_its_devices(node) => continue,
+                Some(Answer::Running(_)) => "it runs an older release",
                 Some(Answer::Stopped) => "it is stopped",
                 Some(Answer::Unknown(why)) => why,
                 None if plant.node(node).is_none() && still_listens(plant, roster, node) => {
@@ -136,6 +153,10 @@ impl Survey {
         }
         Ok(())
     }
+}
+
+fn names_its_devices(node: &Snapshot) -> bool {
+    node.cells.iter().flat_map(|cell| &cell.controllers).all(|it| it.address.is_some())
 }
 
 /// Whether something takes connections at the last address of a node that has left the file.

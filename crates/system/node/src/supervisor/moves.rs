@@ -30,7 +30,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
     if setup.file.cell(&cell).is_none() {
         return Err(BackendError::Refused(format!("its plant file has no cell {cell}")));
     }
-    let stays = matches!(step, MoveStep::Stay | MoveStep::Reach(_));
+    let stays = matches!(step, MoveStep::Stay | MoveStep::Prove { .. });
     // A new node would serve the cell's stations until it had heard of the release.
     if node.releases.contains(&cell) && !stays {
         return Err(BackendError::Refused(format!("{cell} is released; undo that first")));
@@ -39,7 +39,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
     let is_leaving = matches!(step, MoveStep::Leave);
     let must_finish = stays || matches!(step, MoveStep::Prepare);
     match step {
-        MoveStep::Stay | MoveStep::Reach(_) => _ = setup.left.remove(&cell),
+        MoveStep::Stay | MoveStep::Prove { .. } => _ = setup.left.remove(&cell),
         MoveStep::Prepare => node.check_ports(&setup, &cell).map_err(failed)?,
         MoveStep::Leave => _ = setup.left.insert(cell.clone(), Instant::now()),
         MoveStep::Replace { old, new } => {

@@ -71,9 +71,22 @@ pub(crate) fn obey(node: &mut Supervisor, order: &ReleaseOrder) -> Result<(), Ba
 
 /// Tells the chains of the releases, after a start and then now and again.
 pub(crate) fn remind(node: &mut Supervisor) {
+    forget_departed(node);
     if node.releases.reminded_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
         node.releases.reminded_at = Some(Instant::now());
         node.releases.since.iter().for_each(|(cell, &since)| note_release(node, cell, since));
+    }
+}
+
+/// No order to undo reaches a node that the cell has left.
+fn forget_departed(node: &mut Supervisor) {
+    let (setup, before) = (node.setup(), node.releases.since.len());
+    let is_member = |cell: &str| setup.roster.placement(cell).is_some_and(|it| it.has(&setup.name));
+    node.releases.since.retain(|cell, _| is_member(cell));
+    if node.releases.since.len() < before
+        && let Err(error) = node.releases.save()
+    {
+        tracing::warn!("can't forget the release of a cell that has left this node: {error}");
     }
 }
 

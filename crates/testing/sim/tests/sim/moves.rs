@@ -84,3 +84,17 @@ fn node_with_an_old_roster_learns_of_the_move_from_its_peer() {
         passes(world);
     });
 }
+
+#[test]
+fn no_sound_node_is_replaced_while_a_disk_that_stays_has_hung() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::StallDisk(B), FOR_GOOD);
+        assert!(forwards(&mut world, A));
+        world.begin_move(C);
+        world.run_for(ms(400));
+        // The operator tries again and again, and C takes its place in between.
+        let committed = world.status(A, 0).unwrap();
+        assert_eq!((committed.len, moves(world.history())), (committed.committed, 0));
+        assert_eq!(moves(&passes(world)), 1);
+    });
+}

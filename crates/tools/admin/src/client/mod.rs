@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
-use qgate_config::keys::{MoveOrder, Placement};
+use qgate_config::keys::{MoveOrder, Placement, Roster};
 use qgate_config::{Plant, PublicKeys, Role};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
@@ -60,6 +60,14 @@ impl Client {
     /// Asks one node how it is.
     pub fn report(&self, node: &str) -> Result<Report, ClientError> {
         self.runtime.block_on(self.dialer.get(node, "/api/node"))
+    }
+
+    /// Asks all of `nodes` at once for their rosters.
+    pub fn rosters<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a str>,
+    ) -> BTreeMap<String, Result<Roster, ClientError>> {
+        self.runtime.block_on(self.dialer.get_all(nodes, "/api/node/roster"))
     }
 
     /// Gives one node an order of a move, and returns where that node knows the cell to be.

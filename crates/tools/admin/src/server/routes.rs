@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use qgate_config::Role;
-use qgate_config::keys::{MoveOrder, Placement};
+use qgate_config::keys::{MoveOrder, Placement, Roster};
 use serde::Deserialize;
 
 use super::refusal::Refusal;
@@ -32,6 +32,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/node", get(report))
         .route("/api/node/trend/{cell}", get(trend))
         .route("/api/node/authority", get(authority))
+        .route("/api/node/roster", get(roster))
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/names", get(console::names))
@@ -132,6 +133,10 @@ async fn trend(State(shared): Node, Path(cell): Path<String>) -> Json<Vec<Activi
 
 async fn authority(State(shared): Node) -> Json<String> {
     Json(shared.identity().web_authority.clone())
+}
+
+async fn roster(State(shared): Node) -> Result<Json<Roster>, Refusal> {
+    Ok(Json(monitor::call(&shared.backend, |backend| backend.roster()).await?))
 }
 
 async fn move_cell(

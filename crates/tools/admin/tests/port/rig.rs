@@ -204,6 +204,10 @@ impl Backend for Script {
         Ok(order.placement.clone())
     }
 
+    fn roster(&self) -> Result<qgate_config::keys::Roster, BackendError> {
+        Ok(Default::default())
+    }
+
     fn release(&self, _: &qgate_admin::ReleaseOrder) -> Result<(), BackendError> {
         Ok(())
     }

@@ -1,0 +1,36 @@
+//! Shows that a node can do its part in a step of a move, before a sound node is taken out for it.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use qgate_durable as durable;
+
+use crate::setup::Setup;
+use crate::transport::handshake::{self, Purpose};
+
+const TEST_FILE: &str = "flush-test";
+/// The command gives a whole order 5 s.
+const FLUSH_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// Fails unless the node can flush to `data` and connect to each of `peers`.
+pub(crate) fn prove(setup: &Setup, data: &Path, peers: &[String]) -> Result<(), String> {
+    flush_in_time(data).map_err(|error| format!("its disk takes no write: {error}"))?;
+    peers.iter().try_for_each(|peer| {
+        let link = handshake::connect(setup, peer, Purpose::History);
+        link.map(drop).map_err(|error| format!("it gets no link to {peer}: {error}"))
+    })
+}
+
+/// The log of a quiet cell shows nothing of a disk that has hung.
+fn flush_in_time(data: &Path) -> io::Result<()> {
+    let (path, (done, result)) = (data.join(TEST_FILE), mpsc::channel());
+    let flush = move || {
+        durable::replace(&path, durable::ORDINARY, |file| file.write_all(b"flushed\n"))?;
+        durable::if_present(fs::remove_file(&path)).map(drop)
+    };
+    thread::Builder::new().name("qgate-flush-test".into()).spawn(move || done.send(flush()))?;
+    result.recv_timeout(FLUSH_TIME_MAX).unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
+}
