@@ -14,8 +14,8 @@ what they had found, or not found, for good. The admin port's look-ups shared 16
 
 ## Fix
 The new crate `names` is the process's one book of names. Up to 32 threads of its own do the look-ups, and everything
-else reads the last answer without waiting. An answer stands until there is a newer one. A name is looked up again each
-minute, and each second while it fails or its address doesn't answer.
+else reads the last answer without waiting. An answer stands until there is a newer one. A name is looked up again every
+3 s, and each second while it fails or its address doesn't answer.
 The addresses work their plan out again whenever a name changes, so the ban on forwarding follows it too. A floating
 address whose controller's name is unknown is not taken, since it may be that controller's own.
 

@@ -1,13 +1,18 @@
 //! The `qgate` program: parses the command line and calls the crate that does the work.
 
+#[macro_use]
+mod output;
+
 mod allocator;
 mod commands;
 mod logging;
 mod metrics_file;
 
-use std::io;
 use std::process::ExitCode;
+use std::time::Duration;
+use std::{io, thread};
 
+use anyhow::Context;
 use clap::Parser;
 
 /// A node wakes with cold caches, and mimalloc touches fewer lines than the C library's allocator.
@@ -26,12 +31,25 @@ struct Cli {
 
 /// Exit code 1 is a command's own "no": not intact, not writable. This one is "could not tell".
 const COULD_NOT_RUN: u8 = 2;
+/// How long a node that has ended waits for the reader of its diagnostics.
+const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(2);
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
     let diagnostics = logging::start(&cli.logging);
     let is_node = matches!(cli.command, commands::Command::Run(_));
-    let result = cli.command.run();
+    let printed = |code| output::check().context("can't write the output").map(|()| code);
+    let result = cli.command.run().and_then(printed);
+    // A node's threads may still be in TLS handshakes, and the crypto library aborts if one asks
+    // for random bytes after its exit handler has run. This skips such handlers.
+    let node_code = if result.is_ok() { 0 } else { COULD_NOT_RUN.into() };
+    let exit_node = move || signal_hook::low_level::exit(node_code);
+    if is_node {
+        _ = thread::Builder::new().spawn(move || {
+            thread::sleep(LAST_WORDS_TIME_MAX);
+            exit_node()
+        });
+    }
     drop(diagnostics);
     let code = result.unwrap_or_else(|error| {
         let reader_left = |cause: &io::Error| cause.kind() == io::ErrorKind::BrokenPipe;
@@ -41,13 +59,7 @@ fn main() -> ExitCode {
         ExitCode::from(COULD_NOT_RUN)
     });
     if is_node {
-        // Threads may still be in TLS handshakes, and the crypto library aborts if one asks for
-        // random bytes after its exit handler has run. This skips such handlers.
-        signal_hook::low_level::exit(if code == ExitCode::SUCCESS {
-            0
-        } else {
-            COULD_NOT_RUN.into()
-        });
+        exit_node();
     }
     code
 }

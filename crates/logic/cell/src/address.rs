@@ -4,6 +4,7 @@
 //! reports its [`Standing`].
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +100,8 @@ pub struct IdleConnection {
     pub first_transaction: u16,
     /// Whether they are RTU frames, once the first has shown that.
     pub is_rtu: Option<bool>,
+    /// For how long its station has not been heard.
+    pub silence: Duration,
 }
 
 /// Where a controller's writes must come from.

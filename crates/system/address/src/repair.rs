@@ -58,6 +58,7 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
             requests: 0,
             first_transaction: 0,
             is_rtu: None,
+            silence: std::time::Duration::ZERO,
         };
         // Only now is it certain that the numbers cover no request that lies unread here.
         if has_input(&socket) { Err(io::ErrorKind::ResourceBusy.into()) } else { Ok(connection) }

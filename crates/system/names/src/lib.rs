@@ -4,7 +4,7 @@
 //! crate's threads. Everything else reads the last answer, which stands until there is a newer one.
 
 use std::collections::{HashMap, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -12,8 +12,9 @@ use std::{io, thread};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use qgate_config::{Address, Plant};
 
-/// How soon a name that is in use is looked up again.
-const REFRESH_GAP: Duration = Duration::from_secs(60);
+/// How soon a name that is in use is looked up again. A follower has no connection whose failure
+/// would tell it of a change, and must be right from the moment that it leads.
+const REFRESH_GAP: Duration = Duration::from_secs(3);
 /// The same, if it didn't resolve or its address didn't answer.
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// Look-ups at once. Further names wait their turn.
@@ -99,11 +100,16 @@ impl Book {
         }
     }
 
-    fn note(&mut self, host: &str, found: io::Result<IpAddr>) {
+    fn note(&mut self, host: &str, found: io::Result<Vec<IpAddr>>) {
         let entry = self.entries.get_mut(host).expect("no entry is ever removed");
         (entry.is_asked, entry.answered_at) = (false, Some(Instant::now()));
-        entry.is_doubted = found.is_err();
+        // IPv4 comes first, as in the default `bind`. A name server may rotate its list.
+        let former = entry.answer.clone().and_then(Result::ok);
+        let best =
+            |all: Vec<IpAddr>| all.into_iter().min_by_key(|&it| (it.is_ipv6(), Some(it) != former));
         let found = found.map_err(|error| error.to_string());
+        let found = found.and_then(|all| best(all).ok_or("it has no address".to_owned()));
+        entry.is_doubted = found.is_err();
         if found.is_ok() || !matches!(entry.answer, Some(Ok(_))) {
             self.changes += u64::from(found.is_ok() && entry.answer.as_ref() != Some(&found));
             entry.answer = Some(found);
@@ -114,9 +120,8 @@ impl Book {
 fn look_up_queue() {
     let mut book = BOOK.lock();
     while let Some(host) = book.queue.pop_front() {
-        let address = Address { host, port: 0 };
-        let found = MutexGuard::unlocked(&mut book, || address.resolve());
-        book.note(&address.host, found.map(|it| it.ip()));
+        let found = MutexGuard::unlocked(&mut book, || (host.as_str(), 0).to_socket_addrs());
+        book.note(&host, found.map(|all| all.map(|it| it.ip()).collect()));
         ANSWERED.notify_all();
     }
     book.threads -= 1;
@@ -132,13 +137,13 @@ mod tests {
         book.entries.insert("oven".into(), Entry::default());
         let [first, second] = [1, 2].map(|number| IpAddr::from([10, 0, 0, number]));
         for (found, address, changes) in [
-            (None, None, 0),
-            (Some(first), Some(first), 1),
-            (None, Some(first), 1),
-            (Some(first), Some(first), 1),
-            (Some(second), Some(second), 2),
+            (vec![], None, 0),
+            (vec![first], Some(first), 1),
+            (vec![], Some(first), 1),
+            (vec![second, first], Some(first), 1),
+            (vec![second], Some(second), 2),
         ] {
-            book.note("oven", found.ok_or(io::ErrorKind::NotFound.into()));
+            book.note("oven", Ok(found));
             let answer = book.entries["oven"].answer.clone().unwrap();
             assert_eq!((answer.ok(), book.changes), (address, changes));
         }

@@ -8,6 +8,7 @@ use crate::Error;
 use crate::command::{Command, LoopHandle, LoopPlan};
 use crate::event_loop::{EventLoop, Surroundings};
 use crate::placement::Lane;
+use crate::stations::Room;
 
 /// Their number is fixed at the start.
 #[derive(Clone)]
@@ -18,13 +19,13 @@ impl Loops {
     pub(crate) fn start(
         count: u8,
         surroundings: &Surroundings,
-        connections_max: usize,
+        room: &Room,
         fail: impl FnOnce(Error) + Clone + Send + 'static,
     ) -> Result<(Self, Vec<JoinHandle<()>>), Error> {
         let (mut handles, mut threads) = (Vec::new(), Vec::new());
         for index in 0..count {
-            let (lane, share) = (Lane { index, count }, connections_max / usize::from(count));
-            let (runner, handle) = EventLoop::new(lane, surroundings.clone(), share)?;
+            let lane = Lane { index, count };
+            let (runner, handle) = EventLoop::new(lane, surroundings.clone(), room.clone())?;
             let (thread, fail) = (thread::Builder::new().name("qgate-loop".into()), fail.clone());
             threads.push(thread.spawn(move || runner.run().unwrap_or_else(fail))?);
             handles.push(handle);

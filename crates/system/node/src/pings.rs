@@ -1,7 +1,8 @@
 //! Asks whether another machine can be reached, by starting a TCP handshake with it.
 //!
 //! Its kernel answers with a SYN-ACK or a reset even if the process there is paused or dead. A
-//! firewall can send the same reset, so after a refusal a peer must also answer an echo request.
+//! firewall can send the same reset, even on this machine, so after a refusal the other must also
+//! answer an echo request.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -37,7 +38,7 @@ enum Stage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Ping {
-    /// The peer that it goes to. In an answer, this is set only if that very machine gave it.
+    /// The peer that it goes to, unless that is a station.
     pub(crate) peer: Option<PeerId>,
     /// No later than the moment when it left.
     pub(crate) sent_at: Instant,
@@ -56,18 +57,15 @@ impl Pings {
         }
     }
 
-    /// Takes an event of a ping's socket, and returns the ping if some machine has answered it.
+    /// Takes an event of a ping's socket, and returns the ping if its machine has answered it.
     pub(crate) fn handle_event(&mut self, slot: usize) -> Option<Ping> {
         let &OpenPing { ref socket, ping, ref stage } = self.pending.get(slot)?;
         let &Stage::Handshake { own, to } = stage else {
             return echo::has_reply(socket, ping.sent_at.0).then(|| self.pending.remove(slot).ping);
         };
         let socket = self.pending.remove(slot).socket;
-        match socket.take_error().ok()? {
-            None => return socket.peer_addr().is_ok().then_some(ping),
-            Some(error) if error.kind() != io::ErrorKind::ConnectionRefused => return None,
-            Some(_) if ping.peer.is_none() => return Some(ping),
-            Some(_) => {}
+        if answer_to(&socket)? == Answer::Accepted {
+            return Some(ping);
         }
         match echo::request(own, to, ping.sent_at.0) {
             Ok(socket) => {
@@ -77,7 +75,7 @@ impl Pings {
             Err(_) if qgate_netlink::stays_on_loopback(to) => return Some(ping),
             Err(_) => {}
         }
-        Some(Ping { peer: None, ..ping })
+        None
     }
 
     /// Gives up on the pings that left before `moment`.
@@ -94,7 +92,24 @@ impl Pings {
     }
 }
 
-fn connect(own: IpAddr, to: SocketAddr) -> io::Result<Socket> {
+#[derive(PartialEq)]
+pub(crate) enum Answer {
+    Accepted,
+    Refused,
+}
+
+/// The answer to a handshake that [`connect`] began, if one has come.
+pub(crate) fn answer_to(socket: &Socket) -> Option<Answer> {
+    match socket.take_error().ok()? {
+        None => socket.peer_addr().is_ok().then_some(Answer::Accepted),
+        Some(error) => {
+            (error.kind() == io::ErrorKind::ConnectionRefused).then_some(Answer::Refused)
+        }
+    }
+}
+
+/// Begins a handshake that will never be finished.
+pub(crate) fn connect(own: IpAddr, to: SocketAddr) -> io::Result<Socket> {
     let socket = handshake::socket(own, to)?;
     socket.set_nonblocking(true)?;
     // A reset takes the place of the last ACK, so pings can't fill a paused peer's accept queue.

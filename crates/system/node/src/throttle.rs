@@ -1,5 +1,7 @@
 //! Keeps a fault that repeats from flooding the log.
 
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use qgate_cell::Instant;
@@ -22,6 +24,24 @@ impl Throttle {
             self.quiet_until = now + GAP;
             std::mem::take(&mut self.occurrences)
         })
+    }
+}
+
+/// Hosts that get a line of their own in one [`GAP`]. Further ones share a line.
+const HOSTS_MAX: usize = 16;
+
+/// A throttle for each host, so that a busy one hides no other.
+#[derive(Debug, Default)]
+pub(crate) struct HostThrottle(HashMap<Option<IpAddr>, Throttle>);
+
+impl HostThrottle {
+    /// Like [`Throttle::admit`].
+    pub(crate) fn admit(&mut self, now: Instant, host: IpAddr) -> Option<u64> {
+        if self.0.len() >= HOSTS_MAX && !self.0.contains_key(&Some(host)) {
+            self.0.retain(|_, throttle| now < throttle.quiet_until);
+        }
+        let has_room = self.0.len() < HOSTS_MAX || self.0.contains_key(&Some(host));
+        self.0.entry(has_room.then_some(host)).or_default().admit(now)
     }
 }
 

@@ -33,7 +33,7 @@ use crate::pings::Pings;
 use crate::placement::Lane;
 use crate::setup::SharedSetup;
 use crate::source::EventSource;
-use crate::stations::{StationChange, Stations};
+use crate::stations::{Room, StationChange, Stations};
 use crate::throttle::Throttle;
 use crate::{Engine, Error};
 
@@ -100,7 +100,7 @@ impl EventLoop {
     pub(crate) fn new(
         lane: Lane,
         Surroundings { setup, store, addresses, fence, history, cores }: Surroundings,
-        connections_max: usize,
+        room: Room,
     ) -> io::Result<(Self, LoopHandle)> {
         let (poll, now) = (Poll::new()?, clock::now());
         let registry = poll.registry();
@@ -123,7 +123,7 @@ impl EventLoop {
             has_events: false,
             sweep_at: now.instant,
             engine: Engine::new(now, identity, timing, MeteredLog::new(log)),
-            stations: Stations::new(registry.try_clone()?, timing.deadline, connections_max),
+            stations: Stations::new(registry.try_clone()?, timing.deadline, room),
             peers: Peers::new(lane, registry.try_clone()?, handle.clone(), setup),
             pings: Pings::new(registry.try_clone()?),
             lines: Lines::new(registry.try_clone()?, fence.clone(), addresses.holder.ways()),

@@ -9,8 +9,9 @@ use mio::Interest;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
-use qgate_config::Grant;
+use qgate_config::{Grant, RuleMode};
 
+use super::port::StationIdentity;
 use super::{Connection, Port, PortPlan, SLOT_BITS, Stations};
 use crate::source::EventSource;
 use crate::{clock, eviction};
@@ -19,6 +20,8 @@ use crate::{clock, eviction};
 const PORT_CONNECTIONS_MAX: usize = 1024;
 /// What one port may accept before the next socket has its turn.
 pub(super) const ACCEPTS_MAX: usize = 4;
+/// What one sweep closes for other loops' sake, since each choice looks at every connection.
+const RETURNS_MAX: usize = 16;
 
 impl Stations {
     /// Serves exactly these ports from now on. Connections stay open unless their port is gone, or
@@ -138,22 +141,37 @@ impl Stations {
             self.reach.handle_heard(clock::instant());
         }
         self.connections.insert(connection);
+        self.room.take();
         self.ports[port].connections += 1;
         self.note_change(port, station, true);
         self.schedule_read(slot);
         Ok(Some(slot))
     }
 
-    /// Closes a connection if one more on `port` would be too many. Unknown hosts go first.
+    /// Closes a connection if one more on `port` would be too many.
     fn make_room(&mut self, port: usize, now: Instant) {
-        let port_is_full = self.ports[port].connections >= PORT_CONNECTIONS_MAX;
-        if !port_is_full && self.connections.len() < self.connections_max {
-            return;
+        if self.ports[port].connections >= PORT_CONNECTIONS_MAX {
+            self.evict(Some(port), now);
+        } else if self.room.is_full_for(self.connections.len()) {
+            self.evict(None, now);
         }
-        let rivals = self.connections.iter().filter(|(_, c)| !port_is_full || c.port == port);
-        let unknown = rivals
-            .clone()
-            .find(|(_, c)| c.identity.as_ref().is_some_and(|it| it.grant == Grant::Nothing));
+    }
+
+    /// Closes some of the connections whose room other loops, or a reload, have taken.
+    pub(super) fn return_room(&mut self, now: Instant) {
+        for _ in 0..RETURNS_MAX {
+            if self.room.is_overdrawn_by(self.connections.len()) {
+                self.evict(None, now);
+            }
+        }
+    }
+
+    /// Closes one connection, of `port` if that is given. Hosts that get nothing through go first.
+    fn evict(&mut self, port: Option<usize>, now: Instant) {
+        let rivals = self.connections.iter().filter(|(_, c)| port.is_none_or(|it| c.port == it));
+        let is_shut_out =
+            |it: &StationIdentity| it.grant == Grant::Nothing && it.mode == RuleMode::Enforce;
+        let unknown = rivals.clone().find(|(_, c)| c.identity.as_ref().is_some_and(is_shut_out));
         let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.active_at));
         let slot = unknown.map(|(slot, _)| slot).or_else(|| eviction::most_expendable(rivals));
         let Some(slot) = slot else { return };

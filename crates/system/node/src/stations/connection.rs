@@ -212,8 +212,7 @@ impl Connection {
 
     /// Whether the station's machine has been silent for too long.
     pub(super) fn is_out_of_reach(&mut self, now: Instant) -> bool {
-        self.presence.is_in_doubt(now)
-            && self.presence.is_lost(now, &self.stream, self.station.ip())
+        self.presence.is_in_doubt(now) && self.presence.is_lost(now, &self.stream, self.station)
     }
 
     /// Has the connection end with a reset, which empties the station's side too.
@@ -286,12 +285,14 @@ impl Connection {
         let parked = is_idle.then(|| qgate_address::park(&self.stream, &tcp_info(&self.stream)));
         let (parked, idle) = parked?.ok()?;
         (self.parked, self.input) = (Some(parked), Input::Ended);
-        Some(self.describe(idle))
+        let silence = self.presence.silence(clock::instant(), &self.stream);
+        Some(self.describe(IdleConnection { silence, ..idle }))
     }
 
     /// Takes over what a connection's earlier requests have shown another node.
     pub(super) fn resume(&mut self, idle: &IdleConnection) {
         (self.frames, self.first_transaction) = (idle.requests, idle.first_transaction);
+        self.presence = Presence::resumed(clock::instant() - idle.silence);
         self.framing = idle.is_rtu.map(|is_rtu| if is_rtu { Framing::Rtu } else { Framing::Mbap });
     }
 
@@ -480,6 +481,7 @@ mod tests {
             requests: 0,
             first_transaction: 0,
             is_rtu: None,
+            silence: Duration::ZERO,
         }));
         // Its first eight bytes are also an RTU read of unit 12.
         let write = [12, 3, 0, 0, 0, 6, 0xc4, 0xd5, 0, 0, 0, 1];

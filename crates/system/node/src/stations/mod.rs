@@ -10,6 +10,7 @@ mod port;
 mod presence;
 mod readers;
 mod requests;
+mod room;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,7 @@ use self::connection::{Connection, ReadState};
 pub(crate) use self::floating::StationChange;
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
+pub(crate) use self::room::Room;
 use crate::clock;
 use crate::throttle::Throttle;
 
@@ -44,7 +46,7 @@ pub(crate) struct Stations {
     registry: Registry,
     ports: Slab<Port>,
     connections: Slab<Connection>,
-    connections_max: usize,
+    room: Room,
     accepted: u64,
     /// The slots of the ports where stations wait to be accepted.
     to_accept: VecDeque<usize>,
@@ -74,13 +76,12 @@ pub(crate) struct StationCounts {
 }
 
 impl Stations {
-    pub(crate) fn new(registry: Registry, deadline: Duration, connections_max: usize) -> Self {
-        assert!(connections_max < 1 << SLOT_BITS);
+    pub(crate) fn new(registry: Registry, deadline: Duration, room: Room) -> Self {
         Self {
             registry,
             ports: Slab::new(),
             connections: Slab::new(),
-            connections_max,
+            room,
             accepted: 0,
             to_accept: VecDeque::new(),
             intake: Intake::new(clock::instant(), deadline),
@@ -207,6 +208,7 @@ impl Stations {
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.reader.stamps.watch();
         self.reset_where(now, |connection| connection.is_out_of_reach(now));
+        self.return_room(now);
         let mut ended = Vec::new();
         for (slot, connection) in &mut self.connections {
             if let Err(error) = connection.check_partial_frame(now) {
@@ -253,6 +255,7 @@ impl Stations {
 
     fn close(&mut self, slot: usize) {
         let connection = self.connections.remove(slot);
+        self.room.give_back();
         self.ports[connection.port].connections -= 1;
         self.busy -= usize::from(connection.outstanding > 0);
         self.note_change(connection.port, connection.station, false);

@@ -15,7 +15,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use super::framing::{BadFraming, ReadError};
 use super::readers::Readers;
-use crate::throttle::Throttle;
+use crate::throttle::{HostThrottle, Throttle};
 
 pub(super) const BACKLOG: i32 = 1024;
 /// TCP waits one second for the answer to its first SYN-ACK, and two for that to its second.
@@ -118,7 +118,7 @@ pub(super) struct Port {
     /// The latest advice, and when it was last called for.
     advice: Option<(Advice, Instant)>,
     pub(super) polls_denied: u64,
-    denied_log: Throttle,
+    denied_log: HostThrottle,
     /// Requests that the rules forbid, and that were let through.
     pub(super) reported: u64,
     readers: Readers,
@@ -222,7 +222,7 @@ impl Port {
 
     fn count_denied_poll(&mut self, now: Instant, station: SocketAddr) {
         self.polls_denied += 1;
-        if let Some(count) = self.denied_log.admit(now) {
+        if let Some(count) = self.denied_log.admit(now, station.ip()) {
             let (cell, controller) = (&self.plan.cell, &self.plan.settings.name);
             tracing::warn!(%cell, %controller, %station, count, "denied a poll from an unknown host");
         }

@@ -38,7 +38,7 @@ fn listening_node() -> (mio::Poll, Stations, SocketAddr) {
     let socket = listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
     let address = socket.local_addr().unwrap();
     let registry = poll.registry().try_clone().unwrap();
-    let mut node = Stations::new(registry, DEADLINE, 100);
+    let mut node = Stations::new(registry, DEADLINE, Room::new(1, 100));
     let plan = PortPlan {
         is_released: false,
         listener: Arc::new(Listener { socket, is_floating: false, opened_at }),

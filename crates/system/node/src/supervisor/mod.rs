@@ -30,7 +30,7 @@ use crate::loops::Loops;
 use crate::order::Order;
 use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
-use crate::stations::{self, Listener};
+use crate::stations::{self, Listener, Room};
 use crate::{Error, Options, path_checks, peer_port, roster};
 
 /// Station connections on one node, if the limit on open files allows.
@@ -46,6 +46,7 @@ pub(crate) struct Supervisor {
     loops: Loops,
     threads: Vec<JoinHandle<()>>,
     listeners: Listeners,
+    room: Room,
     /// The cells that the loop runs.
     cells: HashSet<CellId>,
     /// Why the node can't yet run all of its present setup, which a move has given it.
@@ -105,7 +106,8 @@ impl Supervisor {
         let surroundings =
             Surroundings { setup: shared, store, addresses, fence, history, cores: cores_used };
 
-        let (loops, threads) = Loops::start(count, &surroundings, connections_max, fail)?;
+        let room = Room::new(count, connections_max);
+        let (loops, threads) = Loops::start(count, &surroundings, &room, fail)?;
         let backend = Arc::new(AdminBackend::new(surroundings.clone(), loops.clone(), orders));
         let admin =
             qgate_admin::Server::start(setup.served().clone(), &setup.name, backend.clone())?;
@@ -122,6 +124,7 @@ impl Supervisor {
             loops,
             threads,
             listeners,
+            room,
             cells,
             move_error: None,
             releases,
@@ -237,7 +240,7 @@ impl Supervisor {
 
     /// Has the running node change over to `new`, or else leaves it as it is.
     fn take_up(&mut self, new: &Arc<Setup>) -> Result<(), Error> {
-        room_for_stations(new, crate::make_room_for_files()?)?;
+        let connections_max = room_for_stations(new, crate::make_room_for_files()?)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
         let admin = self.admin.prepare(new.served().clone())?;
@@ -245,6 +248,7 @@ impl Supervisor {
         self.apply(new)?;
         self.set_move_error(None);
         self.admin.reload(admin);
+        self.room.set_max(connections_max);
         Ok(())
     }
 

@@ -1,0 +1,43 @@
+"""The plant of the cases in which a station gives up on a command during a cut."""
+
+import contextlib
+from typing import NoReturn
+
+from .case import require, verdict, within
+from .modbus import Device, Station, write
+from .network import plug
+from .plant import NETWORK_DEVICE, PORT, Plant, cell, controller
+
+SCREEN, SCREEN_ADDRESS = "screen", "10.9.0.21"
+SCREENS_CABLE = (f'iifname "{SCREEN}-eth0"', f'oifname "{SCREEN}-eth0"')
+OLD, NEW = 100, 200
+
+
+class Abandoning:
+    """A running cell, and a host for the screen that will give up."""
+
+    def __init__(self, settings: str = "") -> None:
+        plug("plc", f"{NETWORK_DEVICE[0]}/24")
+        plug(SCREEN, f"{SCREEN_ADDRESS}/24")
+        self.device = Device(NETWORK_DEVICE, "plc")
+        oven = controller(address=NETWORK_DEVICE, settings=settings)
+        self.plant = Plant(cell(controllers=oven), on_network=True).start_all()
+
+    def screen(self, address: str, port: int = PORT) -> Station:
+        """A connection on which a write has been answered."""
+        station = Station((address, port), SCREEN)
+        require(station.ask(write(1)), "the first write got no answer")
+        return station
+
+    def give_up(self, screen: Station) -> None:
+        """The command stays in the screen's TCP."""
+        require(not screen.ask(write(OLD), wait=0.3), "a write passed the cut")
+        with contextlib.suppress(OSError):
+            screen.sock.close()
+
+    def judge(self, node: str) -> NoReturn:
+        """Call this once the cut has healed. Another station then writes through `node`."""
+        within(8, lambda: OLD in self.device.values())
+        is_served = within(30, lambda: self.plant.station(node).ask(write(NEW), wait=2))
+        require(is_served, "the cell takes no writes after the cut")
+        verdict(OLD in self.device.values(), f"the controller received {self.device.values()}")

@@ -1,0 +1,25 @@
+"""A firewall cuts the TCP of a station with a small stack for 5 s, and passes ping.
+
+The right result is that the command which it gave up on never runs.
+"""
+
+import time
+
+from ..abandoning import SCREEN, SCREENS_CABLE, Abandoning
+from ..case import Expect, shell
+from ..network import lose
+
+BUG = 32
+EXPECT = Expect.SOUND
+
+
+def run(trigger: bool) -> None:
+    site = Abandoning()
+    for option in ["timestamps", "sack", "window_scaling"] if trigger else []:
+        shell(f"sysctl -w net.ipv4.tcp_{option}=0", SCREEN)
+    screen = site.screen(site.plant.address("a"))
+    lose(*[f"{cable} ip protocol tcp" for cable in SCREENS_CABLE])
+    site.give_up(screen)
+    time.sleep(5)
+    lose()
+    site.judge("a")
