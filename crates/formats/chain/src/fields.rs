@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{DecodeError, Reader};
+use crate::link::Hash;
 
 /// No PDU of standard Modbus is longer.
 pub const PDU_BYTES_MAX: usize = 253;
@@ -19,10 +20,27 @@ pub struct WallTime(pub i64);
 /// often it's offered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
-    /// Drawn at random each time the node's process starts.
+    /// Drawn anew each time the node's process starts. See [`Origin::incarnation_of`].
     pub incarnation: u64,
     /// Rises, with gaps, within one incarnation and cell.
     pub sequence: u64,
+}
+
+/// How many of an incarnation's low bits are random.
+const RANDOM_BITS: u32 = 48;
+
+impl Origin {
+    /// An incarnation for the node with this name. From record format 4 on, all of one node's begin
+    /// alike, so that a chain can tell whose restarts it may forget.
+    pub fn incarnation_of(node: &str, random: u64) -> u64 {
+        let mask = (1 << RANDOM_BITS) - 1;
+        Hash::ZERO.link(node.as_bytes()).tag() & !mask | random & mask
+    }
+
+    /// The part that its node's incarnations share.
+    pub(crate) fn node(self) -> u64 {
+        self.incarnation >> RANDOM_BITS
+    }
 }
 
 pub(crate) fn origin(reader: &mut Reader<'_>) -> Result<Origin, DecodeError> {

@@ -55,7 +55,7 @@ pub enum DropReason {
     Denied = 7,
     /// It arrived on a floating address that had moved to another node.
     AddressMoved = 8,
-    /// It resent a write at the same time as another frame, which got that write's answer.
+    /// It may have resent a write, and no answer was sure to be its own.
     Duplicate = 9,
 }
 

@@ -12,8 +12,7 @@ use crate::link::{Hash, WriteRef};
 use crate::outcome::Outcomes;
 use crate::record::Record;
 
-/// Incarnations whose highest sequence is remembered. Three are alive at a time, so this allows
-/// for dozens of restarts while one node is cut off with offers in hand.
+/// Incarnations whose highest sequence is remembered. Only those that are alive need to be.
 const ORIGINS_MAX: usize = 64;
 /// Writes in doubt that can still be amended. Beyond this, the oldest stay in doubt for good.
 const DOUBTS_MAX: usize = 4096;
@@ -263,10 +262,25 @@ impl Summary {
 
     fn note_origin(&mut self, origin: Origin) {
         let seen = self.origins.iter().rposition(|seen| seen.incarnation == origin.incarnation);
-        if let Some(stale) = seen.or((self.origins.len() >= ORIGINS_MAX).then_some(0)) {
+        if let Some(stale) = seen.or_else(|| self.place_to_free()) {
             self.origins.remove(stale);
         }
         self.origins.push(origin);
+    }
+
+    /// If the list of origins is full, which to forget. A node that is cut off is not heard from,
+    /// and will offer its records again, so another's restarts must not push it out.
+    fn place_to_free(&self) -> Option<usize> {
+        if self.origins.len() < ORIGINS_MAX {
+            return None;
+        }
+        // A dead process's last records can follow its successor's first, so two of each node stay.
+        let is_dead = |place: usize| {
+            let later = &self.origins[place + 1..];
+            later.iter().filter(|it| it.node() == self.origins[place].node()).count() >= 2
+        };
+        let dead = (0..self.origins.len()).find(|&place| self.version() >= 4 && is_dead(place));
+        Some(dead.unwrap_or(0))
     }
 }
 

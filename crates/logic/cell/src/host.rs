@@ -1,7 +1,7 @@
 //! What all the cells of one engine share.
 
 use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use qgate_consensus::wire::{self, Item};
@@ -21,9 +21,11 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) own_replies: Vec<u8>,
     /// The cells that have replied to a write since the node last said that replies were sent.
     pub(crate) replied: Vec<CellNumber>,
-    /// By [`PeerId`], what its next packet reports: each cell once, with the sequence below which
-    /// its stations have been handed their replies.
-    reports: Vec<Vec<(CellNumber, u64)>>,
+    /// By [`PeerId`], what its next packet reports: in order, the cells and the ranges of
+    /// sequences whose stations have been handed their replies.
+    reports: Vec<Vec<(CellNumber, (u64, u64))>>,
+    /// When this process last woke from a pause that its peers may have noticed.
+    pub(crate) woke_at: Instant,
     /// For encoding lists, which then needs no allocation.
     pub(crate) buffers: [Vec<u8>; 2],
     /// How many of these cells' floating addresses each node holds, by its name.
@@ -64,6 +66,7 @@ impl<J> Host<J> {
             own_replies: Vec::new(),
             replied: Vec::new(),
             reports: Vec::new(),
+            woke_at: Instant::default(),
             buffers: Default::default(),
             addresses_held: BTreeMap::new(),
             turns: 0,
@@ -101,14 +104,15 @@ impl Host {
         }
     }
 
-    /// Has `peer` told that a cell's writes below `sequence` have had their replies.
-    pub(crate) fn report(&mut self, peer: PeerId, cell: CellNumber, sequence: u64) {
+    /// Has `peer` told that a cell's writes with these sequences have had their replies.
+    pub(crate) fn report(&mut self, peer: PeerId, cell: CellNumber, replied: Range<u64>) {
         self.reports.resize_with(self.base.links.len(), Vec::new);
-        let reports = &mut self.reports[peer.0];
-        match reports.binary_search_by_key(&cell, |&(cell, _)| cell) {
-            Ok(place) => reports[place].1 = sequence,
-            Err(place) => reports.insert(place, (cell, sequence)),
-        }
+        let (reports, Range { start, end }) = (&mut self.reports[peer.0], replied);
+        let from = reports.partition_point(|&(of, (first, _))| (of, first) < (cell, start));
+        // It replaces those that it covers, so little gathers for a peer that is away.
+        let covered = reports[from..].iter().take_while(|it| it.0 == cell && it.1.1 <= end).count();
+        reports.drain(from..from + covered);
+        reports.insert(from, (cell, (start, end)));
     }
 
     /// Writes all that there is to report to `peer`, as one item.

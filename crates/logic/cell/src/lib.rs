@@ -56,5 +56,5 @@ pub use qgate_consensus::{
     Now, PeerId, Phase, Progress, RESEND_WINDOW, Restored, Timing, Urgency,
 };
 pub use report::{CellStatus, Counters, drop_counts};
-pub use request::{Event, LoggedResend, Pdu, Reply, Request, Ticket};
+pub use request::{Event, Offer, Pdu, Reply, Request, Ticket};
 pub use wire::PROTOCOL_VERSION;

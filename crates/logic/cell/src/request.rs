@@ -36,6 +36,8 @@ pub struct Request<'a> {
     pub earlier: u32,
     /// The transaction id of the first request on its connection.
     pub first_transaction: u16,
+    /// For how many requests in a row its connection's transaction ids have gone up by one.
+    pub counted: u32,
     /// If it came by a floating address, the epoch of the last [`Event::Serve`] for that.
     pub epoch: Option<u64>,
     /// The PDU, which isn't empty.
@@ -79,22 +81,31 @@ pub struct Ticket {
 pub enum Reply {
     /// The controller's own answer.
     Answer(Pdu),
-    /// A write that certainly never reached the controller, and never will.
+    /// A command that certainly never reached the controller, in this frame or in one that it resends.
     Dropped(DropReason),
     /// No answer came in time. A write may or may not have been carried out.
     Silence,
 }
 
-/// A committed resend of one of this node's stations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct LoggedResend {
-    /// The connection that its answer is for, unless the resend has timed out.
-    pub connection: Option<u64>,
+/// An answer that is only for a connection which is still open. Otherwise a resend can have it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Offer {
+    /// The request's ticket.
+    pub ticket: Ticket,
+    /// As in [`Event::Reply`].
+    pub waited: Option<Duration>,
+    pub(crate) answer: Pdu,
     pub(crate) cell: CellKey,
-    /// Where its record is.
-    pub(crate) index: u64,
-    /// The index of the write that it repeats.
-    pub(crate) of: u64,
+    pub(crate) subject: Offered,
+}
+
+/// Whose answer is on offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Offered {
+    /// One of this process's writes.
+    Write { sequence: u64 },
+    /// The resend at `index`, of the write at `of`.
+    Resend { index: u64, of: u64 },
 }
 
 /// Something that the node must act on.
@@ -109,9 +120,8 @@ pub enum Event {
         /// How long after its arrival it left for the controller, if it's a forwarded write.
         waited: Option<Duration>,
     },
-    /// A resend is about to get its original's answer. If it has no open connection, call
-    /// [`Engine::handle_unheard`](crate::Engine::handle_unheard).
-    Resent(LoggedResend),
+    /// A request is over. [`Engine::settle_offer`](crate::Engine::settle_offer) gives its reply.
+    Offer(Box<Offer>),
     /// [`Engine::wants_line`](crate::Engine::wants_line) may have changed for this controller, or
     /// [`Engine::next_request`](crate::Engine::next_request) may have something new.
     Attend(ControllerId),

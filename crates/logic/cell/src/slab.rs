@@ -14,7 +14,7 @@ use qgate_modbus::Span;
 use smallvec::SmallVec;
 
 use crate::config::DeviceId;
-use crate::request::{Pdu, Ticket};
+use crate::request::{Pdu, Reply, Ticket};
 use crate::wire::Condition;
 
 /// Less room than this isn't worth giving back.
@@ -49,6 +49,33 @@ pub(crate) struct Pending {
     pub(crate) time: WallTime,
     /// The length of a write's PDU, with which its body ends.
     pub(crate) pdu_len: u16,
+    pub(crate) ids: Ids,
+    /// It may resend a write that was carried out, so its station isn't told that it was dropped.
+    pub(crate) is_silent: bool,
+}
+
+/// What its connection's transaction ids show of a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ids {
+    /// It has the id that opened the connection, so a repeat of it is always a new command.
+    Opening,
+    /// Its station may use that id again in a new command.
+    Unproved,
+    /// Its station has long counted on, so a repeat of it is always a resend.
+    Counting,
+}
+
+/// What screening has left open about a write that goes on to the leader.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt {
+    /// It may resend a write at this index or beyond, which the leader must check.
+    pub(crate) unseen_from: Option<u64>,
+    /// It may resend a write that the leader will let pass.
+    pub(crate) is_silent: bool,
+}
+
+impl Doubt {
+    pub(crate) const NONE: Self = Self { unseen_from: None, is_silent: false };
 }
 
 /// What ends a pending record.
@@ -67,6 +94,7 @@ pub(crate) struct Outgoing {
     pub(crate) deadline: Deadline,
     pub(crate) body: Body,
     pub(crate) condition: Condition,
+    pub(crate) unseen_from: Option<u64>,
     /// That of a write's controller.
     pub(crate) slot: usize,
     /// The device that this was when the write arrived.
@@ -94,16 +122,28 @@ impl Pending {
                 deadline,
                 body,
                 condition: Condition::None,
+                unseen_from: None,
                 slot: 0,
                 device: DeviceId::default(),
             },
             time: WallTime(0),
             pdu_len: 0,
+            ids: Ids::Opening,
+            is_silent: false,
         }
     }
 
     pub(crate) fn pdu(&self) -> &[u8] {
         &self.record.body[self.record.body.len() - usize::from(self.pdu_len)..]
+    }
+
+    /// What the station of a dropped write is told. It must not give again a command that has run.
+    pub(crate) fn refusal(&self, reason: DropReason) -> Reply {
+        if self.is_silent || reason == DropReason::Duplicate {
+            Reply::Silence
+        } else {
+            Reply::Dropped(reason)
+        }
     }
 
     pub(crate) fn awaits_outcome(&self) -> bool {

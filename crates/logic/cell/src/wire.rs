@@ -67,6 +67,12 @@ pub(crate) enum Message<'a> {
     Station { address: IpAddr, station: SocketAddr, is_open: bool },
     /// The sender is leaving, and the next holder of the address may carry on this connection.
     Idle { address: IpAddr, connection: IdleConnection },
+    /// The sender wants to hand its station the answer to its write at `index`. A leader replies.
+    Answering { sequence: u64, index: u64 },
+    /// The leader's reply. It refuses if a resend has had that answer.
+    Cleared { sequence: u64, may_go: bool },
+    /// A repeat of this write of the sender's is [owed](Handing::Owed) the answer.
+    Owed { sequence: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +94,8 @@ pub(crate) struct Proposal<'a> {
     pub(crate) deadline: Result<Instant, DropReason>,
     /// The best estimate of a write's arrival, on the receiver's clock.
     pub(crate) arrival: Instant,
+    /// If a write may be a resend, the sender has screened it against the log before this index.
+    pub(crate) unseen_from: Option<u64>,
     /// The sender's slot for a write's controller. It's most likely the receiver's too.
     pub(crate) slot: usize,
     /// The device that the write's station meant.
@@ -134,10 +142,34 @@ pub(crate) struct UnreportedWrite<'a> {
     /// The controller's answer, unless the write has no final outcome yet.
     #[serde(borrow, with = "serde_bytes")]
     pub(crate) answer: Option<&'a [u8]>,
+    pub(crate) handing: Handing,
+    /// Whether it was under way when its node was lost.
+    pub(crate) was_under_way: bool,
     /// The index of its newest `Resend` record whose answer found the connection closed, or 0.
     pub(crate) unheard: u64,
     /// How much longer a resend is recognised.
     pub(crate) remaining_us: u32,
+}
+
+/// Whether a lost node handed a write's answer to its station. Each overrules those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Handing {
+    #[default]
+    Unknown,
+    /// The leader that logged the write never cleared its answer. So the answer never left, or its
+    /// station does not reuse ids.
+    Uncleared,
+    /// The node has asked to hand it over, or has reported some reply.
+    Possible,
+    /// The node itself says that the answer never left, or that its station does not reuse ids.
+    Owed,
+}
+
+impl Handing {
+    /// Whether a repeat of the write can have the answer without being a second command to get it.
+    pub(crate) fn is_owed(self) -> bool {
+        matches!(self, Self::Uncleared | Self::Owed)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

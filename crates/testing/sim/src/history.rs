@@ -47,6 +47,8 @@ pub struct History {
 /// One request from a station.
 #[derive(Clone, Debug)]
 pub struct Request {
+    /// The first request in which its station sent this command. Only a resend names another.
+    pub command: usize,
     /// When the station sent it.
     pub sent: Time,
     /// When it reached the node's machine, or `Time::MAX` if it never did.
@@ -61,6 +63,8 @@ pub struct Request {
     pub earlier: u32,
     /// The transaction id of the first request on its connection.
     pub first_transaction: u16,
+    /// For how many requests in a row its connection's ids have gone up by one.
+    pub counted: u32,
     /// If it went to a floating address, the epoch in which its connection was accepted.
     pub epoch: Option<u64>,
     /// The controller that it's for.
@@ -77,8 +81,6 @@ pub struct Request {
     pub replies: Vec<(Time, Reply)>,
     /// Whether an answer reached the station.
     pub heard: bool,
-    /// Whether its node knew, when it answered, that the connection was no longer open.
-    pub found_closed: bool,
     /// Whether the station stopped waiting for an answer.
     pub given_up: bool,
 }

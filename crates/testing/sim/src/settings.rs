@@ -12,7 +12,8 @@ use crate::clock::{between, ms, us};
 use crate::network::LinkQuality;
 use crate::station::{Ids, Parting};
 
-const ALL_IDS: [Ids; 3] = [Ids::Continuing, Ids::Afresh, Ids::Constant];
+const ALL_IDS: [Ids; 5] =
+    [Ids::Continuing, Ids::Afresh, Ids::Constant, Ids::ByMessage, Ids::Wrapping];
 const ALL_PARTINGS: [Parting; 4] =
     [Parting::Stays, Parting::Stays, Parting::Closes, Parting::HalfCloses];
 

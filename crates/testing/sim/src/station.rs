@@ -20,6 +20,9 @@ const VENDOR_FUNCTION: u8 = 0x41;
 /// Each request has a source port of its own, and the end of a run needs some too.
 const OWN_REQUESTS_MAX: u16 = 65_000;
 
+/// How many ids a station with [`Ids::Wrapping`] has.
+const WRAP: u16 = 4;
+
 /// How a station numbers its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ids {
@@ -29,6 +32,11 @@ pub enum Ids {
     Afresh,
     /// It uses one transaction id for everything.
     Constant,
+    /// Each kind of message has an id of its own: 1 for its polls, and 2 for its writes. For a
+    /// while that looks like counting. Its writes are all the same command.
+    ByMessage,
+    /// It counts on from one connection to the next, and comes round after a few requests.
+    Wrapping,
 }
 
 /// What a station does with its connection once it has sent a command.
@@ -152,8 +160,10 @@ impl World {
 
     /// Sends a write again, with the same transaction id and bytes.
     pub fn resend(&mut self, request: usize) -> Option<usize> {
-        let first = &self.env.history.requests[request];
-        self.send(self.station_of(request), Some(first.ticket.transaction), first.pdu.clone())
+        let Request { ticket, command, ref pdu, .. } = self.env.history.requests[request];
+        let again = self.send(self.station_of(request), Some(ticket.transaction), pdu.clone())?;
+        self.env.history.requests[again].command = command;
+        Some(again)
     }
 
     /// Has a request's station send other bytes under its transaction id, over a new connection.
@@ -182,7 +192,11 @@ impl World {
             return;
         }
         let Station { ids, parting, .. } = self.env.stations[station];
-        let most = if ids == Ids::Constant { 1 } else { self.env.settings.load.burst };
+        let most = if matches!(ids, Ids::Constant | Ids::ByMessage) {
+            1
+        } else {
+            self.env.settings.load.burst
+        };
         let mut last = None;
         for _ in 0..self.env.rng.usize(1..=most) {
             let pdu = self.draw_pdu(station);
@@ -240,8 +254,9 @@ impl World {
         }
         let (register, kind) = (self.env.rng.u8(..40), self.env.rng.u8(..10));
         let padding = self.env.settings.load.padding;
-        let last_write = &mut self.env.stations[station].last_write;
+        let Station { last_write, ids, .. } = &mut self.env.stations[station];
         let pdu = match (kind, &*last_write) {
+            (_, Some(last)) if matches!(ids, Ids::ByMessage | Ids::Wrapping) => last.clone(),
             (0..2, Some(last)) => last.clone(),
             (2, _) => [&[VENDOR_FUNCTION], &serial[..], &vec![0; padding]].concat().into(),
             (3..6, _) => [WRITE_REGISTER, 0, register, serial[2], serial[3]].into(),
@@ -279,7 +294,12 @@ impl World {
     /// Sends a request under the transaction id of the one that it resends, or else the next id.
     fn send(&mut self, station: usize, resent: Option<u16>, pdu: Arc<[u8]>) -> Option<usize> {
         let state = &self.env.stations[station];
-        let next = state.transaction + u16::from(state.ids != Ids::Constant);
+        let next = match state.ids {
+            Ids::Continuing | Ids::Afresh => state.transaction + 1,
+            Ids::Constant => state.transaction,
+            Ids::ByMessage => 1 + u16::from(pdu[0] != READ_REGISTERS),
+            Ids::Wrapping => (state.transaction + 1) % WRAP,
+        };
         let ticket = |connection: usize, transaction| Ticket {
             connection: connection as u64,
             transaction,
@@ -301,8 +321,12 @@ impl World {
 
         let (open, requests) = (&self.env.connections[connection], &self.env.history.requests);
         let first = open.requests.first().map_or(ticket, |&first| requests[first].ticket);
+        let last = open.requests.last().map(|&last| &requests[last]);
+        let last = last.filter(|it| it.ticket.transaction.wrapping_add(1) == ticket.transaction);
         let (number, process) = (requests.len(), open.process);
         let request = Request {
+            command: number,
+            counted: last.map_or(0, |it| it.counted + 1),
             sent: self.env.now,
             arrived: Time::MAX,
             process,
@@ -318,7 +342,6 @@ impl World {
             finds_no_time: false,
             replies: Vec::new(),
             heard: false,
-            found_closed: false,
             given_up: false,
         };
         trace!(self.env, "request {number} is sent as {ticket:?}");

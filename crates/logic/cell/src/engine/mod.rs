@@ -36,6 +36,8 @@ pub struct Engine<J> {
 impl<J: Journal> Engine<J> {
     /// An engine without cells.
     pub fn new(now: Now, identity: Identity, timing: Timing, journal: J) -> Self {
+        let incarnation = qgate_chain::Origin::incarnation_of(&identity.name, identity.incarnation);
+        let identity = Identity { incarnation, ..identity };
         Self {
             cells: Cells::default(),
             ticked_at: now.instant,
@@ -185,6 +187,10 @@ impl<J: Journal> Engine<J> {
     }
 
     fn set_time(&mut self, now: Now) {
+        // A running engine is woken at least once a beat.
+        if now.instant > self.host.now.instant + self.host.timing.suspicion() {
+            self.host.woke_at = now.instant;
+        }
         self.host.now = Now { instant: now.instant.max(self.host.now.instant), ..now };
     }
 

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::Origin;
 use qgate_consensus::wire::{self, Item, PACKET_BYTES_MAX, PacketError};
 use qgate_consensus::{Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId, PeerIndex};
 use smallvec::SmallVec;
@@ -187,15 +186,15 @@ impl<J: Journal> Engine<J> {
     fn handle_reports(&mut self, peer: PeerId, mut list: &[u8]) -> Result<(), PacketError> {
         let incarnation = self.host.link(peer).incarnation().expect("it has been heard");
         let mut ahead = list;
-        while let Ok((theirs, _)) = wire::take::<(_, u64)>(&mut ahead) {
+        while let Ok((theirs, _)) = wire::take::<(_, (u64, u64))>(&mut ahead) {
             let cell = self.host.link(peer).names.ours(theirs);
             cell.inspect(|&cell| self.cells.prefetch(cell, Input::Report));
         }
         while !list.is_empty() {
-            let (theirs, sequence) = wire::take(&mut list)?;
+            let (theirs, (from, until)) = wire::take(&mut list)?;
             if let Some((cell, index)) = self.addressee(peer, theirs) {
                 let replica = self.cells.get_mut(cell).expect("the cell is here");
-                replica.gate.ingress.handle_reported(index, Origin { incarnation, sequence });
+                replica.gate.ingress.handle_reported(index, incarnation, from..until);
             }
         }
         Ok(())
@@ -236,7 +235,7 @@ impl<J: Journal> Engine<J> {
     fn lose(&mut self, peer: PeerId, incarnation: u64) {
         self.cells.disturb_all(&mut self.host, |it, host| {
             if let Some(index) = it.index_of(peer) {
-                it.gate.handle_peer_lost(host.instant(), it.consensus.log(), index, incarnation);
+                it.gate.handle_peer_lost(host, it.consensus.log(), index, incarnation);
             }
         });
     }

@@ -6,7 +6,7 @@ use qgate_consensus::{CellId, Journal, Now};
 use super::Engine;
 use crate::config::ControllerId;
 use crate::replica::Replica;
-use crate::request::{Access, Event, LoggedResend, Request};
+use crate::request::{Access, Event, Offer, Reply, Request};
 
 impl<J: Journal> Engine<J> {
     /// Takes a request that must be logged.
@@ -50,15 +50,26 @@ impl<J: Journal> Engine<J> {
         must_keep
     }
 
-    /// Reports that the connection of an [`Event::Resent`] is no longer open.
-    pub fn handle_unheard(&mut self, now: Now, resend: LoggedResend) {
-        self.control(now, resend.cell.id, |it, _| it.gate.ingress.handle_unheard(resend));
+    /// The reply for an [`Event::Offer`], given whether its connection `is_open` at both ends.
+    pub fn settle_offer(&mut self, now: Now, offer: &Offer, is_open: bool) -> Reply {
+        if is_open {
+            return Reply::Answer(offer.answer.clone());
+        }
+        self.control(now, offer.cell.id, |it, _| {
+            it.gate.ingress.handle_withheld(now.instant, offer.subject)
+        });
+        Reply::Silence
     }
 
     /// Reports that every [`Event::Reply`] taken so far has been written to its station's socket.
     /// If this node is lost, its peers look out for resends of the writes that it hadn't got to.
     pub fn handle_replies_sent(&mut self) {
-        if self.host.events.iter().any(|event| matches!(event, Event::Reply { .. })) {
+        if self
+            .host
+            .events
+            .iter()
+            .any(|event| matches!(event, Event::Reply { .. } | Event::Offer(_)))
+        {
             return;
         }
         for place in 0..self.host.replied.len() {

@@ -109,8 +109,9 @@ impl Gate {
                 egress.learn(log, write, outcome, !is_from_leader);
                 return Ok(if is_routine { Sequel::Sweep } else { Sequel::Traffic });
             }
-            Message::Unreported(write) => {
-                ingress.resends.handle_unreported(host.instant(), write)?
+            Message::Unreported(write) => ingress.handle_unreported(host, write)?,
+            Message::Answering { .. } | Message::Cleared { .. } | Message::Owed { .. } => {
+                ingress.handle_handing(host, consensus, from, message);
             }
             Message::Unanswered(told) => egress.handle_unanswered(host, log, told),
             _ => addresses.handle_message(host, (peer, from), message),
@@ -125,17 +126,26 @@ impl Gate {
         }
         loop {
             self.take_own_replies(host);
+            self.ingress.tell_of_answers(host, consensus);
             match self.ingress.next(host, consensus, &self.egress.controllers) {
                 Some(Local::Poll { slot, unit, pdu, asker }) => {
                     self.egress.queue_poll(host, slot, unit, pdu, asker);
                 }
                 Some(Local::Record {
                     term,
-                    record: Outgoing { deadline, ref body, condition, slot, device },
+                    record: Outgoing { deadline, ref body, condition, unseen_from, slot, device },
                 }) => {
                     let (arrival, deadline) = (deadline.arrival, deadline.at(host.instant()));
-                    let proposal =
-                        Proposal { term, condition, deadline, arrival, slot, device, body };
+                    let proposal = Proposal {
+                        term,
+                        condition,
+                        deadline,
+                        arrival,
+                        unseen_from,
+                        slot,
+                        device,
+                        body,
+                    };
                     let logged = self.log_proposal(host, consensus, None, proposal);
                     logged.expect("this node made the record");
                 }
@@ -160,18 +170,13 @@ impl Gate {
 
     /// Acts on the records that have entered the log or been applied since the last call.
     pub(crate) fn follow_log(&mut self, host: &mut Host, log: &Log) {
-        let Self { ingress: Ingress { relay, resends, untold, .. }, egress, .. } = self;
-        resends.follow_log(host.instant(), log);
-        // A peer that catches up from sealed history never reads those outcomes.
-        if let Some(index) = resends.take_first_answered() {
-            untold.rewind(index);
-            host.advance_soon();
-        }
+        let Self { ingress, egress, .. } = self;
+        ingress.follow_log(host, log);
         let (from, applied) = (self.applied.max(log.base()), log.applied().len());
         self.applied = applied;
         for (index, entry) in (from..applied).zip(log.since(from)) {
             if let Some(origin) = Origin::of_write(entry.body) {
-                relay.handle_committed(host, index, origin, None);
+                ingress.relay.handle_committed(host, index, origin, None);
                 continue;
             }
             let record =
@@ -180,13 +185,17 @@ impl Gate {
             match (record, record.origin()) {
                 (Record::Outcomes(list), _) => list.for_each(|(write, outcome)| {
                     egress.apply_outcome(log, write, outcome);
-                    relay.handle_committed_outcome(host, write, outcome);
+                    ingress.relay.handle_committed_outcome(host, write, outcome);
                 }),
                 (Record::Address { .. }, _) => host.advance_soon(),
                 (Record::Resend { origin, of, .. }, _) => {
-                    relay.handle_committed(host, index, origin, Some(of));
+                    if let Some(it) = ingress.relay.handle_committed(host, index, origin, Some(of))
+                    {
+                        ingress.handle_withheld(host.instant(), it);
+                        host.advance_soon();
+                    }
                 }
-                (_, Some(origin)) => relay.handle_committed(host, index, origin, None),
+                (_, Some(origin)) => _ = ingress.relay.handle_committed(host, index, origin, None),
                 (_, None) => {}
             }
         }
@@ -218,9 +227,10 @@ impl Gate {
             is_stuck || new == Route::Direct || route::has_lost_both_peers(host, consensus);
         self.ingress.set_stranded(host, is_stranded);
         if new != self.route() {
-            self.reroute(new);
+            self.reroute(host.instant(), new);
             self.retell(PEERS);
         }
+        self.ingress.vouch(host, consensus);
     }
 
     /// Starts a new session with a peer, which has forgotten all that it was told.
@@ -231,24 +241,28 @@ impl Gate {
         peer: PeerIndex,
     ) {
         if self.route().term_at(peer).is_some() {
-            self.reroute(Route::Waiting { since: host.instant() });
+            self.reroute(host.instant(), Route::Waiting { since: host.instant() });
         }
         let link = consensus.peer_id(peer);
-        host.report(link, self.cell.number, self.ingress.relay.reported());
+        self.ingress.resynchronise(host, link, peer);
         self.addresses.resynchronise(host.link_mut(link), peer);
-        self.ingress.untold.restart([peer]);
         self.retell([peer]);
     }
 
     /// Notes that a peer's process has fallen silent or been replaced.
     pub(crate) fn handle_peer_lost(
         &mut self,
-        now: Instant,
+        host: &Host,
         log: &Log,
         peer: PeerIndex,
         incarnation: u64,
     ) {
-        self.ingress.resends.handle_lost(now, log, peer, incarnation);
+        self.ingress.resends.handle_lost(
+            (host.instant(), host.timing.deadline),
+            log,
+            peer,
+            incarnation,
+        );
         self.retell([third(peer)]);
     }
 
@@ -341,8 +355,8 @@ impl Gate {
         self.ingress.is_idle(host) && self.egress.is_drained()
     }
 
-    fn reroute(&mut self, route: Route) {
-        self.ingress.reroute(route);
+    fn reroute(&mut self, now: Instant, route: Route) {
+        self.ingress.reroute(now, route);
         self.egress.reroute();
     }
 

@@ -18,7 +18,8 @@ impl Gate {
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
-        let Proposal { term, condition, deadline, arrival, slot, device, body } = proposal;
+        let Proposal { term, condition, deadline, arrival, unseen_from, slot, device, body } =
+            proposal;
         let record = Record::decode(body)?;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
@@ -51,6 +52,10 @@ impl Gate {
                     }
                     _ => deadline,
                 };
+                let (times, log) = ((host.instant(), host.timing.deadline), consensus.log());
+                let has_twin = (deadline.is_ok() || unseen_from.is_some())
+                    && self.ingress.resends.has_twin(times, log, &write, (arrival, unseen_from));
+                let deadline = if has_twin { Err(DropReason::Duplicate) } else { deadline };
                 // The chain gives a write's device only by its name, so that must agree too.
                 let controllers = &self.egress.controllers;
                 let slot = controllers.find(device, slot);
@@ -76,7 +81,7 @@ impl Gate {
 
     /// Whether a resend may have the answer of the write at index `of`.
     fn has_answer_to_give(&mut self, host: &Host, consensus: &Consensus, of: u64) -> bool {
-        consensus.tip().is_some_and(|tip| !tip.is_resent(of))
-            || self.ingress.resends.is_still_owed(host.instant(), consensus.log(), of)
+        let is_resent = consensus.tip().is_none_or(|tip| tip.is_resent(of));
+        self.ingress.resends.is_owed(host.instant(), consensus.log(), of, is_resent)
     }
 }

@@ -30,6 +30,11 @@ impl Untold {
         self.0 = self.0.map(|from| from.min(index));
     }
 
+    /// The index from which on `peer` has yet to be told.
+    pub(super) fn first(&self, peer: PeerIndex) -> u64 {
+        self.0[peer]
+    }
+
     pub(super) fn has_any(&self, peer: PeerIndex) -> bool {
         self.0[peer] != NOTHING
     }

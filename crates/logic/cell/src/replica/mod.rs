@@ -65,7 +65,7 @@ impl Replica {
         gate.egress.recall(consensus.log(), &restored.notes);
         for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
             host.link_mut(peer).introduce(key);
-            host.report(peer, key.number, first_sequence);
+            host.report(peer, key.number, 0..first_sequence);
         }
         Self {
             key,
@@ -431,7 +431,7 @@ impl Replica {
     /// Starts afresh with `peer`, which consensus no longer reaches over `old`.
     fn follow_link(&mut self, host: &mut Host, peer: PeerIndex, old: PeerId) {
         if let Some(incarnation) = host.link(old).incarnation() {
-            self.gate.handle_peer_lost(host.instant(), self.consensus.log(), peer, incarnation);
+            self.gate.handle_peer_lost(host, self.consensus.log(), peer, incarnation);
         }
         host.link_mut(old).listed.retain(|&cell| cell != self.key.number);
         self.is_listed[peer] = false;

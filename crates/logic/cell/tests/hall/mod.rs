@@ -62,6 +62,8 @@ impl Hall {
             early_ms: 0,
             earlier: 1,
             first_transaction: 0,
+            // The connections of a flood have long counted their ids on.
+            counted: u32::MAX,
             epoch: None,
             pdu,
         };

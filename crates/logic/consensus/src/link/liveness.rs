@@ -15,6 +15,8 @@ pub struct Liveness {
     alive_since: Option<Instant>,
     /// Its connection broke, and it hasn't been heard since.
     was_reset: bool,
+    /// It was being heard until then.
+    has_ended: bool,
     lost_at: Instant,
     /// The link last broke soon after coming up.
     is_flapping: bool,
@@ -61,12 +63,18 @@ impl Liveness {
         }
         self.spacing = (self.spacing * 15 / 16).max(silence).min(timing.beat());
         self.heard_at = now;
-        (self.hears, self.was_reset) = (true, false);
+        (self.hears, self.was_reset, self.has_ended) = (true, false, false);
         self.hears_us = hears_us;
     }
 
     pub fn lose(&mut self) {
+        self.has_ended |= self.hears;
         (self.hears, self.was_reset) = (false, true);
+    }
+
+    /// Whether the peer's process was seen to end, rather than to fall silent, and none has followed.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
     }
 
     /// Leaves out of the peer's silence a time during which this node itself didn't run. Whatever

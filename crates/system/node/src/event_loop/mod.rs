@@ -268,9 +268,11 @@ impl EventLoop {
                 Event::Reply { ticket, reply, waited } => {
                     self.stations.reply(ticket, &reply, waited)
                 }
-                Event::Resent(resend)
-                    if resend.connection.is_some_and(|it| self.stations.is_open(it)) => {}
-                Event::Resent(resend) => self.engine.handle_unheard(clock::now(), resend),
+                Event::Offer(offer) => {
+                    let is_open = self.stations.is_open(offer.ticket.connection);
+                    let reply = self.engine.settle_offer(clock::now(), &offer, is_open);
+                    self.stations.reply(offer.ticket, &reply, offer.waited);
+                }
                 Event::PingPeer(peer) => self.peers.ping(&mut self.pings, clock::instant(), peer),
                 Event::Claim { address, claim, stations } => {
                     self.addresses.claim(address, claim, stations);

@@ -72,6 +72,8 @@ pub(super) struct Connection {
     /// How many frames have come, and the transaction id of the first.
     frames: u32,
     first_transaction: u16,
+    /// The newest id, and for how many frames in a row the ids have gone up by one.
+    count: Option<(u16, u32)>,
     unsent: Vec<u8>,
     /// Whether that is to leave now. Answers to polls may be gathering in it instead.
     must_send: bool,
@@ -110,6 +112,7 @@ pub(super) struct Arrived<'a> {
     /// How many frames came before it on its connection.
     pub(super) earlier: u32,
     pub(super) first_transaction: u16,
+    pub(super) counted: u32,
 }
 
 impl Connection {
@@ -155,6 +158,7 @@ impl Connection {
             dialect: Dialect::Standard,
             frames: 0,
             first_transaction: 0,
+            count: None,
             unsent: Vec::new(),
             must_send: false,
         })
@@ -394,7 +398,11 @@ impl Connection {
             }
             self.frames = earlier.saturating_add(1);
             let first_transaction = self.first_transaction;
-            let arrived = Arrived { frame, at, came_at, early_ms, earlier, first_transaction };
+            let count = self.count.filter(|&(last, _)| last.wrapping_add(1) == frame.transaction);
+            let counted = count.map_or(0, |(_, counted)| counted.saturating_add(1));
+            self.count = Some((frame.transaction, counted));
+            let arrived =
+                Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted };
             self.outstanding += usize::from(take(arrived));
             self.partial_since = Instant::NEVER;
         }

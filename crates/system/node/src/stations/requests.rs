@@ -83,7 +83,8 @@ impl Stations {
         let (mut refusals, mut shed_writes, mut shed_polls) = (Vec::new(), 0, 0);
 
         let take = |arrived: Arrived<'_>| {
-            let Arrived { frame, at, came_at, early_ms, earlier, first_transaction } = arrived;
+            let Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted } =
+                arrived;
             engine.prefetch_for_station(controller);
             let Frame { transaction, unit, pdu } = frame;
             let ticket =
@@ -100,6 +101,7 @@ impl Stations {
                 early_ms,
                 earlier,
                 first_transaction,
+                counted,
                 epoch,
                 pdu,
             };

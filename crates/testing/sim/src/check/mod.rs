@@ -36,9 +36,9 @@ pub enum Promise {
     OneHolder,
     /// No write runs that lay in a station's TCP through a long cut.
     NoStaleBacklog,
-    /// A frame is a new command, unless it resends a write that a lost node had not reported.
+    /// No run of a write confirms two commands, and only a frame that may be a resend is taken for one.
     OnlyResendsAbsorbed,
-    /// A resend of such a write, which the controller answered, isn't carried out again.
+    /// The resend of a write whose node died under it is neither carried out again nor refused.
     ResendsRunOnce,
     /// Once the faults stop, the plant serves writes and its nodes agree.
     Progress,

@@ -13,10 +13,10 @@ impl Process {
     pub(super) fn handle_event(&mut self, env: &mut Env, event: Event) {
         match event {
             Event::Reply { ticket, reply, waited } => self.handle_reply(env, ticket, reply, waited),
-            Event::Resent(resend) => {
-                if !resend.connection.is_some_and(|it| env.connections[it as usize].is_open()) {
-                    self.engine.handle_unheard(self.now, resend);
-                }
+            Event::Offer(offer) => {
+                let is_open = env.connections[offer.ticket.connection as usize].is_open();
+                let reply = self.engine.settle_offer(self.now, &offer, is_open);
+                self.handle_reply(env, offer.ticket, reply, offer.waited);
             }
             Event::PingPeer(id) => {
                 if let Some(peer) = self.peers.name_of(id) {

@@ -74,9 +74,6 @@ impl Process {
         let timing = self.engine.timing_of(controller);
         socket.admission.handle_reply(&mut self.intake, &timing, ticket, &reply, waited);
         self.outstanding -= 1;
-        let request = &mut env.history.requests[number];
-        request.found_closed =
-            matches!(reply, Reply::Answer(_)) && !env.connections[request.connection()].is_open();
         self.replies.push_back((number, reply));
     }
 
@@ -158,6 +155,7 @@ impl Process {
             early_ms: 0,
             earlier: sent.earlier,
             first_transaction: sent.first_transaction,
+            counted: sent.counted,
             epoch: sent.epoch,
             pdu: &sent.pdu,
         };

@@ -204,9 +204,9 @@ fn new_command_taken_for_a_resend() {
     Promise::OnlyResendsAbsorbed.check(&lawful).unwrap();
 
     let flaws: [fn(&mut History); 5] = [
-        |history| _ = resend(history),
+        |history| resend(history).command = usize::MAX,
         |history| resend_after_a_crash(history).ticket.transaction += 1,
-        |history| resend_after_a_crash(history).arrived += ms(12_000),
+        |history| resend_after_a_crash(history).arrived += ms(70_000),
         |history| {
             let ticket = history.requests[1].ticket;
             resend_after_a_crash(history).ticket = ticket;
@@ -233,6 +233,23 @@ fn resend_carried_out_again() {
         let (index, tag) = (chain.len() as u64 - 1, chain.last().unwrap().hash.tag());
         let write = Some(WriteRef { index, tag });
         history.deliveries.push(Delivery { write, ..history.deliveries[1].clone() });
+    });
+}
+
+#[test]
+fn resend_of_a_write_that_ran_is_refused() {
+    breaks(Promise::ResendsRunOnce, |history| {
+        let refusal = Reply::Dropped(qgate_chain::DropReason::Late);
+        resend_after_a_crash(history).replies.push((ms(0), refusal));
+    });
+}
+
+#[test]
+fn new_command_dropped_as_a_duplicate() {
+    breaks(Promise::OnlyResendsAbsorbed, |history| {
+        let (mut list, (index, _)) = (Vec::new(), logged(history, 1).unwrap());
+        Outcome::<&[u8]>::Dropped(qgate_chain::DropReason::Duplicate).encode(index, &mut list);
+        append(history, Record::Outcomes(qgate_chain::Outcomes::parse(&list).unwrap()).to_body());
     });
 }
 

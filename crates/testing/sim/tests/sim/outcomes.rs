@@ -250,3 +250,19 @@ fn paused_leader_is_not_blamed_on_the_controller() {
     }
     assert!(dropped > 0 && blamed == 0, "{blamed} of {dropped}");
 }
+
+#[test]
+fn write_of_a_node_that_is_cut_off_is_logged_once_however_often_a_peer_restarts() {
+    let mut world = plant(Settings::default(), 0);
+    let request = world.write(B, 0).unwrap();
+    while deliveries(world.history(), request) == 0 {
+        world.run_for(us(10));
+    }
+    world.inject(Fault::Isolate(B), FOR_GOOD);
+    for _ in 0..70 {
+        world.inject(Fault::Kill(C, Moment::Now), ms(10));
+        world.run_for(ms(300));
+        write(&mut world, C);
+    }
+    assert_eq!(outcomes(&passes(world), request), ["forwarded"]);
+}

@@ -2,34 +2,46 @@
 
 use qgate_sim::{Fault, Moment, Settings, World, ms, us};
 
-use crate::{B, FOR_GOOD, deliveries, passes, plant};
+use crate::{A, B, C, deliveries, passes, plant};
 
-/// Kills `B` with `count` answered but unreported writes in each cell, and returns the last.
+/// Leaves `count` writes of `B` in each cell that ran after `B` was killed, and returns the last.
+/// `B` starts again in 100 ms.
 fn kill_with_unreported_writes(world: &mut World, cells: usize, count: usize) -> usize {
-    // One write that is never answered leaves all later ones unreported.
-    for cell in 0..cells {
-        world.inject(Fault::MuteController(2 * cell + 1), FOR_GOOD);
-        world.write(B, 2 * cell + 1);
-        world.poll(B, 2 * cell);
+    let (controllers, sending) = ((0..cells).map(|cell| 2 * cell), ms(1) * count as u32 + ms(20));
+    for controller in controllers.clone() {
+        world.poll(B, controller);
     }
+    world.run_for(ms(20));
+    controllers.clone().for_each(|it| world.inject(Fault::StallController(it), sending + ms(5)));
     let mut last = None;
     for _ in 0..count {
         world.run_for(ms(1));
-        (0..cells).for_each(|cell| last = world.write(B, 2 * cell));
+        // These keep the lead, and so the queue, away from `B`.
+        (0..cells).for_each(|cell| _ = world.poll(if cell % 3 == C { C } else { A }, 2 * cell + 1));
+        controllers.clone().for_each(|controller| last = world.write(B, controller));
     }
     world.run_for(ms(20));
-    world.inject(Fault::Kill(B, Moment::Now), ms(100));
+    world.inject(Fault::Kill(B, Moment::Now), ms(4_100));
+    world.run_for(ms(4_000));
+    assert_eq!(deliveries(world.history(), last.unwrap()), 1);
     last.unwrap()
+}
+
+/// A plant whose controllers can have a thousand writes waiting.
+fn patient(settings: Settings) -> Settings {
+    let (controller_timeout, controller_deadline) = (ms(1_500), Some(ms(5_000)));
+    Settings { controllers_per_cell: 2, controller_timeout, controller_deadline, ..settings }
 }
 
 fn resend_at_the_restart_is_carried_out_once(settings: Settings, count: usize, seed: u64) {
     let cells = settings.cells;
-    let settings = Settings { controllers_per_cell: 2, controller_timeout: ms(1_500), ..settings };
-    let mut world = plant(settings, seed);
+    let mut world = plant(patient(settings), seed);
     let first = kill_with_unreported_writes(&mut world, cells, count);
     world.run_for(ms(100) + us(1));
     let again = world.resend_through(B, first).unwrap();
     assert!(world.run_until(ms(500), World::is_writable));
+    // The lead returns to `B` only once the long deadline has passed.
+    world.run_for(ms(5_000));
     let history = passes(world);
     assert!(history.requests[again].heard, "seed {seed}");
     assert_eq!(deliveries(&history, first), 1, "seed {seed}");
@@ -68,7 +80,7 @@ fn cell_that_is_added_to_a_running_node_hears_of_unreported_writes() {
 #[test]
 fn an_election_has_no_list_sent_again() {
     let usual = Settings::default();
-    let mut world = plant(Settings { cpu_cost: 12, controller_timeout: ms(1_500), ..usual }, 0);
+    let mut world = plant(patient(Settings { cpu_cost: 12, ..usual }), 0);
     kill_with_unreported_writes(&mut world, 1, 1_000);
     world.run_for(ms(2_000));
     let long_turns = |world: &World| {

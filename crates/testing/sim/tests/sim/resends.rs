@@ -182,7 +182,7 @@ fn repeat_of_a_reported_write_is_a_new_command() {
 
 #[test]
 fn repeat_is_a_new_command_if_ids_are_constant_or_it_comes_too_late() {
-    for (ids, wait) in [(&[Ids::Constant], ms(60)), (&[Ids::Continuing], ms(11_000))] {
+    for (ids, wait) in [(&[Ids::Constant], ms(60)), (&[Ids::Continuing], ms(61_000))] {
         let mut world = plant_with(ids);
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
@@ -206,8 +206,8 @@ fn repeat_behind_a_new_request_is_a_new_command() {
 fn restart_of_a_node_that_was_lost_long_ago_makes_no_repeat_a_resend() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);
-        world.inject(Fault::Kill(B, Moment::Now), ms(11_000));
-        world.run_for(ms(12_000));
+        world.inject(Fault::Kill(B, Moment::Now), ms(61_000));
+        world.run_for(ms(62_000));
         assert_eq!(runs_after_resend(world, first), 2);
     });
 }
@@ -216,8 +216,8 @@ fn restart_of_a_node_that_was_lost_long_ago_makes_no_repeat_a_resend() {
 fn node_that_is_back_from_a_long_pause_has_its_next_loss_noticed() {
     on_one_cell(|mut world| {
         write_in_flight(&mut world);
-        world.inject(Fault::Pause(B, Moment::Now), ms(11_000));
-        world.run_for(ms(12_000));
+        world.inject(Fault::Pause(B, Moment::Now), ms(61_000));
+        world.run_for(ms(62_000));
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
         assert_eq!(runs_after_resend(world, first), 1);
@@ -258,31 +258,41 @@ fn retry_on_a_node_that_was_cut_off_gets_no_answer_that_the_sealed_chain_has_giv
 }
 
 #[test]
-fn resend_gets_the_answer_of_a_write_whose_doubt_was_amended() {
-    on_one_cell(|mut world| {
-        world.poll(A, 0);
-        world.run_for(ms(20));
-        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(900));
-        let first = world.write(A, 0).unwrap();
-        world.run_for(ms(1_500));
-        let again = world.resend_through(C, first).unwrap();
-        world.run_for(ms(100));
-        let history = passes(world);
-        assert_eq!(outcomes(&history, first), ["in_doubt", "forwarded"]);
-        assert!(history.requests[again].heard);
-        assert_eq!(deliveries(&history, first), 1);
-    });
+fn resend_gets_the_amended_answer_unless_the_old_connection_has_had_it() {
+    for parting in [Parting::Closes, Parting::Stays] {
+        on_one_cell(|mut world| {
+            world.poll(A, 0);
+            world.run_for(ms(20));
+            world.inject(Fault::Pause(A, Moment::AfterWrite), ms(900));
+            let first = world.write(A, 0).unwrap();
+            world.run_for(ms(500));
+            world.part(first, parting);
+            world.run_for(ms(1_000));
+            let again = world.resend_through(C, first).unwrap();
+            world.run_for(ms(100));
+            let history = passes(world);
+            assert_eq!(outcomes(&history, first), ["in_doubt", "forwarded"]);
+            let heard = [first, again].map(|it| history.requests[it].heard);
+            assert_eq!(heard, [parting == Parting::Stays, parting == Parting::Closes]);
+            assert_eq!(deliveries(&history, first), 1);
+        });
+    }
 }
 
 #[test]
-fn repeat_of_a_write_in_doubt_is_a_new_attempt_at_once() {
+fn repeat_of_a_write_in_doubt_gets_silence() {
     on_one_cell(|mut world| {
         world.poll(A, 0);
         world.run_for(ms(20));
         world.inject(Fault::Pause(A, Moment::AfterWrite), FOR_GOOD);
         let first = world.write(A, 0).unwrap();
         world.run_for(ms(1_500));
-        assert_eq!(runs_after_resend(world, first), 2);
+        let again = world.resend_through(C, first).unwrap();
+        world.run_for(ms(1_000));
+        let history = passes(world);
+        assert_eq!(history.requests[again].replies[0].1, Reply::Silence);
+        assert_eq!(outcomes(&history, again), ["dropped"]);
+        assert_eq!(deliveries(&history, first), 1);
     });
 }
 
@@ -401,4 +411,147 @@ fn new_command_that_an_overloaded_node_has_no_time_for_is_only_counted() {
         assert_eq!(history.requests[refused].replies[0].1, Reply::Dropped(DropReason::Overload));
         assert!(logged(&history, refused).is_none());
     });
+}
+
+/// Has the station of `write`, which has had its answer, give that command again on a new connection.
+fn command_again(world: &mut World, node: usize, write: usize) -> usize {
+    assert!(world.history().requests[write].heard);
+    let pdu = world.history().requests[write].pdu.clone();
+    let again = world.reuse_id(node, write, &pdu).unwrap();
+    world.run_for(ms(600));
+    again
+}
+
+#[test]
+fn cut_link_between_the_followers_makes_no_new_command_a_resend() {
+    for (node, is_healed) in [(A, true), (B, true), (C, true), (A, false), (B, false), (C, false)] {
+        let mut world = plant_with(&[Ids::ByMessage]);
+        world.poll(B, 0);
+        world.inject(Fault::CutLink(B, C), if is_healed { ms(500) } else { FOR_GOOD });
+        world.run_for(ms(200));
+        let first = write(&mut world, B);
+        world.run_for(ms(1_000));
+        command_again(&mut world, node, first);
+        assert_eq!(deliveries(&passes(world), first), 2, "{node} {is_healed}");
+    }
+}
+
+#[test]
+fn slow_write_leaves_no_answered_write_looking_unanswered() {
+    let mut world = plant_with(&[Ids::ByMessage]);
+    world.poll(B, 0);
+    world.inject(Fault::StallController(1), ms(300));
+    world.write(B, 1);
+    let first = write(&mut world, B);
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(100));
+    command_again(&mut world, C, first);
+    assert_eq!(deliveries(&passes(world), first), 2);
+}
+
+#[test]
+fn answer_that_left_just_before_a_loss_confirms_no_second_command() {
+    let now = Moment::Now;
+    for node in [A, B] {
+        for loss in [Fault::Kill(node, now), Fault::PowerCut(node, now), Fault::Isolate(node)] {
+            let mut world = plant_with(&[Ids::ByMessage]);
+            world.poll(node, 0);
+            world.run_for(ms(20));
+            let first = world.write(node, 0).unwrap();
+            while !world.history().requests[first].heard {
+                world.run_for(us(1));
+            }
+            world.inject(loss, FOR_GOOD);
+            let again = command_again(&mut world, C, first);
+            let history = passes(world);
+            let confirmed = 1 + usize::from(history.requests[again].heard);
+            assert_eq!(deliveries(&history, first), confirmed, "{loss:?}");
+        }
+    }
+}
+
+#[test]
+fn resend_of_a_client_that_has_long_counted_gets_its_answer() {
+    let mut world = plant(Settings::default(), 0);
+    for node in NODES.into_iter().cycle().take(900) {
+        world.poll(node, 0);
+        world.run_for(ms(1));
+    }
+    let first = write_in_flight(&mut world);
+    assert!(world.history().requests[first].counted > 256);
+    world.inject(Fault::PowerCut(B, Moment::Now), FOR_GOOD);
+    assert_eq!(runs_after_resend(world, first), 1);
+}
+
+#[test]
+fn each_try_on_one_connection_is_known_until_the_answer_has_come() {
+    on_one_cell(|mut world| {
+        let poll = world.poll(A, 0).unwrap();
+        world.run_for(ms(20));
+        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(1_400));
+        let first = world.write(A, 0).unwrap();
+        world.run_for(ms(200));
+        world.part(poll, Parting::Closes);
+        let mut tries = vec![world.resend_through(C, first).unwrap()];
+        while tries.len() < 5 {
+            world.run_for(ms(500));
+            if world.history().requests[*tries.last().unwrap()].heard {
+                break;
+            }
+            tries.push(world.resend(first).unwrap());
+        }
+        let history = passes(world);
+        let (last, earlier) = tries.split_last().unwrap();
+        assert!(history.requests[*last].heard && !earlier.is_empty());
+        assert!(earlier.iter().all(|&it| history.requests[it].replies[0].1 == Reply::Silence));
+        assert_eq!(deliveries(&history, first), 1);
+    });
+}
+
+#[test]
+fn resend_that_races_its_original_to_the_leader_is_carried_out_once() {
+    for (own, other) in [(B, C), (C, B), (B, A)] {
+        on_one_cell(|mut world| {
+            world.poll(own, 0);
+            world.run_for(ms(20));
+            world.inject(Fault::Pause(A, Moment::Now), ms(10));
+            let first = world.write(own, 0).unwrap();
+            world.run_for(ms(2));
+            world.inject(Fault::Kill(own, Moment::Now), FOR_GOOD);
+            world.run_for(ms(1));
+            world.resend_through(other, first);
+            world.run_for(ms(500));
+            assert_eq!(deliveries(&passes(world), first), 1, "{own} {other}");
+        });
+    }
+}
+
+#[test]
+fn pipeline_of_resends_is_known_though_its_first_found_no_leader() {
+    on_one_cell(|mut world| {
+        world.poll(B, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::StallController(0), ms(15));
+        let firsts = [(); 2].map(|()| world.write(B, 0).unwrap());
+        world.run_for(ms(5));
+        world.inject(Fault::Kill(B, Moment::Now), ms(50));
+        world.inject(Fault::Isolate(B), ms(500));
+        world.run_for(ms(200));
+        world.resend_through(B, firsts[0]);
+        world.run_for(ms(2_000));
+        let second = world.resend(firsts[1]).unwrap();
+        world.run_for(ms(100));
+        let history = passes(world);
+        assert!(history.requests[second].heard);
+        assert_eq!(firsts.map(|it| deliveries(&history, it)), [1, 1]);
+    });
+}
+
+#[test]
+fn resend_after_a_long_timeout_is_carried_out_once() {
+    let mut world = plant(Settings::default(), 0);
+    let first = write_in_flight(&mut world);
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(50_000));
+    assert_eq!(runs_after_resend(world, first), 1);
 }

@@ -316,8 +316,11 @@ impl Egress {
         }
         let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);
         self.deferred.insert(place, DeferredReply { write, requester, outcome: outcome.owned() });
-        let sequence = requester.origin.sequence;
-        host.reply(self.cell, requester, &Message::Withdrawn { sequence });
+        // The word would let its station be told that the command never ran.
+        if outcome != Outcome::Dropped(DropReason::Duplicate) {
+            let sequence = requester.origin.sequence;
+            host.reply(self.cell, requester, &Message::Withdrawn { sequence });
+        }
     }
 
     fn reply_to_write(

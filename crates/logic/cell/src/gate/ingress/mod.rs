@@ -4,29 +4,31 @@
 //! its connection's [order](order). A write goes on to the leader through the [`Relay`], and
 //! a poll goes by itself.
 
+mod handing;
 mod order;
 mod relay;
 mod resends;
+mod sequences;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Origin, Record, Topic, WallTime, WriteRef};
+use qgate_chain::{DropReason, Record, Topic, WallTime, WriteRef};
 use qgate_consensus::wire::{self};
-use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, Log, PEERS, PeerIndex, micros};
+use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, micros};
 use qgate_prefetch::prefetch_all;
 
 use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
 use self::relay::Relay;
-use self::resends::{Resends, Screening};
+use self::resends::{Knowledge, Resends, Screening};
 use super::egress::Controllers;
 use super::route::Route;
 use super::untold::Untold;
 use crate::dispatch::{Asker, Requester};
 use crate::host::{Host, Input};
 use crate::report::Counters;
-use crate::request::{Access, Event, LoggedResend, Pdu, Reply, Request, Ticket};
-use crate::slab::{Handle, OpenPoll, Outgoing};
+use crate::request::{Access, Event, Pdu, Reply, Request, Ticket};
+use crate::slab::{Doubt, Handle, OpenPoll, Outgoing};
 use crate::wire::{Message, Proposal, RelayedPoll};
 
 /// A note's text is cut to this length.
@@ -37,6 +39,7 @@ pub(crate) struct Ingress {
     order: ConnectionOrder,
     polls: u64,
     polls_unanswered: u64,
+    has_had_leader: bool,
     pub(in crate::gate) relay: Relay,
     /// Of the unreported writes.
     pub(in crate::gate) untold: Untold,
@@ -56,6 +59,7 @@ impl Ingress {
             order: ConnectionOrder::new(),
             polls: 0,
             polls_unanswered: 0,
+            has_had_leader: false,
             relay: Relay::new(cell, now, first_sequence),
             untold: Untold::new(),
             resends: Resends::default(),
@@ -100,7 +104,7 @@ impl Ingress {
         if self.resends.must_screen(access, request) {
             self.resends.wait(now, access, request);
         } else {
-            self.admit(host, controllers, access, request, now);
+            self.admit(host, controllers, (access, Doubt::NONE), request, now);
         }
     }
 
@@ -153,8 +157,8 @@ impl Ingress {
     /// Takes the end of a request from the node that it went to.
     pub(in crate::gate) fn handle_reply(&mut self, host: &mut Host, reply: Message<'_>) {
         match reply {
-            Message::WriteReply { sequence, outcome, .. } => {
-                self.relay.end_write(host, sequence, outcome);
+            Message::WriteReply { sequence, write, outcome } => {
+                self.relay.end_write(host, sequence, write.map_or(0, |it| it.index), outcome);
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
             // A poll that has gone another way since `term` waits for that way's answer.
@@ -169,40 +173,6 @@ impl Ingress {
             }
             _ => unreachable!("it's no reply"),
         }
-    }
-
-    /// Notes that the stations have been handed all replies so far, and has the peers told.
-    pub(crate) fn handle_replies_sent(&mut self, host: &mut Host, consensus: &Consensus) {
-        if self.relay.advance_reported() {
-            for peer in PEERS {
-                host.report(consensus.peer_id(peer), self.cell.number, self.relay.reported());
-            }
-        }
-    }
-
-    /// Takes a peer's word that it has replied to all its writes before `first_unreported`.
-    pub(crate) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
-        self.resends.handle_reported(peer, first_unreported);
-    }
-
-    /// Keeps an answer for the next resend, on whichever node that arrives.
-    pub(crate) fn handle_unheard(&mut self, resend: LoggedResend) {
-        self.resends.handle_unheard(resend);
-        self.untold.restart(PEERS);
-    }
-
-    /// Tells `peer` of some more of the unreported writes.
-    pub(in crate::gate) fn write_unreported(
-        &mut self,
-        now: Instant,
-        log: &Log,
-        peer: PeerIndex,
-        out: &mut Vec<u8>,
-    ) {
-        self.untold.write(self.cell, peer, out, |from| {
-            let rest = self.resends.unreported_from(now, log, from);
-            rest.map(|it| (it.write.index, Message::Unreported(it)))
-        });
     }
 
     /// Whether a request waits until it's known not to be a resend.
@@ -254,11 +224,12 @@ impl Ingress {
         while out.len() < limit
             && let Some(handle) = self.relay.next_outgoing()
         {
-            let Outgoing { deadline, ref body, condition, slot, device } =
+            let Outgoing { deadline, ref body, condition, unseen_from, slot, device } =
                 host.records[handle].record;
             let arrival = leader.convert(deadline.arrival);
             let deadline = deadline.at(host.instant()).map(|at| leader.convert(at));
-            let proposal = Proposal { term, condition, deadline, arrival, slot, device, body };
+            let proposal =
+                Proposal { term, condition, deadline, arrival, unseen_from, slot, device, body };
             wire::put_message(out, self.cell, &Message::Propose(proposal));
         }
     }
@@ -270,22 +241,34 @@ impl Ingress {
         consensus: &Consensus,
         controllers: &Controllers,
     ) {
-        let is_informed = self.is_informed(consensus);
+        let has_ended = |peer| host.link(consensus.peer_id(peer)).liveness.has_ended();
+        let knowledge = if self.is_informed(consensus) {
+            Knowledge::Informed
+        } else if self.has_had_leader && PEERS.into_iter().any(has_ended) {
+            Knowledge::Unchanged
+        } else {
+            Knowledge::Lacking
+        };
         let mut connections = BTreeMap::new();
         self.resends.swap_waiting(&mut connections);
         connections.retain(|_, requests| {
-            while let Some(waiting) = requests.front_mut() {
+            while let Some(waiting) = requests.front() {
                 let controller = &controllers[waiting.request().controller.slot].config;
                 let screening =
-                    self.resends.screen(host, consensus.log(), is_informed, controller, waiting);
+                    self.resends.screen(host, consensus.log(), knowledge, controller, requests);
+                let waiting = &requests[0];
                 let (access, request) = (waiting.access, waiting.request());
                 match screening {
-                    Screening::New => {
-                        self.admit(host, controllers, access, &request, waiting.since)
+                    Screening::New(doubt) => {
+                        self.admit(host, controllers, (access, doubt), &request, waiting.since)
                     }
                     Screening::Resend { of, answer } => {
-                        let handle = relay::keep_write(host, &request, controller);
+                        let handle = relay::keep_write(host, &request, controller, Doubt::NONE);
                         self.relay.push_resend(host, handle, of, answer);
+                    }
+                    Screening::Duplicate => {
+                        let handle = relay::keep_write(host, &request, controller, Doubt::NONE);
+                        self.relay.push_duplicate(host, handle);
                     }
                     Screening::Wait => return true,
                 }
@@ -297,14 +280,18 @@ impl Ingress {
     }
 
     /// Has all that is under way sent again, since the old route may have lost it.
-    pub(in crate::gate) fn reroute(&mut self, route: Route) {
+    pub(in crate::gate) fn reroute(&mut self, now: Instant, route: Route) {
+        self.has_had_leader |= route.has_leader();
         self.order.reroute();
-        self.relay.reroute(route);
+        self.relay.reroute(now, route);
     }
 
     /// Notes whether the node is without a quorum, as far as it can tell.
     pub(in crate::gate) fn set_stranded(&mut self, host: &mut Host, is_stranded: bool) {
         self.order.set_stranded(is_stranded, host.next_turn());
+        if is_stranded {
+            self.relay.handle_stranded(host.instant());
+        }
     }
 
     /// Deals with all that has run out of time.
@@ -317,6 +304,8 @@ impl Ingress {
             links.any(|link| link.liveness.is_alive() && link.incarnation() == Some(incarnation))
         };
         self.resends.sweep(host.instant(), is_running);
+        self.vouch(host, consensus);
+        self.tell_of_answers(host, consensus);
     }
 
     /// Gives back the room that a flood took.
@@ -358,13 +347,14 @@ impl Ingress {
         &mut self,
         host: &mut Host,
         controllers: &Controllers,
-        access: Access,
+        (access, doubt): (Access, Doubt),
         request: &Request<'_>,
         since: Instant,
     ) {
         if access == Access::Refused {
             self.relay.count_refused(host.now.wall, 1);
-            let reply = Reply::Dropped(DropReason::Overload);
+            let reply =
+                if doubt.is_silent { Reply::Silence } else { Reply::Dropped(DropReason::Overload) };
             return host.events.push_back(Event::Reply {
                 ticket: request.ticket,
                 reply,
@@ -373,7 +363,7 @@ impl Ingress {
         }
         let (turn, controller) = (host.next_turn(), &controllers[request.controller.slot].config);
         if access != Access::Poll {
-            let write = (turn, relay::keep_write(host, request, controller));
+            let write = (turn, relay::keep_write(host, request, controller, doubt));
             return self.order.push_write(write, access, request, since, controller);
         }
         self.polls += 1;

@@ -103,8 +103,8 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         ),
         DropReason::AddressMoved => ("the address had moved to another node", failover),
         DropReason::Duplicate => (
-            "another resend of the write got its answer",
-            "The write itself was carried out. Give the station a longer timeout.",
+            "it may have resent a write that was carried out",
+            "Look for the earlier write with the same id in the log, to see whether the command ran.",
         ),
     }
 }

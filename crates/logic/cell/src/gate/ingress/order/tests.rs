@@ -51,6 +51,7 @@ impl Rig {
             early_ms: 0,
             earlier: 1,
             first_transaction: 0,
+            counted: 0,
             epoch: None,
             pdu,
         };

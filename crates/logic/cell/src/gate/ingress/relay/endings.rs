@@ -7,9 +7,10 @@ use std::time::Duration;
 use qgate_chain::{DropReason, Origin, Outcome, Summary};
 use qgate_consensus::MEMORY;
 
+use super::answers::Ending;
 use super::{EXPIRED_MAX, Listed, Relay};
 use crate::host::Host;
-use crate::request::{Event, LoggedResend, Reply, Ticket};
+use crate::request::{Event, Offer, Offered, Reply};
 use crate::slab::{Awaits, Pending};
 
 /// A long backlog is swept less often, so that sweeping takes little of a core.
@@ -17,36 +18,31 @@ const SWEEP_GAP_PER_REQUEST: Duration = Duration::from_micros(10);
 
 impl Relay {
     /// Notes that the record at `index` is committed, in case it's one of this node's. If it's a
-    /// resend, `repeats` is the index of its original.
+    /// resend, `repeats` is the index of its original. Returns an answer that nobody waits for.
     pub(in crate::gate) fn handle_committed(
         &mut self,
         host: &mut Host,
         index: u64,
         Origin { incarnation, sequence }: Origin,
         repeats: Option<u64>,
-    ) {
-        if incarnation != host.identity.incarnation {
-            return;
-        }
-        let Some(place) = self.place_of(sequence) else { return };
+    ) -> Option<Offered> {
+        let place = self.place_of(sequence).filter(|_| incarnation == host.identity.incarnation)?;
         if host.records[self.pending[place].handle].awaits_outcome() {
-            return self.committed.push_back((index, sequence));
+            self.committed.push_back((index, sequence));
+            return None;
         }
-        let Pending { ticket, awaits, .. } = host.records.remove(self.pending.remove(place).handle);
-        let Awaits::Resend { answer } = awaits else { return };
-        let reply = if let Some(of) = repeats {
-            let connection = ticket.map(|it| it.connection);
-            let resend = LoggedResend { connection, cell: self.cell, index, of };
-            host.events.push_back(Event::Resent(resend));
-            self.counters.resends += 1;
-            Reply::Answer(answer[..].into())
-        } else {
-            self.counters.dropped[DropReason::Duplicate as usize] += 1;
-            Reply::Dropped(DropReason::Duplicate)
+        let write = host.records.remove(self.pending.remove(place).handle);
+        let Awaits::Resend { answer } = &write.awaits else { return None };
+        let Some(of) = repeats else {
+            self.end_dropped(host, sequence, &write, DropReason::Duplicate);
+            return None;
         };
-        if let Some(ticket) = ticket {
-            self.reply_to_write(host, sequence, ticket, reply, None);
-        }
+        self.counters.resends += 1;
+        let (answer, subject) = (answer[..].into(), Offered::Resend { index, of });
+        let Some(ticket) = write.ticket else { return Some(subject) };
+        let offer = Offer { ticket, answer, waited: None, cell: self.cell, subject };
+        self.emit(host, sequence, Event::Offer(Box::new(offer)));
+        None
     }
 
     /// Takes a write's outcome from the chain, if it's final. The leader's reply may have been lost.
@@ -60,15 +56,16 @@ impl Relay {
             && let Ok(place) = self.committed.binary_search_by_key(&index, |&(index, _)| index)
         {
             let (_, sequence) = self.committed.remove(place).expect("it was just found");
-            self.end_write(host, sequence, outcome);
+            self.end_write(host, sequence, index, outcome);
         }
     }
 
-    /// Ends a write whose record is committed. Does nothing if it has ended already.
+    /// Ends a write whose record is committed at `index`. Does nothing if it has ended already.
     pub(in crate::gate) fn end_write(
         &mut self,
         host: &mut Host,
         sequence: u64,
+        index: u64,
         outcome: Outcome<&[u8]>,
     ) {
         let awaits_it = |&place: &usize| host.records[self.pending[place].handle].awaits_outcome();
@@ -76,19 +73,17 @@ impl Relay {
             return self.end_abandoned(sequence, outcome);
         };
         let write = host.records.remove(self.pending.remove(place).handle);
-        let (reply, waited) = match outcome {
+        let (answer, waited) = match outcome {
+            Outcome::Dropped(reason) => return self.end_dropped(host, sequence, &write, reason),
             Outcome::Forwarded { answer, waited_us } => {
-                let answer = answer.pdu(write.pdu()).map(|pdu| Reply::Answer(pdu.into()));
-                (answer.unwrap_or(Reply::Silence), Some(Duration::from_micros(waited_us.into())))
+                (answer.pdu(write.pdu()), Some(Duration::from_micros(waited_us.into())))
             }
-            Outcome::Dropped(reason) => {
-                self.counters.dropped[reason as usize] += 1;
-                (Reply::Dropped(reason), None)
-            }
-            Outcome::InDoubt => (Reply::Silence, None),
+            Outcome::InDoubt => (None, None),
         };
-        if let Some(ticket) = write.ticket {
-            self.reply_to_write(host, sequence, ticket, reply, waited);
+        let Some(ending) = Ending::of(sequence, &write, waited) else { return };
+        match answer {
+            Some(answer) => self.answer(host, (ending, index), answer.into()),
+            None => self.give_silence(host, ending),
         }
     }
 
@@ -114,12 +109,15 @@ impl Relay {
         self.pending.retain(|Listed { sequence, handle, proposals, is_awaited }| {
             let (origin, pending) = (host.origin(*sequence), &mut host.records[*handle]);
             let (deadline, awaits_outcome) = (pending.record.deadline, pending.awaits_outcome());
-            let mut reply = (pending.reply_by <= now).then_some(Reply::Silence);
+            let mut end = (pending.reply_by <= now).then_some(None);
             if let (true, 0, Err(reason)) = (awaits_outcome, proposals, deadline.at(now)) {
                 counters.dropped[reason as usize] += 1;
-                (pending.awaits, reply) = (Awaits::Commit, Some(Reply::Dropped(reason)));
+                (pending.awaits, end) = (Awaits::Commit, Some(Some(pending.refusal(reason))));
             }
-            replies.extend(reply.and_then(|it| Some((*sequence, pending.ticket.take()?, it))));
+            if let Some(refusal) = end {
+                replies.extend(Ending::of(*sequence, pending, None).map(|it| (it, refusal)));
+                pending.ticket = None;
+            }
             *is_awaited = pending.ticket.is_some();
             let is_logged = chain.has_reached(origin);
             self.expired += usize::from(deadline.cutoff <= now && !is_logged);
@@ -133,9 +131,13 @@ impl Relay {
             }
             is_kept
         });
-        for (sequence, ticket, reply) in replies {
-            self.reply_to_write(host, sequence, ticket, reply, None);
+        for (ending, refusal) in replies {
+            match refusal {
+                Some(reply) => self.refuse(host, ending, reply),
+                None => self.give_silence(host, ending),
+            }
         }
+        self.sweep_answers(host);
         self.abandoned.retain(|&(_, until)| now < until);
         let mut committed = std::mem::take(&mut self.committed);
         committed.retain(|&(_, it)| self.place_of(it).or(self.place_of_abandoned(it)).is_some());
@@ -146,17 +148,6 @@ impl Relay {
                 self.push_record(host, |origin| refusals.record(origin));
             }
         }
-    }
-
-    pub(in crate::gate) fn reported(&self) -> u64 {
-        self.reported
-    }
-
-    /// Notes that all replies so far have been handed over, and says whether that is news.
-    pub(in crate::gate) fn advance_reported(&mut self) -> bool {
-        let mut rest = self.pending[self.place_from(self.reported)..].iter();
-        let first = rest.find(|it| it.is_awaited).map_or(self.next_sequence, |it| it.sequence);
-        std::mem::replace(&mut self.reported, first) < first
     }
 
     fn end_abandoned(&mut self, sequence: u64, outcome: Outcome<&[u8]>) {
@@ -172,19 +163,18 @@ impl Relay {
         self.abandoned.binary_search_by_key(&sequence, |&(sequence, _)| sequence).ok()
     }
 
-    fn reply_to_write(
-        &mut self,
-        host: &mut Host,
-        sequence: u64,
-        ticket: Ticket,
-        reply: Reply,
-        waited: Option<Duration>,
-    ) {
-        // A broadcast never gets an answer, so it is over once it has been forwarded.
-        if reply != Reply::Silence || ticket.unit == 0 && waited.is_some() {
-            self.ended.push((ticket.connection, sequence));
+    fn end_dropped(&mut self, host: &mut Host, sequence: u64, write: &Pending, reason: DropReason) {
+        self.counters.dropped[reason as usize] += 1;
+        let Some(ending) = Ending::of(sequence, write, None) else { return };
+        if reason == DropReason::Duplicate {
+            self.duplicates.push((ending.ticket, write.pdu().into()));
         }
-        host.events.push_back(Event::Reply { ticket, reply, waited });
-        host.replied.push(self.cell.number);
+        self.refuse(host, ending, write.refusal(reason));
+    }
+
+    /// Replies to a write that will never reach its controller.
+    fn refuse(&mut self, host: &mut Host, Ending { sequence, ticket, .. }: Ending, reply: Reply) {
+        self.ended.push((ticket.connection, sequence));
+        self.emit(host, sequence, Event::Reply { ticket, reply, waited: None });
     }
 }

@@ -4,6 +4,7 @@
 //! and under the same id, to each new leader. That holds after its deadline too, which is how
 //! writes refused for lack of a quorum come to be logged as dropped.
 
+mod answers;
 mod endings;
 mod forbidden;
 mod refusals;
@@ -13,20 +14,24 @@ use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
 use qgate_prefetch::{prefetch, prefetch_all};
 use smallvec::SmallVec;
 
+use self::answers::HeldAnswer;
 use self::forbidden::ForbiddenBudget;
 use self::refusals::Refusals;
+use super::sequences::Sequences;
 use crate::config::ControllerConfig;
 use crate::gate::route::Route;
 use crate::host::Host;
 use crate::report::Counters;
-use crate::request::{Event, Reply, Request, Ticket};
-use crate::slab::{Awaits, Body, Deadline, Handle, Outgoing, Pending, Slab};
+use crate::request::{Event, Pdu, Request, Ticket};
+use crate::slab::{Awaits, Body, Deadline, Doubt, Handle, Ids, Outgoing, Pending, Slab};
 use crate::wire::Condition;
 
 /// Writes of one cell that a node keeps at a time.
 const PENDING_MAX: usize = 1 << 14;
 /// Expired writes of one cell that a node keeps for a quorum to return. It only counts the rest.
 const EXPIRED_MAX: usize = 1024;
+/// A client that has counted its ids on this far has neither fixed ids nor a counter of one byte.
+const COUNTED_MIN: u32 = 256;
 
 pub(in crate::gate) struct Relay {
     cell: CellKey,
@@ -48,8 +53,19 @@ pub(in crate::gate) struct Relay {
     sweep_at: Instant,
     forbidden: ForbiddenBudget,
     refusals: Option<Refusals>,
-    /// The stations have been handed the replies to all writes below this sequence.
-    reported: u64,
+    /// The writes whose stations have been handed their replies, as the peers are told.
+    replied: Sequences,
+    /// Those whose replies the node has yet to hand over.
+    unsent: SmallVec<[u64; 2]>,
+    held: Vec<HeldAnswer>,
+    /// The writes whose repeats are owed their answers, and until when.
+    owed: Vec<(u64, Instant)>,
+    untold_owed: Vec<u64>,
+    /// The frames that the leader has dropped as duplicates, and that may be tried again.
+    duplicates: Vec<(Ticket, Pdu)>,
+    rerouted_at: Instant,
+    /// When the node was last without a quorum.
+    stranded_at: Instant,
     counters: Counters,
 }
 
@@ -65,6 +81,8 @@ struct Listed {
 
 impl Relay {
     pub(super) fn new(cell: CellKey, now: Instant, first_sequence: u64) -> Self {
+        let mut replied = Sequences::default();
+        replied.insert(0..first_sequence);
         Self {
             cell,
             route: Route::Waiting { since: now },
@@ -78,7 +96,14 @@ impl Relay {
             sweep_at: now,
             forbidden: ForbiddenBudget::new(),
             refusals: None,
-            reported: first_sequence,
+            replied,
+            unsent: SmallVec::new(),
+            held: Vec::new(),
+            owed: Vec::new(),
+            untold_owed: Vec::new(),
+            duplicates: Vec::new(),
+            rerouted_at: now,
+            stranded_at: now,
             counters: Counters::default(),
         }
     }
@@ -93,16 +118,29 @@ impl Relay {
 
     pub(super) fn prefetch(&self) {
         prefetch_all!(self.route, self.pending, self.next_sequence, self.cursor, self.ended);
-        prefetch_all!(self.expired, self.reported, self.counters.writes);
+        prefetch_all!(self.expired, self.replied, self.unsent, self.counters.writes);
+        prefetch_all!(self.held, self.untold_owed, self.duplicates, self.rerouted_at);
     }
 
     pub(super) fn prefetch_buffers(&self, host: &Host) {
         self.pending.first().inspect(|oldest| host.records.prefetch(oldest.handle));
     }
 
-    pub(super) fn reroute(&mut self, route: Route) {
-        self.route = route;
-        self.cursor = 0;
+    pub(super) fn reroute(&mut self, now: Instant, route: Route) {
+        (self.route, self.cursor, self.rerouted_at) = (route, 0, now);
+        self.held.iter_mut().for_each(|it| it.is_asked = false);
+    }
+
+    pub(super) fn handle_stranded(&mut self, now: Instant) {
+        self.stranded_at = now;
+    }
+
+    pub(super) fn has_news_of_answers(&self) -> bool {
+        !(self.held.is_empty() && self.untold_owed.is_empty() && self.duplicates.is_empty())
+    }
+
+    pub(super) fn next_duplicate(&mut self) -> Option<(Ticket, Pdu)> {
+        self.duplicates.pop()
     }
 
     pub(super) fn next_sequence(&self) -> u64 {
@@ -124,6 +162,7 @@ impl Relay {
     pub(super) fn is_idle(&self, host: &Host) -> bool {
         let is_over = |it: &Listed| !it.is_awaited && host.records[it.handle].awaits_outcome();
         self.pending.iter().all(is_over)
+            && self.held.is_empty()
             && self.expired == 0
             && self.refusals.is_none()
             && !self.forbidden.has_count()
@@ -161,14 +200,22 @@ impl Relay {
         self.counters.writes += 1;
         self.counters.dropped[reason as usize] += 1;
         self.drop_at_once(host, handle, reason);
-        let (now, write) = (host.instant(), &mut host.records[handle]);
+        let (now, write) = (host.instant(), &host.records[handle]);
         if !self.has_room_for_write() || !self.forbidden.admit(now, write.record.body.len()) {
             return self.forbidden.count(host.records.remove(handle).time);
         }
-        (write.record.deadline, write.record.condition) =
-            (Deadline::passed(reason), Condition::None);
-        write.awaits = Awaits::Commit;
-        self.list_write(host, handle);
+        self.list_dropped(host, handle, reason);
+    }
+
+    /// Drops a write that may be a resend, and has no answer to give it.
+    pub(super) fn push_duplicate(&mut self, host: &mut Host, handle: Handle<Pending>) {
+        self.drop_at_once(host, handle, DropReason::Duplicate);
+        if !self.has_room_for_write() {
+            return self.count_refused(host.records.remove(handle).time, 1);
+        }
+        self.counters.writes += 1;
+        self.counters.dropped[DropReason::Duplicate as usize] += 1;
+        self.list_dropped(host, handle, DropReason::Duplicate);
     }
 
     pub(super) fn share_disk_among(&mut self, cells: u32) {
@@ -255,6 +302,12 @@ impl Relay {
     pub(super) fn shrink(&mut self) {
         self.abandoned.shrink();
         self.committed.shrink();
+        self.replied.shrink();
+        self.unsent.shrink_to_fit();
+        self.held.shrink_to(4);
+        self.owed.shrink_to_fit();
+        self.untold_owed.shrink_to_fit();
+        self.duplicates.shrink_to_fit();
     }
 
     /// Frees all its records, since their cell is being removed.
@@ -280,7 +333,17 @@ impl Relay {
     fn drop_at_once(&mut self, host: &mut Host, handle: Handle<Pending>, reason: DropReason) {
         let ticket = host.records[handle].ticket.take().expect("its station waits");
         self.ended.push((ticket.connection, self.next_sequence));
-        host.events.push_back(Event::Reply { ticket, reply: Reply::Dropped(reason), waited: None });
+        let reply = host.records[handle].refusal(reason);
+        host.events.push_back(Event::Reply { ticket, reply, waited: None });
+    }
+
+    /// Keeps a write that is only to be logged.
+    fn list_dropped(&mut self, host: &mut Host, handle: Handle<Pending>, reason: DropReason) {
+        let write = &mut host.records[handle];
+        (write.record.deadline, write.record.condition) =
+            (Deadline::passed(reason), Condition::None);
+        write.awaits = Awaits::Commit;
+        self.list_write(host, handle);
     }
 
     /// Gives a write the next sequence.
@@ -302,6 +365,7 @@ pub(super) fn keep_write(
     host: &mut Host,
     request: &Request<'_>,
     controller: &ControllerConfig,
+    Doubt { unseen_from, is_silent }: Doubt,
 ) -> Handle<Pending> {
     let Request { ticket, station, station_name, denied, arrival, early_ms, pdu, .. } = *request;
     let (Ticket { unit, transaction, .. }, time) = (ticket, arrival.wall);
@@ -320,6 +384,7 @@ pub(super) fn keep_write(
     let cutoff = arrival.instant + controller.timing().cutoff();
     let record = Outgoing {
         deadline: Deadline { cutoff, arrival: request.came_at, reason: DropReason::NoQuorum },
+        unseen_from,
         slot: request.controller.slot,
         device: controller.id,
         body: encode(host, &Record::Write(write)),
@@ -332,6 +397,12 @@ pub(super) fn keep_write(
         record,
         time,
         pdu_len: pdu.len() as u16,
+        ids: match request.counted {
+            _ if !resendable => Ids::Opening,
+            ..COUNTED_MIN => Ids::Unproved,
+            _ => Ids::Counting,
+        },
+        is_silent,
     })
 }
 

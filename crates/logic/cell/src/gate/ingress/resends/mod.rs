@@ -1,168 +1,217 @@
 //! Recognises a station's resend of a write whose answer was lost with a node.
 //!
 //! On a healthy cell every frame is a new command, and nothing is kept here. A node tells its peers
-//! how far it has handed replies to its stations. When it's lost, its later writes are
-//! *unreported*, and only these can be resent.
+//! which writes it has replied to. When it's lost, the rest are *unreported*, and only these can be
+//! resent. A frame that repeats one is never carried out. It gets the first answer if there is
+//! proof that no other command has had that, which [`Handing`] tracks, and silence otherwise.
+//!
+//! The node of arrival [screens](screening) a frame against its own copy of the log, and the leader
+//! [checks](twins) what that copy lacked.
 //!
 //! Several frames can be resends of one write at once, on different nodes. The leader gives the
 //! answer to the first that it logs, and drops the others. If that frame's connection has closed by
-//! the commit, its node tells the peers, and the answer is there for the next resend.
+//! the commit, its node withholds the answer and tells the peers, who keep it for the next resend.
 
 mod peer_writes;
 mod screening;
+mod twins;
+mod unreported;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{Origin, Outcome, Record, Write, WriteRef, WriteVersion};
+use qgate_chain::{Origin, Outcome, Record, Write, WriteRef};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros, third};
 use qgate_prefetch::{prefetch, prefetch_all};
 
-use self::peer_writes::{PeerWrites, index_before, is_from};
-pub(super) use self::screening::Screening;
-use self::screening::{NextResend, Waiting};
-use crate::request::LoggedResend;
-use crate::wire::UnreportedWrite;
-
-/// More than a cell forwards while one write awaits its answer. Past it, the oldest are forgotten.
-const UNREPORTED_MAX: usize = 4096;
+use self::peer_writes::{PeerWrites, Reports, index_before, is_resendable};
+pub(super) use self::screening::{Knowledge, Screening};
+use self::screening::{Tries, Waiting};
+use self::twins::Openers;
+use self::unreported::{Resent, Unreported, UnreportedWrites};
+use crate::wire::{Handing, UnreportedWrite};
 
 #[derive(Default)]
 pub(in crate::gate) struct Resends {
     peers: [PeerWrites; 2],
     losses: Vec<Loss>,
-    unreported: BTreeMap<WriteRef, Unreported>,
-    /// This node's connections on which a later frame than the first may be a resend, and until when.
-    resending: BTreeMap<u64, (NextResend, Instant)>,
+    unreported: UnreportedWrites,
+    /// This node's connections on which a later frame than the first may be a resend.
+    resending: BTreeMap<u64, Tries>,
+    openers: Openers,
     /// How much of the log has been searched for unreported writes and their outcomes.
     searched: u64,
-    /// The lowest index whose answer that search has found since the peers were told.
-    first_answered: Option<u64>,
+    /// The lowest index of which more has become known since the peers were told.
+    first_changed: Option<u64>,
     /// For each peer, whether `unreported` has gained anything since it was last told all of it.
     has_news: [bool; 2],
+    /// Whether [`Self::vouch`] has yet to look at some of the unreported writes.
+    may_vouch: bool,
     /// By connection, a frame that may be a resend, and the requests behind it.
     waiting: BTreeMap<u64, VecDeque<Waiting>>,
 }
 
 /// A peer's process that has been lost.
 struct Loss {
-    /// Its first unreported write.
-    first: Origin,
+    reports: Reports,
     /// The other peer's process at that time.
     witness: Option<u64>,
+    /// Its writes that turn up in the log before this were under way at the loss.
+    under_way_until: Instant,
     /// When its writes can no longer be resent.
     until: Instant,
 }
 
-struct Unreported {
-    body: Box<[u8]>,
-    /// Saves a search from decoding each body.
-    transaction: u16,
-    /// The controller's, once the log has it.
-    answer: Option<Box<[u8]>>,
-    until: Instant,
-    /// The index of its newest `Resend` record, or 0.
-    last_resend: u64,
-    /// When this node came upon that record.
-    resent_at: Instant,
-    /// The index of its newest `Resend` record whose answer found the connection closed, or 0.
-    unheard: u64,
-}
-
 impl Resends {
     pub(super) fn prefetch(&self) {
-        prefetch_all!(self.waiting, self.resending);
+        prefetch_all!(self.waiting, self.resending, self.openers);
     }
 
     pub(super) fn prefetch_reports(&self) {
         prefetch(&self.peers);
+        prefetch(&self.unreported);
     }
 
-    pub(super) fn handle_reported(&mut self, peer: PeerIndex, first_unreported: Origin) {
+    /// Takes a peer's word that it has replied to its writes with these sequences.
+    pub(super) fn handle_reported(&mut self, peer: PeerIndex, process: u64, replied: Range<u64>) {
         // A peer that was running all along has seen any true loss, and tells of its writes. A node
         // that comes back from a cut would otherwise take all that it has missed for unreported.
-        let process = first_unreported.incarnation;
-        if self.peers[peer].is_lost && self.losses.iter().any(|it| it.first.incarnation == process)
-        {
-            self.losses.retain(|it| it.first.incarnation != process && it.witness != Some(process));
+        if self.peers[peer].is_lost && self.losses.iter().any(|it| it.reports.process == process) {
+            self.losses.retain(|it| it.reports.process != process && it.witness != Some(process));
         }
-        self.peers[peer].handle_reported(first_unreported);
+        let news = self.peers[peer].handle_reported(process, replied);
+        for write in self.unreported.of(process, news) {
+            match self.unreported.get(write).is_some_and(|it| it.was_under_way) {
+                true => self.learn(write, Handing::Possible),
+                false => self.unreported.remove(write),
+            }
+        }
+    }
+
+    /// Notes that a node is about to hand a write's answer to its station.
+    pub(in crate::gate) fn handle_answering(&mut self, write: Origin) {
+        let of_peers = self.peers.iter_mut().filter_map(|it| it.reports.as_mut());
+        let all = of_peers.chain(self.losses.iter_mut().map(|it| &mut it.reports));
+        all.for_each(|reports| reports.handle_answering(write));
+        self.learn_of(write, Handing::Possible);
+    }
+
+    /// Takes a node's word that a repeat of one of its writes is owed the answer.
+    pub(in crate::gate) fn handle_owed(&mut self, write: Origin) {
+        self.learn_of(write, Handing::Owed);
     }
 
     /// Finds the unreported writes of a peer's process that has been lost.
     pub(in crate::gate) fn handle_lost(
         &mut self,
-        now: Instant,
+        (now, deadline): (Instant, Duration),
         log: &Log,
         peer: PeerIndex,
         process: u64,
     ) {
-        let witness = self.peers[third(peer)].first_unreported.map(|it| it.incarnation);
+        let witness = self.peers[third(peer)].process();
         let peer = &mut self.peers[peer];
-        if let Some(first) = peer.first_unreported.filter(|it| it.incarnation == process)
-            && !std::mem::replace(&mut peer.is_lost, true)
-        {
-            self.losses.push(Loss { first, witness, until: now + RESEND_WINDOW });
-            self.searched = self.searched.min(index_before(log, first, 0));
+        if let Some(reports) = peer.current().filter(|it| it.process == process).cloned() {
+            peer.is_lost = true;
+            self.searched = self.searched.min(index_before(log, reports.first_unreported(), 0));
+            let (under_way_until, until) = (now + deadline, now + RESEND_WINDOW);
+            self.losses.push(Loss { reports, witness, under_way_until, until });
             self.follow_log(now, log);
         }
     }
 
-    /// Takes a peer's word of an unreported write, which this node's log may lack.
+    /// Has a leader whose term began at index `from` vouch for the answers that it never cleared.
+    pub(in crate::gate) fn vouch(&mut self, from: u64) {
+        if std::mem::take(&mut self.may_vouch) {
+            let is_lost = |write| self.losses.iter().any(|it| it.reports.is_unreported(write));
+            let own = self.unreported.from(from).filter(|(_, it)| is_lost(it.origin));
+            for write in Vec::from_iter(own.map(|(write, _)| write)) {
+                self.learn(write, Handing::Uncleared);
+            }
+        }
+    }
+
+    /// Takes a peer's word of an unreported write, which this node's log may lack. `own` says what
+    /// this process knows of the write's answer, if the write is its own.
     pub(in crate::gate) fn handle_unreported(
         &mut self,
         now: Instant,
         told: UnreportedWrite<'_>,
+        own: impl FnOnce(Origin) -> Option<Handing>,
     ) -> Result<(), PacketError> {
-        let Record::Write(Write { transaction, .. }) = Record::decode(told.body)? else {
+        let Record::Write(write) = Record::decode(told.body)? else {
             return Err(PacketError::Misbehaved("only a write can be unreported"));
         };
-        let remaining = Duration::from_micros(told.remaining_us.into()).min(RESEND_WINDOW);
-        if !self.unreported.contains_key(&told.write) {
+        let (origin, own) = (write.origin, own(write.origin));
+        let is_known_better = own.is_some()
+            || self.peers.iter().filter_map(PeerWrites::current).any(|it| it.is_unreported(origin))
+            || self.reports().any(|it| it.has_replied(origin));
+        if is_known_better && !told.was_under_way {
+            return Ok(());
+        }
+        if self.unreported.get(told.write).is_none() {
             self.searched = self.searched.min(told.write.index);
         }
-        let known = self.remember(told.write, told.body, transaction, now + remaining);
-        let is_news =
-            known.answer.is_none() && told.answer.is_some() || known.unheard < told.unheard;
+        let until = now + Duration::from_micros(told.remaining_us.into()).min(RESEND_WINDOW);
+        self.remember(told.write, Unreported::new(told.body, &write, told.was_under_way, until));
+        let Some(known) = self.unreported.get_mut(told.write) else { return Ok(()) };
+        let is_news = known.answer.is_none() && told.answer.is_some()
+            || known.unheard < told.unheard
+            || known.handing < told.handing;
         known.answer = known.answer.take().or(told.answer.map(Into::into));
         known.unheard = known.unheard.max(told.unheard);
+        known.handing = known.handing.max(told.handing);
+        known.is_told = known.is_told.map(|was| was && !is_news);
         self.has_news = self.has_news.map(|had| had || is_news);
+        self.learn(told.write, own.unwrap_or_default());
         Ok(())
     }
 
-    /// Takes back the answer of a resend whose connection had closed.
-    pub(super) fn handle_unheard(&mut self, LoggedResend { index, of, .. }: LoggedResend) {
-        for (_, it) in self.unreported.range_mut(at_index(of)) {
-            it.unheard = it.unheard.max(index);
-        }
+    /// Takes back the answer of the write at index `of` from the resend at `index`.
+    pub(super) fn handle_unheard(&mut self, index: u64, of: u64) {
+        self.unreported.at(of).for_each(|(_, it)| it.unheard = it.unheard.max(index));
+        self.note_changed(of);
     }
 
-    /// Whether the log's resends of the write at `index` all went unheard.
-    pub(in crate::gate) fn is_still_owed(&mut self, now: Instant, log: &Log, index: u64) -> bool {
+    /// Whether a leader may log a resend of the write at `index`, which `is_resent` in its log already.
+    pub(in crate::gate) fn is_owed(
+        &mut self,
+        now: Instant,
+        log: &Log,
+        index: u64,
+        is_resent: bool,
+    ) -> bool {
         self.follow_log(now, log);
-        self.unreported.range(at_index(index)).any(|(_, it)| it.went_unheard())
+        let mut listed = self.unreported.at(index);
+        listed.any(|(_, it)| it.handing.is_owed() && (!is_resent || it.went_unheard()))
     }
 
-    /// The writes from `index` on that may yet be resent, for a peer.
+    /// The writes from `index` on that may yet be resent, and that `peer` has not been told.
     pub(super) fn unreported_from<'a>(
         &'a self,
         now: Instant,
         log: &'a Log,
+        peer: PeerIndex,
         index: u64,
     ) -> impl Iterator<Item = UnreportedWrite<'a>> {
-        let rest = self.unreported.range(WriteRef { index, tag: 0 }..);
-        let may_be_resent = |&(&write, it): &(_, &Unreported)| {
-            it.is_owed(log, write, Instant::NEVER) || log.applied().is_in_doubt(write)
-        };
-        rest.filter(may_be_resent).map(move |(&write, it)| UnreportedWrite {
+        let rest = self.unreported.from(index).filter(move |(_, it)| !it.is_told[peer]);
+        let rest = rest.filter(|(write, it)| !it.was_given(log, write.index, Instant::NEVER));
+        rest.map(move |(write, it)| UnreportedWrite {
             write,
             body: &it.body,
             answer: it.answer.as_deref(),
+            handing: it.handing,
+            was_under_way: it.was_under_way,
             unheard: it.unheard,
             remaining_us: micros(it.until.since(now)),
         })
+    }
+
+    /// Notes whether `peer` knows of the writes at these indexes.
+    pub(super) fn set_told(&mut self, peer: PeerIndex, indexes: Range<u64>, is_told: bool) {
+        self.unreported.set_told(peer, indexes, is_told);
     }
 
     /// Looks through the log's new records, while there is anything to look for.
@@ -172,18 +221,22 @@ impl Resends {
             return;
         }
         for (index, entry) in (from..).zip(log.since(from)) {
-            match entry.record() {
-                Record::Write(write) => {
-                    if let Some(until) = self.resendable_until(&write) {
-                        let at = WriteRef { index, tag: entry.hash.tag() };
-                        self.remember(at, entry.body, write.transaction, until);
-                    }
+            let loss = Origin::of_write(entry.body)
+                .map(|write| self.losses.iter().find(|it| it.reports.is_unreported(write)));
+            if let Some(None) = loss {
+                continue;
+            }
+            match (entry.record(), loss.flatten()) {
+                (Record::Write(write), Some(loss)) if is_resendable(&write) => {
+                    let was_under_way = now <= loss.under_way_until;
+                    let new = Unreported::new(entry.body, &write, was_under_way, loss.until);
+                    self.remember(WriteRef { index, tag: entry.hash.tag() }, new);
                 }
-                Record::Outcomes(list) => list.for_each(|(of, it)| self.settle(log, of, it)),
-                Record::Resend { of, .. } => {
-                    for (_, it) in self.unreported.range_mut(at_index(of)) {
-                        if index > it.last_resend {
-                            (it.last_resend, it.resent_at) = (index, now);
+                (Record::Outcomes(list), _) => list.for_each(|(of, it)| self.settle(log, of, it)),
+                (Record::Resend { origin, of, .. }, _) => {
+                    for (_, it) in self.unreported.at(of) {
+                        if it.last_resend.is_none_or(|last| index > last.index) {
+                            it.last_resend = Some(Resent { index, origin, seen_at: now });
                         }
                     }
                 }
@@ -192,8 +245,8 @@ impl Resends {
         }
     }
 
-    pub(in crate::gate) fn take_first_answered(&mut self) -> Option<u64> {
-        self.first_answered.take()
+    pub(in crate::gate) fn take_first_changed(&mut self) -> Option<u64> {
+        self.first_changed.take()
     }
 
     pub(in crate::gate) fn take_news(&mut self, peer: PeerIndex) -> bool {
@@ -204,24 +257,19 @@ impl Resends {
         self.has_news = [true; 2];
         self.searched = self.searched.min(len);
         self.peers.iter_mut().for_each(|it| it.handle_truncated(len));
-        self.unreported.retain(|write, it| write.index < len || it.answer.is_some());
-        for it in self.unreported.values_mut().filter(|it| it.last_resend >= len) {
-            it.last_resend = 0;
-        }
+        self.unreported.handle_truncated(len);
     }
 
     /// Forgets what can no longer be resent. A lost process that `is_running` again replies to
     /// its later writes itself.
     pub(super) fn sweep(&mut self, now: Instant, is_running: impl Fn(u64) -> bool) {
-        self.losses.retain(|it| now < it.until && !is_running(it.first.incarnation));
+        self.losses.retain(|it| now < it.until && !is_running(it.reports.process));
         for peer in &mut self.peers {
-            peer.is_lost &= !peer.first_unreported.is_some_and(|it| is_running(it.incarnation));
+            peer.is_lost &= !peer.process().is_some_and(&is_running);
         }
-        // Those further on in the log were mostly found later.
-        while let Some(first) = self.unreported.first_entry().filter(|it| it.get().until <= now) {
-            first.remove();
-        }
-        while let Some(first) = self.resending.first_entry().filter(|it| it.get().1 <= now) {
+        self.unreported.sweep(now);
+        self.openers.sweep(now);
+        while let Some(first) = self.resending.first_entry().filter(|it| it.get().until <= now) {
             first.remove();
         }
     }
@@ -230,50 +278,87 @@ impl Resends {
         self.peers.iter_mut().for_each(PeerWrites::shrink);
     }
 
-    fn resendable_until(&self, write: &Write<'_>) -> Option<Instant> {
-        self.losses.iter().find(|it| is_resendable(write, it.first)).map(|it| it.until)
+    /// Those of running and of lost processes.
+    fn reports(&self) -> impl Iterator<Item = &Reports> {
+        let of_peers = self.peers.iter().filter_map(|it| it.reports.as_ref());
+        of_peers.chain(self.losses.iter().map(|it| &it.reports))
     }
 
-    fn remember(
-        &mut self,
-        write: WriteRef,
-        body: &[u8],
-        transaction: u16,
-        until: Instant,
-    ) -> &mut Unreported {
-        if !self.unreported.contains_key(&write) {
+    /// Whether a write's station is known to have had its answer, so that a repeat which arrived at
+    /// that time is a new command.
+    fn is_over(&self, now: Instant, log: &Log, write: WriteRef, arrival: Instant) -> bool {
+        let is_lost = |it: Resent| self.losses.iter().any(|of| of.reports.is_unreported(it.origin));
+        self.unreported.get(write).is_none_or(|it| {
+            it.until <= now
+                || it.was_given(log, write.index, arrival) && !it.last_resend.is_some_and(is_lost)
+        })
+    }
+
+    /// The unreported writes of lost nodes that have the same host, id and bytes as `frame`.
+    fn lost_twins<'a>(&'a self, frame: Key<'a>) -> impl Iterator<Item = WriteRef> {
+        let alike = self.unreported.from(0).filter(move |it| it.1.transaction == frame.transaction);
+        alike.filter(move |(_, it)| Key::of(&it.record()) == frame).map(|(write, _)| write)
+    }
+
+    /// The same of peers that seem well, once they have been searched.
+    fn open_twins<'a>(
+        &'a self,
+        log: &'a Log,
+        frame: Key<'a>,
+    ) -> impl Iterator<Item = (WriteRef, Origin)> {
+        let all = self.peers.iter().flat_map(move |it| it.with_transaction(log, frame.transaction));
+        all.filter(move |(_, it)| Key::of(it) == frame).map(|(at, write)| (at, write.origin))
+    }
+
+    fn remember(&mut self, write: WriteRef, new: Unreported) {
+        let may_be_answered = self.reports().any(|it| it.may_have_answered(new.origin));
+        self.may_vouch = true;
+        if let Some(known) = self.unreported.get_mut(write) {
+            known.was_under_way |= new.was_under_way;
+        } else if self.unreported.insert(write, new) {
             self.has_news = [true; 2];
-            if self.unreported.len() == UNREPORTED_MAX {
-                self.unreported.pop_first();
+        }
+        if may_be_answered {
+            self.learn(write, Handing::Possible);
+        }
+    }
+
+    fn learn_of(&mut self, Origin { incarnation, sequence }: Origin, handing: Handing) {
+        for write in self.unreported.of(incarnation, sequence..sequence.saturating_add(1)) {
+            self.learn(write, handing);
+        }
+    }
+
+    fn learn(&mut self, write: WriteRef, handing: Handing) {
+        if let Some(known) = self.unreported.get_mut(write).filter(|it| it.handing < handing) {
+            // The peers need not hear that an answer which nobody vouched for may have left.
+            let is_news = known.handing.is_owed() != handing.is_owed();
+            known.handing = handing;
+            if is_news {
+                self.note_changed(write.index);
             }
         }
-        let anew = || Unreported {
-            body: body.into(),
-            transaction,
-            answer: None,
-            until,
-            last_resend: 0,
-            resent_at: Instant::default(),
-            unheard: 0,
-        };
-        self.unreported.entry(write).or_insert_with(anew)
+    }
+
+    fn note_changed(&mut self, index: u64) {
+        self.unreported.at(index).for_each(|(_, it)| it.is_told = [false; 2]);
+        self.first_changed = Some(self.first_changed.map_or(index, |it| it.min(index)));
     }
 
     /// Takes the outcome of the log's write at `index`.
     fn settle(&mut self, log: &Log, index: u64, outcome: Outcome<&[u8]>) {
-        // A peer's word can be about a record that another has since replaced.
         let chain = log.applied();
         let is_in_log =
             |write| log.contains(write) || chain.is_open(write) || chain.is_in_doubt(write);
-        let mut listed = self.unreported.range_mut(at_index(index));
-        let Some((&write, known)) = listed.find(|it| is_in_log(*it.0)) else { return };
+        let Some((write, known)) = self.unreported.at(index).find(|it| is_in_log(it.0)) else {
+            return;
+        };
         match outcome {
-            Outcome::Dropped(_) => _ = self.unreported.remove(&write),
+            Outcome::Dropped(_) => self.unreported.remove(write),
             Outcome::Forwarded { answer, .. } if known.answer.is_none() => {
                 known.answer = answer.pdu(known.record().pdu).map(Into::into);
                 if known.answer.is_some() {
-                    self.first_answered =
-                        Some(self.first_answered.map_or(index, |it| it.min(index)));
+                    self.note_changed(index);
                 }
             }
             _ => {}
@@ -281,42 +366,25 @@ impl Resends {
     }
 }
 
-impl Unreported {
-    /// Whether a frame that arrived at that time may have this write's answer, if there is one.
-    fn is_owed(&self, log: &Log, write: WriteRef, arrival: Instant) -> bool {
-        let chain = log.applied();
-        let may_have_answer = self.answer.is_some() || log.lacks(write, &Outcome::<&[u8]>::InDoubt);
-        // Nobody has been given the answer until the resend's record is committed.
-        let was_given = chain.is_resent(write.index) && self.last_resend < chain.len();
-        may_have_answer && (!was_given || self.went_unheard() || arrival <= self.resent_at)
-    }
-
-    fn went_unheard(&self) -> bool {
-        self.unheard > 0 && self.last_resend <= self.unheard
-    }
-
-    fn record(&self) -> Write<'_> {
-        let Ok(Record::Write(write)) = Record::decode(&self.body) else {
-            unreachable!("only writes are remembered")
-        };
-        write
-    }
+/// What a resend has in common with its original.
+#[derive(Clone, Copy, PartialEq)]
+struct Key<'a> {
+    transaction: u16,
+    host: std::net::IpAddr,
+    controller: &'a str,
+    unit: u8,
+    pdu: &'a [u8],
 }
 
-fn at_index(index: u64) -> RangeInclusive<WriteRef> {
-    WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX }
-}
-
-/// Whether a write is `first` or a later one of that process, and a repeat of it can be told from a new command.
-fn is_resendable(write: &Write<'_>, first: Origin) -> bool {
-    // A client that starts its ids afresh repeats the first id in new commands.
-    matches!(write.version, WriteVersion::V2 { resendable: true, .. })
-        && is_from(write.origin, first)
+impl<'a> Key<'a> {
+    fn of(&Write { station, controller, unit, transaction, pdu, .. }: &Write<'a>) -> Self {
+        Self { transaction, host: station.ip(), controller, unit, pdu }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use qgate_chain::{Answer, Hash, Summary, WallTime};
+    use qgate_chain::{Answer, Hash, Summary, WallTime, WriteVersion};
     use qgate_modbus::function::WRITE_REGISTER;
 
     use super::*;
@@ -339,13 +407,12 @@ mod tests {
     #[test]
     fn a_node_that_was_cut_off_takes_nothing_that_it_missed_for_unreported() {
         let (mut resends, now) = (Resends::default(), Instant(0));
-        let first = |incarnation| Origin { incarnation, sequence: 0 };
         let peers = [(0, 1), (1, 2)];
-        peers.into_iter().for_each(|(peer, process)| resends.handle_reported(peer, first(process)));
+        peers.into_iter().for_each(|(peer, process)| resends.handle_reported(peer, process, 0..0));
         for (peer, process) in peers {
-            resends.handle_lost(now, &Log::of([]), peer, process);
+            resends.handle_lost((now, Duration::ZERO), &Log::of([]), peer, process);
         }
-        resends.handle_reported(1, first(2));
+        resends.handle_reported(1, 2, 0..0);
         resends.follow_log(now, &Log::of([write(0, 1), write(1, 2)]));
         assert!(resends.unreported.is_empty());
     }
@@ -353,15 +420,14 @@ mod tests {
     #[test]
     fn a_peer_that_started_after_a_loss_does_not_take_it_back_by_returning_from_a_cut() {
         let (mut resends, now) = (Resends::default(), Instant(0));
-        let first = |incarnation| Origin { incarnation, sequence: 0 };
-        resends.handle_reported(1, first(2));
+        resends.handle_reported(1, 2, 0..0);
         for (peer, process) in [(0, 1), (1, 3)] {
-            resends.handle_reported(peer, first(process));
-            resends.handle_lost(now, &Log::of([]), peer, process);
+            resends.handle_reported(peer, process, 0..0);
+            resends.handle_lost((now, Duration::ZERO), &Log::of([]), peer, process);
         }
-        resends.handle_reported(1, first(3));
+        resends.handle_reported(1, 3, 0..0);
         resends.follow_log(now, &Log::of([write(0, 1)]));
-        assert_eq!(resends.unreported.len(), 1);
+        assert_eq!(resends.unreported.from(0).count(), 1);
     }
 
     #[test]
@@ -372,12 +438,19 @@ mod tests {
         let (log, tag) = (Log::new(sealed.clone(), Instant(0)), sealed.head().tag());
         for (tag, is_answered) in [(tag, true), (!tag, false)] {
             let (mut resends, write) = (Resends::default(), WriteRef { index: 0, tag });
-            let told =
-                UnreportedWrite { write, body, answer: None, unheard: 0, remaining_us: 1_000 };
-            resends.handle_unreported(Instant(0), told).unwrap();
+            let told = UnreportedWrite {
+                write,
+                body,
+                answer: None,
+                handing: Handing::Unknown,
+                was_under_way: true,
+                unheard: 0,
+                remaining_us: 1_000,
+            };
+            resends.handle_unreported(Instant(0), told, |_| None).unwrap();
             resends.settle(&log, 0, Outcome::Forwarded { waited_us: 0, answer: Answer::Echo });
-            assert_eq!(resends.unreported[&write].answer.is_some(), is_answered);
-            assert_eq!(resends.take_first_answered(), is_answered.then_some(0));
+            assert_eq!(resends.unreported.get(write).unwrap().answer.is_some(), is_answered);
+            assert_eq!(resends.take_first_changed(), is_answered.then_some(0));
         }
     }
 }

@@ -1,23 +1,33 @@
-//! How far one peer has replied to its stations, and which of its writes lie beyond that.
+//! Which of its writes one peer has replied to, and which are left.
 //!
 //! The first write of every new connection is compared with them, and stations that reconnect in a
 //! flood bring thousands. So the list is kept between searches, and each reads only new records.
 
-use qgate_chain::{Origin, Write, WriteRef};
+use std::ops::Range;
+
+use qgate_chain::{Origin, Write, WriteRef, WriteVersion};
 use qgate_consensus::{Fifo, Log};
 
-use super::is_resendable;
+use crate::gate::ingress::sequences::Sequences;
 
 #[derive(Default)]
 pub(super) struct PeerWrites {
-    /// The peer's first write whose reply may not have been handed over.
-    pub(super) first_unreported: Option<Origin>,
+    pub(super) reports: Option<Reports>,
     /// Whether that process has been lost since. Its restart is then no second loss.
     pub(super) is_lost: bool,
-    /// Its resendable writes from there on, as of the last search.
+    /// Its resendable writes from the first unreported one on, as of the last search.
     writes: Fifo<PeerWrite>,
     /// How much of the log has been searched.
     searched: u64,
+}
+
+/// What one process has said of its writes.
+#[derive(Clone)]
+pub(super) struct Reports {
+    pub(super) process: u64,
+    replied: Sequences,
+    /// Those whose answers it has asked to hand over.
+    cleared: Sequences,
 }
 
 struct PeerWrite {
@@ -26,46 +36,89 @@ struct PeerWrite {
     transaction: u16,
 }
 
-impl PeerWrites {
-    pub(super) fn handle_reported(&mut self, first: Origin) {
-        if !self.first_unreported.is_some_and(|old| is_from(first, old)) {
-            *self = Self::default();
-        }
-        (self.first_unreported, self.is_lost) = (Some(first), false);
-        while self.writes.pop_front_if(|it| it.sequence < first.sequence).is_some() {}
+impl Reports {
+    pub(super) fn first_unreported(&self) -> Origin {
+        Origin { incarnation: self.process, sequence: self.replied.first_missing() }
     }
 
-    pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
+    pub(super) fn has_replied(&self, write: Origin) -> bool {
+        write.incarnation == self.process && self.replied.contains(write.sequence)
+    }
+
+    pub(super) fn is_unreported(&self, write: Origin) -> bool {
+        write.incarnation == self.process && !self.replied.contains(write.sequence)
+    }
+
+    /// Whether the process has replied to a write, or has said that it's about to.
+    pub(super) fn may_have_answered(&self, write: Origin) -> bool {
+        self.has_replied(write)
+            || write.incarnation == self.process && self.cleared.contains(write.sequence)
+    }
+
+    pub(super) fn handle_answering(&mut self, write: Origin) {
+        if write.incarnation == self.process {
+            self.cleared.insert(0..self.replied.first_missing());
+            self.cleared.insert(write.sequence..write.sequence.saturating_add(1));
+        }
+    }
+}
+
+impl PeerWrites {
+    /// Returns the part of `replied` that may be news.
+    pub(super) fn handle_reported(&mut self, process: u64, replied: Range<u64>) -> Range<u64> {
+        if self.process() != Some(process) {
+            *self = Self::default();
+        }
+        let anew = || Reports { process, replied: <_>::default(), cleared: <_>::default() };
+        let known = &mut self.reports.get_or_insert_with(anew).replied;
+        let news = replied.start.max(known.first_missing())..replied.end;
+        known.insert(replied);
+        self.is_lost = false;
+        while self.writes.pop_front_if(|it| it.sequence < known.first_missing()).is_some() {}
+        news
+    }
+
+    pub(super) fn handle_truncated(&mut self, len: u64) {
         self.searched = self.searched.min(len);
         while self.writes.pop_back_if(|it| it.index >= len).is_some() {}
     }
 
     pub(super) fn shrink(&mut self) {
         self.writes.shrink();
+        if let Some(Reports { replied, cleared, .. }) = &mut self.reports {
+            cleared.insert(0..replied.first_missing());
+            [replied, cleared].into_iter().for_each(Sequences::shrink);
+        }
     }
 
-    /// Whether the peer seems well, and has yet to report this write.
-    pub(super) fn may_report(&self, write: Origin) -> bool {
-        !self.is_lost && self.first_unreported.is_some_and(|first| is_from(write, first))
+    pub(super) fn process(&self) -> Option<u64> {
+        self.reports.as_ref().map(|it| it.process)
     }
 
-    /// Its unreported writes that have this transaction id, oldest first.
+    /// The reports of a peer that seems well.
+    pub(super) fn current(&self) -> Option<&Reports> {
+        self.reports.as_ref().filter(|_| !self.is_lost)
+    }
+
+    /// While it seems well, its unreported writes that have this transaction id, oldest first.
     pub(super) fn with_transaction<'a>(
         &'a self,
         log: &'a Log,
         transaction: u16,
     ) -> impl Iterator<Item = (WriteRef, Write<'a>)> {
         let listed = self.writes.iter().filter(move |it| it.transaction == transaction);
-        listed.filter_map(|it| log.write_at(it.index))
+        let writes = listed.filter_map(|it| log.write_at(it.index));
+        writes.filter(|(_, write)| self.current().is_some_and(|it| it.is_unreported(write.origin)))
     }
 
     /// Brings the list up to date.
     pub(super) fn search(&mut self, log: &Log) {
-        let Some(first) = self.first_unreported.filter(|_| !self.is_lost) else { return };
+        let Some(reports) = self.reports.as_ref().filter(|_| !self.is_lost) else { return };
         let searched = std::mem::replace(&mut self.searched, log.len());
-        let new = (index_before(log, first, searched)..log.len()).filter_map(|index| {
-            let (_, write) = log.write_at(index).filter(|(_, it)| is_resendable(it, first))?;
-            Some(PeerWrite {
+        let from = index_before(log, reports.first_unreported(), searched);
+        let new = (from..log.len()).filter_map(|index| {
+            let (_, write) = log.write_at(index)?;
+            (is_resendable(&write) && reports.is_unreported(write.origin)).then_some(PeerWrite {
                 index,
                 sequence: write.origin.sequence,
                 transaction: write.transaction,
@@ -75,9 +128,9 @@ impl PeerWrites {
     }
 }
 
-/// Whether `origin` is of the same process as `first`, and no earlier.
-pub(super) fn is_from(origin: Origin, first: Origin) -> bool {
-    origin.incarnation == first.incarnation && origin.sequence >= first.sequence
+/// A client that starts its ids afresh repeats the first id in new commands.
+pub(super) fn is_resendable(write: &Write<'_>) -> bool {
+    matches!(write.version, WriteVersion::V2 { resendable: true, .. })
 }
 
 /// An index up to which the log, read from `start`, has nothing of that process from `first` on.
@@ -112,7 +165,7 @@ mod tests {
     #[test]
     fn a_record_is_read_again_only_after_a_truncation() {
         let mut peer = PeerWrites::default();
-        peer.handle_reported(Origin { incarnation: 1, sequence: 0 });
+        peer.handle_reported(1, 0..0);
         assert_eq!(find(&mut peer, &log(&[7, 8]), 8), [1]);
         let other = log(&[7, 9, 9]);
         assert_eq!(find(&mut peer, &other, 9), [2]);
@@ -124,8 +177,10 @@ mod tests {
     #[test]
     fn the_list_follows_the_reports() {
         let (mut peer, log) = (PeerWrites::default(), log(&[7, 7, 7]));
-        for (incarnation, sequence, left) in [(1, 1, 2), (1, 2, 1), (2, 0, 0), (1, 0, 3)] {
-            peer.handle_reported(Origin { incarnation, sequence });
+        for (process, replied, left) in
+            [(1, 0..1, 2), (1, 0..2, 1), (2, 0..0, 0), (1, 0..0, 3), (1, 1..2, 2)]
+        {
+            peer.handle_reported(process, replied);
             assert_eq!(find(&mut peer, &log, 7).len(), left);
         }
     }

@@ -1,23 +1,34 @@
 //! Tells whether a frame is a resend, and keeps it back while that can't be known.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use std::collections::{BTreeMap, VecDeque};
-
-use qgate_chain::{Origin, Write, WriteRef};
+use qgate_chain::{Outcome, WriteRef};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 
-use super::Resends;
+use super::{Key, Resends};
 use crate::config::ControllerConfig;
 use crate::host::Host;
-use crate::request::{Access, OwnedRequest, Request};
+use crate::request::{Access, OwnedRequest, Pdu, Request, Ticket};
+use crate::slab::Doubt;
 
-/// Which frame may be a resend, on a connection that is not known to have carried anything new.
-pub(super) enum NextResend {
-    /// The one that follows this many requests.
-    After(u32),
-    /// The one with this id and PDU. Its first try ran out of time before it could be screened.
-    Again(u16, Box<[u8]>),
+/// How many of a connection's frames are remembered for their next tries.
+const TRIES_MAX: usize = 64;
+
+/// Which of a connection's frames after its first may be resends.
+pub(super) struct Tries {
+    /// The one that follows this many requests, none of which is known to be new.
+    next: u32,
+    /// The frames that may be resends and got no answer, and which the station may try again.
+    unanswered: Vec<Try>,
+    pub(super) until: Instant,
+}
+
+struct Try {
+    ticket: Ticket,
+    pdu: Pdu,
+    /// Its time ran out before it could be screened.
+    is_unjudged: bool,
 }
 
 /// A request that is kept back until it's known whether it, or one before it, is a resend.
@@ -25,14 +36,31 @@ pub(in crate::gate) struct Waiting {
     pub(in crate::gate) access: Access,
     pub(in crate::gate) since: Instant,
     request: OwnedRequest,
-    /// The write that it waits to hear of. Finding it again in each turn would be too slow.
-    original: Option<(WriteRef, Origin)>,
+    /// The lost write that it waits to hear of. Finding it again in each turn would be too slow.
+    original: Option<WriteRef>,
+}
+
+/// What a node knows of the writes that may be resent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::gate) enum Knowledge {
+    /// Its leader has told it of them.
+    Informed,
+    /// It has no leader, but has seen a peer's process end, so nothing can have run without it.
+    Unchanged,
+    /// The other two may have gone on without it.
+    Lacking,
 }
 
 pub(in crate::gate) enum Screening {
-    New,
+    /// It goes on to the leader.
+    New(Doubt),
     Wait,
-    Resend { of: u64, answer: Box<[u8]> },
+    Resend {
+        of: u64,
+        answer: Box<[u8]>,
+    },
+    /// It may be a resend, and there is no answer that is sure to be its own.
+    Duplicate,
 }
 
 impl Resends {
@@ -55,63 +83,86 @@ impl Resends {
         std::mem::swap(&mut self.waiting, waiting);
     }
 
-    /// Says what a request is, once those before it on its connection have been screened. A node
-    /// `is_informed` once its leader has told it of the unreported writes.
+    /// Says what the first of a connection's waiting requests is.
     pub(in crate::gate) fn screen(
         &mut self,
         host: &Host,
         log: &Log,
-        is_informed: bool,
+        knowledge: Knowledge,
         controller: &ControllerConfig,
-        waiting: &mut Waiting,
+        requests: &mut VecDeque<Waiting>,
     ) -> Screening {
-        let (now, request) = (host.instant(), &waiting.request.get());
-        let arrival = request.arrival.instant;
-        if !self.may_be_resend(waiting.access, request) {
-            return Screening::New;
+        let is_alone = requests.len() == 1;
+        let Waiting { access, request, original, since } = &mut requests[0];
+        let is_informed = knowledge == Knowledge::Informed;
+        let (now, request) = (host.instant(), &request.get());
+        let (arrival, frame) = (request.arrival.instant, key(request, controller));
+        if !self.may_be_resend(*access, request) {
+            return Screening::New(Doubt::NONE);
         }
-        if !is_informed && now < arrival + controller.timing().cutoff() {
+        if !is_informed && now < *since + controller.timing().cutoff() {
             return Screening::Wait;
         }
-        self.peers.iter_mut().for_each(|peer| peer.search(log));
-        let judge = |original @ (write, origin): (WriteRef, Origin)| {
-            let known = self.unreported.get(&write);
-            let screening = match known.map(|it| it.answer.as_ref()) {
-                _ if known
-                    .is_some_and(|it| it.until <= now || !it.is_owed(log, write, arrival)) =>
-                {
-                    return None;
+        let may_be_new = self.follows_a_new_command(request, frame);
+        if is_informed && may_be_new {
+            return Screening::New(Doubt::NONE);
+        }
+        let is_current = |&write: &WriteRef| !may_be_new && !self.is_over(now, log, write, arrival);
+        *original = original.filter(is_current).or_else(|| {
+            let is_owed = |&write: &_| self.unreported.get(write).map(|it| it.handing.is_owed());
+            self.lost_twins(frame).filter(is_current).min_by_key(|it| is_owed(it) != Some(true))
+        });
+        // The station may have noticed the loss of the original's node before the leader has.
+        let is_early = now < arrival + time_to_notice_loss(host);
+        let screening = match original.and_then(|it| Some((it, self.unreported.get(it)?))) {
+            Some((write, known)) => {
+                let is_given = known.was_given(log, write.index, arrival);
+                let is_open =
+                    known.answer.is_none() && log.lacks(write, &Outcome::<&[u8]>::InDoubt);
+                let answer = known.answer.as_ref().filter(|_| known.handing.is_owed() && !is_given);
+                match answer {
+                    Some(answer) => Screening::Resend { of: write.index, answer: answer.clone() },
+                    None if is_early => Screening::Wait,
+                    None if !known.was_under_way => {
+                        Screening::New(Doubt { unseen_from: Some(write.index), is_silent: true })
+                    }
+                    // A node that returns may yet bring the answer, or the proof.
+                    None if now < request.reply_by(controller) && (is_open || is_alone) => {
+                        Screening::Wait
+                    }
+                    None => Screening::Duplicate,
                 }
-                Some(Some(answer)) => Screening::Resend { of: write.index, answer: answer.clone() },
-                Some(None) if now < request.reply_by(controller) => Screening::Wait,
-                // The station may have noticed the loss of the original's node before this one has.
-                None if now < arrival + time_to_notice_loss(host)
-                    && self.peers.iter().any(|peer| peer.may_report(origin)) =>
-                {
-                    Screening::Wait
-                }
-                _ => return None,
-            };
-            Some((original, screening))
-        };
-        let found = waiting.original.and_then(judge);
-        let found = found.or_else(|| self.originals(log, controller, request).find_map(judge));
-        let Some((original, screening)) = found else {
-            match is_informed {
-                true => _ = self.resending.remove(&request.ticket.connection),
-                false => self.expect(
-                    now,
-                    request,
-                    NextResend::Again(request.ticket.transaction, request.pdu.into()),
-                ),
             }
-            return Screening::New;
+            None => {
+                self.peers.iter_mut().for_each(|peer| peer.search(log));
+                let twin = self.open_twins(log, frame).map(|(at, _)| at.index + 1).max();
+                let unseen_from = twin.unwrap_or(0).max(log.commit_len());
+                match twin {
+                    Some(_) if is_early => Screening::Wait,
+                    _ => Screening::New(Doubt {
+                        unseen_from: is_informed.then_some(unseen_from),
+                        is_silent: twin.is_some() || knowledge == Knowledge::Lacking,
+                    }),
+                }
+            }
         };
-        waiting.original = Some(original);
-        if let Screening::Resend { .. } = screening {
-            self.expect(now, request, NextResend::After(request.earlier + 1));
+        match screening {
+            Screening::Wait => {}
+            Screening::Resend { .. } => _ = self.expect_more(now, request),
+            Screening::Duplicate => self.expect_again(now, request, false),
+            Screening::New(_) if !is_informed => self.expect_again(now, request, true),
+            Screening::New(_) => {
+                if let Some(tries) = self.resending.get_mut(&request.ticket.connection) {
+                    tries.unanswered.retain(|it| !it.is(request.ticket, request.pdu));
+                }
+            }
         }
         screening
+    }
+
+    /// Notes that the leader has dropped a frame which may be a resend.
+    pub(in crate::gate) fn handle_duplicate(&mut self, now: Instant, ticket: Ticket, pdu: Pdu) {
+        self.tries(now, ticket).add(Try { ticket, pdu, is_unjudged: false });
     }
 
     /// Whether it has the same id and bytes as a write that its node hasn't reported.
@@ -121,42 +172,67 @@ impl Resends {
         controller: &ControllerConfig,
         request: &Request<'_>,
     ) -> bool {
+        let frame = key(request, controller);
         self.peers.iter_mut().for_each(|peer| peer.search(log));
-        self.originals(log, controller, request).next().is_some()
+        self.lost_twins(frame).next().is_some() || self.open_twins(log, frame).next().is_some()
     }
 
-    /// Whether it's a write on a connection that has carried nothing but resends.
+    /// Whether it's a write on a connection that has carried nothing new, or another try of one.
     fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
-        let is_next = |(next, _): &(NextResend, Instant)| match next {
-            NextResend::After(earlier) => request.earlier == *earlier,
-            NextResend::Again(transaction, pdu) => {
-                request.ticket.transaction == *transaction && request.pdu == &pdu[..]
-            }
+        let is_expected = |tries: &Tries| {
+            request.earlier == tries.next
+                || tries.unanswered.iter().any(|it| it.is(request.ticket, request.pdu))
         };
         matches!(access, Access::Write | Access::Refused)
             && (request.earlier == 0
-                || self.resending.get(&request.ticket.connection).is_some_and(is_next))
+                || self.resending.get(&request.ticket.connection).is_some_and(is_expected))
     }
 
-    fn expect(&mut self, now: Instant, request: &Request<'_>, next: NextResend) {
-        let connection = request.ticket.connection;
-        let until = self.resending.get(&connection).map_or(now + RESEND_WINDOW, |it| it.1);
-        self.resending.insert(connection, (next, until));
+    /// Whether a frame that came before it, and couldn't be screened then, repeats no lost write.
+    fn follows_a_new_command(&self, request: &Request<'_>, frame: Key<'_>) -> bool {
+        let tries = self.resending.get(&request.ticket.connection);
+        let tries = tries.into_iter().flat_map(|it| &it.unanswered);
+        let earlier = tries.take_while(|it| !it.is(request.ticket, request.pdu));
+        earlier.filter(|it| it.is_unjudged).any(|Try { ticket, pdu, .. }| {
+            let frame = Key { transaction: ticket.transaction, unit: ticket.unit, pdu, ..frame };
+            self.lost_twins(frame).next().is_none()
+        })
     }
 
-    /// The writes that it repeats, of lost nodes and then of peers that have yet to report them.
-    fn originals<'a>(
-        &'a self,
-        log: &'a Log,
-        controller: &'a ControllerConfig,
-        request: &'a Request<'_>,
-    ) -> impl Iterator<Item = (WriteRef, Origin)> {
-        let transaction = request.ticket.transaction;
-        let of_lost = self.unreported.iter().filter(move |(_, it)| it.transaction == transaction);
-        let of_lost = of_lost.map(|(&write, it)| (write, it.record()));
-        let of_peers = self.peers.iter().flat_map(move |it| it.with_transaction(log, transaction));
-        let all = of_lost.chain(of_peers).filter(|(_, it)| repeats(request, &controller.name, it));
-        all.map(|(at, write)| (at, write.origin))
+    /// Looks out for a resend in the frame that follows.
+    fn expect_more(&mut self, now: Instant, request: &Request<'_>) -> &mut Tries {
+        let tries = self.tries(now, request.ticket);
+        tries.next = request.earlier.saturating_add(1);
+        tries
+    }
+
+    /// The same, and in any later try of this one.
+    fn expect_again(&mut self, now: Instant, request: &Request<'_>, is_unjudged: bool) {
+        let tries = self.expect_more(now, request);
+        tries.add(Try { ticket: request.ticket, pdu: request.pdu.into(), is_unjudged });
+        if is_unjudged && tries.unanswered.len() == TRIES_MAX {
+            tries.next = 0;
+        }
+    }
+
+    fn tries(&mut self, now: Instant, ticket: Ticket) -> &mut Tries {
+        let anew = || Tries { next: 0, unanswered: Vec::new(), until: now + RESEND_WINDOW };
+        self.resending.entry(ticket.connection).or_insert_with(anew)
+    }
+}
+
+impl Tries {
+    fn add(&mut self, new: Try) {
+        let is_known = self.unanswered.iter().any(|it| it.is(new.ticket, &new.pdu));
+        if !is_known && self.unanswered.len() < TRIES_MAX {
+            self.unanswered.push(new);
+        }
+    }
+}
+
+impl Try {
+    fn is(&self, ticket: Ticket, pdu: &[u8]) -> bool {
+        self.ticket == ticket && self.pdu[..] == *pdu
     }
 }
 
@@ -166,10 +242,9 @@ impl Waiting {
     }
 }
 
-fn repeats(request: &Request<'_>, controller: &str, write: &Write<'_>) -> bool {
-    let (station, ticket) = (request.station, request.ticket);
-    (station.ip(), controller, ticket.unit, ticket.transaction, request.pdu)
-        == (write.station.ip(), write.controller, write.unit, write.transaction, write.pdu)
+fn key<'a>(request: &Request<'a>, controller: &'a ControllerConfig) -> Key<'a> {
+    let (Ticket { transaction, unit, .. }, host) = (request.ticket, request.station.ip());
+    Key { transaction, host, controller: &controller.name, unit, pdu: request.pdu }
 }
 
 /// How long this node may take to notice that a peer is gone.

@@ -1,0 +1,193 @@
+//! Hands a controller's answer to its station, in such a way that the peers can later tell whether
+//! a repeat of the write is owed that answer.
+//!
+//! A client that reuses its ids sends new commands that look just like resends. So a follower asks
+//! the leader to *clear* each answer first, and a leader that has lost that follower knows which
+//! answers never left it. A connection that has long counted its ids on is spared the round trip.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use qgate_consensus::{Instant, PATIENCE, RESEND_WINDOW};
+
+use super::Relay;
+use crate::gate::route::Route;
+use crate::host::Host;
+use crate::request::{Event, Offer, Offered, Pdu, Reply, Ticket};
+use crate::slab::{Ids, Pending};
+use crate::wire::Handing;
+
+/// How many writes are remembered as owed, for peers that were away when they were told.
+const OWED_MAX: usize = 1024;
+
+/// A write whose station is about to get its reply.
+#[derive(Clone, Copy)]
+pub(super) struct Ending {
+    pub(super) sequence: u64,
+    pub(super) ticket: Ticket,
+    pub(super) ids: Ids,
+    pub(super) arrival: Instant,
+    pub(super) reply_by: Instant,
+    waited: Option<Duration>,
+}
+
+impl Ending {
+    /// That of a write whose station still waits.
+    pub(super) fn of(sequence: u64, write: &Pending, waited: Option<Duration>) -> Option<Self> {
+        let (Pending { ids, reply_by, .. }, arrival) = (write, write.record.deadline.arrival);
+        Some(Self {
+            sequence,
+            ticket: write.ticket?,
+            ids: *ids,
+            arrival,
+            reply_by: *reply_by,
+            waited,
+        })
+    }
+}
+
+/// An answer that waits to be cleared.
+pub(super) struct HeldAnswer {
+    pub(super) ending: Ending,
+    /// Where its write is in the chain.
+    index: u64,
+    answer: Pdu,
+    /// Whether the current leader has been asked.
+    pub(super) is_asked: bool,
+}
+
+impl Relay {
+    /// Gives the write at `index` its answer, at once if that needs no clearance.
+    pub(super) fn answer(&mut self, host: &mut Host, (ending, index): (Ending, u64), answer: Pdu) {
+        // Nobody vouches for the writes of a node that led all along.
+        let is_own = matches!(self.route, Route::Leader { peer: None, .. })
+            && ending.arrival > self.rerouted_at;
+        let is_behind = |it: &HeldAnswer| it.ending.ticket.connection == ending.ticket.connection;
+        if ending.ids == Ids::Unproved && !is_own || self.held.iter().any(is_behind) {
+            self.held.push(HeldAnswer { ending, index, answer, is_asked: false });
+        } else {
+            self.hand_over(host, ending, answer);
+        }
+    }
+
+    /// The sequence and index of a write whose answer the current leader must be asked to clear.
+    pub(in crate::gate) fn next_to_clear(&mut self) -> Option<(u64, u64)> {
+        let next = self.held.iter_mut().find(|it| !it.is_asked)?;
+        next.is_asked = true;
+        Some((next.ending.sequence, next.index))
+    }
+
+    /// Takes the leader's word. It refuses if a resend has had the answer.
+    pub(in crate::gate) fn handle_cleared(&mut self, host: &mut Host, sequence: u64, may_go: bool) {
+        let Some(place) = self.held.iter().position(|it| it.ending.sequence == sequence) else {
+            return;
+        };
+        let HeldAnswer { ending, answer, .. } = self.held.remove(place);
+        if may_go {
+            self.hand_over(host, ending, answer);
+        } else {
+            self.ended.push((ending.ticket.connection, sequence));
+            self.give_silence(host, ending);
+        }
+    }
+
+    /// Ends a write that may have been carried out.
+    pub(super) fn give_silence(&mut self, host: &mut Host, ending: Ending) {
+        if self.was_disturbed(host, ending) {
+            self.owe(host.instant(), ending.sequence);
+        }
+        // A broadcast never gets an answer, so it is over once it has been forwarded.
+        if ending.ticket.unit == 0 && ending.waited.is_some() {
+            self.ended.push((ending.ticket.connection, ending.sequence));
+        }
+        let event =
+            Event::Reply { ticket: ending.ticket, reply: Reply::Silence, waited: ending.waited };
+        self.emit(host, ending.sequence, event);
+    }
+
+    /// Gives up on the answers that no leader has cleared in time.
+    pub(super) fn sweep_answers(&mut self, host: &mut Host) {
+        let now = host.instant();
+        for it in Vec::from_iter(self.held.extract_if(.., |it| it.ending.reply_by <= now)) {
+            self.give_silence(host, it.ending);
+        }
+        self.owed.retain(|&(_, until)| now < until);
+    }
+
+    /// Has the peers told that a repeat of one of this node's writes is owed its answer.
+    pub(in crate::gate) fn owe(&mut self, now: Instant, sequence: u64) {
+        if self.owed.len() < OWED_MAX {
+            self.owed.push((sequence, now + RESEND_WINDOW));
+            self.untold_owed.push(sequence);
+        }
+    }
+
+    pub(in crate::gate) fn next_owed(&mut self) -> Option<u64> {
+        self.untold_owed.pop()
+    }
+
+    pub(in crate::gate) fn owed(&self) -> impl Iterator<Item = u64> {
+        self.owed.iter().map(|&(sequence, _)| sequence)
+    }
+
+    /// What has become of the answer to one of this node's writes.
+    pub(in crate::gate) fn handing(&self, sequence: u64) -> Handing {
+        if self.owed().any(|it| it == sequence) {
+            Handing::Owed
+        } else if self.replied.contains(sequence) || self.unsent.contains(&sequence) {
+            Handing::Possible
+        } else {
+            Handing::Unknown
+        }
+    }
+
+    /// The writes whose stations have been handed their replies.
+    pub(in crate::gate) fn replied(&self) -> impl Iterator<Item = Range<u64>> {
+        self.replied.ranges()
+    }
+
+    /// Notes that all replies so far have been handed over, and passes what is news to `report`.
+    pub(in crate::gate) fn report_replies(&mut self, mut report: impl FnMut(Range<u64>)) {
+        let known = self.replied.first_missing();
+        let mut rest = self.pending[self.place_from(known)..].iter();
+        let first = rest.find(|it| it.is_awaited).map_or(self.next_sequence, |it| it.sequence);
+        let first = self.held.iter().map(|it| it.ending.sequence).fold(first, u64::min);
+        // One slow write must not leave those behind it looking unanswered.
+        let ahead = self.unsent.drain(..).filter(|&it| it > first).map(|it| it..it + 1);
+        for news in (first > known).then_some(0..first).into_iter().chain(ahead) {
+            self.replied.insert(news.clone());
+            report(news);
+        }
+    }
+
+    /// Has the node give a write its reply.
+    pub(super) fn emit(&mut self, host: &mut Host, sequence: u64, event: Event) {
+        host.events.push_back(event);
+        host.replied.push(self.cell.number);
+        self.unsent.push(sequence);
+    }
+
+    fn hand_over(&mut self, host: &mut Host, ending: Ending, answer: Pdu) {
+        let (Ending { sequence, ticket, ids, arrival, waited, .. }, now) = (ending, host.instant());
+        let age = now.since(arrival);
+        self.ended.push((ticket.connection, sequence));
+        if ids == Ids::Counting && age > host.timing.deadline && self.was_disturbed(host, ending) {
+            self.owe(now, sequence);
+        }
+        // The station of a node that has been away may have left, to resend through another.
+        let was_away = age >= PATIENCE && arrival <= self.stranded_at.max(host.woke_at);
+        let event = if ids == Ids::Unproved && was_away {
+            let subject = Offered::Write { sequence };
+            Event::Offer(Box::new(Offer { ticket, answer, waited, cell: self.cell, subject }))
+        } else {
+            Event::Reply { ticket, reply: Reply::Answer(answer), waited }
+        };
+        self.emit(host, sequence, event);
+    }
+
+    /// Whether a peer may have taken this node for lost while the write was under way.
+    fn was_disturbed(&self, host: &Host, ending: Ending) -> bool {
+        ending.ids != Ids::Opening
+            && ending.arrival <= self.rerouted_at.max(self.stranded_at).max(host.woke_at)
+    }
+}

@@ -1,0 +1,163 @@
+//! The writes that a lost node had not reported, and what is known of their answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+
+use qgate_chain::{Origin, Record, Write, WriteRef};
+use qgate_consensus::{Instant, Log, PeerIndex};
+
+use crate::wire::Handing;
+
+/// Twice what a node can have under way in one cell. Past it, the oldest are forgotten.
+const UNREPORTED_MAX: usize = 1 << 15;
+/// Writes that were not under way at the loss are listed only up to here, so they crowd none out.
+const LATER_MAX: usize = 1 << 12;
+
+#[derive(Default)]
+pub(super) struct UnreportedWrites {
+    by_index: BTreeMap<WriteRef, Unreported>,
+    /// The process and sequence of each.
+    by_origin: BTreeSet<(u64, u64, WriteRef)>,
+}
+
+pub(super) struct Unreported {
+    pub(super) body: Box<[u8]>,
+    pub(super) origin: Origin,
+    /// Saves a search from decoding each body.
+    pub(super) transaction: u16,
+    /// The controller's, once the log has it.
+    pub(super) answer: Option<Box<[u8]>>,
+    pub(super) handing: Handing,
+    /// It was under way at the loss, so its node's later report doesn't show that its station was
+    /// still there. A write that came afterwards shows only that one link was cut.
+    pub(super) was_under_way: bool,
+    pub(super) until: Instant,
+    pub(super) last_resend: Option<Resent>,
+    /// The index of its newest `Resend` record whose answer was withheld, or 0.
+    pub(super) unheard: u64,
+    /// Whether each peer has been told all this.
+    pub(super) is_told: [bool; 2],
+}
+
+/// A `Resend` record.
+#[derive(Clone, Copy)]
+pub(super) struct Resent {
+    pub(super) index: u64,
+    pub(super) origin: Origin,
+    /// When this node came upon it.
+    pub(super) seen_at: Instant,
+}
+
+impl UnreportedWrites {
+    pub(super) fn is_empty(&self) -> bool {
+        self.by_index.is_empty()
+    }
+
+    pub(super) fn get(&self, write: WriteRef) -> Option<&Unreported> {
+        self.by_index.get(&write)
+    }
+
+    pub(super) fn get_mut(&mut self, write: WriteRef) -> Option<&mut Unreported> {
+        self.by_index.get_mut(&write)
+    }
+
+    /// Those from `index` on, in the order of the log.
+    pub(super) fn from(&self, index: u64) -> impl Iterator<Item = (WriteRef, &Unreported)> {
+        self.by_index.range(WriteRef { index, tag: 0 }..).map(|(&write, it)| (write, it))
+    }
+
+    /// A peer's word can be about a record that another has since replaced, so there may be several.
+    pub(super) fn at(&mut self, index: u64) -> impl Iterator<Item = (WriteRef, &mut Unreported)> {
+        self.by_index.range_mut(at_index(index)).map(|(&write, it)| (write, it))
+    }
+
+    pub(super) fn set_told(&mut self, peer: PeerIndex, indexes: Range<u64>, is_told: bool) {
+        let rest = self.by_index.range_mut(at_index(indexes.start).start()..);
+        let those = rest.take_while(|(write, _)| write.index < indexes.end);
+        those.for_each(|(_, it)| it.is_told[peer] = is_told);
+    }
+
+    pub(super) fn of(&self, process: u64, sequences: Range<u64>) -> Vec<WriteRef> {
+        let rest = self.by_origin.range((process, sequences.start, *at_index(0).start())..);
+        let its = rest.take_while(|it| it.0 == process && it.1 < sequences.end);
+        its.map(|&(_, _, write)| write).collect()
+    }
+
+    /// Lists a write unless there is no room, and says whether it did.
+    pub(super) fn insert(&mut self, write: WriteRef, new: Unreported) -> bool {
+        if !new.was_under_way && self.by_index.len() >= LATER_MAX {
+            return false;
+        }
+        if self.by_index.len() == UNREPORTED_MAX {
+            self.remove_first_if(|_| true);
+        }
+        self.by_origin.insert((new.origin.incarnation, new.origin.sequence, write));
+        self.by_index.insert(write, new);
+        true
+    }
+
+    pub(super) fn remove(&mut self, write: WriteRef) {
+        if let Some(Unreported { origin, .. }) = self.by_index.remove(&write) {
+            self.by_origin.remove(&(origin.incarnation, origin.sequence, write));
+        }
+    }
+
+    pub(super) fn handle_truncated(&mut self, len: u64) {
+        let gone = self.from(len).filter(|(_, it)| it.answer.is_none()).map(|(write, _)| write);
+        Vec::from_iter(gone).into_iter().for_each(|write| self.remove(write));
+        for it in self.by_index.values_mut() {
+            it.is_told = [false; 2];
+            it.last_resend.take_if(|resend| resend.index >= len);
+        }
+    }
+
+    pub(super) fn sweep(&mut self, now: Instant) {
+        // Those further on in the log were mostly found later.
+        while self.remove_first_if(|it| it.until <= now) {}
+    }
+
+    fn remove_first_if(&mut self, test: impl FnOnce(&Unreported) -> bool) -> bool {
+        let first = self.by_index.first_key_value().filter(|(_, it)| test(it));
+        first.map(|(&write, _)| write).map(|write| self.remove(write)).is_some()
+    }
+}
+
+impl Unreported {
+    pub(super) fn new(body: &[u8], write: &Write<'_>, was_under_way: bool, until: Instant) -> Self {
+        Self {
+            body: body.into(),
+            origin: write.origin,
+            transaction: write.transaction,
+            answer: None,
+            handing: Handing::Unknown,
+            was_under_way,
+            until,
+            last_resend: None,
+            unheard: 0,
+            is_told: [false; 2],
+        }
+    }
+
+    /// Whether a resend had been given its answer before a frame that arrived at that time.
+    pub(super) fn was_given(&self, log: &Log, index: u64, arrival: Instant) -> bool {
+        let chain = log.applied();
+        // Nobody has been given the answer until the resend's record is committed.
+        let is_earlier = |it: Resent| it.index < chain.len() && it.seen_at < arrival;
+        chain.is_resent(index) && !self.went_unheard() && self.last_resend.is_none_or(is_earlier)
+    }
+
+    pub(super) fn went_unheard(&self) -> bool {
+        self.unheard > 0 && self.last_resend.is_none_or(|it| it.index <= self.unheard)
+    }
+
+    pub(super) fn record(&self) -> Write<'_> {
+        let Ok(Record::Write(write)) = Record::decode(&self.body) else {
+            unreachable!("only writes are remembered")
+        };
+        write
+    }
+}
+
+fn at_index(index: u64) -> RangeInclusive<WriteRef> {
+    WriteRef { index, tag: 0 }..=WriteRef { index, tag: u64::MAX }
+}
