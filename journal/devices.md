@@ -97,4 +97,4 @@ With the first three fixed, 256 seeds of 200 requests each passed.
 
 Later decisions replace some of these: see [the line without I/O](line-without-io.md),
 [a missing acknowledgement](missing-acknowledgement.md), [the probe](probe-never-lapses.md),
-[odd replies](odd-replies.md) and [slow controllers](slow-controllers.md).
+[odd replies](odd-replies.md), [replies without ids](replies-without-ids.md) and [slow controllers](slow-controllers.md).

@@ -21,6 +21,7 @@ An echoing adapter's copy of function 5 or 6 is byte for byte the confirmation. 
 frame would delay every write, and can't tell an echo followed by a dead unit from a success. The echo
 of a read is unmistakable, so an RTU line sends one read before its first write. It waits for a
 station's request to learn the unit, because a wrong guess on a serial line costs a whole timeout.
+Noise can spoil an echo, so it takes three answers without one to forget it.
 
 ## Devices that close after each answer
 The line learns this from the first connection that ends within 250 ms of its first answer. That can

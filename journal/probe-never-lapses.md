@@ -12,13 +12,25 @@ one: 47 writes ran out of order in 16 faults.
 - **Give up after a minute.** That moves the fault, and is one more timer that guesses.
 - **Never give up**, and make it hard for a live device not to answer.
 
-We took the last. Any station's poll counts, an exception counts, and the probe moves through the
+We took the last. Any station's poll counts, most exceptions count, and the probe moves through the
 units that might answer, so a dead unit behind a gateway can't hold up the others. What remains is a
 device that ignores every read. Its writes stop after an unanswered one, and `status` names
 `answers_reads = false`. The released program sent them after a second, so this is a change for it.
 
 The same rule replaced a second mechanism, the timed probation of a new connection to a device that
 is short of connections.
+
+## How many reads
+A controller that serves one request on each connection in each scan answers a read after taking just one
+request from the old connection. So the line wants one read after another for each request that any node's
+connection can hold. That is `max_in_flight`, and two that have timed out, since the third timeout replaces the
+connection. Every leader knows the figure from the plant file, so no news has to pass between nodes.
+
+Exceptions 6, 10 and 11 don't count, because they needn't come from the task that runs writes. An unanswered
+write on the present connection still takes one read, since nothing passes it there.
+
+The bound doesn't cover a run of broadcasts, which nothing answers, or a `max_in_flight` that was lowered
+while this node was down.
 
 ## Evidence
 On real nodes, a device stalled for 5 s across a SIGTERM of the leader, with a write every 100 ms.
