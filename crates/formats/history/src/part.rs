@@ -93,6 +93,27 @@ impl Parts {
         }
     }
 
+    /// The same, leaving out those that can't be parsed, which are taken out of `names`.
+    pub(crate) fn readable_among(
+        names: &mut Vec<FileName>,
+        storage: Arc<dyn Storage>,
+        first: u64,
+    ) -> Result<Self, Error> {
+        'pick: loop {
+            let parts = Self::among(names, Arc::clone(&storage), first);
+            for range in &parts.ranges {
+                match parts.read(range) {
+                    Err(Error::Damaged(_)) => {
+                        names.retain(|&name| name != FileName::Part(range.start, range.end));
+                        continue 'pick;
+                    }
+                    other => other.map(drop)?,
+                }
+            }
+            return Ok(parts);
+        }
+    }
+
     /// The index after their last record.
     pub fn end(&self) -> u64 {
         self.ranges.last().map_or(self.first, |range| range.end)

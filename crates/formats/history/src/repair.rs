@@ -9,7 +9,7 @@ use crate::block::Block;
 use crate::error::{Damage, Error, Flaw};
 use crate::frame::{Fields, Kind};
 use crate::heads_file::HeadsFile;
-use crate::part::Parts;
+use crate::part::{Part, Parts};
 use crate::segment::{Index, read_frame, read_start};
 use crate::snapshot::{Snapshot, follows, segments_on};
 use crate::storage::{Blob, FileName, Folder, Storage, parse_released};
@@ -128,24 +128,51 @@ impl History {
             history.adopt_blocks(&file.bytes, offset)?;
             break;
         }
-        match history.adopt_parts(&names) {
-            // They stay as evidence.
-            Err(Error::Damaged(_)) => history.sync()?,
-            other => other?,
+        let was_used = !names.is_empty();
+        let parts = history.find_parts(&mut names)?;
+        // With an archive too large for a node, only its newest files are restored. The mark comes
+        // before the tail, after which nothing would show that this was a restore.
+        if !names.contains(&FileName::Tail) && !names.contains(&FileName::Released) {
+            let oldest = segments_on(&history.folder)?.first().copied();
+            let first = oldest.unwrap_or(u64::MAX).min(segment_of(history.summary().len()));
+            if first > 0 {
+                history.folder.put_released(first)?;
+            }
         }
-        let damage = Flaw::Corrupt("tail").at(history.summary().len());
-        Ok((history, (!names.is_empty()).then_some(damage)))
+        history.adopt_parts(&parts, &names)?;
+        let damage = was_used.then(|| Flaw::Corrupt("tail").at(history.summary().len()));
+        Ok((history, damage))
     }
 
-    /// Takes the records and heads of the parts among `names`, durably, and removes their files.
-    fn adopt_parts(&mut self, names: &[FileName]) -> Result<(), Error> {
-        let first = segment_of(self.summary().len());
-        let parts = Parts::among(names, Arc::new(self.folder.clone()), first);
-        let joined = parts.joined()?;
-        joined.blocks.iter().try_for_each(|block| self.install(block))?;
-        self.add_heads(&joined.heads)?;
+    /// Picks the readable parts that follow. A history with no segment starts where the newest do.
+    fn find_parts(&mut self, names: &mut Vec<FileName>) -> Result<Parts, Error> {
+        let storage = Arc::new(self.folder.clone());
+        let starts = names.iter().filter_map(|name| match *name {
+            FileName::Part(start, _) if start == segment_of(start) => Some(start),
+            _ => None,
+        });
+        let newest = starts.max().filter(|_| self.summary().is_empty());
+        let first = newest.unwrap_or(segment_of(self.summary().len()));
+        let parts = Parts::readable_among(names, storage, first)?;
+        if let Some(Part { start, .. }) = parts.last()?.filter(|_| first > self.summary().len()) {
+            *self = Self::new(self.folder.clone(), Tail { start, ..Tail::default() });
+        }
+        Ok(parts)
+    }
+
+    /// Takes the records and heads of `parts` as far as they are sound, durably, and removes the
+    /// files among `names` that have nothing more. The others stay as evidence.
+    fn adopt_parts(&mut self, parts: &Parts, names: &[FileName]) -> Result<(), Error> {
+        let Part { blocks, mut heads, .. } = parts.joined()?;
+        match blocks.iter().try_for_each(|block| self.install(block)) {
+            Err(Error::Damaged(_)) => {}
+            other => other?,
+        }
+        let len = self.summary().len();
+        heads.retain(|head| head.len <= len);
+        self.add_heads(&heads)?;
         self.sync()?;
-        let is_taken = |name: &&_| matches!(**name, FileName::Part(_, end) if end <= parts.end());
+        let is_taken = |name: &&_| matches!(**name, FileName::Part(_, end) if end <= len);
         names.iter().filter(is_taken).try_for_each(|&name| self.folder.remove(name))
     }
 

@@ -9,7 +9,7 @@ use ed25519_dalek::SigningKey;
 use qgate_chain::{Hash, Origin, Record, Summary, WallTime};
 use qgate_history::synthetic::Traffic;
 use qgate_history::{
-    BLOCK_RECORDS, Block, Damage, Error, FileName, Flaw, Folder, History, SEGMENT_RECORDS,
+    BLOCK_RECORDS, Block, Damage, Error, FileName, Flaw, Folder, History, Part, SEGMENT_RECORDS,
     SignedHead, Snapshot,
 };
 use tempfile::TempDir;
@@ -325,6 +325,48 @@ fn seals_releases_and_lets_a_new_node_start_after_the_archive() {
     flip(&path(&new, FileName::Released), 10);
     assert!(history.mend_released().unwrap().is_some());
     assert_eq!(Snapshot::open(new.path()).unwrap().range(), after.range());
+}
+
+#[test]
+fn a_restore_keeps_every_part_before_a_bad_one() {
+    let bodies = bodies(7_000, 3);
+    let (source, _history) = filled(&bodies);
+    let (all, archive) = (blocks(source.path(), 0), TempDir::new().unwrap());
+    let key = SigningKey::from_bytes(&[7; 32]);
+    let head = SignedHead::sign(&key, b"p", "c", "a", 9, fold(&bodies[..9]).head());
+    for (blocks, heads) in
+        [(&all[..1], vec![head.clone()]), (&all[1..2], vec![]), (&all[1..], vec![])]
+    {
+        let part = Part { start: Summary::default(), blocks: blocks.to_vec(), heads };
+        part.put(&Folder(archive.path().to_owned())).unwrap();
+    }
+    let longest = path(&archive, FileName::Part(BLOCK_RECORDS, bodies.len() as u64));
+    let bytes = fs::read(&longest).unwrap();
+    fs::write(&longest, &bytes[..bytes.len() - 100]).unwrap();
+
+    let (history, _) = History::open(archive.path()).unwrap();
+    assert_eq!(*history.summary(), fold(&bodies[..2 * BLOCK_RECORDS as usize]));
+    assert_eq!(history.newest_heads(), [head]);
+    assert!(longest.exists(), "it stays as evidence");
+}
+
+#[test]
+fn a_restore_of_an_archives_newest_files_starts_where_they_do() {
+    let bodies = bodies(560_000, 9);
+    let (source, _history) = filled(&bodies);
+    let snapshot = Snapshot::open(source.path()).unwrap();
+    let (of_segment, of_part) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let name = FileName::Segment(SEGMENT_RECORDS);
+    fs::copy(path(&source, name), path(&of_segment, name)).unwrap();
+    let start = snapshot.summary_at(SEGMENT_RECORDS).unwrap();
+    let part = Part { start, blocks: blocks(source.path(), SEGMENT_RECORDS), heads: Vec::new() };
+    part.put(&Folder(of_part.path().to_owned())).unwrap();
+
+    for (folder, end) in [(of_segment, snapshot.blocks_end()), (of_part, bodies.len() as u64)] {
+        let (history, _) = History::open(folder.path()).unwrap();
+        assert_eq!(Some(history.summary().head()), snapshot.hash_at(end).unwrap());
+        assert_eq!(Snapshot::open(folder.path()).unwrap().range(), SEGMENT_RECORDS..end);
+    }
 }
 
 #[test]

@@ -16,8 +16,8 @@ use jiff::Timestamp;
 use qgate_chain::{Hash, WallTime};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{
-    Block, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, Snapshot, Storage,
-    block_of, segment_of,
+    Block, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, SignedHead, Snapshot,
+    Storage, block_of, segment_of,
 };
 
 use crate::chain::Chain;
@@ -41,6 +41,9 @@ pub struct Archiver<'a> {
     keys: PublicKeys,
     data: &'a Path,
     source: Source,
+    /// Each cell's newest heads from before `source` read the log. A running node soon replaces them
+    /// by heads for records that this reading lacks.
+    heads: BTreeMap<String, Vec<SignedHead>>,
     archive: &'a Location,
     /// An empty file in the node's folder, whose name says that the archive's folder has been used.
     used_mark: Option<PathBuf>,
@@ -122,7 +125,14 @@ impl<'a> Archiver<'a> {
                  {archive}/{cell} to start afresh"
             )));
         }
-        Ok(Self { plant, keys, data, source, archive, used_mark })
+        let mut heads = BTreeMap::new();
+        for cell in source.cells() {
+            // Whatever is wrong with a history is reported when its turn comes.
+            if let Ok(snapshot) = Snapshot::open(&source::histories(data).join(cell)) {
+                heads.insert(cell.clone(), snapshot.newest_heads().to_vec());
+            }
+        }
+        Ok(Self { plant, keys, data, source: source.reopen()?, heads, archive, used_mark })
     }
 
     /// The cells in the folder.
@@ -152,7 +162,12 @@ impl<'a> Archiver<'a> {
         cell: &str,
         release_before: Option<Timestamp>,
     ) -> Result<Archived, Failure> {
-        let (chain, storage) = (self.source.chain(cell)?, self.archive.storage(cell));
+        let (mut chain, storage) = (self.source.chain(cell)?, self.archive.storage(cell));
+        for head in self.heads.get(cell).into_iter().flatten() {
+            if !chain.heads(head.segment())?.contains(head) {
+                chain.add_head(head.clone());
+            }
+        }
         let folder = Folder(source::histories(self.data).join(cell));
         let signers = Signers::of(self.plant, &self.keys, cell);
         storage.remove_drafts(DRAFT_AGE_MAX)?;
