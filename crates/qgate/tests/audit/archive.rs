@@ -7,7 +7,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use qgate_audit::archive::Archiver;
 use qgate_chain::{Origin, Record, Topic, WallTime};
+use qgate_config::Plant;
 use qgate_history::{Folder, History, SEGMENT_RECORDS};
 
 use crate::records::{SECOND, oddities};
@@ -149,6 +151,20 @@ fn nothing_damaged_is_copied_and_nothing_goes_without_a_sound_copy() {
     site.qgate("archive plant a --to shelf --keep-days 0")
         .expect(1, "in shelf/paint is not intact");
     assert!(site.path(LOCAL).exists());
+}
+
+#[test]
+fn a_run_copies_what_was_signed_when_it_began() {
+    let (bodies, site) = (traffic(300), Site::new());
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.fill("a", &bodies[..500], &site.sign(&NODES, &bodies[..500]));
+    let (plant, data) = (Plant::load(site.path("plant")).unwrap(), site.path("a"));
+    let shelf = site.path("shelf").as_path().into();
+    let archiver = Archiver::open(&plant, &data, &shelf).unwrap();
+    // Before the cell's turn, the node stores heads for records that only its log has.
+    let (mut history, _) = History::open(&data.join("history/paint")).unwrap();
+    history.add_heads(&site.sign(&NODES, &bodies)).and_then(|()| history.sync()).unwrap();
+    assert_eq!(archiver.archive("paint", None).unwrap().recent, 500);
 }
 
 #[test]
