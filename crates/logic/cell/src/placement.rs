@@ -63,9 +63,10 @@ enum Reason {
 pub(crate) fn preferred_leader(cell: &Situation) -> Option<PeerIndex> {
     let merit = |peer: PeerIndex| {
         let follower = cell.followers[peer]?;
-        let Health { connectivity, rank, lacks_source, .. } = follower.health;
+        let Health { fitness, connectivity, rank, lacks_source, .. } = follower.health;
         let reason = reason_for(cell, peer, &follower)?;
-        Some((reason, !lacks_source, connectivity.min(Connectivity::Both), Reverse(rank), peer))
+        let connectivity = connectivity.min(Connectivity::Both);
+        Some((reason, !lacks_source, fitness, connectivity, Reverse(rank), peer))
     };
     PEERS.into_iter().filter_map(merit).max().map(|(.., peer)| peer)
 }
@@ -73,7 +74,7 @@ pub(crate) fn preferred_leader(cell: &Situation) -> Option<PeerIndex> {
 fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<Reason> {
     let (ours, theirs) = (&cell.leader, &follower.health);
     let is_steady = theirs.connectivity == Connectivity::Steady && follower.link_is_steady;
-    if theirs.fitness != Fitness::Fit {
+    if theirs.fitness < Fitness::Sluggish {
         None
     } else if cell.is_leaving {
         Some(Reason::LeaderIsLeaving)
@@ -87,6 +88,8 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         && theirs.reached.intersects(ours.unreached)
     {
         Some(Reason::ReachesMoreControllers)
+    } else if theirs.fitness == Fitness::Sluggish {
+        None
     } else if ours.fitness == Fitness::SlowDisk && theirs.connectivity >= Connectivity::Both {
         Some(Reason::HasABetterDisk)
     } else if cell.since_handover < HANDOVER_GAP {

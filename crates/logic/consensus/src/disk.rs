@@ -5,12 +5,14 @@ use std::time::Duration;
 use crate::fifo::Fifo;
 use crate::names::CellNumber;
 use crate::time::Instant;
-use crate::timing::{LAZY_FLUSH_WAIT, RETRY_GAP, Timing};
+use crate::timing::{LAZY_FLUSH_WAIT, MEMORY, RETRY_GAP, Timing};
 
 /// A node whose disk has fallen this far behind stops taking records until it has caught up.
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
 /// With this many batches unflushed, the disk has stalled and the open one just grows.
 const FLUSHING_MAX: usize = 256;
+/// How long flushes that are too slow for an election count against a disk.
+const SLUGGISH_FOR: Duration = RETRY_GAP.saturating_mul(2);
 
 /// What waits for a batch. The store's schedule decides from this when to flush.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,9 +37,17 @@ pub struct Disk {
     /// Since when the disk has had work and finished none.
     busy_since: Instant,
     slow_until: Instant,
+    /// A batch that was closed before this has taken longer than a candidate has for its vote.
+    overdue_before: Instant,
+    /// When the latest such batch was flushed.
+    overdue_at: Option<Instant>,
+    sluggish_until: Instant,
+    /// When it last cost an election, and how long that was held against it.
+    lost_election: (Instant, Duration),
 }
 
 struct Batch {
+    /// When to close it, and then when it was closed.
     due_at: Instant,
     bytes: usize,
     urgency: Urgency,
@@ -89,13 +99,17 @@ impl Disk {
             self.busy_since = now;
         }
         let urgency = batch.urgency;
-        self.flushing.push_back(batch);
+        self.flushing.push_back(Batch { due_at: now, ..batch });
         Some(urgency)
     }
 
     /// Notes that the oldest closed batch is flushed, and returns its number.
     pub fn finish(&mut self, now: Instant) -> u64 {
-        self.bytes -= self.flushing.pop_front().expect("a batch was closed").bytes;
+        let batch = self.flushing.pop_front().expect("a batch was closed");
+        self.bytes -= batch.bytes;
+        if batch.due_at < self.overdue_before {
+            self.note_overdue(batch.due_at, now);
+        }
         (self.flushed, self.busy_since) = (self.flushed + 1, now);
         self.flushed
     }
@@ -112,10 +126,11 @@ impl Disk {
 
     /// Looks for a stall, leaving out a `pause` of the whole process.
     pub fn watch(&mut self, now: Instant, timing: &Timing, pause: Duration) {
+        self.overdue_before = now - timing.suspicion();
         if !self.flushing.is_empty() {
             self.busy_since = now.min(self.busy_since + pause);
             if now.since(self.busy_since) > timing.stall() {
-                self.note_slow(now);
+                self.slow_until = now + RETRY_GAP;
             }
         }
     }
@@ -124,8 +139,18 @@ impl Disk {
         self.flushed
     }
 
-    pub(crate) fn note_slow(&mut self, now: Instant) {
-        self.slow_until = now + RETRY_GAP;
+    /// Notes that a vote wasn't flushed in time. An idle disk shows nothing else of its speed, so
+    /// each repeat counts for twice as long.
+    pub(crate) fn note_lost_election(&mut self, now: Instant) {
+        let (at, span) = self.lost_election;
+        let is_repeat = now < at + span + MEMORY;
+        let span = if is_repeat { (2 * span).clamp(RETRY_GAP, MEMORY) } else { RETRY_GAP };
+        (self.lost_election, self.slow_until) = ((now, span), now + RETRY_GAP);
+        self.sluggish_until = self.sluggish_until.max(now + span);
+    }
+
+    pub(crate) fn is_sluggish(&self, now: Instant) -> bool {
+        now < self.sluggish_until
     }
 
     pub(crate) fn is_slow(&self, now: Instant) -> bool {
@@ -134,6 +159,15 @@ impl Disk {
 
     pub(crate) fn is_full(&self) -> bool {
         self.bytes > BACKLOG_BYTES_MAX
+    }
+
+    /// It takes two that didn't overlap, since one hiccup can't have slowed both.
+    fn note_overdue(&mut self, closed_at: Instant, now: Instant) {
+        let earlier = self.overdue_at.replace(now);
+        let is_repeat = earlier.is_some_and(|at| (at..at + RETRY_GAP).contains(&closed_at));
+        if is_repeat || self.is_sluggish(now) {
+            self.sluggish_until = self.sluggish_until.max(now + SLUGGISH_FOR);
+        }
     }
 }
 
@@ -156,6 +190,18 @@ mod tests {
             disk.finish(NOW);
             assert_eq!(disk.poll_flushed_cell(), Some(cell));
         }
+    }
+
+    #[test]
+    fn each_further_election_that_a_disk_loses_counts_against_it_for_twice_as_long() {
+        let (mut disk, mut now) = (Disk::default(), NOW);
+        for seconds in [1, 2, 4, 8, 16, 32, 60, 60] {
+            disk.note_lost_election(now);
+            now = now + Duration::from_secs(seconds);
+            assert!(disk.is_sluggish(now - RETRY_GAP / 2) && !disk.is_sluggish(now));
+        }
+        disk.note_lost_election(now + MEMORY);
+        assert!(!disk.is_sluggish(now + MEMORY + RETRY_GAP));
     }
 
     #[test]

@@ -118,6 +118,8 @@ impl<J: ?Sized> Host<J> {
             Fitness::SlowDisk
         } else if self.is_leaving {
             Fitness::Leaving
+        } else if self.disk.is_sluggish(self.instant()) {
+            Fitness::Sluggish
         } else {
             Fitness::Fit
         }

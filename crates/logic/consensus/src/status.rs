@@ -110,6 +110,8 @@ pub enum Fitness {
     SlowDisk,
     /// It's stopping, or giving up the cell.
     Leaving,
+    /// Its flushes take longer than an election allows. It may lead on, but would hardly win.
+    Sluggish,
     /// Nothing speaks against it.
     Fit,
 }

@@ -219,7 +219,7 @@ impl Consensus {
                 if self.present(host).any(|(_, status)| is_cut(status)) {
                     return;
                 }
-                host.disk.note_slow(host.now.instant);
+                host.disk.note_lost_election(host.now.instant);
             }
             self.timeouts = (self.timeouts + 1).min(DOUBLINGS_MAX);
             self.state = State::Follower;

@@ -16,6 +16,7 @@ mod recovery;
 mod rejoining;
 mod resends;
 mod seeds;
+mod service;
 mod stalls;
 
 use std::collections::HashSet;

@@ -1,0 +1,29 @@
+//! One slow disk, controller or station must not stop another.
+
+use qgate_sim::{Fault, Settings, World, ms};
+
+use crate::{A, B, lost_writes, passes, plant};
+
+/// Each flush of `A` takes too long for a vote, and too little for a stall.
+fn drag_the_disk(world: &mut World, rounds: usize) {
+    for _ in 0..rounds {
+        world.inject(Fault::StallDisk(A), ms(70));
+        world.run_for(ms(71));
+    }
+}
+
+#[test]
+fn the_lead_stays_away_from_a_disk_that_is_too_slow_for_an_election_until_it_recovers() {
+    for seed in 0..4 {
+        let mut world = plant(Settings::default(), seed);
+        world.inject(Fault::Shutdown(A), ms(200));
+        world.run_for(ms(190));
+        let term = world.status(B, 0).unwrap().term;
+        world.set_loaded(true);
+        drag_the_disk(&mut world, 70);
+        assert_eq!(world.status(B, 0).unwrap().term, term, "seed {seed}");
+        world.send_stations_home();
+        assert!(world.run_until(ms(5_000), |world| world.leader(0) == Some(A)));
+        assert_eq!(lost_writes(&passes(world), A), [0; 0]);
+    }
+}
