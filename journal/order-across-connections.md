@@ -13,30 +13,19 @@ device that had acknowledged a write and never read it.
 | --- | --- | --- | --- |
 | Hold until the deadline (before 27f0bb6) | 5 ms | 5 ms | Broken by any stall |
 | Hold longer after recent silences (36dc325) | 5 to 205 ms | the same | Broken in 6 of 6 |
-| Always hold for `transit_max_ms` | 1 s | 1 s | Kept |
-| That, unless the silent node's kernel answers a probe | 5 ms | 1 s | Kept in 6 of 6. Chosen |
+| Always hold for `transit_max_ms` | 1 s | 1 s | Kept. Chosen |
+| That, unless the silent node's kernel answers a probe | 5 ms | 1 s | Broken by a stall of the controller's path alone. It was the rule in 0.3.0 |
 | Prove the old connection dead with a shared source address | 5 ms | 5 ms | Kept through any stall. Also built, for cells that have one |
 
-The probe is a TCP connection attempt, sent once the write has expired. A kernel answers it whether its process is paused or dead, and the answer travels behind
-whatever that machine had already sent. A stalled cable or machine gives none.
-
-In the simulator's hall in a flood, with a fault of 300 ms, the other nodes' stations lose this many writes in the cells that the node led:
-
-| fault | 36dc325 | now |
-| --- | --- | --- |
-| Pause, kill | at most 36 | at most 36 |
-| Cut off | at most 36 | 187 |
-| Power cut | at most 36 | 657 |
-
-A cut costs less than a power cut because the leader comes back and says what became of its writes.
+The probe went to the silent machine, and so said nothing of the path to the controller. [Bug 31](bugs/031-order-without-a-source-address.md) has the other proofs that we looked for.
+A leader that comes back ends its holds early, by saying what became of its writes.
 
 ## Details that weren't obvious
 - **`in_doubt` now means "no longer in transit".** Our first plan was to log it at once and hold on it. But the lead returns to a restarted node within 600 ms, and it would
   have found a fresh doubt and shut the controller again. So a write stays `pending` until its hold ends, and the outcome ends everyone's hold.
-- **A restarted appender needs no probe.** We looked for a way to tell that a live peer was a new process, and every one compared times. The new process knows by itself: its boot memo
-  shows the write as being sent, so it calls it in doubt once it has expired, and that message travels behind the write.
-- **A stall of the controllers' path alone.** The appender knows, since its write went unacknowledged. It tells its peers so, and then the probe doesn't count for that write.
-  Only a stall that begins just as the process stops escapes this. At first it told them when it reset the connection. Then the line learned to keep a fenced connection open, to find
+- **A restarted appender** finds the write in its boot memo as being sent. It calls it in doubt only after `transit_max_ms`, since its old path may have stalled.
+- **A stall of the controllers' path alone.** The appender knows, since its write went unacknowledged. It tells its peers so, and they hold the controller too.
+  At first it told them when it reset the connection. Then the line learned to keep a fenced connection open, to find
   out whether a write came late, and that moved the word from 45 ms to a second. On a machine with a load of 74, a leader whose path had stalled was silent for a moment 300 ms later, and
   four writes were overtaken. It now tells them at the write's deadline.
 - **Who appended a record** isn't in memory after a restart, since the term's first record is sealed. A node remembers instead which peer it saw lead each of the last eight terms.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};
-use std::time::Duration;
 
 use qgate_consensus::wire::{self, Item};
 use qgate_consensus::{CellKey, CellNumber, Fifo, Instant, Journal, PeerId};
@@ -76,26 +75,6 @@ impl<J> Host<J> {
 }
 
 impl Host {
-    /// Says whether `peer`'s process is silent although its machine has answered a ping that was
-    /// sent at `since` or later. If a ping might yet show that, one is asked for.
-    pub(crate) fn has_stopped(&mut self, peer: PeerId, since: Instant) -> bool {
-        if !self.has_come(since) || self.link(peer).liveness.hears() {
-            return false;
-        }
-        let (now, pings) = (self.instant(), self.link(peer).pings);
-        if pings.answered_at >= since {
-            return true;
-        }
-        // The gaps grow, since a machine that doesn't answer at once is probably cut off.
-        let gap = Duration::max(self.timing.ping_gap(), now.since(since) / 4);
-        if self.has_come(pings.asked_at + gap) {
-            self.link_mut(peer).pings.asked_at = now;
-            self.events.push_back(Event::PingPeer(peer));
-            self.advance_at(now + gap);
-        }
-        false
-    }
-
     /// Sends the end of a request to the node where it arrived, which may be this one.
     pub(crate) fn reply(&mut self, cell: CellKey, requester: Requester, reply: &Message<'_>) {
         match requester.peer {

@@ -135,10 +135,6 @@ pub enum Event {
         /// The peer that has the history.
         from: PeerId,
     },
-    /// This peer is silent, and may have left a write in transit. Try to open a TCP connection to
-    /// it, and report any answer of its machine with
-    /// [`Engine::handle_peer_pinged`](crate::Engine::handle_peer_pinged).
-    PingPeer(PeerId),
     /// The cell's phase, leader or members changed; see [`Engine::cell_status`](crate::Engine::cell_status).
     Changed(CellId),
     /// This node's claim to an address has changed.

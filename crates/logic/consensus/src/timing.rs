@@ -104,11 +104,6 @@ impl Timing {
         self.suspicion() / 2
     }
 
-    /// The least time between two pings of a silent peer.
-    pub fn ping_gap(&self) -> Duration {
-        self.beat() / 2
-    }
-
     /// The longest that a flush waits for more writes to join it.
     pub fn flush_wait(&self) -> Duration {
         (self.deadline / 16).min(Duration::from_millis(3))

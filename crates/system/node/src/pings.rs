@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
-use qgate_cell::{Instant, PeerId};
+use qgate_cell::Instant;
 use slab::Slab;
 use socket2::Socket;
 
@@ -27,7 +27,7 @@ pub(crate) struct Pings {
 
 struct OpenPing {
     socket: Socket,
-    ping: Ping,
+    sent_at: Instant,
     stage: Stage,
 }
 
@@ -36,51 +36,42 @@ enum Stage {
     Echo,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Ping {
-    /// The peer that it goes to, unless that is a station.
-    pub(crate) peer: Option<PeerId>,
-    /// No later than the moment when it left.
-    pub(crate) sent_at: Instant,
-}
-
 impl Pings {
     pub(crate) fn new(registry: Registry) -> Self {
         Self { registry, pending: Slab::new() }
     }
 
     /// Sends a ping from the node's `own` address. One that can't be sent is never answered.
-    pub(crate) fn send(&mut self, own: IpAddr, to: SocketAddr, ping: Ping) {
+    pub(crate) fn send(&mut self, own: IpAddr, to: SocketAddr, sent_at: Instant) {
         if let Ok(socket) = connect(own, to) {
             let stage = Stage::Handshake { own, to: to.ip().to_canonical() };
-            self.watch(OpenPing { socket, ping, stage }, Interest::WRITABLE);
+            self.watch(OpenPing { socket, sent_at, stage }, Interest::WRITABLE);
         }
     }
 
-    /// Takes an event of a ping's socket, and returns the ping if its machine has answered it.
-    pub(crate) fn handle_event(&mut self, slot: usize) -> Option<Ping> {
-        let &OpenPing { ref socket, ping, ref stage } = self.pending.get(slot)?;
-        let &Stage::Handshake { own, to } = stage else {
-            return echo::has_reply(socket, ping.sent_at.0).then(|| self.pending.remove(slot).ping);
+    /// Takes an event of a ping's socket, and says whether its machine has now answered it.
+    pub(crate) fn is_answered(&mut self, slot: usize) -> bool {
+        let Some(&OpenPing { ref socket, sent_at, ref stage }) = self.pending.get(slot) else {
+            return false;
         };
-        let socket = self.pending.remove(slot).socket;
-        if answer_to(&socket)? == Answer::Accepted {
-            return Some(ping);
+        let &Stage::Handshake { own, to } = stage else {
+            return echo::has_reply(socket, sent_at.0) && self.pending.try_remove(slot).is_some();
+        };
+        let answer = answer_to(&self.pending.remove(slot).socket);
+        if answer != Some(Answer::Refused) {
+            return answer.is_some();
         }
-        match echo::request(own, to, ping.sent_at.0) {
-            Ok(socket) => {
-                self.watch(OpenPing { socket, ping, stage: Stage::Echo }, Interest::READABLE);
-            }
-            // A node without privileges can't ask, and needn't if the peer shares its kernel.
-            Err(_) if qgate_netlink::stays_on_loopback(to) => return Some(ping),
-            Err(_) => {}
-        }
-        None
+        // A node without privileges can't ask, and needn't if the peer shares its kernel.
+        let Ok(socket) = echo::request(own, to, sent_at.0) else {
+            return qgate_netlink::stays_on_loopback(to);
+        };
+        self.watch(OpenPing { socket, sent_at, stage: Stage::Echo }, Interest::READABLE);
+        false
     }
 
     /// Gives up on the pings that left before `moment`.
     pub(crate) fn forget_before(&mut self, moment: Instant) {
-        self.pending.retain(|_, pending| pending.ping.sent_at >= moment);
+        self.pending.retain(|_, pending| pending.sent_at >= moment);
     }
 
     fn watch(&mut self, pending: OpenPing, interest: Interest) {
@@ -133,11 +124,10 @@ mod tests {
     fn peer_answers(to: SocketAddr) -> bool {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
         let mut pings = Pings::new(poll.registry().try_clone().unwrap());
-        let ping = Ping { peer: Some(PeerId(1)), sent_at: Instant(7) };
-        pings.send(Ipv4Addr::UNSPECIFIED.into(), to, ping);
+        pings.send(Ipv4Addr::UNSPECIFIED.into(), to, Instant(7));
         loop {
             poll.poll(&mut events, Some(Duration::from_secs(2))).unwrap();
-            if events.is_empty() || pings.handle_event(0) == Some(ping) {
+            if events.is_empty() || pings.is_answered(0) {
                 return !events.is_empty();
             }
         }

@@ -24,8 +24,6 @@ pub struct History {
     pub controllers_per_cell: usize,
     /// Every fault, with the span in which it was in force.
     pub faults: Vec<(Fault, Range<Time>)>,
-    /// Each time that a silent node's kernel answered a peer's ping.
-    pub pings: Vec<(NodeIndex, Time)>,
     /// Every request, in the order sent.
     pub requests: Vec<Request>,
     /// Everything that reached a controller, in order of arrival.
@@ -190,11 +188,6 @@ impl History {
     ) -> impl Iterator<Item = (Fault, &Range<Time>)> + Clone {
         let faults = self.faults.iter().map(|(fault, during)| (*fault, during));
         faults.filter(move |(_, during)| during.start <= span.end && span.start <= during.end)
-    }
-
-    /// Whether some node may have been silent to another at some time in a span.
-    pub fn may_have_silence(&self, span: Range<Time>) -> bool {
-        self.faults_in(span).any(|(fault, _)| fault.can_silence_a_node())
     }
 }
 

@@ -1,10 +1,7 @@
 //! Connection attempts by which a node learns whether another machine's kernel answers.
 
-use qgate_cell::Instant;
-
 use crate::env::{Action, Env};
 use crate::field::Caller;
-use crate::name::Name;
 use crate::process::Input;
 use crate::world::World;
 use crate::{NodeIndex, others};
@@ -14,17 +11,7 @@ use crate::{NodeIndex, others};
 pub(crate) struct Ping {
     from: Caller,
     to: NodeIndex,
-    purpose: Purpose,
     is_answered: bool,
-}
-
-/// What a ping's sender wants to know.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Purpose {
-    /// Whether it can reach anything at all.
-    OwnCable,
-    /// Whether a silent peer's process has stopped, rather than its machine or cable.
-    SilentPeer { peer: Name, sent_at: Instant },
 }
 
 impl Ping {
@@ -35,15 +22,13 @@ impl Ping {
 }
 
 impl Env {
-    pub(crate) fn ping(&mut self, from: Caller, to: NodeIndex, purpose: Purpose) {
-        self.send_ping(Ping { from, to, purpose, is_answered: false });
-    }
-
     /// Pings the machines of both peers, and a station's.
     pub(crate) fn ping_surroundings(&mut self, from: Caller) {
-        others(from.node).into_iter().for_each(|peer| self.ping(from, peer, Purpose::OwnCable));
+        for to in others(from.node) {
+            self.send_ping(Ping { from, to, is_answered: false });
+        }
         if self.network.stations_reach(from.node, self.now) {
-            let input = Input::PingAnswered(Purpose::OwnCable);
+            let input = Input::PingAnswered;
             self.after(self.settings.links.latency, Action::Input { process: from.process, input });
         }
     }
@@ -65,14 +50,10 @@ impl World {
         if self.env.network.is_cut(from, to, now) || now < self.machines[to].off_until {
             return;
         }
-        if matches!(ping.purpose, Purpose::SilentPeer { peer, .. } if peer != self.machines[ping.to].name)
-        {
-            return;
-        }
         if now < stall_end {
             self.env.at(stall_end, Action::Ping(ping));
         } else if ping.is_answered {
-            self.give(ping.from.process, Input::PingAnswered(ping.purpose));
+            self.give(ping.from.process, Input::PingAnswered);
         } else {
             self.env.send_ping(Ping { is_answered: true, ..ping });
         }

@@ -68,15 +68,6 @@ impl<J: Journal> Engine<J> {
         self.review_all();
     }
 
-    /// Reports that a peer's machine answered the [ping](crate::Event::PingPeer) that left at
-    /// `sent_at`. A refusal alone is no answer, since a firewall may have sent it.
-    pub fn handle_peer_pinged(&mut self, now: Now, peer: PeerId, sent_at: Instant) {
-        self.set_time(now);
-        let pings = &mut self.host.base.links[peer.0].pings;
-        pings.answered_at = pings.answered_at.max(sent_at);
-        self.review_all();
-    }
-
     /// Appends a packet for `peer` to `out` if one is due, and says whether it did. Call it
     /// whenever the connection is up and has room; what isn't asked for stays in the engine.
     pub fn poll_packet(&mut self, now: Now, peer: PeerId, out: &mut Vec<u8>) -> bool {

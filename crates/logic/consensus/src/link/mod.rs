@@ -39,8 +39,6 @@ pub struct Link {
     pub name: String,
     /// Whether the peer is there.
     pub liveness: Liveness,
-    /// Whether its machine is.
-    pub pings: PingTimes,
     /// Until when each may send its leased writes.
     pub lease: Lease,
     /// Cells that have something to say, each at most once.
@@ -69,14 +67,6 @@ struct Remote {
     clock: ClockBound,
 }
 
-/// Attempts to connect to a silent peer, which its kernel answers even if its process has stopped.
-#[derive(Clone, Copy, Default)]
-pub struct PingTimes {
-    pub asked_at: Instant,
-    /// When the newest that got an answer was sent.
-    pub answered_at: Instant,
-}
-
 /// What a header means for the rest of its packet.
 #[derive(Default)]
 pub struct Reception {
@@ -91,7 +81,6 @@ impl Link {
         Self {
             name: name.to_owned(),
             liveness: Liveness::default(),
-            pings: PingTimes::default(),
             lease: Lease::default(),
             listed: VecDeque::new(),
             names: Names::default(),

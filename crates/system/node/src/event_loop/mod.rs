@@ -273,7 +273,6 @@ impl EventLoop {
                     let reply = self.engine.settle_offer(clock::now(), &offer, is_open);
                     self.stations.reply(offer.ticket, &reply, offer.waited);
                 }
-                Event::PingPeer(peer) => self.peers.ping(&mut self.pings, clock::instant(), peer),
                 Event::Claim { address, claim, stations } => {
                     self.addresses.claim(address, claim, stations);
                 }

@@ -10,7 +10,6 @@ use rustix::io::Errno;
 
 use super::{EVENTS_MAX, EventLoop};
 use crate::clock;
-use crate::pings::Ping;
 use crate::source::EventSource;
 
 /// A rest is broken this often for a controller with a long queue. Most take one request at a time.
@@ -112,12 +111,8 @@ impl EventLoop {
                 EventSource::Peer(slot) => self.peers.handle_event(slot, event),
                 EventSource::Line(slot) => self.lines.handle_event(slot, event),
                 EventSource::Ping(slot) => {
-                    if let Some(Ping { peer, sent_at }) = self.pings.handle_event(slot) {
-                        let now = clock::now();
-                        self.stations.handle_ping_answered(now.instant);
-                        if let Some(peer) = peer {
-                            self.engine.handle_peer_pinged(now, peer, sent_at);
-                        }
+                    if self.pings.is_answered(slot) {
+                        self.stations.handle_ping_answered(clock::instant());
                     }
                 }
             }

@@ -16,7 +16,7 @@ use qgate_cell::{CellId, Instant, Now, PeerId};
 use self::dialer::PeerDialer;
 use self::peer::Peer;
 use crate::command::LoopHandle;
-use crate::pings::{Ping, Pings};
+use crate::pings::Pings;
 use crate::placement::Lane;
 use crate::setup::{Setup, SharedSetup};
 use crate::source::EventSource;
@@ -127,18 +127,11 @@ impl Peers {
         self.links.values_mut().map(read).fold(false, std::ops::BitOr::bitor)
     }
 
-    /// Pings a peer's machine.
-    pub(crate) fn ping(&self, pings: &mut Pings, now: Instant, peer: PeerId) {
-        if let Some(address) = self.links.get(&peer).and_then(|link| link.address(&self.setup)) {
-            pings.send(self.setup.node().bind, address, Ping { peer: Some(peer), sent_at: now });
-        }
-    }
-
     /// Pings all the peers' machines, and these `others`.
     pub(crate) fn ping_all(&self, pings: &mut Pings, now: Instant, others: &[SocketAddr]) {
-        self.links.keys().for_each(|&peer| self.ping(pings, now, peer));
-        for &address in others {
-            pings.send(self.setup.node().bind, address, Ping { peer: None, sent_at: now });
+        let peers = self.links.values().filter_map(|link| link.address(&self.setup));
+        for address in peers.chain(others.iter().copied()) {
+            pings.send(self.setup.node().bind, address, now);
         }
     }
 

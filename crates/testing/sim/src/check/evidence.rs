@@ -7,7 +7,6 @@ use qgate_chain::{Outcome, Record, Write, WriteRef};
 
 use crate::NodeIndex;
 use crate::address::Shared;
-use crate::fault::Fault;
 use crate::history::{Cell, Delivery, History, Request, Stop};
 use crate::name::Name;
 
@@ -83,7 +82,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// Whether a write met a stall that the promise of order assumes away. That is one beyond
-    /// `transit_max`, or one of the controllers' path alone just as the appender falls silent.
+    /// `transit_max`.
     pub(super) fn defeats_order(&self, logged: &Logged<'_>) -> bool {
         let (Some((_, request)), Some((_, got))) = (logged.request, logged.delivery) else {
             return false;
@@ -93,21 +92,7 @@ impl<'a> Evidence<'a> {
         }
         let (history, expired) = (self.history, request.arrived + self.history.deadline);
         // The engine counts from the last moment at which the write could leave, on its own clock.
-        if got.arrived + history.deadline / 5 > expired + history.transit_max.mul_f64(0.99) {
-            return true;
-        }
-        let mut faults = history.faults_in(got.sent..got.arrived).map(|(fault, _)| fault);
-        let is_appender = |node| Some(node) == logged.appender;
-        let until_told = got.sent..expired + history.deadline / 5;
-        let was_stopped = history
-            .faults_in(until_told.clone())
-            .any(|(it, _)| it.stops().is_some_and(is_appender));
-        let is_pinged =
-            |&(node, at): &_| is_appender(node) && (got.sent..got.arrived).contains(&at);
-        // An appender that is heard after the write's deadline tells its peers of the stall.
-        let seemed_stopped =
-            history.may_have_silence(until_told) && history.pings.iter().any(is_pinged);
-        faults.any(|fault| matches!(fault, Fault::StallPath(_))) && (was_stopped || seemed_stopped)
+        got.arrived + history.deadline / 5 > expired + history.transit_max.mul_f64(0.99)
     }
 
     /// Each logged write that reached a controller, with its request.

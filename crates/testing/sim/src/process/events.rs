@@ -7,7 +7,6 @@ use super::cpu::Work;
 use crate::clock::ms;
 use crate::env::{Action, Env, trace};
 use crate::fault::Fault;
-use crate::ping::Purpose;
 
 impl Process {
     pub(super) fn handle_event(&mut self, env: &mut Env, event: Event) {
@@ -17,12 +16,6 @@ impl Process {
                 let is_open = env.connections[offer.ticket.connection as usize].is_open();
                 let reply = self.engine.settle_offer(self.now, &offer, is_open);
                 self.handle_reply(env, offer.ticket, reply, offer.waited);
-            }
-            Event::PingPeer(id) => {
-                if let Some(peer) = self.peers.name_of(id) {
-                    let purpose = Purpose::SilentPeer { peer, sent_at: self.now.instant };
-                    env.ping(self.caller, peer.node, purpose);
-                }
             }
             Event::Claim { address, claim, stations } => {
                 env.claim(self.caller.process, address, claim, stations);

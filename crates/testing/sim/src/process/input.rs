@@ -10,7 +10,6 @@ use super::cpu::Work;
 use crate::address::Shared;
 use crate::env::{Env, trace};
 use crate::name::Name;
-use crate::ping::Purpose;
 use crate::settings::controller_name;
 
 /// What a process can be woken by.
@@ -18,7 +17,7 @@ use crate::settings::controller_name;
 pub(crate) enum Input {
     Request { number: usize, arrival: Now },
     Packet { from: Name, bytes: Vec<u8> },
-    PingAnswered(Purpose),
+    PingAnswered,
     LinkDown { peer: Name },
     Line { controller: usize, socket: SocketId, is_ending: bool },
     Standing { address: Shared, standing: Standing },
@@ -50,7 +49,7 @@ pub(super) enum Source {
 impl Input {
     pub(super) fn source(&self) -> Source {
         match self {
-            Self::Request { .. } | Self::Line { .. } | Self::PingAnswered(_) => Source::Readiness,
+            Self::Request { .. } | Self::Line { .. } | Self::PingAnswered => Source::Readiness,
             Self::Flushed | Self::Sealed { .. } | Self::Installed { .. } => Source::Store,
             Self::AddCells
             | Self::Declare { .. }
@@ -78,13 +77,7 @@ impl Process {
         match input {
             Input::AddCells => self.add_cells(env),
             Input::Request { number, arrival } => self.handle_readable(env, number, arrival),
-            Input::PingAnswered(Purpose::OwnCable) => self.reach.handle_heard(now.instant),
-            Input::PingAnswered(Purpose::SilentPeer { peer, sent_at }) => {
-                env.history.pings.push((peer.node, env.now));
-                self.reach.handle_heard(now.instant);
-                let id = self.peers.id_of(peer).expect("the engine asked for the ping");
-                self.engine.handle_peer_pinged(now, id, sent_at);
-            }
+            Input::PingAnswered => self.reach.handle_heard(now.instant),
             Input::Packet { from, bytes } => self.take_packet(env, from, &bytes),
             Input::LinkDown { peer } => {
                 self.peers

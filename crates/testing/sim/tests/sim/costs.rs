@@ -1,10 +1,10 @@
 //! What a fault of node A costs the other nodes' stations in a hall's flood, at the usual deadline,
 //! with the nodes' own pace and CPU that runs out.
 
-use qgate_sim::{Fault, History, Moment, Time, ms};
+use qgate_sim::{Fault, History, Moment, Settings, Time, ms};
 use rayon::prelude::*;
 
-use crate::{A, B, C, FOR_GOOD, HALL_CELLS, hall, lost_writes, passes};
+use crate::{A, B, C, FOR_GOOD, HALL_CELLS, hall, hall_with, lost_writes, passes};
 
 /// One loop's half of a hall's flood.
 const WRITES_PER_SECOND: f64 = 8_300.0;
@@ -15,7 +15,10 @@ const FAULT_TIME: Time = ms(300);
 /// Has A suffer a fault, come back and lead again. Returns the writes that the others' stations
 /// lost, which must all have been in flight to A's cells as the fault began.
 fn suffer(fault: Fault, seed: u64) -> usize {
-    let mut world = hall(seed, WRITES_PER_SECOND, 0.8, 1);
+    // Only a source address lets a successor prove that a lost leader's writes are over.
+    let source_addresses = matches!(fault, Fault::Pause(..) | Fault::Kill(..));
+    let usual = Settings { source_addresses, ..Settings::default() };
+    let mut world = hall_with(usual, seed, WRITES_PER_SECOND, 0.8, 1);
     let began = world.now();
     world.inject(fault, FAULT_TIME);
     world.run_for(FAULT_TIME + ms(20));

@@ -82,6 +82,16 @@ fn leader_without_power() {
 }
 
 #[test]
+fn paused_leader() {
+    shuts_only_controllers_with_a_write_in_flight(Fault::Pause(A, Moment::Now));
+}
+
+#[test]
+fn killed_leader() {
+    shuts_only_controllers_with_a_write_in_flight(Fault::Kill(A, Moment::Now));
+}
+
+#[test]
 fn isolated_leader() {
     shuts_only_controllers_with_a_write_in_flight(Fault::Isolate(A));
 }
@@ -250,7 +260,8 @@ fn deposed_leader_that_sends_until_the_last_moment_is_not_overtaken() {
 /// Pauses the leader once it has streamed a leased write, and sends another write to that controller.
 /// Returns how often each of the two arrived.
 fn pause_with_a_leased_write(seed: u64, pause: Time) -> [usize; 2] {
-    let usual = if seed.is_multiple_of(2) { Settings::default() } else { on_loopback() };
+    let addressed = Settings { source_addresses: true, ..Settings::default() };
+    let usual = if seed.is_multiple_of(2) { addressed } else { on_loopback() };
     let links = LinkQuality::clear(us(100));
     let settings = Settings { links, flush_time: ms(1), wire_time: us(100), ..usual };
     let mut world = plant(Settings { service_time: us(100), ..settings }, seed);

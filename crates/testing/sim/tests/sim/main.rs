@@ -48,7 +48,17 @@ const HALL_CELLS: usize = 21;
 
 /// Those cells on a quick network, with these writes a second and this share of polls beside them.
 fn hall(seed: u64, writes_per_second: f64, polls: f64, cpu_cost: u32) -> World {
-    let (usual, stations) = (Settings::default(), (HALL_CELLS * 4 * 3) as f64);
+    hall_with(Settings::default(), seed, writes_per_second, polls, cpu_cost)
+}
+
+fn hall_with(
+    usual: Settings,
+    seed: u64,
+    writes_per_second: f64,
+    polls: f64,
+    cpu_cost: u32,
+) -> World {
+    let stations = (HALL_CELLS * 4 * 3) as f64;
     let gap = Duration::from_secs_f64(stations * (1.0 - polls) / writes_per_second);
     let settings = Settings {
         cells: HALL_CELLS,

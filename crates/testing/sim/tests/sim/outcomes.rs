@@ -12,9 +12,9 @@ use crate::{
 
 fn ends_as(fault: Fault, delivered: usize, expected: &[&str]) {
     on_one_cell(|mut world| {
-        world.inject(fault, ms(800));
+        world.inject(fault, ms(1_400));
         let request = write(&mut world, B);
-        world.run_for(ms(1_500));
+        world.run_for(ms(2_100));
         let history = passes(world);
         assert_eq!(deliveries(&history, request), delivered);
         assert_eq!(outcomes(&history, request), expected);
@@ -66,8 +66,8 @@ fn killed_leader_amends_a_queued_write_from_its_boot_memo() {
         world.write(B, 0);
         let queued = world.write(B, 0).unwrap();
         world.run_for(ms(10));
-        world.inject(Fault::Kill(A, Moment::Now), ms(800));
-        world.run_for(ms(1_500));
+        world.inject(Fault::Kill(A, Moment::Now), ms(1_400));
+        world.run_for(ms(2_100));
         assert_eq!(outcomes(&passes(world), queued), ["in_doubt", "dropped"]);
     });
 }

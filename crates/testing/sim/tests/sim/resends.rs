@@ -263,11 +263,11 @@ fn resend_gets_the_amended_answer_unless_the_old_connection_has_had_it() {
         on_one_cell(|mut world| {
             world.poll(A, 0);
             world.run_for(ms(20));
-            world.inject(Fault::Pause(A, Moment::AfterWrite), ms(900));
+            world.inject(Fault::Pause(A, Moment::AfterWrite), ms(1_400));
             let first = world.write(A, 0).unwrap();
             world.run_for(ms(500));
             world.part(first, parting);
-            world.run_for(ms(1_000));
+            world.run_for(ms(1_500));
             let again = world.resend_through(C, first).unwrap();
             world.run_for(ms(100));
             let history = passes(world);

@@ -34,17 +34,23 @@ fn no_write_overtakes_one_in_a_stalled_link() {
     }
 }
 
+/// The leader's machine and its links to its peers are sound throughout.
 #[test]
-fn ping_that_was_answered_before_a_stall_proves_nothing() {
-    on_one_cell(|mut world| {
-        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(100));
-        write(&mut world, A);
-        world.run_for(ms(3_000));
-        assert!(world.leader(0) == Some(A) && !world.history().pings.is_empty());
-        write_into(&mut world, Fault::StallCable(A), 300);
-        (0..8).for_each(|_| _ = write(&mut world, C));
-        passes(world);
-    });
+fn no_write_overtakes_one_whose_path_stalls_just_as_its_leader_stops() {
+    let after = Moment::AfterWrite;
+    for stop in [Fault::Pause(A, after), Fault::Kill(A, after)] {
+        for away_ms in [5, 300, 2_000] {
+            on_one_cell(|mut world| {
+                write_into(&mut world, Fault::StallPath(A), 900);
+                world.inject(stop, ms(away_ms));
+                (0..20).for_each(|_| _ = write(&mut world, C));
+                assert!(forwards(&mut world, C));
+                let history = passes(world);
+                let received = history.deliveries.iter().filter(|got| got.controller == 0);
+                assert!(received.filter_map(|got| got.write).is_sorted(), "{stop:?}");
+            });
+        }
+    }
 }
 
 #[test]
@@ -177,21 +183,19 @@ fn stalled_cable_shuts_only_the_controller_with_a_write_in_flight() {
 }
 
 #[test]
-fn controller_opens_at_once_if_the_silent_leaders_kernel_answers() {
+fn a_lost_leaders_controller_opens_at_once_with_a_source_address_and_else_after_the_transit_time() {
     let after = Moment::AfterWrite;
-    for (fault, answers) in [
-        (Fault::Pause(A, after), true),
-        (Fault::Kill(A, after), true),
-        (Fault::PowerCut(A, after), false),
-    ] {
-        on_one_cell(|mut world| {
+    for fault in [Fault::Pause(A, after), Fault::Kill(A, after), Fault::PowerCut(A, after)] {
+        for seed in 0..16 {
+            let source_addresses = seed % 2 == 0;
+            let mut world = plant(Settings { source_addresses, ..Settings::default() }, seed);
             world.inject(fault, FOR_GOOD);
             write(&mut world, A);
-            assert_eq!(forwards(&mut world, B), answers, "{fault:?}");
+            assert_eq!(forwards(&mut world, B), source_addresses, "{fault:?}");
             world.run_for(ms(1_000));
             assert!(forwards(&mut world, B));
             passes(world);
-        });
+        }
     }
 }
 

@@ -70,7 +70,7 @@ impl Overview {
         if let without @ 1.. = self.cells.len() - self.cells.iter().filter(has_source).count() {
             let note = format!(
                 "No source_address in {}. There the order of writes holds only through stalls shorter \
-                 than transit_max_ms, and an unplugged leader shuts its busy controllers for that \
+                 than transit_max_ms, and a lost leader shuts its busy controllers for that \
                  long. See docs/addresses.md.",
                 counted(without as u64, "cell")
             );

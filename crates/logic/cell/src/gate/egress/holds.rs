@@ -5,9 +5,9 @@
 //!
 //! 1. It was answered, acknowledged or never sent, or a handshake has proved its connection dead.
 //!    Its sender tells its peers of such a proof.
-//! 2. Its appender's process is silent, yet that machine's kernel has answered a ping since the
-//!    write expired. So neither the machine nor its cable has stalled.
-//! 3. The controller's `transit_max` has passed since the write's deadline.
+//! 2. The controller's `transit_max` has passed since the write's deadline.
+//!
+//! No sign of life from its appender's machine counts, since none has come by the write's own path.
 //!
 //! A leased write expires early if this node lets its appender's lease lapse.
 //!
@@ -97,13 +97,8 @@ impl Hold {
         let Cause::Inherited { appender: Some(peer), is_leased: true } = self.cause else { return };
         let lease = host.link(peer).lease;
         let (ends_at, withheld) = (lease.ends_at(), lease.withheld(&host.timing));
-        if (ends_at..withheld.end).contains(&self.expires) {
-            // The ping can be on its way meanwhile.
-            host.has_stopped(peer, ends_at);
-            if host.has_come(withheld.start) {
-                (self.expires, self.over_at) =
-                    (ends_at, self.over_at - self.expires.since(ends_at));
-            }
+        if (ends_at..withheld.end).contains(&self.expires) && host.has_come(withheld.start) {
+            (self.expires, self.over_at) = (ends_at, self.over_at - self.expires.since(ends_at));
         }
     }
 
@@ -240,21 +235,14 @@ impl Holds {
         if is_held { self.end_where(|hold| hold.write == write) } else { Vec::new() }
     }
 
-    /// Ends the holds that time or a ping has settled, and returns them.
+    /// Ends the holds that time has settled, and returns them.
     pub(super) fn advance(&mut self, host: &mut Host, config: &ControllerConfig) -> Vec<Hold> {
         let margin = config.timing().wire_margin();
         self.holds.iter_mut().for_each(|hold| hold.follow_lease(host));
         self.end_where(|hold| {
-            let has_stopped = match hold.cause {
-                _ if config.transit_max.is_zero() => false,
-                Cause::Inherited { appender: Some(peer), .. } => {
-                    host.has_stopped(peer, hold.expires)
-                }
-                _ => false,
-            };
             host.has_come(hold.expires)
                 && host.has_come(hold.expires + margin)
-                && (has_stopped || host.has_come(hold.over_at))
+                && host.has_come(hold.over_at)
         })
     }
 

@@ -89,10 +89,8 @@ impl Egress {
                 Progress::Queued => {
                     self.learn(log, write, Outcome::Dropped(DropReason::LeaderLost), true)
                 }
-                // That process is dead, and word of it travels behind whatever it had sent.
-                Progress::Sending => self.outcomes.doubt_from(expires, write),
-                // Its path had stalled, and the peers may not have heard so.
-                Progress::Settled(Outcome::InDoubt) => {
+                // Its path may have stalled, and the peers may not have heard so.
+                Progress::Sending | Progress::Settled(Outcome::InDoubt) => {
                     self.outcomes.doubt_from(expires + self.controllers.transit_max(), write)
                 }
                 Progress::Settled(outcome) => self.learn(log, write, outcome.borrowed(), true),
