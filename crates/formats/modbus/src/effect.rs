@@ -161,6 +161,11 @@ impl<'a> Write<'a> {
         (write.span.start..=write.span.last).filter_map(move |address| write.value_at(address))
     }
 
+    /// Whether each of its registers has 32 bits, as in Enron's dialect.
+    pub fn is_wide(&self) -> bool {
+        matches!(self.data, Data::Words { width: 3.., .. })
+    }
+
     /// A mask write's AND and OR masks.
     pub fn masks(&self) -> Option<(u16, u16)> {
         match self.data {

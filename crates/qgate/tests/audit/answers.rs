@@ -78,6 +78,7 @@ fn a_search_by_address_notes_writes_of_unknown_effect() {
     settle(&mut bodies, command("oven", 0, &[65, 1, 2]), CONFIRMED);
     let site = Site::honest(&["a"], &bodies);
     site.qgate("log a --register 40").expect(0, "1 write used a function that doesn't say");
+    assert!(site.serve("log", "cell=paint&register=40").unwrap_err().contains("1 write used a"));
     assert_eq!(site.qgate("log a --register 40 --unit 2").err, "");
 }
 

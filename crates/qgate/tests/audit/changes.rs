@@ -110,3 +110,9 @@ fn no_value_is_certain_around_a_write_that_was_overtaken() {
     let words = format!("log a --cell paint --changes --start {again} --format jsonl");
     assert_eq!(Site::honest(&["a"], &bodies).qgate(&words).json()[0]["old_values"], json!([null]));
 }
+
+#[test]
+fn a_write_that_got_no_answer_leaves_no_certain_value() {
+    let unanswered = Outcome::Forwarded { waited_us: 5, answer: Answer::Unknown };
+    assert_eq!(twice(1, |it| _ = set(it, 1, 100, unanswered)), UNKNOWN);
+}

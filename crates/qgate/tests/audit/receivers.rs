@@ -68,17 +68,20 @@ fn only_a_success_counts_over_http_and_a_batch_fits_a_web_servers_limit() {
         }
     });
     let mut feed = open(&folders, to, Format::Jsonl);
+    let mut refused = 0;
     for refusal in REFUSALS {
         assert!(round(&mut feed, &folders).unwrap_err().to_string().contains(refusal));
-        bodies.recv().unwrap();
+        refused = bodies.recv().unwrap().lines().count().max(refused);
     }
     assert_eq!(round(&mut feed, &folders).unwrap().lines, 5_002);
     let mut lines = 0;
     while lines < 5_002 {
         let body = bodies.recv().unwrap();
         assert!(body.len() < 1 << 20);
-        assert_eq!(body.contains("\"repeat\":true"), lines == 0);
-        lines += body.lines().count();
+        for line in body.lines() {
+            assert_eq!(line.contains("\"repeat\":true"), lines < refused);
+            lines += 1;
+        }
     }
     assert_eq!(lines, 5_002);
 }
@@ -181,4 +184,21 @@ fn every_line_parses_at_a_stock_rsyslog() {
         let of_note = lines.iter().filter(|line| line["index"] == index + 2);
         assert!(String::from_iter(of_note.flat_map(|it| it["details"].as_str())).contains(&remark));
     }
+}
+
+#[test]
+fn batches_shrink_until_a_receiver_can_take_them() {
+    let folders = folders(&traffic(2_000));
+    let (listener, to) = listen("tcp");
+    let received = thread::spawn(move || {
+        // It gives up on a batch as a slow one is given up on, but at once.
+        let read =
+            |it: io::Result<TcpStream>| io::read_to_string(it.unwrap().take(20_000)).unwrap();
+        let batches = listener.incoming().map(read).take_while(|text| !text.is_empty());
+        batches.filter(|text| text.len() < 20_000).collect::<String>()
+    });
+    let mut feed = open(&folders, to.clone(), Format::Jsonl);
+    assert!((0..20).any(|_| round(&mut feed, &folders).is_ok()), "it never catches up");
+    TcpStream::connect(to.to_string().trim_start_matches("tcp://")).unwrap();
+    assert_eq!(received.join().unwrap().lines().count(), 2_002);
 }

@@ -1,8 +1,9 @@
 //! A plant of one cell in a temporary folder, in which commands run.
 
-use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use qgate_audit::Source;
 use qgate_audit::log::{Labels, Query};
@@ -11,7 +12,7 @@ use qgate_chain::Hash;
 use qgate_config::{NodeSecret, Plant, PlantId, keys};
 use qgate_history::synthetic::Traffic;
 use qgate_history::{History, SignedHead};
-use qgate_store::{Options, Store};
+use qgate_store::{Error, Options, Store};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -151,7 +152,25 @@ impl Site {
     pub(crate) fn open(&self, node: &str) -> Store {
         let (dir, memo_dir) = (self.path(node), Some(self.path("memos")));
         let plant = PlantId::load(&self.plant).unwrap().to_string();
-        Store::open(Options { dir, plant, node: node.into(), memo_dir, writers: 1 }).unwrap()
+        let options = || Options {
+            dir: dir.clone(),
+            plant: plant.clone(),
+            node: node.into(),
+            memo_dir: memo_dir.clone(),
+            writers: 1,
+        };
+        let began = Instant::now();
+        loop {
+            match Store::open(options()) {
+                // Another test's child process shares the last locks until it has started its program.
+                Err(Error::InUse(_) | Error::AlreadyRunning(_))
+                    if began.elapsed().as_secs() < 30 =>
+                {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                opened => return opened.unwrap(),
+            }
+        }
     }
 
     /// Runs `qgate` with these words as its arguments.

@@ -150,3 +150,14 @@ fn a_skipped_row_still_takes_the_place_of_a_more_general_tag() {
         assert_eq!(site.qgate("log a --tags tags.csv --tag heat").code == 0, is_there, "{row}");
     }
 }
+
+#[test]
+fn registers_of_32_bits_are_not_read_as_halves_or_as_16() {
+    let mut bodies = traffic(0);
+    let pdu = [16, 19, 137, 0, 4, 16, 0, 0, 0, 3, 0, 0, 0, 7, 0, 0, 255, 255, 0, 0, 0, 9];
+    settle(&mut bodies, command("oven", 0, &pdu), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    let rows = "size,oven,5001,uint32\ntrim,oven,5003,int16\ncount,oven,5004,uint16";
+    read(&site, &format!("name,controller,wire address,type\n{rows}"), "").expect(0, "");
+    site.qgate("log a --tags tags.csv").expect(0, "holding 5001-5003 = 3 7 65535, count 9\n");
+}

@@ -6,12 +6,14 @@ use std::thread;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::extract::{Path, RawQuery, State};
-use axum::http::StatusCode;
+use axum::extract::{Path, RawQuery, Request, State};
+use axum::http::{StatusCode, Version};
+use axum::middleware::Next;
+use axum::response::Response;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 
 use super::NICE_QUERY;
@@ -28,6 +30,8 @@ const ROUTINE_QUERIES_MAX: usize = 4;
 const READER_STALL_MAX: Duration = Duration::from_secs(60);
 /// A search names each of its cells, and so does a cursor.
 pub(super) const QUERY_BYTES_MAX: usize = 1 << 20;
+/// Each connection may hold this much of an answer to HTTP/1.0.
+const GATHERED_BYTES_MAX: usize = 256 << 10;
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// Places for queries. Feeds and witnesses have their own, so that no search can shut them out.
@@ -116,6 +120,30 @@ pub(super) async fn stream(
         .map_err(io::Error::other);
     let body = Body::from_stream(stream::iter([first]).chain(chunks).chain(end));
     Ok(Body::from_stream(relay(&Handle::current(), body)))
+}
+
+/// HTTP/1.0 ends every answer by closing, so one that broke off would pass for whole. There, an
+/// answer is gathered before any of it is sent.
+pub(super) async fn whole_or_none(request: Request, next: Next) -> Result<Response, Refusal> {
+    let has_chunks = request.version() > Version::HTTP_10;
+    let response = next.run(request).await;
+    if has_chunks {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let (mut chunks, mut gathered) = (body.into_data_stream(), Vec::new());
+    let give_up_at = Instant::now() + SEARCH_TIME_MAX;
+    while gathered.len() <= GATHERED_BYTES_MAX
+        && let Ok(chunk) = timeout_at(give_up_at, chunks.next()).await
+    {
+        let Some(chunk) = chunk else { return Ok(Response::from_parts(head, gathered.into())) };
+        gathered.extend(chunk.map_err(|error| BackendError::Failed(error.to_string()))?);
+    }
+    let cure = "use HTTP/1.1, which in nginx takes `proxy_http_version 1.1`";
+    Err(Refusal(
+        StatusCode::HTTP_VERSION_NOT_SUPPORTED,
+        format!("so long an answer can't be sent over HTTP/1.0; {cure}"),
+    ))
 }
 
 /// Reads `body` in a task, which a thread outside the runtime can wait for. It fails after a long

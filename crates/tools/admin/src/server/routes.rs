@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state, map_response};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -26,7 +26,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 
 pub(super) fn router(shared: Arc<Shared>) -> Router {
     let needs = |role| from_fn_with_state((shared.clone(), role), authorise);
-    let long = DefaultBodyLimit::max(audit::QUERY_BYTES_MAX);
+    let long = (DefaultBodyLimit::max(audit::QUERY_BYTES_MAX), from_fn(audit::whole_or_none));
     let read = Router::new()
         .route("/metrics", get(scrape))
         .route("/api/node", get(report))
@@ -36,8 +36,8 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/names", get(console::names))
-        .route("/api/log", get(search::log).post(search::log).layer(long))
-        .route("/audit/log", get(search::own_log).post(search::own_log).layer(long))
+        .route("/api/log", get(search::log).post(search::log).layer(long.clone()))
+        .route("/audit/log", get(search::own_log).post(search::own_log).layer(long.clone()))
         .route("/audit/{route}", get(audit::query).post(audit::query).layer(long))
         .fallback(async || Refusal(StatusCode::NOT_FOUND, "there is no such page".into()))
         .layer(needs(Role::Read));

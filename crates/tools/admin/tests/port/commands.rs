@@ -118,3 +118,10 @@ fn a_query_may_have_fields_in_both_its_address_and_its_body() {
     let _ = stream.read_to_string(&mut answer);
     assert!(answer.contains("a x=1&y=2"), "{answer}");
 }
+
+#[test]
+fn an_answer_that_breaks_off_is_no_success_in_http_1_0() {
+    let rig = Rig::start();
+    assert_eq!(rig.page("/audit/export?x=1"), (200, "a x=1".into()));
+    assert_eq!([rig.page("/audit/torn").0, rig.page("/audit/endless").0], [500, 505]);
+}

@@ -47,8 +47,8 @@ pub(super) enum Outlet {
 }
 
 impl Destination {
-    /// A batch is sent once it is this large, which bounds both memory and repeats.
-    pub(super) fn batch_bytes(&self) -> usize {
+    /// A batch is sent at the latest once it is this large, which bounds both memory and repeats.
+    pub(super) fn batch_bytes_max(&self) -> usize {
         // Web servers refuse a body above 1 MiB by default, and one more line has to fit.
         if matches!(self, Self::Http(_)) { 512 << 10 } else { 4 << 20 }
     }

@@ -8,12 +8,14 @@
 mod destination;
 mod last_values;
 mod line;
+mod pace;
 mod split;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 pub use destination::Destination;
 pub use line::Format;
@@ -21,6 +23,7 @@ use qgate_history::SEGMENT_RECORDS;
 
 use self::last_values::LastValues;
 use self::line::Layout;
+use self::pace::Pace;
 use self::state::State;
 use crate::error::{Error, at};
 use crate::log::{Labels, Note};
@@ -34,6 +37,7 @@ pub struct Feed {
     state: State,
     destination: Destination,
     layout: Layout,
+    pace: Pace,
     /// Set if writes that only repeat a value are left out.
     last_values: Option<LastValues>,
 }
@@ -62,7 +66,8 @@ impl Feed {
     pub fn open(path: &Path, destination: Destination, format: Format) -> Result<Self, Error> {
         let limits_length = format == Format::Syslog || matches!(destination, Destination::Tcp(_));
         let layout = Layout { format, counts_octets: false, limits_length };
-        Ok(Self { state: State::open(path)?, destination, layout, last_values: None })
+        let pace = Pace::up_to(destination.batch_bytes_max());
+        Ok(Self { state: State::open(path)?, destination, layout, pace, last_values: None })
     }
 
     /// Puts each line's length before it, in place of a line feed after it.
@@ -145,7 +150,7 @@ impl Feed {
                 Ok(Item::Tallies(..) | Item::Progress) => {}
                 Err(error) => round.failures.push(error),
             }
-            if batch.text.len() >= self.destination.batch_bytes() {
+            if batch.text.len() >= self.pace.bytes() {
                 round.lines += self.deliver(std::mem::take(&mut batch))?;
             }
         }
@@ -200,7 +205,10 @@ impl Feed {
             self.state.update(reached.keys(), |cell, cursor| {
                 cursor.attempted = cursor.attempted.max(reached[cell].len);
             })?;
-            outlet.deliver(&text).map_err(at(&self.destination))?;
+            let began = Instant::now();
+            let delivered = outlet.deliver(&text).inspect_err(|_| self.pace.note_failure());
+            delivered.map_err(at(&self.destination))?;
+            self.pace.note_success(text.len(), began.elapsed());
         }
         self.state.update(reached.keys().chain(&abandoned), |cell, cursor| {
             cursor.is_abandoned = abandoned.contains(cell);

@@ -37,7 +37,9 @@ pub(super) struct TagValue<'a> {
 impl Command<'_> {
     /// The values of those `tags` that the write sets whole.
     pub(super) fn tag_values(self, tags: Vec<&Tag>) -> Vec<TagValue<'_>> {
-        let values = tags.into_iter().filter_map(|tag| {
+        let readable =
+            tags.into_iter().filter(|tag| !self.effect.is_wide() || tag.fits_any_width());
+        let values = readable.filter_map(|tag| {
             let Tag { name, span, units, .. } = tag;
             let value = tag.read(|address| self.effect.value_at(address))?;
             let old = self.old_values.map(|_| tag.read(|address| self.old_value(address)));

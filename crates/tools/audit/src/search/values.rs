@@ -203,8 +203,7 @@ fn effect<'a>(
     let exception = resolution.exception(write.pdu);
     let had_no_effect = matches!(resolution.outcome, Some(Outcome::Dropped(_)))
         || exception.is_some_and(|it| REJECTIONS.contains(&it));
-    let is_certain =
-        matches!(resolution.outcome, Some(Outcome::Forwarded { .. })) && exception.is_none();
+    let is_certain = resolution.answer(write.pdu).is_some() && exception.is_none();
     let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| !had_no_effect)?;
     Some((effect.span, move |address| effect.value_at(address).filter(|_| is_certain)))
 }

@@ -27,7 +27,7 @@ pub(crate) use value::Reading;
 use self::blank::Blank;
 use self::sheet::Contents;
 use self::unusable::summarize;
-use self::value::Encoding;
+use self::value::{Encoding, Type};
 use crate::error::{Error, at};
 use crate::log::printable;
 
@@ -156,6 +156,11 @@ impl Tag {
     pub(crate) fn has_place_of(&self, other: &Self) -> bool {
         self.controller.eq_ignore_ascii_case(&other.controller)
             && (self.unit, self.span) == (other.unit, other.span)
+    }
+
+    /// Whether its value is the same in a register of 32 bits. Signs and halves are not.
+    pub(crate) fn fits_any_width(&self) -> bool {
+        matches!(self.encoding.kind, Type::Bool | Type::Uint16)
     }
 
     /// Its value, if `word_at` has all of its addresses.
