@@ -1,6 +1,32 @@
 # Telling a station's resend from a new command
 
-There have been two designs. [The first](#the-first-design-36dc325) is kept below, because it shows how a mechanism grows one special case at a time.
+There have been three designs. The earlier two are kept below, because they show how a mechanism grows one special case at a time.
+
+## Three answers
+The second design confirmed a frame because a node had *not* heard something. Testers made it confirm commands that never ran in five ways. Now a frame that repeats
+an unreported write of a lost node has one of three ends, and a confirmation needs proof that no other command has had that answer.
+
+| what is known | end |
+| --- | --- |
+| The write was dropped or reported, or a resend has had its answer | It runs |
+| The answer never left, or the client doesn't reuse ids | It gets the first answer |
+| Neither | It is dropped as `duplicate`, in silence |
+
+| way to a proof | verdict |
+| --- | --- |
+| The client was seen to count its last two or three ids | No. A client with the fixed ids 1, 2 and 3 looks the same |
+| The node reports just before it answers | No. The report can be lost while the answer arrives |
+| A follower waits for its leader to clear each answer | Chosen. The leader that logged a write then knows that an uncleared answer never left |
+| The client has counted 256 ids in a row | Chosen too, so that a flood pays no round trip |
+
+A leader's own stations need no clearance, since nobody vouches for them: their resends get silence until their node is back and says that it withheld the answer.
+An answer that finds its connection half closed after a long absence is withheld too, or it could be both read and given again.
+
+The node of arrival still screens, because only there can a frame wait. The leader checks what that node had not seen, and can only drop.
+
+A retry still runs again if it has a new id, follows a new request on its connection, or repeats the id that opened the old one. Those frames are just what clients send as new commands.
+
+# The second design
 
 ## Problem
 The first design tried to read a station's intent from timing, acknowledgements and ids. It grew to about 1,250 lines and eleven documented exceptions,

@@ -55,6 +55,10 @@ pub(super) struct Queue {
     last_deadline: Instant,
     /// How long an answer takes, if the controller is [`SLOW`].
     answer_time: Option<Duration>,
+    /// When the last write left, if the next was then ready to follow it.
+    backlog_since: Option<Instant>,
+    /// How long a write last had to wait for the one before it.
+    write_gap: Duration,
     /// Something may have become ready since the node was last told.
     has_news: bool,
 }
@@ -147,6 +151,7 @@ impl Queue {
         now < self.last_deadline + timing.deadline
             && self.answer_time.is_none()
             && self.writes.len() < LEASED_MAX
+            && self.write_gap * self.writes.len() as u32 <= timing.deadline / 8
     }
 
     pub(super) fn is_in_flight(&self, write: WriteRef) -> bool {
@@ -205,6 +210,7 @@ impl Queue {
 
     pub(super) fn pop_expired_write(&mut self, now: Instant) -> Option<QueuedWrite> {
         let queued = self.writes.pop_front_if(|queued| queued.deadline <= now)?;
+        self.backlog_since.take_if(|_| self.writes.is_empty());
         self.wake();
         Some(queued)
     }
@@ -241,6 +247,12 @@ impl Queue {
     fn take_write(&mut self, controller: ControllerId, at: Readiness) -> Option<Permit> {
         let QueuedWrite { write, deadline, arrival, unit, pdu, requester, .. } =
             self.writes.pop_front()?;
+        let has_backlog = self.first_write().is_some_and(|it| it.write.index < at.committed);
+        if let Some(since) =
+            std::mem::replace(&mut self.backlog_since, has_backlog.then_some(at.now))
+        {
+            self.write_gap = at.now.since(since);
+        }
         self.write_streak += 1;
         self.polls_gather_until = Instant::default();
         self.in_flight.push_write(write);

@@ -160,3 +160,34 @@ fn polls_gather_until_their_time_has_come_or_they_fill_a_packet() {
         assert!(leave || rig.queue.backlog().due_at == rig.now + MS);
     }
 }
+
+#[test]
+fn a_write_that_will_wait_out_a_device_s_pauses_takes_no_lease() {
+    let push = |rig: &mut Rig| {
+        rig.requests += 1;
+        let origin = Origin { incarnation: 1, sequence: rig.requests };
+        let write = QueuedWrite {
+            write: WriteRef { index: rig.requests, tag: 0 },
+            deadline: rig.now + 45 * MS,
+            arrival: rig.now,
+            came_late: false,
+            unit: 1,
+            pdu: Pdu::new(),
+            requester: Requester { peer: None, origin },
+            host: [10, 0, 0, 1].into(),
+            leases: None,
+        };
+        rig.queue.push_write(write).unwrap();
+    };
+    for (gap, is_leased) in [(MS / 2, true), (10 * MS, false)] {
+        let mut rig = Rig::new(Duration::ZERO);
+        (0..4).for_each(|_| push(&mut rig));
+        for _ in 0..4 {
+            rig.next(Accepts::Writes).unwrap();
+            rig.now = rig.now + gap;
+        }
+        assert!(rig.queue.is_worth_a_lease(rig.now, &Timing::new(50 * MS)));
+        (0..3).for_each(|_| push(&mut rig));
+        assert_eq!(rig.queue.is_worth_a_lease(rig.now, &Timing::new(50 * MS)), is_leased);
+    }
+}
