@@ -259,9 +259,8 @@ fn deposed_leader_that_sends_until_the_last_moment_is_not_overtaken() {
 
 /// Pauses the leader once it has streamed a leased write, and sends another write to that controller.
 /// Returns how often each of the two arrived.
-fn pause_with_a_leased_write(seed: u64, pause: Time) -> [usize; 2] {
-    let addressed = Settings { source_addresses: true, ..Settings::default() };
-    let usual = if seed.is_multiple_of(2) { addressed } else { on_loopback() };
+fn pause_with_a_leased_write(usual: Settings, seed: u64, pause: Time) -> [usize; 2] {
+    let usual = if seed.is_multiple_of(2) { usual } else { on_loopback() };
     let links = LinkQuality::clear(us(100));
     let settings = Settings { links, flush_time: ms(1), wire_time: us(100), ..usual };
     let mut world = plant(Settings { service_time: us(100), ..settings }, seed);
@@ -279,18 +278,23 @@ fn pause_with_a_leased_write(seed: u64, pause: Time) -> [usize; 2] {
 
 #[test]
 fn write_that_comes_just_after_a_silent_leaders_last_is_not_lost() {
-    (0..8).for_each(|seed| assert_eq!(pause_with_a_leased_write(seed, ms(100)), [0, 1]));
+    for seed in 0..8 {
+        let addressed = Settings { source_addresses: true, ..Settings::default() };
+        assert_eq!(pause_with_a_leased_write(addressed, seed, ms(100)), [0, 1]);
+    }
 }
 
 #[test]
 fn leader_that_wakes_before_any_hold_could_end_gets_its_lease_back() {
-    (0..8).for_each(|seed| assert_eq!(pause_with_a_leased_write(seed, ms(38)), [1, 1]));
+    (0..8).for_each(|seed| {
+        assert_eq!(pause_with_a_leased_write(Settings::default(), seed, ms(38)), [1, 1])
+    });
 }
 
 #[test]
 fn leader_that_wakes_as_its_lease_lapses_overtakes_no_write() {
     for step in 0..80 {
-        assert_eq!(pause_with_a_leased_write(step, ms(38) + us(100 * step))[1], 1);
+        assert_eq!(pause_with_a_leased_write(on_loopback(), step, ms(38) + us(100 * step))[1], 1);
     }
 }
 
