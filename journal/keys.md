@@ -35,3 +35,8 @@ I took it that links which stay up across a reload are the safe case. The test t
 answer, on its second run. The links had stayed on the old key, so retiring it cut them, which set off an election and lost a
 relayed answer in flight. A node with a new secret now has each link dialled again, and uses the old connection until the new one
 is ready. The test also demands that retiring cuts no link, which failed before the change and passed 60 times of 60 after it.
+
+## Keys only move forward
+Every hand-out overwrites a node's key folder, so one stale copy undid a retirement on all nodes. Each node now keeps the keys and
+tokens that it has run with in its data folder, and refuses a folder that goes back on them. Merging the two was rejected: the
+node would run on files that say something else, and the auditors' copies would still lack the key that signed the newest heads.

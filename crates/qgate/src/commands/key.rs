@@ -42,7 +42,7 @@ struct NodeArgs {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let share = |file: &str| format!("Copy {file} to every node, and reload each");
+    let share = |file: &str| format!("Copy {file} to every other key folder, and reload each node");
     let replace_access_key = |PlantArgs { plant }, role| {
         anyhow::Ok((
             keys::replace_access_key(&Plant::load(plant)?, role)?,

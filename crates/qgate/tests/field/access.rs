@@ -77,3 +77,33 @@ fn a_retired_key_loses_its_connection_for_history() {
     (0..3).for_each(|node| rig.reload(node));
     eventually("the old key is shut out", || ask_for_no_signatures().err());
 }
+
+#[test]
+fn an_older_key_folder_brings_back_no_key_or_token() {
+    let (mut rig, _device) = running();
+    let (keys, log) = (rig.folder().join("keys"), rig.log_file("a"));
+    let logged = |words: &str| fs::read_to_string(&log).unwrap().matches(words).count();
+    let files = ["b.pub", "admin.sha256"];
+    let older = files.map(|file| fs::read(keys.join(file)).unwrap());
+    for step in ["replace", "retire"] {
+        rig.succeed(&["key", step, PLANT_FILE, "--node", "b"]);
+    }
+    rig.succeed(&["key", "replace-admin", PLANT_FILE]);
+    rig.reload(0);
+    eventually("the node has the new keys", || (logged("reloaded") == 1).then_some(()));
+
+    let newer = files.map(|file| fs::read_to_string(keys.join(file)).unwrap());
+    let lines = Vec::from_iter(newer[0].lines().map(|line| format!("{line:?}"))).join(", ");
+    for (index, cure) in [&lines, "key replace-admin"].into_iter().enumerate() {
+        fs::write(keys.join(files[index]), &older[index]).unwrap();
+        rig.reload(0);
+        eventually("the reload is refused", || (logged(cure) > 0).then_some(()));
+        fs::write(keys.join(files[index]), &newer[index]).unwrap();
+    }
+
+    rig.stop(0);
+    let before = logged(&lines);
+    fs::write(keys.join(files[0]), &older[0]).unwrap();
+    rig.start(0);
+    eventually("the start is refused", || (logged(&lines) > before).then_some(()));
+}

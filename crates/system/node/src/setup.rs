@@ -1,12 +1,13 @@
 //! The plant file and keys that a node runs on.
 
 use std::collections::{BTreeMap, HashSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use qgate_cell::{CellId, Timing};
-use qgate_config::keys::{PendingMove, Roster};
+use qgate_config::keys::{AccessKeys, KnownKeys, PendingMove, Roster};
 use qgate_config::{Cell, Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
 
 use crate::{Error, Options, roster};
@@ -31,6 +32,7 @@ pub(crate) struct Setup {
     pub(crate) moves: Vec<PendingMove>,
     pub(crate) fingerprint: Fingerprint,
     pub(crate) keys: PublicKeys,
+    known_keys: KnownKeys,
     pub(crate) secret: NodeSecret,
     pub(crate) tls: Tls,
 }
@@ -45,6 +47,7 @@ impl Setup {
         plant.node(&name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
         let (keys, tls) = (PublicKeys::load(&plant)?, Tls::load(&plant, &name)?);
         let (secret, fingerprint) = (NodeSecret::load(&plant, &name)?, plant.fingerprint());
+        let known_keys = KnownKeys::admit(&options.data, &keys, &AccessKeys::load(&plant)?)?;
         let (file, left) = (Arc::new(plant.clone()), BTreeMap::new());
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         roster.admit(&mut plant, Some(&name))?;
@@ -53,8 +56,27 @@ impl Setup {
             plant.cells_of(&name).for_each(|cell| roster.note_run(&cell.name));
         }
         let (plant, served, moves) = (file.clone(), file.clone(), Vec::new());
-        Self { name, fingerprint, plant, served, file, roster, left, moves, keys, secret, tls }
-            .placed()
+        Self {
+            name,
+            fingerprint,
+            plant,
+            served,
+            file,
+            roster,
+            left,
+            moves,
+            keys,
+            known_keys,
+            secret,
+            tls,
+        }
+        .placed()
+    }
+
+    /// Saves what the node must not forget, whichever files it is given next.
+    pub(crate) fn save_in(&self, data: &Path) -> Result<(), Error> {
+        self.known_keys.save_in(data)?;
+        Ok(self.roster.save_in(data, self.keys.plant_id())?)
     }
 
     /// Puts the cells where a changed `roster` and `left` say that they are.

@@ -49,6 +49,10 @@ impl AccessKeys {
         Ok(Self([entry(Role::Admin)?, entry(Role::Read)?]))
     }
 
+    pub(super) fn hashes(&self) -> [(Role, [u8; 32]); 2] {
+        self.0
+    }
+
     /// The role that `token` grants. Hashes are compared, so timing tells nothing about the key.
     pub fn role_of(&self, token: &str) -> Option<Role> {
         let presented: [u8; 32] = Sha256::digest(token).into();

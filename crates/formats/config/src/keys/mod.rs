@@ -11,6 +11,7 @@
 
 mod access;
 mod bundle;
+mod known;
 mod node;
 mod placed;
 mod placement;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 pub use access::{AccessKeys, Role, replace_access_key};
 pub use bundle::{Bundle, BundleError};
+pub use known::KnownKeys;
 pub use node::{
     NodeSecret, PublicKey, PublicKeys, make_node_key, replace_node_key, retire_node_keys,
 };
@@ -118,6 +120,19 @@ pub enum KeyError {
     Exists(String),
     #[error("nodes {0} and {1} have the same key; give one its own with `qgate key replace`")]
     Shared(String, String),
+    #[error(
+        "{node}.pub is older than the one that this node has run with, and would lose a key or \
+         bring back a retired one; give it the lines {lines}, also in the key folder where the \
+         bundles are made"
+    )]
+    Outdated { node: String, lines: String },
+    #[error(
+        "{0}.sha256 would bring back a token that was replaced; run `qgate key replace-{0} PLANT`, \
+         and hand out the bundles"
+    )]
+    ReplacedToken(&'static str),
+    #[error("{} is damaged; check that the key folder is the newest, and delete it", .0.display())]
+    Forgotten(PathBuf),
 }
 
 impl KeyError {

@@ -4,12 +4,13 @@
 //! old one, and the old one is retired once the node has switched.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs;
 use std::path::PathBuf;
+use std::{fmt, fs};
 
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
 use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey};
 use ed25519_dalek::{SigningKey, VerifyingKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{Folder, KeyError, PUBLIC, Placement, PlantId, Roster, SECRET, from_hex, random, read};
 use crate::Plant;
@@ -24,6 +25,37 @@ pub struct PublicKey {
     pub key: VerifyingKey,
     /// A retired key still verifies old history, but no longer identifies a peer.
     pub retired: bool,
+}
+
+impl PublicKey {
+    /// Reads `ed25519 HEX`, perhaps followed by `retired`.
+    fn parse(line: &str) -> Option<Self> {
+        let (hex, retired) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["ed25519", hex] => (hex, false),
+            ["ed25519", hex, "retired"] => (hex, true),
+            _ => return None,
+        };
+        Some(Self { key: VerifyingKey::from_bytes(&from_hex(hex)?).ok()?, retired })
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let state = if self.retired { " retired" } else { "" };
+        write!(f, "ed25519 {}{state}", hex::encode(self.key))
+    }
+}
+
+impl Serialize for PublicKey {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for PublicKey {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        Self::parse(&String::deserialize(input)?).ok_or_else(|| de::Error::custom("not a key"))
+    }
 }
 
 /// The plant's id and every public key in its folder, those of removed nodes included.
@@ -78,6 +110,10 @@ impl PublicKeys {
     pub fn placement_in_any_case(&self, cell: &str) -> Option<&Placement> {
         let alike = || self.roster.cells().find(|(name, _)| name.eq_ignore_ascii_case(cell));
         self.placement(cell).or_else(|| Some(alike()?.1))
+    }
+
+    pub(super) fn by_node(&self) -> impl Iterator<Item = (&str, &[PublicKey])> {
+        self.by_node.iter().map(|(name, keys)| (&**name, &**keys))
     }
 
     /// Every key with the name of its node.
@@ -197,26 +233,15 @@ fn write_secret(
     folder.write(&secret_file(node), &format!("{preamble}{}", *pem), SECRET)
 }
 
-/// Reads at least one line of `ed25519 HEX`, each perhaps followed by `retired`.
+/// Reads at least one key.
 fn read_public(plant: &Plant, node: &str) -> Result<Vec<PublicKey>, KeyError> {
-    let parse_line = |line: &str| {
-        let (hex, retired) = match line.split_whitespace().collect::<Vec<_>>()[..] {
-            ["ed25519", hex] => (hex, false),
-            ["ed25519", hex, "retired"] => (hex, true),
-            _ => return None,
-        };
-        Some(PublicKey { key: VerifyingKey::from_bytes(&from_hex(hex)?).ok()?, retired })
-    };
     read(plant, &public_file(node), |text| {
-        let keys = text.lines().filter(|line| !line.trim().is_empty()).map(parse_line);
+        let keys = text.lines().filter(|line| !line.trim().is_empty()).map(PublicKey::parse);
         keys.collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())
     })
 }
 
 fn write_public(folder: &mut Folder, node: &str, keys: &[PublicKey]) -> Result<(), KeyError> {
-    let line = |public: &PublicKey| {
-        let state = if public.retired { " retired" } else { "" };
-        format!("ed25519 {}{state}\n", hex::encode(public.key))
-    };
+    let line = |public: &PublicKey| format!("{public}\n");
     folder.write(&public_file(node), &keys.iter().map(line).collect::<String>(), PUBLIC)
 }

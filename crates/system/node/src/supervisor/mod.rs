@@ -84,7 +84,7 @@ impl Supervisor {
         })?;
         // What a restored folder shows must outlast a start that fails from here on.
         if is_restored {
-            setup.roster.save_in(&options.data, setup.keys.plant_id())?;
+            setup.save_in(&options.data)?;
         }
         let releases = Releases::load(&options.data)?;
         qgate_names::learn(&setup.plant, &setup.name, NAME_TIME_MAX);
@@ -288,7 +288,7 @@ impl Supervisor {
     /// Has the loop run `setup`, or else leaves it as it is.
     fn apply(&mut self, setup: &Arc<Setup>) -> Result<(), Error> {
         let pin = |planned| {
-            setup.roster.save_in(&self.options.data, setup.keys.plant_id())?;
+            setup.save_in(&self.options.data)?;
             Ok::<_, Error>(planned)
         };
         let noted = NotedRules::load(&self.options.data);
