@@ -3,6 +3,8 @@
 use std::fs;
 use std::net::{SocketAddr, TcpListener};
 
+use qgate_config::Node;
+
 use crate::recorder::Recorder;
 use crate::rig::{PLANT_FILE, PORT, Rig, controller, spare_address};
 
@@ -87,4 +89,37 @@ fn doctor_checks_a_whole_plant_from_a_bundle_and_fails_for_a_dead_node() {
     let (code, report) = doctor(&rig);
     assert_eq!(code, Some(1));
     assert!(report.lines().any(|line| line.starts_with("FAIL  a ")), "{report}");
+}
+
+#[test]
+fn doctor_on_a_moves_new_machine_reads_through_the_old_ones() {
+    let device = Recorder::new();
+    let mut rig = Rig::on_loopback(device.address);
+    rig.start_all();
+    let new = ["d", "e", "f"].map(String::from);
+    for name in new.clone() {
+        let bind = spare_address();
+        let node = Node { name, host: bind.to_string(), bind, ..rig.plant.nodes[0].clone() };
+        rig.plant.nodes.push(node);
+    }
+    rig.plant.cells[0].nodes = new;
+    rig.init();
+    let report = rig.qgate(&["doctor", PLANT_FILE, "--node", "d", "--data", "d"]).stdout;
+    let report = String::from_utf8(report).unwrap();
+    assert!(report.contains("a read through a takes"), "{report}");
+}
+
+#[test]
+fn doctor_does_not_read_a_controller_that_answers_no_reads() {
+    let device = Recorder::new();
+    let mut rig = Rig::on_loopback(device.address);
+    rig.plant.cells[0].controllers[0].answers_reads = false;
+    rig.init();
+    assert!(doctor(&rig, "a").1.contains("answers_reads = false"));
+    rig.start_all();
+    let report = String::from_utf8(rig.qgate(&["doctor", PLANT_FILE, "--all"]).stdout).unwrap();
+    assert!(
+        report.contains("answers_reads = false") && !report.contains("a read through"),
+        "{report}"
+    );
 }

@@ -5,6 +5,7 @@
 mod controllers;
 mod disk;
 mod finding;
+mod guards;
 mod machine;
 mod network;
 mod paths;
@@ -21,6 +22,7 @@ use qgate_config::{AccessKeys, Node, Plant, Tls};
 
 pub use self::disk::flush_times;
 pub use self::finding::{Finding, Verdict};
+use self::guards::Guards;
 use self::network::in_parallel;
 use self::retrofit::Held;
 
@@ -45,16 +47,17 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
     });
     findings.extend(disk::examine(data, plant.deadline));
     findings.extend(machine::examine(plant, node));
-    let overview = in_parallel(|| plant::overview_around(plant, node));
+    let guards = in_parallel(|| Guards::around(plant, node));
+    let overview = plant::overview_around(plant, &guards);
     let held = overview.as_ref().map(Held::of).unwrap_or_default();
     in_parallel(|| {
         findings.extend(tls.iter().flat_map(|tls| peers::examine(plant, node, tls)));
         findings.extend(paths::examine(plant, node, &held));
-        findings.extend(controllers::examine(plant, node, &held));
-        findings.extend(takeover::examine(plant, node));
+        findings.extend(controllers::examine(plant, node, &guards, &held));
+        findings.extend(takeover::examine(plant, node, &guards));
     });
     // The leaders have now timed the reads, and name the settings that a slow controller needs.
-    let overview = overview.and_then(|_| in_parallel(|| plant::overview_around(plant, node)));
+    let overview = overview.and_then(|_| plant::overview_around(plant, &guards));
     findings.extend(overview.iter().flat_map(|it| plant::problems_of(plant, it, node)));
     findings
 }

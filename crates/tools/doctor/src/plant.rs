@@ -6,10 +6,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use qgate_admin::{Client, ClientError, Health, Overview, Problem, Report};
 use qgate_config::{Node, Plant, RuleMode};
-use rayon::prelude::*;
 
 use crate::controllers;
 use crate::finding::{Finding, Verdict, abridged};
+use crate::guards::Guards;
 use crate::network::is_running;
 use crate::retrofit::Held;
 
@@ -41,18 +41,16 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
         findings.push(Finding::new(Verdict::Warn, "versions", detail));
     }
     let is_up = |node: &&Node| reports.get(&node.name).is_some_and(Result::is_ok);
-    let running: Vec<_> = plant.nodes.iter().filter(is_up).collect();
-    findings.extend(controllers::examine_through(plant, &running, &Held::of(&overview)));
+    let guards = Guards::among(plant, plant.nodes.iter().filter(is_up).collect());
+    findings.extend(controllers::examine_through(plant, &guards, &Held::of(&overview)));
     // The leaders have now timed those reads, and name the settings that a slow controller needs.
     findings.extend(client.overview().problems.iter().map(problem));
     Ok(findings)
 }
 
-/// What `status` says, if its token is here and `node` or one of its peers runs.
-pub(crate) fn overview_around(plant: &Plant, node: &Node) -> Option<Overview> {
-    let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
-    let client = Client::new(plant).ok().filter(|_| nodes.into_par_iter().any(is_running))?;
-    Some(client.overview())
+/// What `status` says, if its token is here and one of the `guards` runs.
+pub(crate) fn overview_around(plant: &Plant, guards: &Guards<'_>) -> Option<Overview> {
+    Some(Client::new(plant).ok().filter(|_| !guards.is_empty())?.overview())
 }
 
 /// What `status` holds against `node` and its controllers, if it runs.

@@ -10,20 +10,16 @@ use qgate_config::{Cell, Controller, Node, Plant};
 use rayon::prelude::*;
 
 use crate::finding::{Finding, Verdict};
-use crate::network::is_running;
+use crate::guards::Guards;
 
 /// A fallback holder takes an address after three unanswered probes, which are a second apart.
 const HOLD_TIME_MAX: Duration = Duration::from_secs(8);
 const LOOK_GAP: Duration = Duration::from_millis(20);
 
 /// Tries the cells of `node` that have a source address and no running node.
-pub(crate) fn examine(plant: &Plant, node: &Node) -> Vec<Finding> {
-    let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
-    let cells = plant.cells_of(&node.name).filter_map(|cell| Some((cell, cell.source_address?)));
-    let mut cells = Vec::from_iter(cells);
-    let running: Vec<_> =
-        nodes.into_par_iter().filter(|it| !cells.is_empty() && is_running(it)).collect();
-    cells.retain(|(cell, _)| !running.iter().any(|it| cell.has_node(&it.name)));
+pub(crate) fn examine(plant: &Plant, node: &Node, guards: &Guards<'_>) -> Vec<Finding> {
+    let idle = plant.cells_of(&node.name).filter(|cell| !guards.may_run(cell));
+    let cells = Vec::from_iter(idle.filter_map(|cell| Some((cell, cell.source_address?))));
     // The check of the addresses reports whatever keeps this machine from holding one.
     let Some(Ok(addresses)) = (!cells.is_empty()).then(Addresses::start) else { return Vec::new() };
     addresses.set_plant(plant, &node.name);

@@ -16,33 +16,50 @@ use rayon::prelude::*;
 
 use self::survey::{Connections, Survey, Way, survey};
 use crate::finding::{Finding, Verdict};
-use crate::network::{connect, is_running};
+use crate::guards::Guards;
+use crate::network::connect;
 use crate::retrofit::{Held, towards_stations};
 
 /// The share of its deadline that a write can wait, as a node's own advice has it.
 const WAIT_SHARE_MAX: f64 = 0.8;
 
 /// Reads the controllers of `node`.
-pub(crate) fn examine(plant: &Plant, node: &Node, held: &Held) -> Vec<Finding> {
-    let nodes: Vec<_> = [node].into_iter().chain(plant.peers_of(&node.name)).collect();
-    let running: Vec<_> = nodes.into_par_iter().filter(|node| is_running(node)).collect();
-    examine_cells(plant, plant.cells_of(&node.name).collect(), &running, held)
+pub(crate) fn examine(
+    plant: &Plant,
+    node: &Node,
+    guards: &Guards<'_>,
+    held: &Held,
+) -> Vec<Finding> {
+    examine_cells(plant, plant.cells_of(&node.name).collect(), guards, held)
 }
 
-/// Reads every controller that one of the `running` nodes guards.
-pub(crate) fn examine_through(plant: &Plant, running: &[&Node], held: &Held) -> Vec<Finding> {
-    let cells = plant.cells.iter().filter(|cell| gate_of(cell, running).is_some());
-    examine_cells(plant, cells.collect(), running, held)
+/// Reads every controller that a running node guards.
+pub(crate) fn examine_through(plant: &Plant, guards: &Guards<'_>, held: &Held) -> Vec<Finding> {
+    let cells = plant.cells.iter().filter(|cell| guards.may_run(cell));
+    examine_cells(plant, cells.collect(), guards, held)
 }
 
-fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node], held: &Held) -> Vec<Finding> {
+fn examine_cells(
+    plant: &Plant,
+    cells: Vec<&Cell>,
+    guards: &Guards<'_>,
+    held: &Held,
+) -> Vec<Finding> {
     let examine_cell = |cell: &Cell| -> Vec<_> {
-        let examine = |controller| {
+        let examine = |controller: &Controller| {
+            // A read would show nothing, and hold up the stations' writes.
+            if !controller.answers_reads {
+                let subject = format!("{}/{}", cell.name, controller.name);
+                let detail = "not read, since it has answers_reads = false";
+                return Some(vec![Finding::new(Verdict::Pass, &subject, detail)]);
+            }
             let in_place =
                 held.awaits(controller).then(|| examine_in_place(plant, cell, controller));
             match in_place.flatten() {
                 Some(finding) => Some(vec![finding]),
-                None => examine_one(plant, cell, controller, gate_of(cell, running), held),
+                None => {
+                    examine_one(plant, cell, controller, guards.gate(cell, controller.port), held)
+                }
             }
         };
         cell.controllers.par_iter().map(examine).collect()
@@ -53,10 +70,6 @@ fn examine_cells(plant: &Plant, cells: Vec<&Cell>, running: &[&Node], held: &Hel
         Finding::new(Verdict::Warn, "controllers", detail)
     });
     results.into_iter().flatten().flatten().chain(skipped).collect()
-}
-
-fn gate_of<'a>(cell: &Cell, running: &[&'a Node]) -> Option<&'a Node> {
-    running.iter().find(|node| cell.nodes.contains(&node.name)).copied()
 }
 
 /// Gives `None` if the controller doesn't answer on the stations' network.
