@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use qgate_admin::{Client, ReleaseOrder};
+use qgate_admin::{CellSnapshot, Client, ControllerSnapshot, LineState, Path, ReleaseOrder};
 use qgate_config::{Cell, Plant};
 
 /// How long the nodes get to notice a cable that has just been moved.
@@ -34,10 +34,11 @@ pub(crate) fn run(Args { plant, cell: name, undo }: Args) -> anyhow::Result<Exit
     let cell =
         plant.cell(&name).with_context(|| format!("the plant has no cell named {name:?}"))?;
     let client = Client::admin(&plant)?;
-    if undo {
-        await_cables(&client, cell)?;
-    }
+    let was_released = undo && await_cables(&client, cell)?;
     let answers = client.release(&cell.nodes, &ReleaseOrder { cell: name.clone(), undo });
+    if was_released && answers.iter().any(Result::is_ok) {
+        confirm_cables(&client, cell)?;
+    }
     for (node, answer) in cell.nodes.iter().zip(&answers) {
         match answer {
             Ok(()) if undo => println!("{node} guards {name} again"),
@@ -58,24 +59,78 @@ pub(crate) fn run(Args { plant, cell: name, undo }: Args) -> anyhow::Result<Exit
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// The chain mustn't say that a release has ended while stations still reach a controller directly.
-fn await_cables(client: &Client, cell: &Cell) -> anyhow::Result<()> {
-    let started = Instant::now();
-    while let Some(controller) = cell.nodes.iter().find_map(|node| bypassed(client, node, cell)) {
-        if started.elapsed() >= CABLE_TIME_MAX {
-            bail!(
-                "nothing changed: {controller} still answers on the stations' network; move its \
-                 cable to the isolated switch first"
-            );
+/// The chain mustn't say that a release has ended while stations can reach a controller directly.
+/// This says whether there is a release to end.
+fn await_cables(client: &Client, cell: &Cell) -> anyhow::Result<bool> {
+    let views = await_none(client, cell, |views| {
+        let released = views.iter().filter(|view| view.released);
+        let addresses = released.clone().flat_map(|view| &view.addresses);
+        if let Some(name) =
+            addresses.filter(|it| it.awaits_cable).find_map(|it| it.controller.as_ref())
+        {
+            return Some(format!(
+                "nothing changed: {name} still answers on the stations' network; move its cable \
+                 to the isolated switch first"
+            ));
         }
-        thread::sleep(CABLE_CHECK_GAP);
-    }
-    Ok(())
+        released.clone().next()?;
+        let name = unheard(cell, views, |view| view.path != Path::Cut)?;
+        Some(format!("nothing changed: {}", unheard_cure(name)))
+    })?;
+    Ok(views.iter().any(|view| view.released))
 }
 
-/// A controller of the released cell that `node` hears on the stations' network.
-fn bypassed(client: &Client, node: &str, cell: &Cell) -> Option<String> {
-    let report = client.report(node).ok()?;
-    let view = report.snapshot.cell(&cell.name).filter(|view| view.released)?;
-    view.addresses.iter().filter(|it| it.awaits_cable).find_map(|it| it.controller.clone())
+/// Silence on the stations' network is no proof, since a controller there may be switched off. Where
+/// paths can't be checked, only a connection shows where it is, and a released cell makes none.
+fn confirm_cables(client: &Client, cell: &Cell) -> anyhow::Result<()> {
+    let is_heard = |view: &ControllerSnapshot| {
+        view.path == Path::Open || view.line == LineState::Up || view.answering
+    };
+    let unheard = |views: &[CellSnapshot]| unheard(cell, views, is_heard).map(unheard_cure);
+    await_none(client, cell, unheard).map(drop).map_err(|error| {
+        let answers =
+            client.release(&cell.nodes, &ReleaseOrder { cell: cell.name.clone(), undo: false });
+        error.context(match answers.iter().all(Result::is_ok) {
+            true => "the cell has been released again",
+            false => "the cell has been released again, but not on every node",
+        })
+    })
+}
+
+/// A controller that stations could reach at its floating address, and that no node hears.
+fn unheard<'a>(
+    cell: &'a Cell,
+    views: &[CellSnapshot],
+    is_heard: impl Fn(&ControllerSnapshot) -> bool,
+) -> Option<&'a str> {
+    let floating = cell.controllers.iter().filter(|it| it.floating_address.is_some());
+    floating.map(|it| &*it.name).find(|name| {
+        let mut all = views.iter().flat_map(|view| &view.controllers);
+        !all.any(|view| view.name == *name && is_heard(view))
+    })
+}
+
+fn unheard_cure(name: &str) -> String {
+    format!(
+        "no node hears {name}, so it may still be cabled to the stations' switch; switch it on and \
+         cable it to the isolated one, or if it is broken, take it out of the plant file and reload"
+    )
+}
+
+/// Asks the cell's nodes until their views show no `obstacle`, and fails with one that lasts.
+fn await_none(
+    client: &Client,
+    cell: &Cell,
+    obstacle: impl Fn(&[CellSnapshot]) -> Option<String>,
+) -> anyhow::Result<Vec<CellSnapshot>> {
+    let started = Instant::now();
+    loop {
+        let view = |node: &String| client.report(node).ok()?.snapshot.cell(&cell.name).cloned();
+        let views = Vec::from_iter(cell.nodes.iter().filter_map(view));
+        match obstacle(&views) {
+            None => return Ok(views),
+            Some(obstacle) if started.elapsed() >= CABLE_TIME_MAX => bail!(obstacle),
+            Some(_) => thread::sleep(CABLE_CHECK_GAP),
+        }
+    }
 }

@@ -168,3 +168,29 @@ fn an_edit_that_is_taken_back_on_the_holder_leaves_it_able_to_hand_over() {
     holder(&rig, FLOATING);
     write().unwrap();
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_release_is_not_undone_while_its_controller_is_heard_nowhere() {
+    for path_check in [Duration::from_secs(1), Duration::ZERO] {
+        let (mut rig, _device, [plc, _isolated]) = retrofitted();
+        rig.plant.path_check = path_check;
+        rig.start_all();
+        let release = ["release", PLANT_FILE, "--cell", CELL];
+        let undo = || rig.qgate(&[&release[..], &["--undo"]].concat());
+        rig.succeed(&release);
+        plc.sh("ip link set wire down");
+        eventually("the paths are cut", || {
+            let log = |node| std::fs::read_to_string(rig.log_file(node)).unwrap();
+            let is_cut = |node| log(node).contains("path to a controller is cut");
+            (path_check.is_zero() || NODES.into_iter().all(is_cut)).then_some(())
+        });
+        let refusal = String::from_utf8(undo().stderr).unwrap();
+        assert!(refusal.contains("no node hears oven"), "{refusal}");
+        await_problem(&rig, "Released: the gate");
+
+        plc.sh("ip link set wire up");
+        eventually("the release has ended", || undo().status.success().then_some(()));
+        working_station(&rig);
+    }
+}
