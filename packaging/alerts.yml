@@ -237,6 +237,14 @@ groups:
           summary: "Writes in {{ $labels.cell }} wait for half of their deadline"
           action: Look at its nodes' flush times, and at how busy its controllers are.
 
+      - alert: QgateDiskStalled
+        expr: max by (node) (qgate_cell_flush_stalled) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.node }} has stopped flushing"
+          action: Stop no other node of its cells until the disk works or is replaced.
+
       - alert: QgateFlushesSlow
         expr: histogram_quantile(0.99, rate(qgate_flush_seconds_bucket[5m])) > 0.02
         for: 5m

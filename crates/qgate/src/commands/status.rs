@@ -3,9 +3,14 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::thread;
+use std::time::Duration;
 
 use qgate_admin::Client;
 use qgate_config::Plant;
+
+/// A new leader has its address and its connections within this time.
+const HANDOVER_TIME: Duration = Duration::from_millis(300);
 
 /// Show how the plant is, trouble first; exit 0 only if writes can reach every controller
 #[derive(clap::Args)]
@@ -21,7 +26,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let overview = Client::new(&Plant::load(&args.plant)?)?.overview();
+    let client = Client::new(&Plant::load(&args.plant)?)?;
+    let mut overview = client.overview();
+    if overview.may_show_a_handover() {
+        thread::sleep(HANDOVER_TIME);
+        overview = client.overview();
+    }
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&overview)?)?;
     } else {

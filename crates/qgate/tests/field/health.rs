@@ -1,13 +1,15 @@
 //! What `qgate status` says when writes can't arrive, or soon might not.
 
 use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::Command;
 use std::{fs, thread};
 
 use qgate_netlab::Host;
 use serde_json::{Value, json};
 
 use crate::recorder::{Recorder, receive, send};
-use crate::rig::{CELL, Lan, NODES, PLANT_FILE, PORT, Rig, eventually, spare_address};
+use crate::rig::{CELL, Lan, NODES, PLANT_FILE, PORT, Rig, controller, eventually, spare_address};
 use crate::station::{connect, write_pdu};
 
 /// Waits until `status` has a problem whose title has `words`, and gives it and the exit code.
@@ -141,5 +143,83 @@ fn two_empty_disks_wait_until_an_operator_accepts_the_loss() {
     eventually("verify reports the decision", || {
         let output = rig.qgate(&["verify", PLANT_FILE, "a"]);
         String::from_utf8(output.stdout).unwrap().contains("accepted").then_some(())
+    });
+}
+
+#[test]
+fn a_controller_that_the_leader_refused_to_load_is_down_until_the_cure_is_followed() {
+    let (oven, mixer) = (Recorder::new(), Recorder::new());
+    let mut rig = Rig::on_loopback(oven.address);
+    rig.start_all();
+    let leader = rig.wait_until_healthy();
+    let squatter = TcpListener::bind(rig.gate(leader, PORT + 1)).unwrap();
+    rig.plant.cells[0].controllers.push(controller("mixer", mixer.address, PORT + 1));
+    rig.init();
+    (0..3).for_each(|node| rig.reload(node));
+    await_problem(&rig, "plant file was refused");
+    eventually("the leader alone is named", || {
+        let (problem, code) = await_problem(&rig, "lack the controller");
+        assert_eq!((&problem["controllers"], code), (&json!(["paint/mixer"]), Some(1)));
+        (problem["nodes"] == json!([NODES[leader]])).then_some(())
+    });
+    drop(squatter);
+    rig.reload(leader);
+    rig.wait_until_healthy();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_source_address_that_another_host_has_taken_fails_the_status() {
+    let lan = Lan::new();
+    let field = controllers_network(&lan);
+    let device = field.run(|| Recorder::at([10, 0, 2, 100].into()));
+    let mut rig = Rig::on_lan(lan, device.address);
+    rig.plant.cells[0].source_address = Some([10, 0, 2, 50].into());
+    rig.start_all();
+    crate::addresses::holder(&rig, [10, 0, 2, 50].into());
+    (0..3).for_each(|node| rig.kill(node));
+    field.sh("ip addr add 10.0.2.50/24 dev switch");
+    (0..3).for_each(|node| rig.start(node));
+    await_problem(&rig, "in use by");
+    assert_eq!(await_problem(&rig, "wait for the cell's source_address").1, Some(1));
+
+    field.sh("ip addr del 10.0.2.50/24 dev switch");
+    rig.wait_until_healthy();
+}
+
+/// A file system of its own, which is thawed and unmounted when this is dropped.
+struct Disk(PathBuf);
+
+impl Disk {
+    fn mount(at: PathBuf) -> Self {
+        let disk = Self(at);
+        assert!(disk.sh("truncate -s 1G $0.img && mkfs.ext4 -q $0.img && mkdir $0"));
+        assert!(disk.sh("mount -o loop $0.img $0 && rmdir $0/lost+found"));
+        disk
+    }
+
+    fn sh(&self, script: &str) -> bool {
+        Command::new("sh").args(["-c", script]).arg(&self.0).status().unwrap().success()
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.sh("fsfreeze --unfreeze $0; umount --lazy $0");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_disk_that_never_ends_a_flush_is_named() {
+    let device = Recorder::new();
+    let mut rig = Rig::on_loopback(device.address);
+    let disk = Disk::mount(rig.folder().join("c"));
+    rig.start_all();
+    assert!(disk.sh("fsfreeze --freeze $0"));
+    let mut station = connect(rig.gate(0, PORT));
+    send(&mut station, &(1, 1, write_pdu(0, 1))).unwrap();
+    eventually("c is named", || {
+        (await_problem(&rig, "stopped flushing").0["nodes"] == json!(["c"])).then_some(())
     });
 }

@@ -1,8 +1,9 @@
 //! The event loop's end of the write-ahead log.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::sync::mpsc::Sender;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qgate_admin::Histogram;
 use qgate_cell::{Ballot, CellId, CellKey, Journal, Progress, Urgency};
@@ -12,8 +13,8 @@ use qgate_store::{Demand, LogWriter, Notice};
 /// The store's [`LogWriter`], which also measures how long flushes take and forwarded writes wait.
 pub(crate) struct MeteredLog {
     log: LogWriter,
-    /// Who awaits each flush that is under way. `None` is the engine.
-    flushes: VecDeque<Option<Sender<()>>>,
+    /// When each flush that is under way was first seen by a snapshot, and who awaits it. `None` is the engine.
+    flushes: VecDeque<(OnceCell<Instant>, Option<Sender<()>>)>,
     flush_times: Histogram,
     /// By the cell's number.
     waits: Vec<Histogram>,
@@ -27,7 +28,7 @@ impl MeteredLog {
 
     /// Hands over the batch that the engine has closed. Writes may wait for others to join their flush.
     pub(crate) fn flush(&mut self, urgency: Urgency, wait_max: Duration) {
-        self.flushes.push_back(None);
+        self.flushes.push_back((OnceCell::new(), None));
         self.log.flush(match urgency {
             Urgency::Writes(writes) => Demand { writes, wait_max },
             Urgency::Cell => Demand::AT_ONCE,
@@ -36,7 +37,7 @@ impl MeteredLog {
 
     /// Starts a flush that the engine hears nothing of.
     pub(crate) fn flush_for(&mut self, done: Sender<()>) {
-        self.flushes.push_back(Some(done));
+        self.flushes.push_back((OnceCell::new(), Some(done)));
         self.log.flush(Demand::AT_ONCE);
     }
 
@@ -46,11 +47,20 @@ impl MeteredLog {
             let notice = self.log.poll_notice()?;
             let Notice::Flushed(took) = notice else { return Some(notice) };
             took.into_iter().for_each(|took| self.flush_times.record(took));
-            match self.flushes.pop_front().expect("a flush was started") {
+            match self.flushes.pop_front().expect("a flush was started").1 {
                 Some(done) => done.send(()).unwrap_or_default(),
                 None => return Some(notice),
             }
         }
+    }
+
+    /// How long the oldest flush has at least been under way. One that never ends is in no histogram.
+    /// Snapshots are seconds apart at most, and timing by them spares each flush a look at the clock.
+    pub(crate) fn flushing_for(&self) -> Duration {
+        self.flushes
+            .front()
+            .map(|(seen, _)| seen.get_or_init(Instant::now).elapsed())
+            .unwrap_or_default()
     }
 
     pub(crate) fn flush_times(&self) -> Histogram {

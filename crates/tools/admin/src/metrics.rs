@@ -65,6 +65,11 @@ fn of_replica<'a>(m: &mut Scope<'_, 'a>, node: &str, cell: &'a CellSnapshot) {
     m.flag("cell_damaged", "Whether its history has unrepaired damage.", !cell.damage.is_empty());
     m.flag("cell_released", "Whether an operator has released it.", cell.released);
     m.flag("cell_peer_lost", "Whether a peer is declared lost.", status.lost.is_some());
+    m.flag(
+        "cell_flush_stalled",
+        "Whether a flush has gone on for over a second.",
+        cell.is_stalled(),
+    );
     m.gauge("cell_committed_records", "Records known to be committed.", status.committed as f64);
     m.gauge("cell_signed_records", "Records under two nodes' signatures.", cell.signed as f64);
     for (peer, lag) in &status.lag {

@@ -68,6 +68,8 @@ pub struct Activity {
     pub polls_denied: u64,
     /// Requests that the rules forbid, which `rules = "report"` let through.
     pub reported: u64,
+    /// Samples whose counts a pause of the node has spoilt.
+    pub paused: u64,
     /// The waits of forwarded writes.
     pub waits: Histogram,
 }
@@ -98,6 +100,7 @@ impl Activity {
             malformed: cell.controllers.iter().map(|controller| controller.malformed).sum(),
             polls_denied: cell.controllers.iter().map(|it| it.polls_denied).sum(),
             reported: cell.controllers.iter().map(|it| it.reported).sum(),
+            paused: 0,
             waits: cell.waits,
         }
     }
@@ -116,6 +119,7 @@ impl Activity {
             malformed: op(self.malformed, other.malformed),
             polls_denied: op(self.polls_denied, other.polls_denied),
             reported: op(self.reported, other.reported),
+            paused: op(self.paused, other.paused),
             waits: self.waits.combine(&other.waits, op),
         }
     }
@@ -133,6 +137,8 @@ pub(crate) struct Trends {
     cells: BTreeMap<String, Trend>,
     /// The totals at each sample of the last minute, newest first.
     flushes: VecDeque<Histogram>,
+    /// The node works off what piled up during a pause in the samples that follow it.
+    spoilt_ahead: usize,
 }
 
 #[derive(Default)]
@@ -148,11 +154,16 @@ impl Trends {
     /// older ones keep their true age.
     pub(crate) fn sample(&mut self, snapshot: &Snapshot, missed: usize) {
         let pack = |sample| Box::from(postcard::to_stdvec(&sample).expect("counts serialise"));
+        self.spoilt_ahead = if missed > 0 { 2 } else { self.spoilt_ahead.saturating_sub(1) };
+        let paused = u64::from(self.spoilt_ahead > 0);
         let mut before = std::mem::take(&mut self.cells);
         for cell in &snapshot.cells {
             let mut trend = before.remove(&cell.name).unwrap_or_default();
-            let empty = std::iter::repeat_n(Activity::default(), missed.min(SAMPLES_KEPT));
-            for sample in empty.chain([trend.unsampled(cell)]) {
+            let empty = std::iter::repeat_n(
+                Activity { paused, ..Activity::default() },
+                missed.min(SAMPLES_KEPT),
+            );
+            for sample in empty.chain([Activity { paused, ..trend.unsampled(cell) }]) {
                 trend.samples.push_front(pack(sample));
             }
             trend.samples.truncate(SAMPLES_KEPT);

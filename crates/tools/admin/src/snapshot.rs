@@ -117,6 +117,9 @@ pub struct CellSnapshot {
     /// From arrival to sending, for each write that this node forwarded.
     #[serde(default)]
     pub waits: Histogram,
+    /// How long the oldest unfinished flush of this node's copy has been under way.
+    #[serde(default)]
+    pub flushing_ms: u64,
     /// How many records of this node's copy lie under heads that two nodes have signed.
     #[serde(default)]
     pub signed: u64,
@@ -131,6 +134,13 @@ pub struct CellSnapshot {
     pub controllers: Vec<ControllerSnapshot>,
 }
 
+impl CellSnapshot {
+    /// Whether the node's disk has stopped flushing, so that it counts for no quorum.
+    pub fn is_stalled(&self) -> bool {
+        self.flushing_ms >= 1000
+    }
+}
+
 /// A node's view of one controller, and of the stations on that controller's port.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -139,6 +149,10 @@ pub struct ControllerSnapshot {
     pub name: String,
     /// Its device's address, by the plant file that the node runs on.
     pub address: Option<Address>,
+    /// Its port for stations, by the same file.
+    pub port: Option<u16>,
+    /// Whether its writes wait until this node can use the cell's source address.
+    pub awaits_source: bool,
     /// This node's connection to it.
     pub line: LineState,
     /// This node's path to its machine, which is known without a connection.

@@ -30,6 +30,7 @@ tests:
       - { series: 'qgate_cell_released{node="a",cell="out"}', values: 1x70 }
       - { series: 'qgate_cell_halted{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_damaged{node="a",cell="c"}', values: 1x70 }
+      - { series: 'qgate_cell_flush_stalled{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_recovering{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_lag_records{node="a",cell="c",peer="b"}', values: 20000x70 }
       - { series: 'qgate_controller_up{node="a",cell="c",controller="oven"}', values: 0x70 }
@@ -49,7 +50,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{ labels: "{}", value: 23 }]
+        exp_samples: [{ labels: "{}", value: 24 }]
 
   - name: a retrofit, a slow controller, a resting cell and a live feed are no faults
     interval: 1m

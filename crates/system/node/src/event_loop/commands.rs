@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
-use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now};
+use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now, WriteSource};
 use qgate_chain::{Members, Topic};
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
@@ -149,6 +149,7 @@ impl EventLoop {
                     .map(|key| self.engine.journal().waits(key))
                     .unwrap_or_default(),
                 released: is_released,
+                flushing_ms: self.engine.journal().flushing_for().as_millis() as u64,
                 signed: 0,
                 damage: Vec::new(),
                 addresses: self.addresses.statuses(&self.engine, &self.stations, id),
@@ -174,6 +175,8 @@ impl EventLoop {
         ControllerSnapshot {
             name: settings.name.clone(),
             address: Some(settings.address.canonical()),
+            port: Some(settings.port),
+            awaits_source: self.engine.write_source(id) == WriteSource::Pending,
             line: match report.state {
                 qgate_device::LineState::Idle => LineState::Idle,
                 qgate_device::LineState::Up => LineState::Up,

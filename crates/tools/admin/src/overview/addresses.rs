@@ -26,7 +26,9 @@ impl Views<'_> {
         source.into_iter().chain(floating).map(|(address, controller)| {
             let address = address.to_canonical();
             let holders = self.by_node.iter().filter(|(_, view)| {
-                view.addresses.iter().any(|it| it.address == address && it.is_held)
+                // One that has lost the cell's quorum can do nothing with the stations' writes.
+                (view.status.writable || !self.has_quorum())
+                    && view.addresses.iter().any(|it| it.address == address && it.is_held)
             });
             // A node that is cut off from everything doesn't know that it has a successor.
             let holder = holders.max_by_key(|(_, view)| view.status.committed);

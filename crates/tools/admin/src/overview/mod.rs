@@ -46,6 +46,10 @@ pub struct CellOverview {
     pub released_on: Vec<String>,
     /// The controllers at which a committed write could not arrive.
     pub controllers_down: Vec<String>,
+    /// Those for which no leader vouches, as when there is none or it doesn't answer.
+    pub controllers_unknown: Vec<String>,
+    /// The nodes that told of it. All else here is as they see it.
+    pub answered_by: Vec<String>,
     /// Those of a retrofit whose cables have yet to be moved.
     pub controllers_unmoved: Vec<String>,
     /// The index of the last committed record, or 0 if no node tells of one.
@@ -101,7 +105,7 @@ pub struct NodeOverview {
 pub enum NodeState {
     /// It does.
     Up,
-    /// It is catching up in at least one cell.
+    /// It is catching up in at least one cell, or must once its stalled disk works again.
     Recovering,
     /// It gave no answer.
     Unreachable,
@@ -167,9 +171,18 @@ impl Overview {
         let delivers = |cell: &CellOverview| {
             cell.released_on.is_empty()
                 && cell.controllers_down.is_empty()
+                && cell.controllers_unknown.is_empty()
                 && cell.addresses.iter().all(is_served)
         };
         self.is_writable() && self.cells.iter().all(delivers)
+    }
+
+    /// Whether this may have caught a cell as its lead changed hands, which looks like an outage.
+    pub fn may_show_a_handover(&self) -> bool {
+        let led = self.cells.iter().filter(|it| it.leader.is_some() && it.released_on.is_empty());
+        led.flat_map(|cell| cell.controllers_down.iter().chain(&cell.controllers_unknown))
+            .next()
+            .is_some()
     }
 
     /// The problems of one cell and its nodes, with counts for that cell alone.
@@ -198,7 +211,8 @@ fn node_overview(
     let answer = reports.get(name);
     let report = answer.and_then(|answer| answer.as_ref().ok());
     let snapshot = report.map(|report| &report.snapshot);
-    let recovering = |cell: &CellSnapshot| cell.status.phase == Phase::Recovering;
+    let recovering =
+        |cell: &CellSnapshot| cell.status.phase == Phase::Recovering || cell.is_stalled();
     NodeOverview {
         name: name.to_owned(),
         state: match snapshot {

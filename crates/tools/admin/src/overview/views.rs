@@ -1,6 +1,6 @@
 //! One cell, pieced together from its three nodes' views.
 
-use qgate_config::{Cell, Plant};
+use qgate_config::{Cell, Controller, Plant};
 
 use super::{CellOverview, Health, Reports};
 use crate::report::SAMPLE_SPAN;
@@ -13,12 +13,27 @@ pub(super) enum Outage {
     LeaderCutOff,
     /// No node is known to have a path to it.
     Unreachable,
+    /// Its writes must come from the cell's source address, which the leader can't use.
+    NoSource,
     /// Its machine answers, but the leader gets no connection.
     NoConnection,
     /// It takes requests and answers none.
     Hung,
     /// It is a gateway, and says that it can't reach the device behind it.
     BehindGateway,
+}
+
+/// What the nodes' answers show about the writes to one controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Delivery<'a> {
+    /// The leader itself says that it can commit a write and send it there.
+    Works,
+    /// The leader's view of the controller says why it can't.
+    Fails(Outage, &'a ControllerSnapshot),
+    /// A running node has no such controller, or has it at another address or port.
+    NotLoaded,
+    /// No leader vouches for it.
+    Unknown,
 }
 
 /// What those of a cell's nodes that answered say about it.
@@ -50,12 +65,47 @@ impl<'a> Views<'a> {
 
     /// Whether a write could commit.
     pub(super) fn has_quorum(&self) -> bool {
-        self.iter().any(|view| view.status.writable)
+        // Nodes find out that too few disks flush only once a write has waited for them.
+        let stalled = |node: &&String| self.of_node(node).is_some_and(CellSnapshot::is_stalled);
+        let silent = self.leaders_view().map_or(&[][..], |view| &view.status.silent);
+        let useless = self.cell.nodes.iter().filter(|node| stalled(node) || silent.contains(node));
+        self.iter().any(|view| view.status.writable) && useless.count() < 2
+    }
+
+    pub(super) fn of_node(&self, name: &str) -> Option<&'a CellSnapshot> {
+        self.by_node.iter().find(|&&(node, _)| node == name).map(|&(_, view)| view)
+    }
+
+    /// The leader's own view, if it answered and agrees that it leads.
+    fn leaders_view(&self) -> Option<&'a CellSnapshot> {
+        let leader = self.leader()?;
+        self.of_node(leader).filter(|view| view.status.leader.as_deref() == Some(leader))
+    }
+
+    /// The running nodes whose plant files don't have `controller` as ours has.
+    pub(super) fn lacking(&self, controller: &Controller) -> impl Iterator<Item = &'a str> {
+        let address = controller.address.canonical();
+        let is_same = move |view: &ControllerSnapshot| {
+            view.name == controller.name
+                && view.address.as_ref().is_none_or(|it| *it == address)
+                && view.port.is_none_or(|port| port == controller.port)
+        };
+        let lacking =
+            self.by_node.iter().filter(move |(_, it)| !it.controllers.iter().any(&is_same));
+        lacking.map(|&(node, _)| node)
     }
 
     /// Whether all that is known comes from one node, whose peers may be going on without it.
     pub(super) fn may_be_cut_off(&self) -> bool {
         self.by_node.len() == 1 && !self.has_quorum()
+    }
+
+    /// Whether the last minute had a fault that explains lost requests better than any setting does.
+    pub(super) fn was_disturbed(&self) -> bool {
+        self.minute.paused > 0
+            || self.minute.elections > 1
+            || self.by_node.len() < self.cell.nodes.len()
+            || self.cell.controllers.iter().any(|it| self.delivery(it) != Delivery::Works)
     }
 
     /// The nodes on which an operator has released the cell.
@@ -100,10 +150,16 @@ impl<'a> Views<'a> {
         self.of_controller(name).filter(|(_, view)| is_cut(view)).map(|(node, _)| node).collect()
     }
 
-    /// Why committed writes can't arrive at a controller, with the leader's view of it.
-    pub(super) fn outage(&self, name: &str) -> Option<(Outage, &'a ControllerSnapshot)> {
-        let leader = self.leader().filter(|_| !self.may_be_cut_off() && !self.is_released())?;
-        let (_, view) = self.of_controller(name).find(|&(node, _)| node == leader)?;
+    /// Whether writes arrive at a controller. Only the leader's own word shows that they do.
+    pub(super) fn delivery(&self, controller: &Controller) -> Delivery<'a> {
+        if self.may_be_cut_off() || self.is_released() {
+            return Delivery::Unknown;
+        } else if self.lacking(controller).next().is_some() {
+            return Delivery::NotLoaded;
+        }
+        let name = &controller.name;
+        let Some(leader) = self.leaders_view() else { return Delivery::Unknown };
+        let view = leader.controllers.iter().find(|it| it.name == *name).expect("no node lacks it");
         let has_path = match view.line {
             LineState::Down => view.path == Path::Open,
             _ => view.path != Path::Cut || view.answering,
@@ -112,12 +168,14 @@ impl<'a> Views<'a> {
         let outage = match (has_path, view.line) {
             (false, _) if another_has_path => Outage::LeaderCutOff,
             (false, _) => Outage::Unreachable,
+            (true, _) if view.awaits_source => Outage::NoSource,
             (true, _) if view.hung => Outage::Hung,
             (true, _) if view.gateway_fails => Outage::BehindGateway,
             (true, LineState::Down) => Outage::NoConnection,
-            (true, _) => return None,
+            (true, _) if leader.status.writable && self.has_quorum() => return Delivery::Works,
+            (true, _) => return Delivery::Unknown,
         };
-        Some((outage, view))
+        Delivery::Fails(outage, view)
     }
 
     /// The nodes whose empty or damaged disks keep the cell waiting for an operator.
@@ -127,7 +185,7 @@ impl<'a> Views<'a> {
         lists.max_by_key(|nodes| nodes.len()).unwrap_or_default()
     }
 
-    fn leader(&self) -> Option<&'a str> {
+    pub(super) fn leader(&self) -> Option<&'a str> {
         // A node that is cut off may have a higher term, or still name a deposed leader.
         let best = self.iter().map(|view| &view.status).max_by_key(|s| (s.writable, s.term));
         best?.leader.as_deref()
@@ -139,12 +197,17 @@ impl<'a> Views<'a> {
 
     pub(super) fn overview(&self, plant: &Plant, health: Health) -> CellOverview {
         let names = self.cell.controllers.iter().map(|controller| &controller.name);
-        let unmoved = names.clone().filter(|name| !self.is_released() && self.awaits_cable(name));
-        let outages: Vec<_> = names.filter_map(|name| Some((name, self.outage(name)?.0))).collect();
-        let is_cut_off = outages.len() == self.cell.controllers.len().max(1)
-            && outages
-                .iter()
-                .all(|(_, it)| matches!(it, Outage::LeaderCutOff | Outage::Unreachable));
+        let unmoved = names.filter(|name| !self.is_released() && self.awaits_cable(name));
+        let deliveries = self.cell.controllers.iter().map(|it| (&it.name, self.delivery(it)));
+        let deliveries = Vec::from_iter(deliveries);
+        let those = |wanted: fn(&Delivery<'_>) -> bool| {
+            let found = deliveries.iter().filter(|(_, it)| wanted(it));
+            Vec::from_iter(found.map(|&(name, _)| name.clone()))
+        };
+        let cut_off = those(|it| {
+            matches!(it, Delivery::Fails(Outage::LeaderCutOff | Outage::Unreachable, _))
+        });
+        let is_cut_off = cut_off.len() == deliveries.len().max(1);
         let committed = self.iter().map(|view| view.status.committed).max().unwrap_or(0);
         let deadline = self.cell.controllers.iter().map(|it| plant.deadline_of(it)).max();
         CellOverview {
@@ -152,7 +215,9 @@ impl<'a> Views<'a> {
             leader: self.leader().map(str::to_owned),
             writable: self.has_quorum() && !is_cut_off && !self.is_released(),
             released_on: self.released_on().map(str::to_owned).collect(),
-            controllers_down: outages.into_iter().map(|(name, _)| name.clone()).collect(),
+            controllers_down: those(|it| matches!(it, Delivery::Fails(..) | Delivery::NotLoaded)),
+            controllers_unknown: those(|it| *it == Delivery::Unknown),
+            answered_by: self.by_node.iter().map(|&(node, _)| node.to_owned()).collect(),
             controllers_unmoved: unmoved.cloned().collect(),
             commit_index: committed.saturating_sub(1),
             addresses: self.addresses().collect(),

@@ -153,6 +153,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             counters: Counters::default(),
         },
         waits: Default::default(),
+        flushing_ms: 0,
         signed: 18,
         damage: Vec::new(),
         addresses: Vec::new(),

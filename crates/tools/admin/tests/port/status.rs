@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 
-use qgate_admin::{Client, FenceMode, Health, LineState, Overview, Path, Snapshot};
+use qgate_admin::{Client, FenceMode, Health, LineState, NodeState, Overview, Path, Snapshot};
 use qgate_cell::{AddressStatus, Phase};
 use qgate_config::{FencePolicy, Plant};
 use serde_json::{Value, json};
@@ -278,4 +278,94 @@ fn a_node_that_may_be_cut_off_claims_nothing_about_the_rest() {
     assert_eq!(critical.len(), 1, "{problems:#?}");
     assert!(critical[0].advice.contains("the other two may be taking writes"), "{problems:#?}");
     assert!(problems.iter().all(|it| !it.title.contains("down")), "{problems:#?}");
+}
+
+#[test]
+fn the_status_passes_only_on_the_leaders_word_for_each_controller() {
+    type Fault = fn(&mut Snapshot);
+    let faults: [(&str, &str, Fault); 7] = [
+        ("a", "lack the controller", |n| n.cells[0].controllers.clear()),
+        ("b", "lack the controller", |n| n.cells[0].controllers.clear()),
+        ("a", "lack the controller", |n| n.cells[0].controllers[0].port = Some(9)),
+        ("a", "lack the controller", |n| {
+            n.cells[0].controllers[0].address = "127.0.9.9:502".parse().ok();
+        }),
+        ("a", "source_address", |n| n.cells[0].controllers[0].awaits_source = true),
+        ("a", "no leader vouches", |n| n.cells[0].status.writable = false),
+        ("a", "no leader vouches", |n| drop(n.cells.remove(0))),
+    ];
+    let plant = Rig::start().plant;
+    for (faulty, words, fault) in faults {
+        let overview = overview_after(&plant, |node| {
+            if node.name == faulty {
+                fault(node);
+            }
+        });
+        let worst = overview.problems.first().expect(words);
+        assert!(worst.severity == Health::Critical && worst.title.contains(words), "{worst:?}");
+        assert!(!overview.delivers_all(), "{words}");
+    }
+    let follows =
+        |node: &mut Snapshot| node.cells[0].controllers[0].awaits_source = node.name != "a";
+    assert!(overview_after(&plant, follows).delivers_all());
+}
+
+#[test]
+fn a_floating_address_on_a_node_that_has_lost_the_quorum_is_not_served() {
+    let mut plant = Plant::clone(&Rig::start().plant);
+    let view = float(&mut plant);
+    let overview = overview_after(&plant, |node| {
+        node.cells[0].addresses = view(node.name == "b");
+        node.cells[0].status.writable = node.name != "b";
+    });
+    assert!(!overview.delivers_all());
+}
+
+#[test]
+fn a_stalled_disk_is_named_and_counts_for_no_quorum() {
+    let plant = Rig::start().plant;
+    let stall =
+        |node: &mut Snapshot| node.cells[0].flushing_ms = 70_000 * u64::from(node.name == "b");
+    let overview = overview_after(&plant, stall);
+    assert!(overview.delivers_all() && overview.problems[0].title.contains("stopped flushing"));
+    assert_eq!(overview.nodes[1].state, NodeState::Recovering);
+
+    let overview = overview_after(&plant, |node| {
+        stall(node);
+        node.cells[0].status.silent.push("c".into());
+    });
+    assert!(!overview.is_writable() && overview.problems[0].title.contains("a disk has stalled"));
+}
+
+#[test]
+fn a_node_that_is_cut_from_both_peers_is_named_alone() {
+    let overview = overview_after(&Rig::start().plant, |node| {
+        let is_cut = node.name == "c";
+        node.peers.iter_mut().for_each(|peer| peer.connected = !is_cut && peer.name != "c");
+    });
+    assert_eq!(Vec::from_iter(&overview.problems[0].nodes), ["c"]);
+}
+
+#[test]
+fn a_release_is_not_called_complete_while_a_node_is_silent() {
+    let mut rig = Rig::start();
+    (0..2).for_each(|node| rig.edit(node, |node| node.cells[0].released = true));
+    rig.servers[2] = None;
+    let problems = overview(&rig).problems;
+    assert!(problems[0].title.contains("may still serve") && problems[0].nodes.contains("c"));
+    assert!(problems[1].advice.contains("before you start it"), "{problems:?}");
+}
+
+#[test]
+fn an_outage_that_ends_within_a_handover_is_worth_a_second_look() {
+    let plant = Rig::start().plant;
+    assert!(!overview_after(&plant, |_| ()).may_show_a_handover());
+    // The node that the others still name has just passed the lead on.
+    let overview = overview_after(&plant, |node| {
+        if node.name == "a" {
+            node.cells[0].status.leader = None;
+            node.cells[0].controllers[0].line = LineState::Down;
+        }
+    });
+    assert!(overview.may_show_a_handover() && overview.cells[0].controllers_down.is_empty());
 }

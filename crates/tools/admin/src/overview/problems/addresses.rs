@@ -2,7 +2,7 @@
 
 use super::Found;
 use crate::overview::Health::{Critical, Warning};
-use crate::overview::views::Views;
+use crate::overview::views::{Delivery, Views};
 
 impl Found {
     pub(super) fn addresses(&mut self, views: &Views<'_>) {
@@ -31,6 +31,7 @@ impl Found {
         if views.by_node.is_empty() || views.may_be_cut_off() {
             return;
         }
+        let works = |controller| views.delivery(controller) == Delivery::Works;
         for address in views.addresses().filter(|address| address.holder.is_none()) {
             if is_awaited(address.controller.as_deref()) {
                 continue;
@@ -44,10 +45,10 @@ impl Found {
                     "A node takes it within seconds, unless another problem here says why not.";
                 let problem = self.add(Critical, title, advice).cell(cell);
                 problem.controllers.insert(format!("{cell}/{controller}"));
-            } else if views.has_quorum() {
+            } else if views.has_quorum() && views.cell.controllers.iter().any(works) {
                 let title = "The leader isn't using the cell's source_address";
-                let advice = "Another problem here says why. Writes wait for the address, unless the \
-                              cell has never used it.";
+                let advice = "Another problem here says why. Until then, the order of writes holds \
+                              only through stalls shorter than transit_max_ms.";
                 self.add(Warning, title, advice).cell(cell);
             }
         }

@@ -34,12 +34,17 @@ impl Found {
                     .into(),
             ),
             (1, _) => (
-                "Only one of three nodes answers, and it refuses writes",
+                "Two of three nodes don't answer, and the third refuses writes",
                 format!(
                     "If it is cut off, the other two may be taking writes: check its network, or ask \
                      from another machine. If they are down, start both on their own data folders, \
                      which may hold records that it lacks. {REPLACE_LAST}"
                 ),
+            ),
+            _ if views.iter().any(CellSnapshot::is_stalled) => (
+                "Writes are refused: a disk has stalled, and no two other nodes can flush",
+                "Start any node that is down, and mend the disk that another problem here names."
+                    .into(),
             ),
             (2, true) => (
                 "Writes are refused: a node can't recover while another is down",
@@ -64,7 +69,16 @@ impl Found {
 
     pub(super) fn release(&mut self, views: &Views<'_>) {
         const UNDO: &str = "`qgate release PLANT --cell NAME --undo`";
-        if views.is_released() {
+        if views.is_released() && views.by_node.len() < views.cell.nodes.len() {
+            let title = "Released, but a node that doesn't answer may still serve stations";
+            let advice = format!(
+                "If the release missed it, keep it switched off or unplugged from the stations' \
+                 switch while any controller is cabled there. Once it is back, run `qgate release \
+                 PLANT --cell NAME` again, or move the cables back and run {UNDO}."
+            );
+            let missed = views.cell.nodes.iter().filter(|node| views.of_node(node).is_none());
+            self.add(Critical, title, &advice).cell(&views.cell.name).nodes.extend(missed.cloned());
+        } else if views.is_released() {
             let advice = format!("To guard it again, move its cables back and run {UNDO}.");
             let title = "Released: the gate serves no station, and direct writes aren't logged";
             self.add(Critical, title, &advice).cell(&views.cell.name);
@@ -92,6 +106,11 @@ impl Found {
                 self.add(Critical, "Chains contradict each other", advice).node(node).cell(cell);
             }
         }
+        if view.is_stalled() {
+            let advice = "Its cells have no spare, so stop none of their other nodes. Find what \
+                          holds the disk up, or replace the node.";
+            self.add(Warning, "A disk has stopped flushing", advice).node(node).cell(cell);
+        }
         for damage in &view.damage {
             let advice = "The node keeps the evidence and repairs itself from a peer. Check its \
                           disk, and run `qgate verify PLANT DIR...` on the cell's folders.";
@@ -114,13 +133,20 @@ impl Found {
     /// A peer that doesn't answer us either is already listed. A moment's silence is not trouble,
     /// so this goes by the connection.
     pub(super) fn links(&mut self, views: &Views<'_>, node: &str, reports: &Reports) {
-        let answers = |peer: &str| views.by_node.iter().any(|&(name, _)| name == peer);
-        let peers = reports[node].iter().flat_map(|report| &report.snapshot.peers);
-        for peer in peers.filter(|peer| !peer.connected && answers(&peer.name)) {
+        let broken = |node: &str| {
+            let peers = reports[node].iter().flat_map(|report| &report.snapshot.peers);
+            peers.filter(|peer| !peer.connected && views.of_node(&peer.name).is_some())
+        };
+        for peer in broken(node) {
             let cause = peer.error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
             let title = format!("Running nodes have no link{cause}");
-            let advice = "Check the network between their peer ports, and their key folders.";
-            self.add(Warning, &title, advice).node(node).node(&peer.name).cell(&views.cell.name);
+            let advice = "Check the network at their peer ports, and their key folders.";
+            let problem = self.add(Warning, &title, advice).cell(&views.cell.name);
+            // A node that has lost both links is the one that is cut off.
+            let ends = [node, &peer.name].map(|end| (end, broken(end).count()));
+            let is_alone = |&(_, lost): &(&str, usize)| lost == 2;
+            let blamed = ends.iter().filter(|end| is_alone(end) || !ends.iter().any(is_alone));
+            problem.nodes.extend(blamed.map(|&(end, _)| end.to_owned()));
         }
     }
 }

@@ -2,12 +2,13 @@
 
 use super::{Found, Problem};
 use crate::overview::Health::{Critical, Warning};
-use crate::overview::views::{Outage, Views};
+use crate::overview::views::{Delivery, Outage, Views};
 use crate::{ControllerSnapshot, LineState};
 
 impl Found {
     pub(super) fn controllers(&mut self, views: &Views<'_>) {
-        for name in views.cell.controllers.iter().map(|controller| &*controller.name) {
+        for controller in &views.cell.controllers {
+            let name = &*controller.name;
             if views.awaits_cable(name) {
                 let title = "Retrofit in progress: stations still reach the controller unlogged";
                 let advice = "Run `qgate doctor PLANT`, and give the controller any setting that it \
@@ -16,12 +17,33 @@ impl Found {
                 continue;
             }
             let cut_off = views.cut_off_from(name);
-            if let Some((outage, leader)) = views.outage(name) {
-                let problem = self.outage(outage, leader).controller(views, name);
-                if outage == Outage::LeaderCutOff {
-                    problem.nodes.extend(cut_off.into_iter().map(str::to_owned));
+            match views.delivery(controller) {
+                Delivery::Fails(outage, leader) => {
+                    let problem = self.outage(outage, leader).controller(views, name);
+                    if outage == Outage::LeaderCutOff {
+                        problem.nodes.extend(cut_off.into_iter().map(str::to_owned));
+                    }
+                    continue;
                 }
-                continue;
+                Delivery::NotLoaded => {
+                    let title =
+                        "Writes can't arrive: nodes lack the controller as this plant file has it";
+                    let advice = "Run `qgate init PLANT`, hand out the bundles, and reload these \
+                                  nodes. If one refuses the file, another problem here says why. \
+                                  Mend that, and reload it again.";
+                    let problem = self.add(Critical, title, advice).controller(views, name);
+                    problem.nodes.extend(views.lacking(controller).map(str::to_owned));
+                    continue;
+                }
+                Delivery::Unknown if views.has_quorum() => {
+                    let title = "Unknown whether writes arrive: no leader vouches for them";
+                    let advice = "Only the leader knows its controllers. Let this machine reach \
+                                  its admin port, or ask from another. If it answers, check its \
+                                  disk and its links.";
+                    let problem = self.add(Critical, title, advice).cell(&views.cell.name);
+                    problem.nodes.extend(views.leader().map(str::to_owned));
+                }
+                Delivery::Unknown | Delivery::Works => {}
             }
             if !cut_off.is_empty() {
                 let advice = "Check these nodes' cables and routes to the controllers' network. \
@@ -51,6 +73,12 @@ impl Found {
                 "Controller unreachable: no running node has a path to it".into(),
                 "Check the device's power and cable, these cells' cables to the controllers' \
                  network, and the address in the plant file.",
+            ),
+            Outage::NoSource => (
+                "Writes can't arrive: they wait for the cell's source_address".into(),
+                "After a change to it, this passes within seconds. Otherwise another problem here \
+                 says why the leader can't use it. If another host has it, give that host or this \
+                 cell another address.",
             ),
             Outage::NoConnection => (
                 format!("Controller unreachable, though its machine answers{cause}"),

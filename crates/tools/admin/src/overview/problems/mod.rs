@@ -52,8 +52,8 @@ pub(super) fn find(
     for node in plant.nodes.iter().map(|node| &*node.name) {
         match reports.get(node) {
             Some(Ok(report)) => found.node(plant, fingerprint, node, report),
-            Some(Err(error)) => found.unreachable(plant, node, error),
-            None => found.unreachable(plant, node, &ClientError::Silent),
+            Some(Err(error)) => found.unreachable(plant, node, error, cells),
+            None => found.unreachable(plant, node, &ClientError::Silent, cells),
         }
     }
     for views in cells {

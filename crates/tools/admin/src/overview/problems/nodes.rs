@@ -4,14 +4,30 @@ use qgate_config::{FencePolicy, Plant};
 
 use super::{ELSEWHERE, Found, MOVE_IT, REPLACE_LAST};
 use crate::overview::Health::{Critical, Warning};
+use crate::overview::Views;
 use crate::{ClientError, FenceMode, Report};
 
 impl Found {
-    pub(super) fn unreachable(&mut self, plant: &Plant, node: &str, error: &ClientError) {
+    pub(super) fn unreachable(
+        &mut self,
+        plant: &Plant,
+        node: &str,
+        error: &ClientError,
+        cells: &[Views<'_>],
+    ) {
+        let is_released =
+            |it: &Views<'_>| it.cell.has_node(node) && it.released_on().next().is_some();
+        let mut title = format!("Node unreachable: {error}");
         let advice = match error {
             ClientError::Distrust(_) => {
                 "Make sure that this machine and the node have the same key folder. If they do, \
                  something else is answering at the node's address."
+                    .into()
+            }
+            _ if cells.iter().any(is_released) => {
+                title += ", and it has a released cell";
+                "If it missed the release, it serves that cell when it is back. Move the cell's \
+                 cables back to the isolated switch before you start it or mend its network."
                     .into()
             }
             _ => format!(
@@ -19,7 +35,7 @@ impl Found {
                  {REPLACE_LAST}"
             ),
         };
-        let problem = self.add(Warning, &format!("Node unreachable: {error}"), &advice).node(node);
+        let problem = self.add(Warning, &title, &advice).node(node);
         problem.cells.extend(plant.cells_of(node).map(|cell| cell.name.clone()));
     }
 

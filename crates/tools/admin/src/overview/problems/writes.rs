@@ -34,12 +34,18 @@ impl Found {
                       overloaded. Stations saw timeouts.";
         tally("write", "refused in the last minute", advice, &|minute| minute.refused);
         let concerned = cells.iter().filter(|views| views.minute.polls_unanswered > 0);
-        let timeouts = concerned.flat_map(|views| &views.cell.controllers).map(|it| it.timeout);
-        let advice = format!(
-            "Another problem here may say why. If they waited behind other requests to a slow \
-             controller, give it timeout_ms = {}, since a poll waits no longer than that.",
-            3 * timeouts.max().unwrap_or_default().as_millis()
-        );
+        let timeouts =
+            concerned.clone().flat_map(|views| &views.cell.controllers).map(|it| it.timeout);
+        let advice = match concerned.clone().any(Views::was_disturbed) {
+            true => "A node was paused, down or cut off, or a controller was. If it goes on once \
+                     that is a minute past, look here again."
+                .into(),
+            false => format!(
+                "Another problem here may say why. If they waited behind other requests to a slow \
+                 controller, give it timeout_ms = {}, since a poll waits no longer than that.",
+                3 * timeouts.max().unwrap_or_default().as_millis()
+            ),
+        };
         tally("poll", "unanswered in the last minute", &advice, &|minute| minute.polls_unanswered);
         let advice = "None was forwarded. The nodes' logs name the stations that sent them.";
         tally("malformed frame", "in the last minute", advice, &|minute| minute.malformed);
@@ -86,8 +92,9 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         }
         DropReason::Held => ("held for an earlier leader", failover),
         DropReason::ControllerBusy => (
-            "the controller was busy",
-            "Give it any setting that another problem here names, or poll it less.",
+            "the way to the controller was not free in time",
+            "Mend any other problem here that names the controller. Otherwise it, or the link to \
+             it, was stalled or busy with earlier requests: check both, or poll it less.",
         ),
         DropReason::ControllerDown => {
             ("the controller was unreachable", "Check the device and its network.")

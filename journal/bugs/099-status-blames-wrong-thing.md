@@ -1,0 +1,22 @@
+# 99: `status` blamed the wrong thing, and `import` took a default for a column that it didn't understand
+
+## Found by
+Two models that read the journal of commit 49e09ef, and had written none of the product.
+
+## How it showed
+At the moment of a handover, `status` called the controllers unreachable. It put a stall's first drops down to a busy controller. A column of unusual ports or of timeouts under a foreign title got only a note.
+
+## Cause
+The three nodes' answers are not of one instant, and the old leader's lines were judged as the leader's. A leader can't tell a stalled link from a busy device at first. A column was suspect only if it held a well-known port.
+
+## Fix
+A node's lines count only if it says itself that it leads, and the command looks again before it blames a controller. The words for `controller_busy` name both causes. An unknown column of numbers stops the import.
+
+## Test
+`an_outage_that_ends_within_a_handover_is_worth_a_second_look`, in `crates/tools/admin/tests/port/status.rs`, and `a_column_that_may_be_a_setting_is_read_or_refused`, in `crates/formats/config/tests/import.rs`.
+
+## Cost
+`status` takes 300 ms longer, and asks twice, when a controller is down. A list with an unknown column of numbers needs `--ignore`.
+
+## Attempts
+None failed. The chain still says `controller_busy` for a stall's first drops. An empty field still gives a new controller the default, since most lists leave such fields empty on purpose.
