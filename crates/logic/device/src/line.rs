@@ -150,7 +150,7 @@ impl<Q: RequestSource> Connections<Q> {
             self.writes.drive(step, mode);
             let asked = (step.device.probe.turn(), step.device.must_reconnect);
             let is_serving = mode != ChannelMode::Rest && self.writes.has_been_accepted();
-            self.polls.drive(step, is_serving);
+            self.polls.drive(step, is_serving, &self.writes);
             // Either part may have learnt something that changes the other's work.
             let is_settled = asked == (step.device.probe.turn(), step.device.must_reconnect);
             if !self.apply_settings(step) && is_settled && self.mode(step) == mode {

@@ -35,6 +35,8 @@ pub(crate) struct Pollers<Q: RequestSource> {
 pub(crate) struct Poller<Q: RequestSource> {
     pub(crate) channel: Channel<Q>,
     mode: ChannelMode,
+    /// When it last had a poll, or was first ready for one. The line's own reads don't count.
+    polled_at: Instant,
 }
 
 impl<Q: RequestSource> Pollers<Q> {
@@ -42,15 +44,23 @@ impl<Q: RequestSource> Pollers<Q> {
         Self { pollers: Vec::new(), grow_at: Instant::default(), served_at_failure: 0, failures: 0 }
     }
 
-    /// Whether polls have, or are about to get, connections of their own.
+    /// Whether polls have, or are about to get, connections of their own. They wait for none to settle.
     pub(crate) fn take_polls(&self, step: &Step<'_, Q>) -> bool {
+        let (now, settle) = (step.instant(), step.settings().settle);
+        let has_settled = |it: &Poller<Q>| {
+            it.mode != ChannelMode::Rest
+                && it.channel.connection.as_ref().is_some_and(|it| now >= it.opened_at + settle)
+        };
         limit(step) > 0
-            && !step.device.has_unread_broadcast
-            && (self.serving() > 0 || step.instant() >= self.grow_at)
+            && !step.device.keeps_polls_with_writes()
+            && match settle.is_zero() {
+                true => self.serving() > 0 || now >= self.grow_at,
+                false => self.pollers.iter().any(has_settled),
+            }
     }
 
     /// Drives the connections, adds one while polls wait for want of it, and drops idle ones.
-    pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, is_wanted: bool) {
+    pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, is_wanted: bool, writes: &Channel<Q>) {
         let limit = if is_wanted { limit(step) } else { 0 };
         for place in 0..self.pollers.len() {
             self.drive_one(step, place, place < limit);
@@ -60,15 +70,20 @@ impl<Q: RequestSource> Pollers<Q> {
         {
             self.give_up(step, newest);
         }
-        if self.serving() < limit && self.would_use_another(step) {
+        if self.serving() < limit && self.would_use_another(step, writes) {
             let place = self.pollers.iter().position(|it| it.mode == ChannelMode::Rest);
             let place = place.unwrap_or_else(|| {
                 let channel = Channel::new(SocketId(SocketId::POLLS.0 + self.pollers.len()));
-                self.pollers.push(Poller { channel, mode: ChannelMode::Rest });
+                self.pollers.push(Poller {
+                    channel,
+                    mode: ChannelMode::Rest,
+                    polled_at: Instant::default(),
+                });
                 self.pollers.len() - 1
             });
             self.pollers[place].mode =
                 ChannelMode::Serve(Accepts::Polls(SocketId::POLLS.0 + place), None);
+            self.pollers[place].polled_at = step.instant() + step.settings().settle;
             self.drive_one(step, place, true);
         }
     }
@@ -85,17 +100,27 @@ impl<Q: RequestSource> Pollers<Q> {
         self.pollers.iter().filter(|poller| poller.mode != ChannelMode::Rest).count()
     }
 
-    fn would_use_another(&self, step: &Step<'_, Q>) -> bool {
+    fn would_use_another(&self, step: &Step<'_, Q>, writes: &Channel<Q>) -> bool {
         let mut serving = self.pollers.iter().filter(|poller| poller.mode != ChannelMode::Rest);
-        step.instant() >= self.grow_at && serving.all(Poller::has_poll) && step.backlog().polls > 0
+        step.instant() >= self.grow_at
+            && !step.device.keeps_polls_with_writes()
+            && serving.all(|it| has_poll(&it.channel))
+            && (step.backlog().polls > 0 || !step.settings().settle.is_zero() && has_poll(writes))
     }
 
     fn drive_one(&mut self, step: &mut Step<'_, Q>, place: usize, is_allowed: bool) {
         let (now, poller) = (step.instant(), &mut self.pollers[place]);
-        if !is_allowed || now >= poller.idle_at(step.device) {
+        if has_poll(&poller.channel) {
+            poller.polled_at = now;
+        }
+        if !is_allowed {
             poller.mode = ChannelMode::Rest;
         }
         poller.channel.drive(step, poller.mode);
+        if poller.mode != ChannelMode::Rest && now >= poller.idle_at(step.device) {
+            poller.mode = ChannelMode::Rest;
+            poller.channel.drive(step, poller.mode);
+        }
         let is_unserved = poller.channel.connection.as_ref().is_some_and(|it| it.is_unserved());
         let failing_for = poller.channel.dialer.failing_since.map(|since| now.since(since));
         let has_failed = poller.channel.was_turned_away() || failing_for > Some(DIAL_TIME_MAX);
@@ -121,14 +146,18 @@ impl<Q: RequestSource> Pollers<Q> {
 }
 
 impl<Q: RequestSource> Poller<Q> {
-    fn has_poll(&self) -> bool {
-        self.channel.connection.iter().flat_map(|it| it.flights()).any(|it| !it.job.is_probe())
-    }
-
     fn idle_at(&self, device: &Device) -> Instant {
         let idle_close = Some(device.settings.idle_close).filter(|span| !span.is_zero());
-        self.channel.idle_since() + idle_close.unwrap_or(IDLE_MAX)
+        if self.channel.idle_since() == Instant::NEVER {
+            return Instant::NEVER;
+        }
+        self.polled_at + idle_close.unwrap_or(IDLE_MAX)
     }
+}
+
+fn has_poll<Q: RequestSource>(channel: &Channel<Q>) -> bool {
+    let mut flights = channel.connection.iter().flat_map(|it| it.flights());
+    flights.any(|it| !it.job.is_probe() && !it.job.is_write())
 }
 
 /// How many connections polls may have to themselves.

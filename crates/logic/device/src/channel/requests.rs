@@ -57,7 +57,7 @@ impl<Q: RequestSource> Channel<Q> {
             {
                 return (connection.requests == 0 && self.batch.is_empty()).then(|| probe(step))?;
             }
-            if !self.carries_writes() && step.device.has_unread_broadcast {
+            if !self.carries_writes() && step.device.keeps_polls_with_writes() {
                 return None;
             }
             if let Some(probe) = probe_for_debts(step).or_else(|| probe_for_echo(step)) {
@@ -69,6 +69,14 @@ impl<Q: RequestSource> Channel<Q> {
                 && let Some(probe) = probe(step)
             {
                 return Some(probe);
+            }
+            // A poll may be the read-back of a write that lies on an earlier connection.
+            if step.device.holds_writes()
+                && step.device.probe.is_draining()
+                && !step.device.probe.has_failed()
+                && !connection.has_unanswered_write()
+            {
+                return None;
             }
             let takes_writes = !step.device.holds_writes() && !self.was_turned_away;
             let accepts = if takes_writes { offered } else { Accepts::Polls(self.dialer.socket.0) };

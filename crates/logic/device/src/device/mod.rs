@@ -87,6 +87,11 @@ impl Device {
         self.settings.answers_reads && self.probe.is_demanded()
     }
 
+    /// Whether a poll on a further connection might pass a write that its station sent before it.
+    pub(crate) fn keeps_polls_with_writes(&self) -> bool {
+        self.has_unread_broadcast || self.holds_writes() && self.probe.is_draining()
+    }
+
     /// Whether the line's own reads expect nothing but an adapter's echo.
     pub(crate) fn probes_for_echo(&self) -> bool {
         !self.settings.answers_reads && self.codec() == Codec::Rtu

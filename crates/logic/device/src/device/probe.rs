@@ -55,6 +55,11 @@ impl Probe {
         self.owed > 0
     }
 
+    /// Whether the reads are owed because of a write that may lie unread.
+    pub(crate) fn is_draining(&self) -> bool {
+        self.suspect.is_some()
+    }
+
     /// Whether a probe has been tried in vain, so that a station's poll is the better bet.
     pub(crate) fn has_failed(&self) -> bool {
         self.failures > 0 && self.proven.is_none()

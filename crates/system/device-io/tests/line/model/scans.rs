@@ -100,3 +100,16 @@ fn a_busy_exception_does_not_show_that_old_writes_have_run() {
     is_busy.set(false);
     assert_eq!(rig.fate(&write), Fate::Answered);
 }
+
+#[test]
+fn a_new_leader_s_poll_waits_for_the_writes_that_its_predecessor_left_in_the_device() {
+    let device = scanning(Rc::default());
+    let mut old = Rig::new(device.address, |it| it.max_in_flight = 4);
+    let writes = Vec::from_iter((0..4).map(|_| old.queue_write(1, AMPLE)));
+    old.run_for(MS);
+    drop(old);
+    let mut new = Rig::new(device.address, |it| it.max_in_flight = 4);
+    new.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+    assert_eq!(new.read(1), Fate::Answered);
+    assert_ran_in_order(&device, &writes);
+}

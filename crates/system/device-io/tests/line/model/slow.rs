@@ -4,10 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::collections::{HashSet, VecDeque};
 use std::rc::Rc;
 
-use super::Rig;
+use qgate_cell::Dispatch;
+
 use super::clock::{now, sleep, stall, until};
 use super::device::{Device, Peer};
 use super::network::Stream;
+use super::{Rig, TIMEOUT};
 use crate::rig::{AMPLE, Fate, MS};
 
 async fn serve_slowly(mut peer: Peer) {
@@ -139,5 +141,57 @@ fn one_stall_of_the_node_is_not_blamed_on_a_quick_device() {
         stall(200 * MS);
         assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
         assert_eq!((rig.read(1), rig.report().diagnosis), (Fate::Answered, None));
+    }
+}
+
+#[test]
+fn no_poll_on_another_connection_passes_a_write_that_its_station_has_given_up() {
+    let device = Device::on_request(async move |peer, request| {
+        sleep(if request.pdu[0] == 6 { TIMEOUT * 3 / 2 } else { 20 * MS }).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::new(device.address, |it| it.max_connections = Some(4));
+    assert!((0..3).all(|_| rig.read(1) == Fate::Answered));
+    let runs_at = now() + TIMEOUT * 3 / 2;
+    assert_eq!(rig.write(1), Fate::Delivered);
+    rig.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+    assert_eq!(rig.read(1), Fate::Answered);
+    assert!(now() > runs_at);
+}
+
+#[test]
+fn polls_use_the_connection_for_writes_until_a_further_one_has_settled() {
+    let device = Device::on_connection(serve_slowly);
+    let mut rig = Rig::new(device.address, |it| {
+        (it.max_connections, it.settle, it.timeout) = (Some(4), 1000 * MS, AMPLE);
+    });
+    assert!((0..3).all(|_| rig.read(1) == Fate::Answered));
+    rig.run_for(35_000 * MS);
+    for is_settled in [false, true] {
+        let (poll, began) = (rig.queue_poll(1, 1), now());
+        assert_eq!(rig.fate(&poll), Fate::Answered);
+        assert!(now() < began + 100 * MS);
+        assert_eq!(device.log.receipts(&poll)[0].connection > 0, is_settled);
+        rig.run_for(2_000 * MS);
+    }
+}
+
+#[test]
+fn keep_alive_reads_keep_no_further_connection_open() {
+    let open = Rc::new(Cell::new(0));
+    let seen = open.clone();
+    let device = Device::on_connection(async move |peer| {
+        seen.update(|count| count + 1);
+        serve_slowly(peer).await;
+        seen.update(|count| count - 1);
+    });
+    let mut rig = Rig::new(device.address, |it| {
+        (it.max_connections, it.keep_alive, it.timeout) = (Some(4), 2000 * MS, AMPLE);
+    });
+    let polls = [(); 12].map(|()| rig.queue_poll(1, 1));
+    assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+    for (span, connections) in [(29_000 * MS, 4), (2_000 * MS, 1)] {
+        rig.run_for(span);
+        assert_eq!(open.get(), connections);
     }
 }
