@@ -20,6 +20,8 @@ struct Release {
     writes: usize,
     fingerprint: &'static str,
     last_record: (usize, &'static str),
+    /// Takes up whatever else it left, once the cell has taken another write.
+    while_running: fn(&Path),
 }
 
 #[test]
@@ -29,6 +31,7 @@ fn commit_36dc325_opens_whole_and_takes_more_writes() {
         writes: 2112,
         fingerprint: "bdabb949cee9",
         last_record: (4237, "d2c320e7d3737f16570ac5bca98488e63d2ad1aef26fc86cf92ac78ad2195e4e"),
+        while_running: |_| (),
     });
 }
 
@@ -39,12 +42,33 @@ fn commit_b841f23_opens_whole_and_takes_more_writes() {
         writes: 2311,
         fingerprint: "0c1d8ff7aaad",
         last_record: (4635, "1b4177bef719ff9147352dce3b88e1037a96ddacb1af49f21469240ed925e221"),
+        while_running: |_| (),
+    });
+}
+
+#[test]
+fn commit_49e09ef_opens_whole_and_takes_more_writes() {
+    assert_opens_whole_and_goes_on(&Release {
+        commit: "49e09ef",
+        writes: 3414,
+        fingerprint: "29d0049a4c63",
+        last_record: (4600, "50af61f4dc00adec68b52eafa40668dd46e9ceaba92cdb46b33881ea9165f0cd"),
+        while_running: |dir| {
+            output(dir, "witness plant.toml witness.jsonl --once");
+            output(dir, "verify plant.toml a b c archive --witness witness.jsonl");
+            output(dir, "archive plant.toml a --to archive");
+            let fed = parse(&output(dir, "feed plant.toml --once --state feed.json"));
+            let writes = fed.iter().filter(|line| line["outcome"] == "forwarded");
+            assert_eq!(Vec::from_iter(writes.map(|it| &it["values"][0])), [0, 1, 2, 7]);
+        },
     });
 }
 
 #[test]
 fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
-    for (commit, fingerprint) in [("36dc325", "bff5d4aeec07"), ("b841f23", "e759cd6fe524")] {
+    for (commit, fingerprint) in
+        [("36dc325", "bff5d4aeec07"), ("b841f23", "e759cd6fe524"), ("49e09ef", "1e7d99786c26")]
+    {
         let copy = copy_of(commit);
         fs::remove_dir_all(copy.path().join("keys")).unwrap();
         assert!(output(copy.path(), "init every-setting.toml").contains(fingerprint));
@@ -54,7 +78,7 @@ fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn the_independent_verifier_accepts_the_exports_of_each_release() {
-    for commit in ["36dc325", "b841f23"] {
+    for commit in ["36dc325", "b841f23", "49e09ef"] {
         let (copy, mut python) = (copy_of(commit), Command::new("python3"));
         python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py"));
         python.args(["export.jsonl", "--keys", "keys"]).current_dir(copy.path());
@@ -92,6 +116,14 @@ fn copy_of(commit: &str) -> TempDir {
     assert!(
         Command::new("cp").args(["-R", &original]).arg(copy.path()).status().unwrap().success()
     );
+    // From format 3 on, a log file that lacks its zeros counts as cut.
+    let logs = NODES.iter().filter(|_| commit == "49e09ef").map(|it| copy.path().join(it));
+    for entry in logs.flat_map(|node| fs::read_dir(node.join("log")).unwrap()) {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|it| it == "wal") {
+            fs::File::options().write(true).open(path).unwrap().set_len(4 << 20).unwrap();
+        }
+    }
     copy
 }
 
@@ -123,6 +155,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
             other => Err(format!("{other:?}")),
         });
     }
+    (release.while_running)(dir);
     drop(running);
 
     output(dir, "verify plant.toml a b c export.jsonl");
