@@ -10,7 +10,7 @@ It reported success when it saw only former nodes or one empty node. While a mov
 It asked the plant file's nodes, and counted any answer as having seen the cell.
 
 ## Fix
-It uses [the rule for whole answers](../whole-answers.md). A cell is seen only if a quorum vouches for its length, a copy reaches that, the last witnessed head was compared, and the key folder lets its present nodes sign.
+It uses [the rule for whole answers](../whole-answers.md). A cell is seen only if a quorum vouches for its length, a copy reaches that, the last witnessed head was compared, and the key folder lets its present nodes sign. Only nodes that keep the cell can show that it has shrunk.
 
 ## Test
 `a_witness_sees_a_cell_only_through_a_quorum_and_where_the_roster_has_it` and `a_cell_is_followed_to_nodes_that_this_machine_does_not_expect` in `tests/audit/wholeness.rs`.

@@ -10,7 +10,7 @@ After a station had cleared every coil of 2,470 units, `log --changes --last 1` 
 Looking back for an old value kept the value of every address that it passed. The node's bound on searches counted only the entries that they had found.
 
 ## Fix
-One budget, in `search/room.rs`, now covers the entries, the old values and each page's lists of them. A search that outgrows it is refused. A search by address keeps only the values near it. An export goes on without further earlier values, which its format allows.
+One budget, in `search/room.rs`, now covers the entries, the old values, each page's lists of them, and the lines that a node holds back for `last`. A search that outgrows it is refused. A search by address keeps only the values near it. An export goes on without further earlier values, which its format allows.
 
 ## Test
 `a_node_refuses_to_keep_more_old_values_than_it_has_room_for` in `tests/audit/old_values.rs`.

@@ -1,6 +1,7 @@
 //! Old values from long before the records that a search or an export covers.
 
-use std::fs;
+use std::process::Command;
+use std::{env, fs};
 
 use qgate_chain::{Outcome, Write};
 use qgate_history::{Folder, SEGMENT_RECORDS};
@@ -86,6 +87,15 @@ fn a_tag_that_runs_past_the_last_address_does_not_stop_a_reader() {
 
 #[test]
 fn a_node_refuses_to_keep_more_old_values_than_it_has_room_for() {
+    // A process has one budget, and other tests' searches mustn't find it used up.
+    const NAME: &str = "old_values::a_node_refuses_to_keep_more_old_values_than_it_has_room_for";
+    const ALONE: &str = "QGATE_TEST_IS_ALONE";
+    if env::var_os(ALONE).is_none() {
+        let mut alone = Command::new(env::current_exe().unwrap());
+        alone.env(ALONE, "1").args(["--exact", NAME]);
+        let said = String::from_utf8(alone.output().unwrap().stdout).unwrap();
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
     let mut bodies = traffic(0);
     for gateway in ["g0", "g1", "g2", "g3"] {
         for (unit, start) in (1..248).flat_map(|unit| (0..33).map(move |n| (unit, n * 1968u16))) {

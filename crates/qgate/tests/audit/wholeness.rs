@@ -149,6 +149,15 @@ fn a_witness_sees_a_cell_only_through_a_quorum_and_where_the_roster_has_it() {
     let nodes = FolderNodes::of(&site);
     assert_eq!(round(&nodes), (0, 0), "a move is pending");
 
+    // These copies may be old, since their nodes no longer keep the cell.
+    let former = FolderNodes::of(&site);
+    for node in ["a", "b"] {
+        site.fill(node, &bodies[..20], &[]);
+        former.say(node, Account::Keeps([].into()));
+    }
+    former.say("c", Account::Failed);
+    assert_eq!(round(&former), (0, 1));
+
     site.fill("a", &[], &[]);
     ["b", "c"].iter().for_each(|node| nodes.say(node, Account::Failed));
     assert_eq!(round(&nodes), (0, 1));

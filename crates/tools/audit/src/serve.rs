@@ -7,7 +7,7 @@ use qgate_config::Plant;
 
 use crate::error::Error;
 use crate::log::{self, Labels, Query};
-use crate::search::{Item, Local, Request, Searcher};
+use crate::search::{Budget, Item, Local, Request, Searcher};
 use crate::source::Source;
 use crate::{export, jsonl, witness};
 
@@ -65,7 +65,8 @@ pub fn answer(
     }
     let silence_max = if query.follow { Duration::ZERO } else { SILENCE_MAX };
     let query = Query { whole_only: !query.partial, ..query.clone() };
-    log::print(searcher, &query, labels, &mut Heartbeat::new(out, silence_max), &mut |_| ())
+    let out = &mut Heartbeat::new(out, silence_max);
+    log::print_within(Budget::of_searches(), searcher, &query, labels, out, &mut |_| ())
 }
 
 /// Sends a blank line with a flush that has had nothing to send for a while. It tells the caller

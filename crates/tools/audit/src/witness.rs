@@ -183,9 +183,11 @@ impl Witness {
                 len,
             }));
         }
-        // One node alone may have been wiped, and be catching up.
+        // One node alone may have been wiped, and be catching up. One that has left has an old copy.
+        let keepers = standing.candidates.iter().filter(|it| it.keeps);
+        let answered = keepers.filter(|it| states.iter().any(|(node, _)| **node == it.node));
         let signed = reach(known.clone().map(|head| head.len));
-        if len < signed && states.len() > 1 {
+        if len < signed && answered.count() > 1 {
             round.alarms.push(Alarm::Shrunk { cell: name.clone(), signed, len });
         }
         if round.alarms.len() > alarms_before {

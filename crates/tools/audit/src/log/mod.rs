@@ -24,7 +24,7 @@ pub(crate) use text::printable;
 
 use self::printer::Printer;
 use crate::error::Error;
-use crate::search::{Gap, Item, Searcher};
+use crate::search::{Budget, Gap, Item, Searcher};
 
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
 
@@ -41,9 +41,21 @@ pub fn print(
     out: &mut dyn Write,
     on_note: &mut OnNote<'_>,
 ) -> Result<(), Error> {
+    print_within(Budget::default(), searcher, query, labels, out, on_note)
+}
+
+/// The same, with only so much memory for the lines that it must hold back.
+pub(crate) fn print_within(
+    budget: Budget,
+    searcher: &mut dyn Searcher,
+    query: &Query,
+    labels: &Labels<'_>,
+    out: &mut dyn Write,
+    on_note: &mut OnNote<'_>,
+) -> Result<(), Error> {
     let mut request = names::resolve(searcher, query, labels)?;
     let mut printer =
-        Printer::new(query, &request, labels, searcher.uses_all_cores(), out, on_note);
+        Printer::new(query, &request, labels, searcher.uses_all_cores(), budget, out, on_note);
     loop {
         let mut failure = None;
         for item in searcher.search(&request)? {

@@ -21,7 +21,7 @@ use super::text::{csv_row, printable, spreadsheet_text};
 use super::write_line::WriteLine;
 use crate::error::Error;
 use crate::jsonl;
-use crate::search::{Entry, Gap, Request, Value};
+use crate::search::{Budget, Entry, Gap, Request, Room, Value, no_room};
 use crate::signers::Hex;
 use crate::tags::on_wire;
 
@@ -38,6 +38,8 @@ pub(super) struct Printer<'a, 'b> {
     out: &'a mut dyn Write,
     on_note: &'a mut OnNote<'b>,
     waiting: VecDeque<Entry>,
+    /// For those.
+    room: Room,
     /// Set while only the newest lines of several cells are wanted, which the end will show.
     newest: Option<usize>,
     /// That of the next page, if the query has one.
@@ -92,6 +94,7 @@ impl<'a, 'b> Printer<'a, 'b> {
         request: &Request,
         labels: &'a Labels<'a>,
         uses_all_cores: bool,
+        budget: Budget,
         out: &'a mut dyn Write,
         on_note: &'a mut OnNote<'b>,
     ) -> Self {
@@ -116,6 +119,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             out,
             on_note,
             waiting: VecDeque::new(),
+            room: Room::new(budget),
             newest: newest.map(|lines| usize::try_from(lines).unwrap_or(usize::MAX)),
             cursor: query.cursor.as_ref().map(|_| Cursor::default()),
             notes: Vec::new(),
@@ -138,10 +142,14 @@ impl<'a, 'b> Printer<'a, 'b> {
 
     pub(super) fn push(&mut self, entry: Entry) -> Result<(), Error> {
         self.cursor.iter_mut().for_each(|cursor| cursor.note_found(&entry));
+        if !self.room.grow(entry.bytes()) {
+            return Err(no_room());
+        }
         self.waiting.push_back(entry);
         match self.newest {
             Some(lines) if self.waiting.len() > lines => {
                 let left_out = self.waiting.pop_front().expect("one was just added");
+                self.room.shrink(left_out.bytes());
                 self.cursor.iter_mut().for_each(|cursor| cursor.note_left_out(&left_out));
             }
             None if self.waiting.len() >= self.style.batch_lines() => self.print_waiting()?,
@@ -188,6 +196,7 @@ impl<'a, 'b> Printer<'a, 'b> {
                 self.style.render_all(batch).iter().try_for_each(|it| self.out.write_all(it))?;
             }
             self.waiting.clear();
+            self.room.shrink(usize::MAX);
             self.printed_at = Instant::now();
         }
         Ok(())

@@ -186,6 +186,11 @@ impl Entry {
         &self.body
     }
 
+    /// How much memory it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Self>() + self.body.len() + self.old_values.as_deref().map_or(0, size_of_val)
+    }
+
     /// Where a search stands once it has yielded this.
     pub fn position(&self) -> Position {
         let cell = Arc::clone(&self.cell);

@@ -33,7 +33,7 @@ pub use local::Local;
 pub(crate) use local::reaches_archive;
 pub use remote::Remote;
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request};
-pub(crate) use room::Budget;
+pub(crate) use room::{Budget, Room, no_room};
 pub use running::RunningTallies;
 pub(crate) use scan::extent;
 pub(crate) use standing::Standing;

@@ -18,7 +18,7 @@ pub(crate) struct Budget(pub(super) Option<&'static AtomicUsize>);
 
 /// Bytes of a [`Budget`], which go back when this is dropped.
 #[derive(Default)]
-pub(super) struct Room {
+pub(crate) struct Room {
     budget: Budget,
     held: usize,
 }
@@ -36,17 +36,24 @@ impl Budget {
 }
 
 impl Room {
-    pub(super) fn new(budget: Budget) -> Self {
+    pub(crate) fn new(budget: Budget) -> Self {
         Self { budget, held: 0 }
     }
 
     /// Holds `bytes` more, if there is room for them.
-    pub(super) fn grow(&mut self, bytes: usize) -> bool {
+    pub(crate) fn grow(&mut self, bytes: usize) -> bool {
         let Budget(Some(total)) = self.budget else { return true };
         let add = |total: usize| Some(total + bytes).filter(|&sum| sum <= HELD_BYTES_MAX);
         let fits = total.fetch_update(Relaxed, Relaxed, add).is_ok();
         self.held += if fits { bytes } else { 0 };
         fits
+    }
+
+    /// Gives back some of what it holds.
+    pub(crate) fn shrink(&mut self, bytes: usize) {
+        let held = bytes.min(self.held);
+        self.held -= held;
+        drop(Self { budget: self.budget, held });
     }
 
     /// Holds `bytes` in place of what it held, if there is room for them.
@@ -62,7 +69,7 @@ impl Drop for Room {
     }
 }
 
-pub(super) fn no_room() -> Error {
+pub(crate) fn no_room() -> Error {
     let cure = "search fewer cells, controllers or addresses, or search its folder";
     Error::Refused(format!("this node has no room for so wide a search now; {cure}"))
 }

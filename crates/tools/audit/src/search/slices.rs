@@ -105,7 +105,7 @@ impl Reading {
 
 fn bytes_of(item: &Result<Item, Error>) -> usize {
     let Ok(Item::Entry(entry)) = item else { return size_of_val(item) };
-    size_of_val(item) + entry.body().len() + entry.old_values.as_deref().map_or(0, size_of_val)
+    entry.bytes()
 }
 
 #[cfg(test)]
