@@ -208,3 +208,19 @@ fn a_write_keeps_the_names_that_its_host_had() {
         if names.eq(["batch,hall", "contractor"]) { Ok(()) } else { Err(lines) }
     });
 }
+
+#[test]
+fn a_change_of_rules_without_a_quorum_reaches_the_chain_after_a_crash() {
+    let mut rig = Rig::start();
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    rig.plant.stations = vec![listed("panel", "127.0.9.1", &[])];
+    rig.save();
+    rig.signal_reload();
+    let digest = rig.plant.fingerprint().to_string();
+    rig.await_snapshot(0, |it| it.plant_digest == digest);
+    let remembered = rig.cluster.nodes[0].data.join("rules.toml");
+    eventually(|| remembered.exists().then_some(()).ok_or("the reload isn't over".into()));
+    rig.cluster.nodes[0].kill();
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    await_notes(&rig, "panel gains host");
+}

@@ -8,7 +8,7 @@ use qgate_durable as durable;
 
 /// The plant file as the node last ran it with any rules.
 const FILE: &str = "rules.toml";
-/// The engine cuts a longer note short.
+/// The engine would cut a much longer note short, and the chain would never seem to have it.
 const NOTE_BYTES_MAX: usize = 1000;
 /// For one change to one cell.
 const NOTES_MAX: usize = 64;
@@ -33,7 +33,7 @@ impl NotedRules {
         pack(&changes)
     }
 
-    /// Remembers that the notes for `plant` have been given to the engine.
+    /// Remembers that the notes for `plant` have been made. The supervisor keeps them until they commit.
     pub(crate) fn replace(self, data: &Path, plant: &Plant) -> io::Result<()> {
         let has_defaults =
             plant.stations.is_empty() && plant.cells.iter().all(|it| it.rules == RuleMode::Enforce);
@@ -61,7 +61,7 @@ fn pack(changes: &[String]) -> Vec<String> {
                 notes.push(format!("and {} more changes", changes.len() - told));
                 break;
             }
-            _ => notes.push(change.clone()),
+            _ => notes.push(change[..change.floor_char_boundary(NOTE_BYTES_MAX)].to_owned()),
         }
     }
     notes

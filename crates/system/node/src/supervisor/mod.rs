@@ -4,6 +4,7 @@
 //! changes nothing.
 
 mod moves;
+mod owed_notes;
 mod releases;
 
 use std::collections::{HashMap, HashSet};
@@ -19,6 +20,7 @@ use qgate_chain::Topic;
 use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_store::Store;
 
+use self::owed_notes::OwedNotes;
 use self::releases::Releases;
 use crate::backend::AdminBackend;
 use crate::clock::{self, StepWatch};
@@ -52,6 +54,7 @@ pub(crate) struct Supervisor {
     /// Why the node can't yet run all of its present setup, which a move has given it.
     move_error: Option<String>,
     pub(crate) releases: Releases,
+    owed_notes: OwedNotes,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
     _path_checks: qgate_paths::PathWatch,
@@ -87,6 +90,7 @@ impl Supervisor {
             setup.save_in(&options.data)?;
         }
         let releases = Releases::load(&options.data)?;
+        let owed_notes = OwedNotes::load(&options.data)?;
         qgate_names::learn(&setup.plant, &setup.name, NAME_TIME_MAX);
         // This comes first, since it adds the routes to controllers that share a floating address.
         let addresses = Addresses::start()?;
@@ -128,6 +132,7 @@ impl Supervisor {
             cells,
             move_error: None,
             releases,
+            owed_notes,
             backend,
             admin,
             _path_checks,
@@ -149,6 +154,7 @@ impl Supervisor {
         let mut wall_clock = StepWatch::new(clock::slewed_now());
         loop {
             releases::remind(&mut self);
+            owed_notes::settle(&mut self);
             let setup = self.setup();
             qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);
             match orders.recv_timeout(STEP_CHECK_GAP) {
@@ -308,8 +314,9 @@ impl Supervisor {
     }
 
     /// Gives the loop a plan, and closes what the plan leaves out.
-    fn run_plan(&mut self, plan: LoopPlan, listeners: Listeners) {
+    fn run_plan(&mut self, mut plan: LoopPlan, listeners: Listeners) {
         let Surroundings { setup, addresses, store, .. } = &self.surroundings;
+        self.owed_notes.keep(store, &mut plan);
         let wanted = plan.setup.cell_ids();
         setup.replace(plan.setup.clone());
         addresses.release(plan.cells.iter().filter(|it| it.is_released).map(|it| &it.cell));

@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use qgate_admin::{BackendError, ReleaseOrder};
-use qgate_audit::Source;
 use qgate_audit::log::Utc;
 use qgate_cell::CellId;
-use qgate_chain::{Record, Topic, WallTime};
+use qgate_chain::{Topic, WallTime};
 use qgate_durable as durable;
 
 use super::Supervisor;
+use super::owed_notes::own_notes;
 use crate::clock;
 
 const FILE: &str = "released";
@@ -148,17 +148,8 @@ fn commit_resumption(node: &Supervisor, cell: &str, text: String) -> Result<(), 
 }
 
 fn has_resumption(node: &Supervisor, cell: &str, from: u64) -> Result<bool, qgate_audit::Error> {
-    let (chain, setup) = (Source::of_store(node.store())?.chain(cell)?, node.setup());
-    let is_ours = |record: Record<'_>| match record {
-        Record::Note { topic: Topic::Resumed, node, .. } => node == setup.name,
-        _ => false,
-    };
-    for run in chain.walk(from..chain.range().end) {
-        if run?.iter().any(|linked| linked.index >= from && is_ours(linked.record())) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    let (notes, _) = own_notes(node.store(), &node.setup().name, cell, Topic::Resumed, from)?;
+    Ok(!notes.is_empty())
 }
 
 fn failed(error: impl ToString) -> BackendError {
