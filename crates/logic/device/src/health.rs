@@ -179,6 +179,11 @@ impl Diagnostics {
     /// Notes an answer. Any write that gets through ends a gateway's failure, and so does a read of
     /// the same unit.
     pub(crate) fn note_answer(&mut self, now: Instant, unit: u8, is_write: bool, pdu: &[u8]) {
+        if let Some((trouble, _)) = &mut self.latest
+            && let Trouble::NeverAnswered(hint) = trouble
+        {
+            *trouble = Trouble::Silent { unit, hint: std::mem::take(hint) };
+        }
         let has_failed = matches!(
             Exception::of_reply(pdu),
             Some(Exception::GATEWAY_NO_PATH | Exception::GATEWAY_NO_ANSWER)
@@ -215,11 +220,16 @@ impl Diagnostics {
 
     pub(crate) fn report(&self, now: Instant, state: LineState, holds_writes: bool) -> Report {
         let latest = recent(&self.latest, now);
+        let is_since_answer = self.latest.as_ref().map(|&(_, at)| at) >= self.answered_at;
         let trouble = match state {
             LineState::Idle => None,
             LineState::Up => latest,
-            LineState::Down => self.outage.as_ref().or(latest),
+            // What went wrong before the last answer doesn't explain this outage.
+            LineState::Down => self.outage.as_ref().or(latest.filter(|_| is_since_answer)),
         };
+        // One answer proves the protocol, and another would then break the device.
+        let is_mute = self.answered_at.is_none()
+            && matches!(trouble, Some(Trouble::Silent { .. } | Trouble::NeverAnswered(_)));
         let is_probe_in_vain = matches!(
             trouble,
             Some(Trouble::ProbeIgnored | Trouble::NeverAnswered(_) | Trouble::TurnedAway)
@@ -231,6 +241,7 @@ impl Diagnostics {
         let too_slow = recent(&self.too_slow, now).filter(|_| state == LineState::Up);
         let parts = [
             trouble.map(ToString::to_string),
+            is_mute.then(|| "if it is a serial gateway, set protocol = \"rtu-over-tcp\"".into()),
             held.map(Into::into),
             too_slow.map(ToString::to_string),
         ];
@@ -308,7 +319,7 @@ impl fmt::Display for TooSlow {
 fn fresh_connection_hint(settings: &Controller) -> String {
     format!(
         "on a new connection; if it needs time there, set settle_ms = {}; if it takes a single id, \
-         set fixed_transaction = 0; if it is a serial gateway, set protocol = \"rtu-over-tcp\"",
+         set fixed_transaction = 0",
         ample(2 * settings.settle.max(RETEST_AFTER)),
     )
 }

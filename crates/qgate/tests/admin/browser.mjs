@@ -27,6 +27,9 @@ async function onlyTheKeyGetsIn(page) {
   await page.getByText("Refused:").waitFor();
   assert.equal(await page.locator("a.tile").count(), 0);
 
+  await signIn(page, "x".repeat(20_000));
+  await page.getByText("too long for a token").waitFor();
+
   await signIn(page, ` ${key} `);
   await page.locator(".figure", { hasText: /Nodes up6of 6/ }).waitFor();
   assert.equal(await page.locator(".hall").count(), 2);
@@ -82,17 +85,11 @@ async function findWrites(page) {
 
 /** @param {Page} page */
 async function pageAndDownload(page) {
-  const newest = () => page.getByText(/^record /).first().innerText();
   await search(page, { cell });
-  await page.getByRole("link", { name: "Older" }).click();
-  await page.getByRole("link", { name: "Newer" }).waitFor();
-  const second = await newest();
-  await page.getByRole("link", { name: "Older" }).click();
-  await page.getByText(second).waitFor({ state: "detached" });
-  await page.getByRole("link", { name: "Newer" }).click();
-  await page.getByText(second).waitFor();
+  await growsWithoutAGap(page);
 
   await search(page, {});
+  await page.getByText("The newest 400").waitFor({ state: "detached" });
   await growsWithoutAGap(page);
   const text = readFileSync(await download(page), "utf8");
   assert.ok(text.startsWith("\ufeffcell,index,"));
@@ -108,11 +105,11 @@ async function pageAndDownload(page) {
 async function growsWithoutAGap(page) {
   const places = async () =>
     (await page.locator("td:nth-child(2)").allTextContents()).map((text) => text.replaceAll(",", "").split("record "));
-  await page.getByText("100 found").waitFor();
+  await page.getByText("The newest 100").waitFor();
   const first = await places();
   for (const rows of [200, 300, 400]) {
     await page.getByRole("button", { name: "Show more" }).click();
-    await page.getByText(`${rows} found`).waitFor();
+    await page.getByText(`The newest ${rows}`).waitFor();
   }
   const all = await places();
   assert.deepEqual(all.slice(0, first.length), first);
@@ -133,6 +130,7 @@ async function mistakesAreNamed(page) {
     [{ from: "2020-01-02", to: "2020-01-01" }, "the time range ends before it starts"],
     [{ unit: "300" }, "unit: write a unit id from 0 to 255."],
     [{ from: "noon" }, '"noon" is not a time'],
+    [{ from: "2027-02-30" }, '"2027-02-30" is not a time'],
     [{ cell, controller: MARKUP, [MARKUP]: "1" }, MARKUP],
   ];
   for (const [fields, text] of mistakes) {

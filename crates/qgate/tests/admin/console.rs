@@ -58,6 +58,23 @@ fn the_console_shows_denied_writes_a_hung_controller_and_a_dead_cell() {
     run_script(&cluster, None, "trouble.mjs", 0);
 }
 
+#[test]
+#[ignore = "needs Chromium, certutil and `npm ci`"]
+fn the_console_says_no_more_than_is_known() {
+    let spec = Spec::from_options("--cells 2 --halls 2 --controllers 2 --deadline-ms 1000");
+    let mut cluster = Cluster::temporary(QGATE, spec.unwrap()).unwrap();
+    let file = cluster.scenario.plant_file();
+    let mut plant = Plant::load(&file).unwrap();
+    plant.cells[0].controllers[1].deadline = Some(Duration::from_secs(4));
+    let oven = &plant.cells[0].controllers[0].name;
+    let tags = format!("name,controller,address,type\ntotal,{oven},0,u32\n");
+    fs::write(plant.tags.insert(file.with_file_name("tags.csv")), tags).unwrap();
+    fs::write(&file, plant.to_toml()).unwrap();
+    cluster.start().unwrap();
+    cluster.wait_until_ready().unwrap();
+    run_script(&cluster, None, "truth.mjs", 0);
+}
+
 /// Points a script at the first node's console, and at one cell.
 fn run_script(cluster: &Cluster, load: Option<&RunningLoad>, script: &str, cell: usize) {
     let (layout, home) = (&cluster.scenario.layout, &cluster.scenario.dir);

@@ -23,6 +23,7 @@ await browse(async (page) => {
   await page.locator(".figure", { hasText: /Writes forwarded0/ }).waitFor();
   // No log has these drops yet, and the page must not deny them.
   const [stated, shown] = await statedAndShownDrops(page);
+  await page.locator(".plot .legend", { hasText: "dropped–" }).waitFor();
   assert.ok(shown >= stated, `${shown} dropped, beside a problem that has ${stated}`);
   otherPids.forEach((pid) => process.kill(pid, "SIGCONT"));
   await page.locator(".figure", { hasText: /Writes forwarded[1-9]/ }).waitFor();
@@ -60,6 +61,7 @@ async function pollsEndAtTheRestart(page) {
   const { paths } = (await page.evaluate(snapshot)).plots[1];
   const [polls, writes] = [paths.faint, paths.teal].map((path) => path.split("h0").length);
   assert.ok(polls + 3 < writes, `${polls} samples of polls, and ${writes} of writes`);
+  assert.ok(paths.blue.includes("h0"), "the other nodes' earlier polls are gone");
 }
 
 /**

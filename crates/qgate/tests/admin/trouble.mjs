@@ -110,6 +110,7 @@ async function aHungControllerIsNotGreen(page) {
   await page.goto(`${url}#/cell/${cell}`);
   const row = page.locator("tbody tr", { has: page.locator(".badge.critical", { hasText: "hung" }) });
   await row.locator(".diagnosis").waitFor();
+  await page.locator(".title .badge.critical", { hasText: "a controller is down" }).waitFor();
   const hidden = (/** @type {Element} */ list) => list.scrollWidth - list.clientWidth;
   assert.equal(await page.locator(".scroll").evaluate(hidden), 0);
   clearInterval(polls);

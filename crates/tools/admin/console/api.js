@@ -5,7 +5,8 @@
  * @typedef {{ name: string, hall: ?string, leader: ?string, writable: boolean,
  *   commit_index: number, health: Health, polls_per_second: number,
  *   wait_p99_us: ?number, controllers_down: string[], dropped_last_minute: number,
- *   in_doubt_last_minute: number }} Cell
+ *   in_doubt_last_minute: number, controllers_unknown: string[], answered_by: string[],
+ *   released_on: string[] }} Cell
  * @typedef {{ name: string, state: "up" | "recovering" | "unreachable", error: ?string,
  *   cells: number, leads: number, version: ?string, fence: ?string, flush_p99_us: ?number,
  *   disk: ?{ free_bytes: number, days_left: ?number } }} GateNode
@@ -16,27 +17,33 @@
  * @typedef {{ until_ms: number,
  *   cells: Record<string, Tally & { forwarded_per_second: number }> }} Logged The last minute.
  * @typedef {{ served_by: string, cells: Cell[], nodes: GateNode[], problems: Problem[],
- *   logged: ?Logged, refused_per_second: number }} Plant
+ *   logged: ?Logged, refused_per_second: number, was_paused: boolean }} Plant
  * @typedef {{ name: string, line: string, hung: boolean, diagnosis: ?string, connects: number,
  *   timeouts: number, bad_answers: number, stations: number, malformed: number }} Line
  * @typedef {{ status: { phase: string, term: number, committed: number, silent: string[] },
  *   signed: number, controllers: Line[] }} View
  * @typedef {{ node: GateNode, view: ?View }} Replica
- * @typedef {{ cell: Cell, replicas: Replica[], problems: Problem[], deadline_ms: number,
- *   controllers: { name: string, address: string, port: number }[], sample_seconds: number,
- *   logged: ?Logged, refused_per_second: number, trend: Tally[], polls: number[] }} CellPage
+ * @typedef {{ cell: Cell, replicas: Replica[], problems: Problem[], was_paused: boolean,
+ *   controllers: { name: string, address: string, port: number, deadline_ms: number }[],
+ *   sample_seconds: number, logged: ?Logged, refused_per_second: number, trend: Tally[],
+ *   polls: { count: number, is_whole: boolean }[] }} CellPage
  * @typedef {{ node: string, url: string }} OtherConsole
  * @typedef {{ cells: string[], controllers: string[], stations: string[], has_tags: boolean,
  *   consoles: OtherConsole[] }} Names
  */
 
 const KEY_ITEM = "qgate key";
+/** A node can't say what is wrong with a much longer one, since it refuses the whole request. */
+const KEY_LENGTH_MAX = 1000;
 
 /** The node doesn't accept the key. */
 export class Unauthorised extends Error {}
 
 /** The message is a sentence for the user. Any other error has the browser's own words. */
 export class Explained extends Error {}
+
+/** The node has no such page, so there is no use in asking again. */
+export class Missing extends Explained {}
 
 /**
  * Why a request failed, in words that are the same in every browser.
@@ -62,9 +69,11 @@ export const key = {
  * @param {URLSearchParams} [body] A query that may be too long for the address.
  */
 export async function get(path, signal, body) {
+  if ((key.get()?.length ?? 0) > KEY_LENGTH_MAX) throw new Unauthorised("that is too long for a token");
   const authorization = `Bearer ${encodeURIComponent(key.get() ?? "")}`;
   const response = await fetch(path, { method: body ? "POST" : "GET", headers: { authorization }, body, signal });
   if (response.ok) return response;
-  const why = (await response.text()).trim();
-  throw response.status === 401 ? new Unauthorised(why) : new Explained(why);
+  const why = (await response.text()).trim() || `this node answered with status ${response.status}`;
+  if (response.status === 401) throw new Unauthorised(why);
+  throw response.status === 404 ? new Missing(why) : new Explained(why);
 }

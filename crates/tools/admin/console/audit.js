@@ -2,9 +2,9 @@
 
 import { Explained, Unauthorised, get, reason } from "./api.js";
 import { h, panel } from "./dom.js";
-import { whole } from "./format.js";
+import { clock, whole } from "./format.js";
 import { Matches } from "./matches.js";
-import { Notes } from "./notes.js";
+import { Notes, noteElement } from "./notes.js";
 import { searchForm, toQuery } from "./search-form.js";
 import { eventTable, writeTable } from "./writes.js";
 
@@ -25,27 +25,30 @@ export async function auditPage(main, search, names, signal) {
     panel("Who set what, when, and did it get there?", searchForm(search, names)),
     status,
   );
-  await results(search, status, signal).catch((error) => {
+  await results(search, names, status, signal).catch((error) => {
     if (error instanceof Unauthorised) throw error;
     status.replaceWith(panel("The search failed", failure(error)));
   });
 }
 
 /**
- * Puts the rows before `status` as they come. One cell has pages, and the plant's list grows.
+ * Puts the rows before `status` as they come. The list only grows, so it stays in one piece however
+ * many writes the log gains meanwhile.
  * @param {URLSearchParams} search
+ * @param {Promise<?import("./api.js").Names>} names
  * @param {HTMLElement} status
  * @param {AbortSignal} signal
  */
-async function results(search, status, signal) {
-  const matches = new Matches(search, signal);
+async function results(search, names, status, signal) {
+  const began = clock(Date.now());
+  const matches = new Matches(search, await names, signal);
   const notes = new Notes(() => matches.allNotes());
   /** @param {any[]} found */
-  const tableOf = (found) => (search.get("show") === "events" ? eventTable(found) : writeTable(found, search));
+  const tableOf = (found) => (toQuery(search).get("events") === "true" ? eventTable(found) : writeTable(found, search));
   const table = tableOf([]);
   table.classList.add("writes");
   const [list, actions] = [panel("", table), h("div", { class: "actions" }, download(search, signal))];
-  let [rows, oldest] = [0, 0];
+  let rows = 0;
   const addPage = async () => {
     for (const wanted = rows + PAGE_ROWS; rows < wanted && matches.hasMore(); ) {
       const reached = matches.reached();
@@ -53,11 +56,11 @@ async function results(search, status, signal) {
       status.hidden = false;
       const page = await matches.next(wanted - rows).finally(() => (status.hidden = true));
       notes.add(page.notes, page.isPart);
-      if (!page.found.length) continue;
-      [rows, oldest] = [rows + page.found.length, page.found[page.found.length - 1].index];
+      rows += page.found.length;
       table.querySelector("tbody")?.append(...tableOf(page.found).querySelectorAll("tbody tr"));
-      list.querySelector("h2")?.replaceChildren(`${whole(rows)} found, newest first`);
-      if (!list.parentNode) status.before(actions, list);
+      const count = matches.hasMore() ? `The newest ${whole(rows)}` : `${whole(rows)} found, newest first`;
+      list.querySelector("h2")?.replaceChildren(`${count}, as of ${began}`);
+      if (rows && !list.parentNode) status.before(actions, list);
     }
   };
   status.before(notes.element);
@@ -65,29 +68,17 @@ async function results(search, status, signal) {
 
   if (!rows) {
     status.replaceWith(notice(notes.isEmpty() ? "Nothing in the log matches." : "Nothing else matches."));
-  } else if (search.get("cell")) {
-    const trail = search.getAll("before");
-    if (matches.hasMore()) actions.prepend(pageLink("Older", search, [...trail, oldest]));
-    if (trail.length) actions.prepend(pageLink("Newer", search, trail.slice(0, -1)));
   } else if (matches.hasMore()) {
     const more = action("Show more", async () => {
+      const before = notes.texts();
       await addPage();
+      // The top of the page is out of sight by now.
+      const added = notes.texts().filter((text) => !before.includes(text));
+      more.parentElement?.before(...added.map(noteElement));
       more.hidden = !matches.hasMore();
     });
     list.append(h("div", { class: "more" }, more));
   }
-}
-
-/**
- * @param {string} text
- * @param {URLSearchParams} search
- * @param {(string | number)[]} trail
- */
-function pageLink(text, search, trail) {
-  const changed = new URLSearchParams(search);
-  changed.delete("before");
-  trail.forEach((index) => changed.append("before", String(index)));
-  return h("a", { class: "button", href: `#/audit?${changed}` }, text);
 }
 
 /**

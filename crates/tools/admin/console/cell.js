@@ -4,6 +4,7 @@ import { badge, h, panel, table } from "./dom.js";
 import { NONE, millis, room, sum, whole } from "./format.js";
 import { nodeState, problemList, source, traffic } from "./plant.js";
 import { plot } from "./plot.js";
+import { lacksQuorum, stateOf } from "./state.js";
 
 /** @import { CellPage, Line, Replica, Tally } from "./api.js" */
 
@@ -11,6 +12,7 @@ import { plot } from "./plot.js";
 export function cellPage(page) {
   const { cell, replicas, problems, logged } = page;
   const absent = replicas.filter((replica) => !replica.view).map((replica) => replica.node.name);
+  const state = stateOf(cell);
   document.title = `${cell.name} · qgate`;
   return h(
     "main",
@@ -19,12 +21,12 @@ export function cellPage(page) {
       "div",
       { class: "title" },
       h("h1", {}, cell.name),
-      cell.writable ? badge("ok", "writable") : badge("critical", "refusing writes"),
-      h("span", {}, `record ${whole(cell.commit_index)} committed`),
+      badge(state === "writable" ? "ok" : state === "unknown" ? "plain" : "critical", state),
+      cell.answered_by.length > 0 && h("span", {}, `record ${whole(cell.commit_index)} committed`),
       h("a", { class: "button", href: `#/audit?cell=${cell.name}` }, "Search its audit log"),
     ),
     problems.length > 0 && problemList(problems),
-    h("div", { class: "figures" }, traffic([cell], logged, page.refused_per_second)),
+    h("div", { class: "figures" }, traffic([cell], page)),
     source([cell], logged, absent.length > 0 && `Polls through ${absent.join(" and ")} are left out.`),
     h("div", { class: "thirds" }, plots(page)),
     h(
@@ -37,7 +39,19 @@ export function cellPage(page) {
 }
 
 /** @param {CellPage} page */
-function plots({ trend, polls, sample_seconds, deadline_ms }) {
+function plots({ cell, controllers, trend, polls, sample_seconds }) {
+  const deadlines = controllers.map((controller) => controller.deadline_ms);
+  const allowed = [...new Set([Math.min(...deadlines), Math.max(...deadlines)])].join(" to ");
+  /** @param {Tally} tally */
+  const isBusy = (tally) => tally.forwarded + tally.dropped + tally.in_doubt > 0;
+  // Without a quorum, the log knows nothing of the losses since its last write.
+  const unlogged = lacksQuorum(cell) ? [...trend.map(isBusy), true].indexOf(true) : 0;
+  /** @type {(name: string, tone: string, isWhole: boolean) => import("./plot.js").Series} */
+  const pollSeries = (name, tone, isWhole) => ({
+    name,
+    tone,
+    values: polls.map(({ count, is_whole }) => (is_whole === isWhole ? count / sample_seconds : null)),
+  });
   /** @type {(name: string, tone: string, count: keyof Tally, per?: number) => import("./plot.js").Series} */
   const series = (name, tone, count, per = 1) => ({
     name,
@@ -50,17 +64,19 @@ function plots({ trend, polls, sample_seconds, deadline_ms }) {
     series("median", "teal", "p50_us", 1000),
   ];
   const rates = [
-    { name: "polls", tone: "faint", values: polls.map((count) => count / sample_seconds) },
+    ...(polls.every(({ is_whole }) => is_whole) ? [] : [pollSeries("some nodes' polls", "blue", false)]),
+    pollSeries("polls", "faint", true),
     series("writes forwarded", "teal", "forwarded", sample_seconds),
   ];
   const losses = [
     series("in doubt", "critical", "in_doubt"),
     series("dropped", "warning", "dropped"),
   ];
-  const busy = trend.findLastIndex((tally) => tally.forwarded + tally.dropped + tally.in_doubt > 0);
+  losses.forEach(({ values }) => values.fill(null, 0, unlogged));
+  const busy = trend.findLastIndex(isBusy);
   const axis = { sampleSeconds: sample_seconds, samples: Math.max(busy + 1, polls.length) };
   return [
-    panel(`Wait in ms, of ${deadline_ms} allowed`, plot(waits, axis)),
+    panel(deadlines.length ? `Wait in ms, of ${allowed} allowed` : "Wait in ms", plot(waits, axis)),
     panel("Requests a second", plot(rates, axis)),
     panel(`Writes lost in each ${sample_seconds} s`, plot(losses, axis)),
   ];
@@ -107,10 +123,10 @@ function controllerTable({ cell, controllers, replicas }) {
     const counts = ["stations", "connects", "timeouts", "bad_answers", "malformed"];
     return [
       h("a", { href: `#/audit?cell=${cell.name}&controller=${name}` }, name),
-      line ? connection(line, cell.controllers_down.includes(name)) : NONE,
+      connection(line, name, cell),
       address,
       String(port),
-      ...counts.map((count) => whole(sum(lines, (each) => each[count]))),
+      ...counts.map((count) => (lines.length ? whole(sum(lines, (each) => each[count])) : NONE)),
     ];
   });
   const counts = [">Stations", ">Connects", ">Timeouts", ">Bad answers", ">Malformed frames"];
@@ -119,10 +135,14 @@ function controllerTable({ cell, controllers, replicas }) {
 
 /**
  * Only a controller at which writes arrive is green.
- * @param {Line} line
- * @param {boolean} isDown
+ * @param {Line | undefined} line
+ * @param {string} name
+ * @param {import("./api.js").Cell} cell
  */
-function connection({ line, hung, diagnosis }, isDown) {
-  const state = hung ? "hung" : isDown ? "down" : line;
-  return [badge(state === "up" ? "ok" : "critical", state), diagnosis && h("div", { class: "diagnosis" }, diagnosis)];
+function connection(line, name, { controllers_down, controllers_unknown }) {
+  const isUnknown = controllers_unknown.includes(name);
+  const known = line?.hung ? "hung" : controllers_down.includes(name) ? "down" : null;
+  const state = known ?? (isUnknown ? "unknown" : (line?.line ?? "idle"));
+  const tone = state === "up" ? "ok" : ["unknown", "idle"].includes(state) ? "plain" : "critical";
+  return [badge(tone, state), line?.diagnosis ? h("div", { class: "diagnosis" }, line.diagnosis) : null];
 }

@@ -1,6 +1,6 @@
 // Signing in, choosing the page from the address, and keeping it live.
 
-import { Explained, Unauthorised, get, key, reason } from "./api.js";
+import { Explained, Missing, Unauthorised, get, key, reason } from "./api.js";
 import { auditPage } from "./audit.js";
 import { cellPage } from "./cell.js";
 import { h, patch } from "./dom.js";
@@ -30,6 +30,7 @@ async function show() {
   const signedIn = key.get() !== null;
 
   patch(find("main"), h("main", {}));
+  document.title = "qgate";
   find("#stale").hidden = true;
   find("#link").textContent = "";
   find("nav").hidden = !signedIn;
@@ -76,14 +77,16 @@ async function keepLive(path, render, signal) {
       const answer = await get(path, AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]));
       const page = render?.(await answer.json());
       signal.throwIfAborted();
-      if (page) {
+      if (!page) document.title = "Audit · qgate";
+      else {
         patch(find("main"), page);
         effect = `Not live. This is how it was at ${clock(Date.now())}`;
       }
       find("#stale").hidden = true;
-      find("#link").textContent = `Live at ${clock(Date.now())}`;
+      // Without a page to refresh, nothing that is shown is live.
+      find("#link").textContent = page ? `Live at ${clock(Date.now())}` : "";
     } catch (error) {
-      if (signal.aborted || error instanceof Unauthorised) throw error;
+      if (signal.aborted || error instanceof Unauthorised || error instanceof Missing) throw error;
       warn(reason(error), effect);
     } finally {
       clearTimeout(overdue);
@@ -102,6 +105,7 @@ function warn(cause, effect) {
   const text = `${effect} (${cause}).`;
   const elsewhere = links.length > 0 && " Try the console on:";
   patch(find("#stale"), h("p", { id: "stale", role: "alert" }, text, elsewhere, links));
+  document.title = "Not live · qgate";
   find("#link").textContent = "";
 }
 

@@ -9,6 +9,9 @@ import { toQuery } from "./search-form.js";
  */
 const STEPS_MINUTES = [1, 15, 4 * 60, 3 * 24 * 60, 60 * 24 * 60];
 
+/** The notes that are meant for a search with no match at all. */
+const HINTS = ["numbering", "future"];
+
 export class Matches {
   /** @type {{ from: string, to: string }[]} The stretches of time that are left, newest first. */
   #stretches;
@@ -21,14 +24,16 @@ export class Matches {
 
   /**
    * @param {URLSearchParams} search
+   * @param {?import("./api.js").Names} names
    * @param {AbortSignal} signal
    */
-  constructor(search, signal) {
+  constructor(search, names, signal) {
     this.#search = search;
     this.#signal = signal;
     const query = toQuery(search);
     const [from, to] = [query.get("from") ?? "", query.get("to") ?? ""];
-    const steps = from || query.get("cell") || query.has("events") ? [] : STEPS_MINUTES;
+    const isWhole = from || query.get("cell") || query.has("events") || hasStrangeName(query, names);
+    const steps = isWhole ? [] : STEPS_MINUTES;
     const end = to ? Date.parse(to) : Date.now();
     const edges = [to, ...steps.map((minutes) => new Date(end - 60_000 * minutes).toJSON()), from];
     this.#stretches = edges.slice(1).map((from, i) => ({ from, to: edges[i] }));
@@ -48,16 +53,15 @@ export class Matches {
    * @param {number} count
    */
   async next(count) {
-    // Each step to an older page of one cell adds a `before`, so the way back is in the address too.
-    const before = this.#search.getAll("before").at(-1) ?? "";
-    const lines = await this.#ask({ ...this.#stretches[0], before, last: String(count), cursor: this.#cursor });
+    const lines = await this.#ask({ ...this.#stretches[0], last: String(count), cursor: this.#cursor });
     const cursor = lines.at(-1)?.cursor;
     this.#cursor = cursor ?? "newest";
     if (!cursor) this.#stretches.shift();
     const found = lines.filter(({ hash }) => hash && !this.#seen.has(hash)).reverse();
     found.forEach(({ hash }) => this.#seen.add(hash));
-    const isPart = ++this.#pages > 1 || this.hasMore() || before !== "";
-    return { found, notes: lines.filter(({ note }) => note), isPart };
+    const isPart = ++this.#pages > 1 || this.hasMore();
+    const isHintDue = !this.hasMore() && !this.#seen.size;
+    return { found, notes: lines.filter(({ note, gap }) => note && (isHintDue || !HINTS.includes(gap))), isPart };
   }
 
   /** The notes on the whole search, for which all of its time is read. */
@@ -80,4 +84,20 @@ export class Matches {
     const warning = response.headers.get("qgate-warning");
     return warning ? [{ note: `The tags can't be read: ${warning}` }, ...lines] : lines;
   }
+}
+
+/**
+ * Whether it names a controller or a station that the plant file may lack. A node judges such a name
+ * by the time that is searched, so steps would get other answers than the whole.
+ * @param {URLSearchParams} query
+ * @param {?import("./api.js").Names} names
+ */
+function hasStrangeName(query, names) {
+  /** @type {(field: string, known?: string[]) => boolean} */
+  const isStrange = (field, known = []) => {
+    const name = query.get(field)?.trim().toLowerCase();
+    return !!name && !known.some((it) => it.toLowerCase() === name);
+  };
+  const isAddress = /^\d+\.|:/.test(query.get("station") ?? "");
+  return isStrange("controller", names?.controllers) || (!isAddress && isStrange("station", names?.stations));
 }

@@ -2,7 +2,12 @@
 
 import { h } from "./dom.js";
 
-/** @typedef {{ note?: string, count?: number }} Line */
+/** @typedef {{ note?: string, count?: number, cells?: string[] }} Line */
+
+/** @param {string} text */
+export function noteElement(text) {
+  return h("p", { class: "panel note", role: "status" }, text);
+}
 
 export class Notes {
   element = h("div", { class: "notes" });
@@ -28,7 +33,7 @@ export class Notes {
    * @param {boolean} isPart Whether the search has other pages.
    */
   add(lines, isPart) {
-    lines.forEach(({ note, count }) => note && count === undefined && this.#plain.add(note));
+    lines.forEach((line) => line.note && line.count === undefined && this.#plain.add(inFull(line)));
     if (!this.#isCounting && lines.some(({ note, count }) => note && count)) {
       this.#isCounting = isPart;
       this.#count(lines, isPart ? " That covers only part of the search." : "");
@@ -43,12 +48,23 @@ export class Notes {
    * @param {string} scope
    */
   #count(lines, scope) {
-    this.#counts = lines.flatMap(({ note, count }) => (note && count ? `${note}.${scope}` : []));
+    this.#counts = lines.flatMap((line) => (line.note && line.count ? `${inFull(line)}.${scope}` : []));
     this.#show();
   }
 
-  #show() {
-    const texts = [...[...this.#plain].map((note) => `${note}.`), ...this.#counts];
-    this.element.replaceChildren(...texts.map((text) => h("p", { class: "panel note", role: "status" }, text)));
+  texts() {
+    return [...[...this.#plain].map((note) => `${note}.`), ...this.#counts];
   }
+
+  #show() {
+    this.element.replaceChildren(...this.texts().map(noteElement));
+  }
+}
+
+/**
+ * A note starts with its first few cells. This names them all.
+ * @param {Line} line
+ */
+function inFull({ note = "", cells }) {
+  return cells ? cells.join(", ") + note.slice(note.indexOf(": ")) : note;
 }

@@ -2,6 +2,7 @@
 
 import { badge, figure, h, panel, table } from "./dom.js";
 import { NONE, clock, millis, room, sum, whole } from "./format.js";
+import { lacksQuorum, stateOf } from "./state.js";
 
 /** @import { Cell, GateNode, Logged, Plant, Problem } from "./api.js" */
 
@@ -10,12 +11,13 @@ const SHADES = 4;
 const STATES = ["unreachable", "recovering", "up"];
 
 /** @param {Plant} plant */
-export function plantPage({ cells, nodes, problems, served_by, logged, refused_per_second }) {
-  const writable = cells.filter((cell) => cell.writable).length;
+export function plantPage(plant) {
+  const { cells, nodes, problems, served_by, logged } = plant;
+  const [writable, unknown] = ["writable", "unknown"].map((it) => cells.filter((cell) => stateOf(cell) === it).length);
   const up = nodes.filter((node) => node.state === "up").length;
   /** @param {Cell} cell */
-  const rate = (cell) => logged?.cells[cell.name]?.forwarded_per_second ?? 0;
-  const busiest = Math.max(1, ...cells.map(rate));
+  const rate = (cell) => logged?.cells[cell.name]?.forwarded_per_second ?? null;
+  const busiest = Math.max(1, ...cells.map((cell) => rate(cell) ?? 0));
   const halls = [...new Set(cells.map((cell) => cell.hall))].map((name) =>
     hall(
       name,
@@ -34,11 +36,11 @@ export function plantPage({ cells, nodes, problems, served_by, logged, refused_p
       figure(
         "Cells writable",
         whole(writable),
-        `of ${cells.length}`,
+        `of ${cells.length}${unknown ? `, ${unknown} unknown` : ""}`,
         writable < cells.length && "critical",
       ),
       figure("Nodes up", whole(up), `of ${nodes.length}`, up < nodes.length && "warning"),
-      traffic(cells, logged, refused_per_second),
+      traffic(cells, plant),
     ),
     source(cells, logged),
     h(
@@ -53,10 +55,11 @@ export function plantPage({ cells, nodes, problems, served_by, logged, refused_p
 
 /**
  * @param {Cell[]} cells
- * @param {?Logged} logged
- * @param {number} refused
+ * @param {{ logged: ?Logged, refused_per_second: number, was_paused: boolean }} page
  */
-export function traffic(cells, logged, refused) {
+export function traffic(cells, { logged, refused_per_second: refused, was_paused }) {
+  const arePollsKnown = !was_paused && cells.some((cell) => cell.answered_by.length);
+  const arePollsWhole = cells.every((cell) => cell.answered_by.length === 3);
   const tallies = cells.flatMap((cell) => logged?.cells[cell.name] ?? []);
   /** @type {(label: string, outcome: "dropped" | "in_doubt") => HTMLElement} */
   const losses = (label, outcome) => {
@@ -72,7 +75,9 @@ export function traffic(cells, logged, refused) {
   return [
     figure("Writes forwarded", tallies.length ? whole(forwarded) : NONE, "a second"),
     refused > 0 && figure("Writes refused", whole(refused), "a second", "critical"),
-    figure("Polls", whole(sum(cells, (cell) => cell.polls_per_second)), "a second"),
+    arePollsKnown
+      ? figure("Polls", whole(sum(cells, (cell) => cell.polls_per_second)), arePollsWhole ? "a second" : "a second or more")
+      : figure("Polls", NONE, "unknown"),
     figure("Wait, 99th percentile", wait, cells.length > 1 ? "worst cell" : "last minute"),
     losses("Dropped", "dropped"),
     losses("In doubt", "in_doubt"),
@@ -90,8 +95,8 @@ export function source(cells, logged, more = false) {
   const sentences = logged && [
     `Writes are counted from the log, up to ${clock(logged.until_ms)}.`,
     unread > 0 && `The log of ${unread} of ${cells.length} cells can't be read.`,
-    cells.some((cell) => !cell.writable) &&
-      "Writes that are refused now are logged once there is a quorum.",
+    cells.some(lacksQuorum) && "Writes that are refused now are logged once there is a quorum.",
+    cells.some((cell) => cell.released_on.length) && "Writes that pass a released cell by are never logged.",
     more,
   ];
   const text = sentences?.filter(Boolean).join(" ") ?? "Reading the log…";
@@ -137,18 +142,20 @@ function names(list, render) {
 /**
  * @param {?string} name
  * @param {Cell[]} cells
- * @param {(cell: Cell) => number} rate
+ * @param {(cell: Cell) => ?number} rate
  * @param {number} busiest
  */
 function hall(name, cells, rate, busiest) {
+  /** @param {Cell[]} some */
+  const total = (some) => (some.some((cell) => rate(cell) !== null) ? whole(sum(some, (cell) => rate(cell) ?? 0)) : NONE);
   const tiles = cells.map((cell) => {
-    const shade = Math.ceil((SHADES * rate(cell)) / busiest);
+    const shade = Math.ceil((SHADES * (rate(cell) ?? 0)) / busiest);
     const short =
       name && cell.name.startsWith(`${name}-`) ? cell.name.slice(name.length + 1) : cell.name;
     const title = [
-      `${cell.name}: ${cell.health}, ${cell.writable ? "writable" : "refusing writes"}`,
+      `${cell.name}: ${cell.health}, ${stateOf(cell)}`,
       `leader ${cell.leader ?? NONE}`,
-      `${whole(rate(cell))} writes a second, p99 wait ${millis(cell.wait_p99_us)}`,
+      `${total([cell])} writes a second, p99 wait ${millis(cell.wait_p99_us)}`,
     ].join("\n");
     return h(
       "a",
@@ -156,8 +163,7 @@ function hall(name, cells, rate, busiest) {
       short,
     );
   });
-  const total = h("small", {}, `${whole(sum(cells, rate))} writes/s`);
-  const heading = h("h3", {}, name ?? "No hall", total);
+  const heading = h("h3", {}, name ?? "No hall", h("small", {}, `${total(cells)} writes/s`));
   return h("div", { class: "hall" }, heading, h("div", { class: "tiles" }, tiles));
 }
 
@@ -183,7 +189,7 @@ function nodeTable(nodes) {
     troubleFirst.map((node) => [
       node.name,
       [nodeState(node), node.error],
-      `${node.leads} of ${node.cells}`,
+      `${node.state === "unreachable" && !node.leads ? NONE : node.leads} of ${node.cells}`,
       millis(node.flush_p99_us),
       room(node.disk),
       node.fence === "off" ? badge("warning", "off") : (node.fence ?? NONE),

@@ -1,6 +1,7 @@
 // A line plot of the recent past.
 
 import { h, svg } from "./dom.js";
+import { NONE } from "./format.js";
 
 /** @typedef {{ name: string, tone: string, values: (number | null)[] }} Series Newest first. */
 
@@ -52,7 +53,7 @@ export function plot(series, { sampleSeconds, samples }) {
   });
   const keys = series.toReversed().map(({ name, tone, values }) => {
     const newest = values[0]?.toLocaleString("en-US", { maximumFractionDigits: 1 });
-    return h("span", {}, h("i", { class: `stroke ${tone}` }), name, h("b", {}, newest ?? ""));
+    return h("span", {}, h("i", { class: `stroke ${tone}` }), name, h("b", {}, newest ?? NONE));
   });
   const picture = svg(
     "svg",

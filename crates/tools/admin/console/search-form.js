@@ -54,6 +54,17 @@ export function searchForm(search, names) {
     time("To (UTC)", "to"),
     h("button", {}, "Search"),
   );
+  // A link can ask for more than the form can show, and the rows obey it.
+  const shown = new FormData(form);
+  const others = [...search].filter(([name, value]) => value && (!shown.has(name) || isLost(name, value)));
+  /** @type {(name: string, value: string) => boolean} */
+  function isLost(name, value) {
+    return (name === "outcome" || name === "show") && shown.get(name) !== value;
+  }
+  if (others.length) {
+    const text = others.map(([name, value]) => `${name} = ${value}`).join(", ");
+    form.append(h("small", {}, `The link also asks for ${text}. Search again to drop that.`));
+  }
   names.then((found) => {
     if (!found) return;
     if (found.has_tags) tag.hidden = false;
@@ -73,12 +84,12 @@ export function searchForm(search, names) {
 }
 
 /**
- * What to ask the node for every match of `search`, whichever page of them is shown.
+ * What to ask the node for every match of `search`.
  * @param {URLSearchParams} search
  */
 export function toQuery(search) {
   const query = new URLSearchParams(search);
-  for (const name of ["show", "before"]) query.delete(name);
+  query.delete("show");
   const [, field, value] = Object.entries(KINDS).find(([kind]) => kind === search.get("show"))?.[1] ?? [];
   if (field) query.set(field, value);
   for (const name of ["from", "to"]) {
@@ -100,5 +111,7 @@ function utc(text) {
   const parts = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d(?::[\d.]+)?)(Z|[-+ ]\d\d:\d\d)?)?$/i.exec(text);
   if (!parts) return null;
   const [, date, time = "00:00", zone = "Z"] = parts;
+  // A browser takes 30 February for 2 March.
+  if (!new Date(date).toJSON()?.startsWith(date)) return null;
   return new Date(`${date}T${time}${zone.replace(" ", "+")}`).toJSON();
 }

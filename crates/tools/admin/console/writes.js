@@ -121,11 +121,13 @@ function command(write, search) {
  */
 function pick({ table, values, old_values, tags = [] }, address, search) {
   const asked = (search.get("register") || search.get("coil"))?.split("-").map(Number);
-  const askedTag = search.get("tag")?.toLowerCase();
+  const askedTag = search.get("tag")?.trim().toLowerCase();
+  // A write that sets only a part of the tag has no value for it, so its registers stand in.
+  const hasTag = tags.some((tag) => tag.name.toLowerCase() === askedTag);
   const texts = values.flatMap((value, i) => {
     const at = address + i;
     const tag = tags.find((tag) => tag.address <= at && at < tag.address + tag.count);
-    const isAsked = askedTag
+    const isAsked = hasTag
       ? tag?.name.toLowerCase() === askedTag
       : !asked || (asked[0] <= at && at <= asked[asked.length - 1]);
     if (!isAsked || old_values?.[i] === value) return [];

@@ -150,7 +150,11 @@ impl Overview {
                 "{} {:width$}  {:8}  {:>10}  {:>8.0}  {:>9}  {:>11}  {}",
                 mark(cell.health),
                 cell.name,
-                if cell.writable { "yes" } else { "NO" },
+                match cell.writable {
+                    true => "yes",
+                    false if cell.answered_by.len() < 2 => "unknown",
+                    false => "NO",
+                },
                 cell.commit_index,
                 cell.writes_per_second,
                 millis(cell.wait_p99_us),

@@ -44,7 +44,7 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "image/svg+xml": "icon.svg";
     "text/javascript; charset=utf-8":
         "main.js", "api.js", "dom.js", "format.js", "plant.js", "cell.js", "plot.js",
-        "audit.js", "matches.js", "notes.js", "search-form.js", "writes.js";
+        "audit.js", "matches.js", "notes.js", "search-form.js", "state.js", "writes.js";
 };
 
 pub(super) fn assets() -> Router<Arc<Shared>> {
@@ -88,6 +88,7 @@ pub(super) async fn plant(State(shared): Node) -> Response {
         served_by: &'a str,
         logged: Option<Logged>,
         refused_per_second: f64,
+        was_paused: bool,
         #[serde(flatten)]
         overview: &'a Overview,
     }
@@ -95,7 +96,8 @@ pub(super) async fn plant(State(shared): Node) -> Response {
     let logged = counts(&shared, None, SAMPLES_PER_MINUTE).as_deref().map(Logged::of);
     let (served_by, overview) = (&identity.node.name, &survey.overview);
     let refused_per_second = refused_per_second(&survey, None);
-    Json(Page { served_by, logged, refused_per_second, overview }).into_response()
+    let was_paused = was_paused(&survey, None);
+    Json(Page { served_by, logged, refused_per_second, was_paused, overview }).into_response()
 }
 
 pub(super) async fn cell(
@@ -114,7 +116,12 @@ pub(super) async fn cell(
     });
     let controllers = cell.controllers.iter().map(|controller| {
         let address = controller.address.to_string();
-        json!({ "name": controller.name, "address": address, "port": controller.port })
+        json!({
+            "name": controller.name,
+            "address": address,
+            "port": controller.port,
+            "deadline_ms": identity.plant.deadline_of(controller).as_millis(),
+        })
     });
     let counts = counts(&shared, Some(&name), SAMPLES_KEPT as i64);
     Ok(Json(json!({
@@ -122,7 +129,7 @@ pub(super) async fn cell(
         "replicas": replicas,
         "controllers": controllers.collect::<Value>(),
         "problems": survey.overview.problems_of(&identity.plant, cell, &survey.reports),
-        "deadline_ms": identity.plant.deadline.as_millis(),
+        "was_paused": was_paused(&survey, Some(&name)),
         "sample_seconds": SAMPLE_SPAN.as_secs(),
         "logged": counts.as_deref().map(Logged::of),
         "refused_per_second": refused_per_second(&survey, Some(&name)),
@@ -139,6 +146,12 @@ fn refused_per_second(survey: &Surveyed, only: Option<&str>) -> f64 {
         survey.reports.values().flatten().filter_map(|report| report.recent.get(&cell.name))
     });
     recent.map(|recent| recent.latest.writes).sum::<u64>() as f64 / SAMPLE_SPAN.as_secs_f64()
+}
+
+/// Whether a node's newest counts are those of a pause, which say nothing of the present rates.
+fn was_paused(survey: &Surveyed, only: Option<&str>) -> bool {
+    let mut recent = survey.reports.values().flatten().flat_map(|report| &report.recent);
+    recent.any(|(cell, it)| only.is_none_or(|name| name == cell) && it.latest.paused > 0)
 }
 
 /// The last minute of each cell's log.
@@ -195,9 +208,17 @@ fn point(tally: &Tally) -> Value {
     })
 }
 
-/// Polls aren't logged, so these are the sums of the nodes' own samples, newest first. They
-/// end where a node's samples do, since it has forgotten the polls from before its start.
-async fn polls(shared: &Shared, cell: &Cell, survey: &Surveyed) -> Vec<u64> {
+/// The polls of one sample.
+#[derive(Serialize)]
+struct Polls {
+    count: u64,
+    /// Whether each node's share is in it. A node knows nothing of the time before its start, and
+    /// counts the polls of a pause only afterwards.
+    is_whole: bool,
+}
+
+/// Polls aren't logged, so these are the sums of the nodes' own samples, newest first.
+async fn polls(shared: &Shared, cell: &Cell, survey: &Surveyed) -> Vec<Polls> {
     let (identity, path) = (shared.identity(), format!("/api/node/trend/{}", cell.name));
     let answering =
         cell.nodes.iter().filter(|node| matches!(survey.reports.get(*node), Some(Ok(_))));
@@ -208,6 +229,10 @@ async fn polls(shared: &Shared, cell: &Cell, survey: &Surveyed) -> Vec<u64> {
         identity.dialer.get(node, &path).await.unwrap_or_default()
     }));
     let trends = trends.await;
-    let known = trends.iter().map(Vec::len).min().unwrap_or(0);
-    (0..known).map(|age| trends.iter().map(|trend| trend[age].polls).sum()).collect()
+    let sample = |age| {
+        let shares = trends.iter().filter_map(|trend| trend.get(age));
+        let shares = shares.filter(|share: &&Activity| share.paused == 0).map(|share| share.polls);
+        Polls { count: shares.clone().sum(), is_whole: shares.count() == cell.nodes.len() }
+    };
+    (0..trends.iter().map(Vec::len).max().unwrap_or(0)).map(sample).collect()
 }

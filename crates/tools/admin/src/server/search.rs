@@ -34,6 +34,9 @@ pub(super) async fn log(
     let body = audit::stream(&shared.rooms.searches, move |out| {
         // A bad list of tags mustn't keep anyone from the log.
         let tags = plant.tags.as_deref().map(|path| tags.load(path)).transpose();
+        if let (Err(error), Some(_)) = (&tags, &query.writes.tag) {
+            return Err(BackendError::Refused(format!("the tags can't be read: {error}")));
+        }
         let tags = tags.unwrap_or_else(|error| {
             let text = error.to_string();
             let _ = warn.send(String::from_iter(text.escape_default().take(WARNING_BYTES_MAX)));

@@ -105,3 +105,23 @@ fn no_poll_passes_a_broadcast_on_another_connection() {
     assert_eq!(rig.fate(&poll), Fate::Answered);
     assert_eq!(device.log.receipts(&poll)[0].connection, 0);
 }
+
+#[test]
+fn a_device_that_has_answered_is_never_told_another_protocol() {
+    let is_hung = std::rc::Rc::new(std::cell::Cell::new(true));
+    let hung = is_hung.clone();
+    let device = Device::on_request(async move |peer, request| {
+        if !hung.get() {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.read(1);
+    rig.assert_advice("rtu-over-tcp");
+    for hangs in [false, true, true, true, true, true, false] {
+        is_hung.set(hangs);
+        rig.read(1);
+        let diagnosis = rig.report().diagnosis.unwrap_or_default();
+        assert!(!diagnosis.contains("protocol") && !diagnosis.contains("nothing"), "{diagnosis}");
+    }
+}

@@ -1,0 +1,107 @@
+// A quiet plant of two halls, whose pages must say no more than is known.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { appendFileSync } from "node:fs";
+import { browse, log, search, send, setting, signIn } from "./session.mjs";
+
+/** @import { Page } from "playwright-core" */
+
+const { url, key, home, plant, cell, cells, servingPid, otherPids } = setting;
+
+await browse(async (page) => {
+  await page.goto(url);
+  await signIn(page, key);
+  await page.locator("a.tile").first().waitFor();
+  await aListOfWholePagesEndsWell(page);
+  await halfATagKeepsItsOldValue(page);
+  await aLinksOwnFilterIsShown(page);
+  await aCellIsShownAsItIs(page);
+  await aBadListOfTagsIsNamed(page);
+  await aSilentCellIsUnknown(page);
+  await aReleasePromisesNoLog(page);
+});
+
+/**
+ * Sends writes, and waits until the log has their outcomes.
+ * @param {string[]} pdus
+ */
+async function write(pdus) {
+  const count = () => log(["--plant", plant, "--cell", cell, "--outcome", "forwarded", "--format", "jsonl"]).length;
+  const wanted = count() + pdus.length;
+  await send(pdus);
+  for (let tries = 0; count() < wanted; tries++) assert.ok(tries < 1000, "the writes are never logged");
+}
+
+/** @param {Page} page */
+async function aListOfWholePagesEndsWell(page) {
+  // The register is above 40000, which earns a hint wherever nothing matches.
+  await write(Array.from({ length: 101 }, (_, n) => `069c41${n.toString(16).padStart(4, "0")}`));
+  const all = log(["--plant", plant, "--cell", cell, "--register", "40001", "--format", "jsonl"]);
+  await search(page, { cell, register: "40001", before: all[100].index });
+  await page.getByText("The newest 100").waitFor();
+  await page.getByRole("button", { name: "Show more" }).click();
+  await page.getByText(/^100 found/).waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 100);
+  assert.equal(await page.getByText("Live at").count(), 0);
+
+  await search(page, { register: "40001" });
+  await page.getByText("The newest 100").waitFor();
+  await page.getByRole("button", { name: "Show more" }).click();
+  await page.getByText(`${all.length} found`).waitFor();
+  assert.equal(await page.getByText("addresses count from 0").count(), 0);
+}
+
+/** @param {Page} page */
+async function halfATagKeepsItsOldValue(page) {
+  await write(["100000000204" + "00010002", "0600010009"]);
+  await search(page, { cell, tag: "total", show: "changes" });
+  await page.locator("mark", { hasText: "holding 1 = 2 → 9" }).waitFor();
+}
+
+/** @param {Page} page */
+async function aLinksOwnFilterIsShown(page) {
+  await search(page, { cell, reason: "denied" });
+  await page.getByText("The link also asks for reason = denied").waitFor();
+}
+
+/** @param {Page} page */
+async function aCellIsShownAsItIs(page) {
+  await page.goto(`${url}#/cell/nowhere`);
+  await page.getByText("This page can't be shown (this node knows no cell of that name)").waitFor();
+  await page.goto(`${url}#/cell/${cell}`);
+  await page.getByText("Wait in ms, of 1000 to 4000 allowed").waitFor();
+  await page.locator(".title .badge.ok", { hasText: "writable" }).waitFor();
+}
+
+/** @param {Page} page */
+async function aBadListOfTagsIsNamed(page) {
+  appendFileSync(`${home}/tags.csv`, "broken,oven,nowhere,u16\n");
+  await search(page, { tag: "total" });
+  await page.getByRole("alert").getByText("the tags can't be read").waitFor();
+}
+
+/** @param {Page} page */
+async function aSilentCellIsUnknown(page) {
+  const otherHall = setting.pids.filter((pid) => pid !== servingPid && !otherPids.includes(pid));
+  otherHall.forEach((pid) => process.kill(pid, "SIGKILL"));
+  await page.goto(`${url}#/cell/${cells[1]}`);
+  await page.locator(".title .badge", { hasText: "unknown" }).waitFor();
+  await page.locator(".figure", { hasText: "Polls–unknown" }).waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /record 0|refusing writes|once there is a quorum/);
+
+  await search(page, { controller: "Ovn" });
+  await page.getByRole("alert").getByText('no controller named "Ovn"').waitFor();
+}
+
+/** @param {Page} page */
+async function aReleasePromisesNoLog(page) {
+  execFileSync(setting.qgate, ["release", plant, "--cell", cell]);
+  await page.goto(`${url}#/cell/${cell}`);
+  await page.locator(".title .badge", { hasText: "released" }).waitFor();
+  await page.getByText("are never logged").waitFor();
+  assert.equal(await page.getByText("once there is a quorum").count(), 0);
+
+  process.kill(otherPids[0], "SIGKILL");
+  await page.locator(".problem", { hasText: "may still serve stations" }).waitFor();
+}
