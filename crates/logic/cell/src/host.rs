@@ -79,7 +79,11 @@ impl Host {
     pub(crate) fn reply(&mut self, cell: CellKey, requester: Requester, reply: &Message<'_>) {
         match requester.peer {
             Some(peer) => self.link_mut(peer).reply(requester.origin.incarnation, cell, reply),
-            None => wire::put(&mut self.own_replies, reply),
+            None if requester.origin.incarnation == self.identity.incarnation => {
+                wire::put(&mut self.own_replies, reply);
+            }
+            // An earlier process of this node has given the reply.
+            None => {}
         }
     }
 

@@ -52,8 +52,8 @@ pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteRe
 pub use engine::Engine;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};
 pub use qgate_consensus::{
-    Ballot, CellId, CellKey, DeclareError, Fifo, Identity, Instant, Journal, MoveError, NoDisk,
-    Now, PeerId, Phase, Progress, RESEND_WINDOW, Restored, Timing, Urgency,
+    Ballot, CellId, CellKey, DeclareError, Fifo, Identity, Instant, Journal, KeptKey, MoveError,
+    NoDisk, Now, PeerId, Phase, Progress, RESEND_WINDOW, Restored, Timing, Urgency,
 };
 pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Event, Offer, Pdu, Reply, Request, Ticket};

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use qgate_chain::{DropReason, WallTime};
+use qgate_chain::{DropReason, Origin, WallTime};
 use qgate_consensus::Instant;
 use qgate_modbus::Span;
 use smallvec::SmallVec;
@@ -50,6 +50,8 @@ pub(crate) struct Pending {
     /// The length of a write's PDU, with which its body ends.
     pub(crate) pdu_len: u16,
     pub(crate) ids: Ids,
+    /// The id that it has from an earlier process, which refused it.
+    pub(crate) inherited: Option<Box<Origin>>,
     /// It may resend a write that was carried out, so its station isn't told that it was dropped.
     pub(crate) is_silent: bool,
 }
@@ -129,6 +131,7 @@ impl Pending {
             time: WallTime(0),
             pdu_len: 0,
             ids: Ids::Opening,
+            inherited: None,
             is_silent: false,
         }
     }

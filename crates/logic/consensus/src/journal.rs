@@ -3,6 +3,8 @@
 use qgate_chain::{Hash, Outcome, Summary, WriteRef};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::Urgency;
+use crate::host::Host;
 use crate::names::{CellId, CellKey, PeerIndex};
 
 /// The write-ahead log and the boot memo, as the engine sees them. No method may wait.
@@ -26,10 +28,25 @@ pub trait Journal: 'static {
     /// Replaces the cell's ballot.
     fn ballot(&mut self, cell: CellId, ballot: &Ballot);
 
+    /// Keeps `value` under `key` for this node's next process, or forgets the key.
+    fn keep(&mut self, cell: CellId, key: KeptKey, value: Option<&[u8]>);
+
     /// Writes to the boot memo, at once, how far this process has got with a write. The memo
     /// must survive the process from the moment that this returns. It may forget a write's notes
     /// altogether, but must never give back an older note when a newer one was made.
     fn note(&mut self, cell: CellKey, write: WriteRef, progress: Progress<&[u8]>);
+}
+
+/// Names something that a cell [keeps](Journal::keep) outside its chain. A store need not look inside.
+pub type KeptKey = (u8, u64, u64);
+
+impl Host {
+    /// Has the journal [keep](Journal::keep) or forget something, with its next flush.
+    pub fn keep(&mut self, cell: CellId, key: KeptKey, value: Option<&[u8]>) {
+        self.journal.keep(cell, key, value);
+        let urgency = if self.is_leaving { Urgency::Cell } else { Urgency::LAZY };
+        self.disk.wrote(self.now.instant, value.map_or(0, <[u8]>::len), urgency);
+    }
 }
 
 /// A journal that keeps nothing, for tests and benchmarks.
@@ -41,6 +58,7 @@ impl Journal for NoDisk {
     fn commit(&mut self, _: CellId, _: u64) {}
     fn restart_at(&mut self, _: CellId, _: u64) {}
     fn ballot(&mut self, _: CellId, _: &Ballot) {}
+    fn keep(&mut self, _: CellId, _: KeptKey, _: Option<&[u8]>) {}
     fn note(&mut self, _: CellKey, _: WriteRef, _: Progress<&[u8]>) {}
 }
 
@@ -143,6 +161,8 @@ pub struct Restored {
     pub ballot: Ballot,
     /// The disk is known to have lost something that it had flushed. A torn last batch isn't that.
     pub damaged: bool,
+    /// What earlier processes kept, in the order of the keys.
+    pub kept: Vec<(KeptKey, Box<[u8]>)>,
     /// The newest note on each write that the boot memo still holds.
     pub notes: Vec<(WriteRef, Progress)>,
 }

@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use qgate_admin::Histogram;
-use qgate_cell::{Ballot, CellId, CellKey, Journal, Progress, Urgency};
+use qgate_cell::{Ballot, CellId, CellKey, Journal, KeptKey, Progress, Urgency};
 use qgate_chain::{Hash, Outcome, WriteRef};
 use qgate_store::{Demand, LogWriter, Notice};
 
@@ -91,6 +91,10 @@ impl Journal for MeteredLog {
 
     fn ballot(&mut self, cell: CellId, ballot: &Ballot) {
         self.log.ballot(cell, ballot);
+    }
+
+    fn keep(&mut self, cell: CellId, key: KeptKey, value: Option<&[u8]>) {
+        self.log.keep(cell, key, value);
     }
 
     fn note(&mut self, cell: CellKey, write: WriteRef, progress: Progress<&[u8]>) {

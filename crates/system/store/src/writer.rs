@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
-use qgate_cell::{Ballot, CellId, CellKey, Journal, Progress};
+use qgate_cell::{Ballot, CellId, CellKey, Journal, KeptKey, Progress};
 use qgate_chain::{Hash, WriteRef};
 
 use crate::flusher::KEPT_BYTES;
@@ -68,6 +68,10 @@ impl Journal for LogWriter {
             self.shared.memo.promise();
         }
         LogEntry::Ballot(*ballot).encode(cell, &mut self.payload);
+    }
+
+    fn keep(&mut self, cell: CellId, key: KeptKey, value: Option<&[u8]>) {
+        LogEntry::Keep { key, value }.encode(cell, &mut self.payload);
     }
 
     fn note(&mut self, cell: CellKey, write: WriteRef, progress: Progress<&[u8]>) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use qgate_cell::{Ballot, CellId, CellKey, Progress, Restored};
+use qgate_cell::{Ballot, CellId, CellKey, KeptKey, Progress, Restored};
 use qgate_chain::{Hash, Record, Summary, WriteRef};
 use qgate_store::format::{self, Checkpoint, LogPosition};
 
@@ -186,6 +186,10 @@ impl qgate_cell::Journal for Journal {
 
     fn ballot(&mut self, cell: CellId, ballot: &Ballot) {
         format::LogEntry::Ballot(*ballot).encode(cell, &mut self.batch);
+    }
+
+    fn keep(&mut self, cell: CellId, key: KeptKey, value: Option<&[u8]>) {
+        format::LogEntry::Keep { key, value }.encode(cell, &mut self.batch);
     }
 
     fn note(

@@ -38,6 +38,13 @@ impl<J: Journal> Engine<J> {
         is_drained.unwrap_or(true)
     }
 
+    /// Drops the writes that a cell which is being left still has queued, so that the chain says so.
+    pub fn give_up_queue(&mut self, now: Now, cell: CellId) {
+        self.control(now, cell, |replica, host| {
+            replica.gate.egress.give_up(host, &replica.consensus);
+        });
+    }
+
     /// Has the leader put `new` in the place of `old`, which must have left the cell. That is done
     /// once [`Self::members`] shows it.
     pub fn replace_member(

@@ -63,6 +63,7 @@ impl Replica {
         let consensus = Consensus::new(host, key, name, members, restored, deadline_max);
         gate.follow_log(host, consensus.log());
         gate.egress.recall(consensus.log(), &restored.notes);
+        gate.ingress.recall(host, &restored.kept);
         for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
             host.link_mut(peer).introduce(key);
             host.report(peer, key.number, 0..first_sequence);

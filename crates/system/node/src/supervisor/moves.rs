@@ -17,6 +17,8 @@ use crate::command::LoopHandle;
 
 /// How long a node that leaves a cell waits for the handover and its last answers.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
+/// How much longer it stays for the answer to a write in flight, and to tell what it has dropped.
+const LAST_WORD_TIME_MAX: Duration = Duration::from_secs(2);
 const DRAIN_CHECK_GAP: Duration = Duration::from_millis(1);
 /// A node that has left and hears no more takes its place again, since the cell may need it.
 const ABSENCE_MAX: Duration = Duration::from_secs(5);
@@ -106,8 +108,12 @@ fn drain(node: &Supervisor, cell: &str) {
     let (id, started) = (CellId::of(cell), Instant::now());
     let leave = || node.loops().of(cell).with_engine(move |engine, now| engine.leave_cell(now, id));
     while leave().recv() == Ok(false) {
-        if started.elapsed() > DRAIN_TIME_MAX {
+        if started.elapsed() > DRAIN_TIME_MAX + LAST_WORD_TIME_MAX {
             return tracing::warn!(%cell, "leaving the cell without a full handover");
+        }
+        // Nobody else could tell that the rest were never sent.
+        if started.elapsed() > DRAIN_TIME_MAX {
+            node.loops().of(cell).with_engine(move |engine, now| engine.give_up_queue(now, id));
         }
         thread::sleep(DRAIN_CHECK_GAP);
     }

@@ -17,8 +17,8 @@ use super::state::CellLog;
 /// The version of the data folder's layout, its checkpoint and its batches.
 ///
 /// Version 2 may hold records of format 2, which a reader of version 1 would take for damage.
-/// Version 3 gives each batch sectors of its own.
-pub const FORMAT_VERSION: u16 = 3;
+/// Version 3 gives each batch sectors of its own. Version 4 has what the engine keeps outside the chain.
+pub const FORMAT_VERSION: u16 = 4;
 
 const MAGIC: &[u8; 8] = b"qgatelog";
 
@@ -88,7 +88,9 @@ impl Checkpoint {
             "a new run starts before anything is written"
         );
         let head = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        let mut bytes = postcard::to_extend(self, head).expect("a vector takes any checkpoint");
+        let kept = Vec::from_iter(self.cells.values().map(|log| &log.kept));
+        let mut bytes =
+            postcard::to_extend(&(self, kept), head).expect("a vector takes any checkpoint");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -100,12 +102,18 @@ impl Checkpoint {
             .filter(|(covered, sum)| crc32fast::hash(covered).to_le_bytes() == **sum)
             .and_then(|(covered, _)| covered.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or(CheckpointError::Damaged)?;
-        let alignment = match u16::from_le_bytes(*version) {
+        let version = u16::from_le_bytes(*version);
+        let alignment = match version {
             1 | 2 => Alignment::Packed,
-            FORMAT_VERSION => Alignment::Sector,
+            3..=FORMAT_VERSION => Alignment::Sector,
             other => return Err(CheckpointError::Version(other)),
         };
-        let state: Self = postcard::from_bytes(fields).map_err(|_| CheckpointError::Damaged)?;
+        let (mut state, rest): (Self, _) =
+            postcard::take_from_bytes(fields).map_err(|_| CheckpointError::Damaged)?;
+        if version > 3 {
+            let kept: Vec<_> = postcard::from_bytes(rest).map_err(|_| CheckpointError::Damaged)?;
+            state.cells.values_mut().zip(kept).for_each(|(log, kept)| log.kept = kept);
+        }
         Ok(Self { alignment, ..state })
     }
 

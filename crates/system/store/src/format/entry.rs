@@ -1,6 +1,6 @@
 //! The changes to a cell that a batch can hold.
 
-use qgate_cell::{Ballot, CellId};
+use qgate_cell::{Ballot, CellId, KeptKey};
 use qgate_chain::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,11 @@ pub enum LogEntry<'a> {
         len: u64,
     },
     Ballot(Ballot),
+    Keep {
+        key: KeptKey,
+        #[serde(borrow)]
+        value: Option<&'a [u8]>,
+    },
 }
 
 /// Takes apart the bytes that [`LogEntry::encode`] made.

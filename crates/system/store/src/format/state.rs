@@ -1,6 +1,8 @@
 //! What a cell's entries add up to.
 
-use qgate_cell::{Ballot, Restored};
+use std::collections::BTreeMap;
+
+use qgate_cell::{Ballot, KeptKey, Restored};
 use qgate_chain::{Hash, Summary};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,9 @@ pub struct CellLog {
     pub ballot: Ballot,
     /// Something flushed was lost, and the engine has yet to record that in a ballot.
     pub damaged: bool,
+    /// What the engine keeps for its next process. A checkpoint has it after all the cells.
+    #[serde(skip)]
+    pub kept: BTreeMap<KeptKey, Box<[u8]>>,
 }
 
 impl CellLog {
@@ -39,6 +44,8 @@ impl CellLog {
                 (self.records, self.committed) = (RecordBuffer::starting_at(len), len)
             }
             LogEntry::Ballot(ballot) => (self.ballot, self.damaged) = (ballot, false),
+            LogEntry::Keep { key, value: Some(value) } => _ = self.kept.insert(key, value.into()),
+            LogEntry::Keep { key, value: None } => _ = self.kept.remove(&key),
         }
     }
 
@@ -62,7 +69,8 @@ impl CellLog {
         self.cut(end);
         self.committed = self.committed.max(base.len());
         let Self { committed, ballot, damaged, .. } = *self;
-        Restored { base, records, committed, ballot, damaged, ..Restored::default() }
+        let kept = self.kept.clone().into_iter().collect();
+        Restored { base, records, committed, ballot, damaged, kept, ..Restored::default() }
     }
 
     /// The hash and body of each committed record from index `from` on, if that one is held.
@@ -88,7 +96,8 @@ impl CellLog {
     /// A copy that lacks the committed records.
     #[must_use]
     pub fn without_committed(&self) -> Self {
-        Self { records: self.records.copy(self.committed..u64::MAX), ..*self }
+        let records = self.records.copy(self.committed..u64::MAX);
+        Self { records, kept: self.kept.clone(), ..*self }
     }
 
     /// Makes `len` the index of the next record.

@@ -77,6 +77,7 @@ fn entry() -> impl Strategy<Value = LogEntry<'static>> {
         len().prop_map(|len| LogEntry::Commit { len }),
         len().prop_map(|len| LogEntry::RestartAt { len }),
         Just(LogEntry::Ballot(Ballot::default())),
+        len().prop_map(|key| LogEntry::Keep { key: (0, 0, key), value: Some(b"x") }),
     ]
 }
 
@@ -152,10 +153,22 @@ proptest! {
 }
 
 #[test]
+fn a_checkpoint_has_what_is_kept_and_not_what_was_forgotten() {
+    let (mut state, mut payload) = (Checkpoint::default(), Vec::new());
+    for (cell, key, value) in [(1, 1, Some(&b"a"[..])), (2, 2, Some(b"b")), (1, 1, None)] {
+        LogEntry::Keep { key: (0, 0, key), value }.encode(CellId(cell), &mut payload);
+    }
+    state.apply(&payload).unwrap();
+    let cells = Checkpoint::decode(&state.encode()).unwrap().cells.into_values();
+    let kept = cells.map(|log| log.without_committed().restore(Default::default()).kept);
+    assert_eq!(Vec::from_iter(kept), [vec![], vec![((0, 0, 2), b"b"[..].into())]]);
+}
+
+#[test]
 fn a_newer_format_is_not_taken_for_damage() {
-    let mut bytes = b"qgatelog\x04\x00".to_vec();
+    let mut bytes = b"qgatelog\x05\x00".to_vec();
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(4)));
+    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(5)));
 }
 
 #[test]

@@ -266,3 +266,36 @@ fn write_of_a_node_that_is_cut_off_is_logged_once_however_often_a_peer_restarts(
     }
     assert_eq!(outcomes(&passes(world), request), ["forwarded"]);
 }
+
+#[test]
+fn writes_that_were_refused_without_a_quorum_outlast_their_node() {
+    let now = Moment::Now;
+    for end in [Fault::Kill(C, now), Fault::PowerCut(C, now), Fault::Shutdown(C)] {
+        let mut world = plant(Settings::default(), 0);
+        for node in [A, B] {
+            world.inject(Fault::Kill(node, now), ms(9_000));
+        }
+        world.run_for(ms(100));
+        // That is more than a node keeps whole.
+        for _ in 0..1_200 {
+            world.write(C, 0);
+            world.run_for(ms(1));
+        }
+        world.run_for(ms(200));
+        for _ in 0..2 {
+            world.inject(end, ms(10));
+            world.run_for(ms(3_500));
+        }
+        let history = passes(world);
+        let stands_for = |(_, record)| match record {
+            Record::Write(write) => {
+                u64::from(write.station.ip() == history.requests[0].source.ip())
+            }
+            Record::Refused { count, .. } => count,
+            _ => 0,
+        };
+        let own =
+            history.requests.iter().filter(|it| it.source.ip() == history.requests[0].source.ip());
+        assert_eq!(records(&history).map(stands_for).sum::<u64>(), own.count() as u64, "{end:?}");
+    }
+}

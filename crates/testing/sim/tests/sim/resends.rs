@@ -555,3 +555,19 @@ fn resend_after_a_long_timeout_is_carried_out_once() {
     world.run_for(ms(50_000));
     assert_eq!(runs_after_resend(world, first), 1);
 }
+
+#[test]
+fn resend_is_carried_out_once_though_all_three_nodes_have_restarted() {
+    for stop in [Fault::Kill, Fault::PowerCut] {
+        on_one_cell(|mut world| {
+            let first = write_in_flight(&mut world);
+            world.inject(Fault::Kill(B, Moment::Now), ms(1_000));
+            world.run_for(ms(500));
+            for node in [A, C] {
+                world.inject(stop(node, Moment::Now), ms(500));
+            }
+            world.run_for(ms(3_000));
+            assert_eq!(runs_after_resend(world, first), 1);
+        });
+    }
+}

@@ -3,7 +3,7 @@
 //! Such a write is never sent again. It [holds](super::holds) its controller until it's known to
 //! be over, and is called in doubt if no outcome turns up.
 
-use qgate_chain::{DropReason, Outcome, Record, WriteRef};
+use qgate_chain::{DropReason, Outcome, Outcomes, Record, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Progress};
 
 use super::Egress;
@@ -94,6 +94,15 @@ impl Egress {
                     self.outcomes.doubt_from(expires + self.controllers.transit_max(), write)
                 }
                 Progress::Settled(outcome) => self.learn(log, write, outcome.borrowed(), true),
+            }
+        }
+        // The memo is short, and a new leader may replace the outcomes that aren't committed.
+        let lists = log.since(log.commit_len()).filter_map(|entry| Outcomes::of_valid(entry.body));
+        for (index, outcome) in lists.flatten().filter(|(_, it)| it.is_final()) {
+            let sealed = || log.applied().open().find(|it| it.index == index);
+            let write = log.get(index).map(|entry| WriteRef { index, tag: entry.hash.tag() });
+            if let Some(write) = write.or_else(sealed) {
+                self.learn(log, write, outcome, true);
             }
         }
     }

@@ -191,6 +191,16 @@ impl Egress {
         }
     }
 
+    /// Drops every queued write, since this node won't stay to send them.
+    pub(crate) fn give_up(&mut self, host: &mut Host, consensus: &Consensus) {
+        for slot in self.controllers.slots() {
+            while let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER) {
+                let outcome = Outcome::Dropped(DropReason::LeaderLost);
+                self.settle(host, consensus, it.write, it.requester, outcome);
+            }
+        }
+    }
+
     /// Ends what has run out of time in one controller's queue and holds.
     pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (now, log) = (host.instant(), consensus.log());

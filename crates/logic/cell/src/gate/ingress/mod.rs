@@ -5,6 +5,7 @@
 //! a poll goes by itself.
 
 mod handing;
+mod kept;
 mod order;
 mod relay;
 mod resends;
@@ -18,6 +19,7 @@ use qgate_consensus::wire::{self};
 use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, micros};
 use qgate_prefetch::prefetch_all;
 
+use self::kept::OnDisk;
 use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
 use self::relay::Relay;
 use self::resends::{Knowledge, Resends, Screening};
@@ -40,10 +42,12 @@ pub(crate) struct Ingress {
     polls: u64,
     polls_unanswered: u64,
     has_had_leader: bool,
+    is_stranded: bool,
     pub(in crate::gate) relay: Relay,
     /// Of the unreported writes.
     pub(in crate::gate) untold: Untold,
     pub(in crate::gate) resends: Resends,
+    on_disk: Box<OnDisk>,
 }
 
 /// A request whose route ends on this very node.
@@ -60,9 +64,11 @@ impl Ingress {
             polls: 0,
             polls_unanswered: 0,
             has_had_leader: false,
+            is_stranded: false,
             relay: Relay::new(cell, now, first_sequence),
             untold: Untold::new(),
             resends: Resends::default(),
+            on_disk: Box::default(),
         }
     }
 
@@ -289,6 +295,7 @@ impl Ingress {
     /// Notes whether the node is without a quorum, as far as it can tell.
     pub(in crate::gate) fn set_stranded(&mut self, host: &mut Host, is_stranded: bool) {
         self.order.set_stranded(is_stranded, host.next_turn());
+        self.is_stranded = is_stranded;
         if is_stranded {
             self.relay.handle_stranded(host.instant());
         }
@@ -306,6 +313,7 @@ impl Ingress {
         self.resends.sweep(host.instant(), is_running);
         self.vouch(host, consensus);
         self.tell_of_answers(host, consensus);
+        self.keep(host, consensus.log(), self.route().has_leader() && !self.is_stranded);
     }
 
     /// Gives back the room that a flood took.

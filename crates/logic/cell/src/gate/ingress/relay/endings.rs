@@ -119,7 +119,8 @@ impl Relay {
                 pending.ticket = None;
             }
             *is_awaited = pending.ticket.is_some();
-            let is_logged = chain.has_reached(origin);
+            let is_logged =
+                chain.has_reached(pending.inherited.as_deref().map_or(origin, |&it| it));
             self.expired += usize::from(deadline.cutoff <= now && !is_logged);
             let is_kept = *is_awaited || !is_logged;
             if !is_kept && pending.awaits_outcome() {

@@ -260,6 +260,43 @@ impl Relay {
         }
     }
 
+    /// Keeps a record that an earlier process of this node had yet to have logged.
+    pub(super) fn inherit(&mut self, host: &mut Host, id: Origin, reason: DropReason, body: &[u8]) {
+        let mut record = Pending::note(Body::from_slice(body));
+        (record.inherited, record.record.deadline) = (Some(id.into()), Deadline::passed(reason));
+        self.list(host.records.insert(record), false);
+    }
+
+    /// This process's dropped writes and counts from sequence `from` on, which it moves past them.
+    pub(super) fn refusals_from(
+        &self,
+        host: &Host,
+        from: &mut u64,
+    ) -> Vec<(Origin, DropReason, Body)> {
+        let mut refusals = Vec::new();
+        for &Listed { sequence, handle, is_awaited, .. } in &self.pending[self.place_from(*from)..]
+        {
+            let Pending { awaits, record: Outgoing { deadline, body, .. }, inherited, .. } =
+                &host.records[handle];
+            // It may yet be dropped.
+            if is_awaited && host.instant() < deadline.cutoff + host.timing.deadline {
+                break;
+            }
+            *from = sequence + 1;
+            let is_refusal =
+                || matches!(Record::decode(body), Ok(Record::Write(_) | Record::Refused { .. }));
+            if matches!(awaits, Awaits::Commit) && inherited.is_none() && is_refusal() {
+                refusals.push((host.origin(sequence), deadline.reason, body.clone()));
+            }
+        }
+        refusals
+    }
+
+    /// The record that would count the refused writes, if this process got no further.
+    pub(super) fn count_so_far(&self, host: &Host) -> Option<Record<'static>> {
+        self.refusals.map(|it| it.record(host.origin(self.next_sequence)))
+    }
+
     /// Has the writes that went to some leader logged as in doubt, if they are logged again.
     pub(in crate::gate) fn doubt_proposed(&self, host: &mut Host) {
         for listed in self.pending.iter().filter(|it| it.proposals > 0) {
@@ -403,6 +440,7 @@ pub(super) fn keep_write(
             _ => Ids::Counting,
         },
         is_silent,
+        inherited: None,
     })
 }
 

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use qgate_chain::{Origin, Outcome, Record, Write, WriteRef};
 use qgate_consensus::wire::PacketError;
-use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros, third};
+use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, third};
 use qgate_prefetch::{prefetch, prefetch_all};
 
 use self::peer_writes::{PeerWrites, Reports, index_before, is_resendable};
@@ -197,16 +197,16 @@ impl Resends {
         index: u64,
     ) -> impl Iterator<Item = UnreportedWrite<'a>> {
         let rest = self.unreported.from(index).filter(move |(_, it)| !it.is_told[peer]);
-        let rest = rest.filter(|(write, it)| !it.was_given(log, write.index, Instant::NEVER));
-        rest.map(move |(write, it)| UnreportedWrite {
-            write,
-            body: &it.body,
-            answer: it.answer.as_deref(),
-            handing: it.handing,
-            was_under_way: it.was_under_way,
-            unheard: it.unheard,
-            remaining_us: micros(it.until.since(now)),
-        })
+        rest.filter_map(move |(write, it)| it.describe(now, log, write))
+    }
+
+    /// All the writes that may yet be resent.
+    pub(super) fn unreported<'a>(
+        &'a self,
+        now: Instant,
+        log: &'a Log,
+    ) -> impl Iterator<Item = UnreportedWrite<'a>> {
+        self.unreported.from(0).filter_map(move |(write, it)| it.describe(now, log, write))
     }
 
     /// Notes whether `peer` knows of the writes at these indexes.

@@ -49,6 +49,9 @@ impl Resends {
             self.follow_log(now, log);
             self.peers.iter_mut().for_each(|peer| peer.search(log));
             let lost = self.lost_twins(frame).filter(|&it| !self.is_over(now, log, it, arrival));
+            // A write that is proposed again is no twin of its own replaced record.
+            let lost = lost
+                .filter(|&it| self.unreported.get(it).is_some_and(|it| it.origin != write.origin));
             let open = self.open_twins(log, frame).filter(|&(at, origin)| {
                 at.index >= from
                     && origin.incarnation != process

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use qgate_chain::{Origin, Record, Write, WriteRef};
-use qgate_consensus::{Instant, Log, PeerIndex};
+use qgate_consensus::{Instant, Log, PeerIndex, micros};
 
-use crate::wire::Handing;
+use crate::wire::{Handing, UnreportedWrite};
 
 /// Twice what a node can have under way in one cell. Past it, the oldest are forgotten.
 const UNREPORTED_MAX: usize = 1 << 15;
@@ -144,6 +144,24 @@ impl Unreported {
         // Nobody has been given the answer until the resend's record is committed.
         let is_earlier = |it: Resent| it.index < chain.len() && it.seen_at < arrival;
         chain.is_resent(index) && !self.went_unheard() && self.last_resend.is_none_or(is_earlier)
+    }
+
+    /// What a peer or a later process must know of it, unless a resend has had its answer.
+    pub(super) fn describe(
+        &self,
+        now: Instant,
+        log: &Log,
+        write: WriteRef,
+    ) -> Option<UnreportedWrite<'_>> {
+        (!self.was_given(log, write.index, Instant::NEVER)).then(|| UnreportedWrite {
+            write,
+            body: &self.body,
+            answer: self.answer.as_deref(),
+            handing: self.handing,
+            was_under_way: self.was_under_way,
+            unheard: self.unheard,
+            remaining_us: micros(self.until.since(now)),
+        })
     }
 
     pub(super) fn went_unheard(&self) -> bool {

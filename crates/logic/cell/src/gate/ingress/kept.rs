@@ -1,0 +1,149 @@
+//! What a node keeps on its own disk, because the chain lacks it and a restart must not lose it.
+//!
+//! Those are the writes that it refused without a quorum, until they are logged, and the writes of
+//! lost nodes, for as long as they can be resent. The encoding is part of the data folder's format.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qgate_chain::{DropReason, Origin, Record, WallTime, WriteRef};
+use qgate_consensus::{Instant, KeptKey, Log, RESEND_WINDOW, micros, wire};
+use serde::{Deserialize, Serialize};
+
+use super::Ingress;
+use crate::host::Host;
+use crate::wire::{Handing, UnreportedWrite};
+
+/// The kinds of key. A refusal is named by its origin, a count by its process, and a write by its record.
+const REFUSAL: u8 = 0;
+const COUNT: u8 = 1;
+const UNREPORTED: u8 = 2;
+
+/// How often the unreported writes are compared with those on the disk.
+const UNREPORTED_GAP: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+enum Kept<'a> {
+    /// A record that is to be logged. If it's a write, it was dropped for this reason.
+    Refusal {
+        reason: DropReason,
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+    },
+    Unreported {
+        write: WriteRef,
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+        #[serde(borrow, with = "serde_bytes")]
+        answer: Option<&'a [u8]>,
+        handing: Handing,
+        until: WallTime,
+    },
+}
+
+/// What is on the disk.
+#[derive(Default)]
+pub(super) struct OnDisk {
+    /// The records to forget once the chain has them.
+    refusals: Vec<(KeptKey, Origin)>,
+    /// This process's refusals before this sequence have been kept.
+    refusals_until: u64,
+    /// The record that stands for this process's count of refusals.
+    count: Option<Vec<u8>>,
+    /// Whether each has its answer, and how that stands.
+    unreported: BTreeMap<WriteRef, (bool, Handing)>,
+    compare_at: Instant,
+}
+
+impl Ingress {
+    /// Takes up what an earlier process kept.
+    pub(crate) fn recall(&mut self, host: &mut Host, kept: &[(KeptKey, Box<[u8]>)]) {
+        let mut refusals = Vec::new();
+        for &(key, ref value) in kept {
+            match wire::take(&mut &value[..]) {
+                Ok(Kept::Refusal { reason, body })
+                    if let Some(origin) = Record::decode(body).ok().and_then(|it| it.origin()) =>
+                {
+                    self.on_disk.refusals.push((key, origin));
+                    refusals.push((origin, reason, body));
+                }
+                Ok(Kept::Unreported { write, body, answer, handing, until }) => {
+                    self.on_disk.unreported.insert(write, (answer.is_some(), handing));
+                    let remaining_us = micros(until.since(host.now.wall).min(RESEND_WINDOW));
+                    // Whether a resend's answer went unheard may have changed since.
+                    let (was_under_way, unheard) = (true, 0);
+                    let write = UnreportedWrite {
+                        write,
+                        body,
+                        answer,
+                        handing,
+                        was_under_way,
+                        unheard,
+                        remaining_us,
+                    };
+                    _ = self.resends.handle_unreported(host.instant(), write, |_| None);
+                }
+                _ => host.keep(self.cell.id, key, None),
+            }
+        }
+        // A leader takes a process's records only in their order.
+        refusals.sort_by_key(|(origin, ..)| (origin.incarnation, origin.sequence));
+        for (origin, reason, body) in refusals {
+            self.relay.inherit(host, origin, reason, body);
+        }
+    }
+
+    /// Brings the disk up to date. A node that `has_quorum` logs its refusals soon enough.
+    pub(super) fn keep(&mut self, host: &mut Host, log: &Log, has_quorum: bool) {
+        let cell = self.cell.id;
+        for (key, _) in self.on_disk.refusals.extract_if(.., |it| log.applied().has_reached(it.1)) {
+            host.keep(cell, key, None);
+        }
+        if !has_quorum {
+            let refusals = self.relay.refusals_from(host, &mut self.on_disk.refusals_until);
+            for (origin, reason, body) in refusals {
+                let key = (REFUSAL, origin.incarnation, origin.sequence);
+                self.on_disk.refusals.push((key, origin));
+                self.put(host, key, Some(Kept::Refusal { reason, body: &body }));
+            }
+        }
+        if !has_quorum || self.on_disk.count.is_some() {
+            let count = self.relay.count_so_far(host).map(|record| record.to_body());
+            if count != self.on_disk.count {
+                let reason = DropReason::NoQuorum;
+                let kept = count.as_deref().map(|body| Kept::Refusal { reason, body });
+                let key = (COUNT, host.identity.incarnation, 0);
+                self.put(host, key, kept);
+                self.on_disk.count = count;
+            }
+        }
+        if host.instant() >= self.on_disk.compare_at || host.is_leaving {
+            self.on_disk.compare_at = host.instant() + UNREPORTED_GAP;
+            self.keep_unreported(host, log);
+        }
+        if self.on_disk.refusals.is_empty() {
+            self.on_disk.refusals.shrink_to_fit();
+        }
+    }
+
+    fn keep_unreported(&mut self, host: &mut Host, log: &Log) {
+        let key = |write: WriteRef| (UNREPORTED, write.index, write.tag);
+        let mut old = std::mem::take(&mut self.on_disk.unreported);
+        for it in self.resends.unreported(host.instant(), log).filter(|it| it.was_under_way) {
+            let UnreportedWrite { write, body, answer, handing, .. } = it;
+            self.on_disk.unreported.insert(write, (answer.is_some(), handing));
+            if old.remove(&write) != Some((answer.is_some(), handing)) {
+                let until = WallTime(host.now.wall.0.saturating_add(it.remaining_us.into()));
+                let kept = Kept::Unreported { write, body, answer, handing, until };
+                self.put(host, key(write), Some(kept));
+            }
+        }
+        old.into_keys().for_each(|write| self.put(host, key(write), None));
+    }
+
+    fn put(&self, host: &mut Host, key: KeptKey, kept: Option<Kept<'_>>) {
+        let mut value = Vec::new();
+        kept.iter().for_each(|kept| wire::put(&mut value, kept));
+        host.keep(self.cell.id, key, kept.map(|_| &value[..]));
+    }
+}
