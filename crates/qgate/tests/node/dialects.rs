@@ -150,6 +150,42 @@ fn a_node_without_a_leader_polls_only_the_controllers_whose_replies_have_ids() {
     assert!(has_heard.try_iter().all(|pdu| pdu != read(9)));
 }
 
+#[test]
+fn an_rtu_station_is_answered_only_for_its_newest_request() {
+    let (release, is_released) = mpsc::channel();
+    let (heard, has_heard) = mpsc::channel();
+    let rig = behind_gateway(move |request| match request.pdu[2] {
+        0 => Some(sevens(request.pdu)),
+        address => {
+            heard.send(()).unwrap();
+            is_released.recv().unwrap();
+            Some(vec![3, 2, 0, address])
+        }
+    });
+    let mut station = rig.station(rig.leader(), 0);
+    station.socket.write_all(&rtu_frame(&read(1))).unwrap();
+    has_heard.recv().unwrap();
+    station.socket.write_all(&rtu_frame(&read(2))).unwrap();
+    // An answer on another connection shows that the node has read that request.
+    rig.station(rig.leader(), 1).ask(&read(1));
+    (0..2).for_each(|_| release.send(()).unwrap());
+    let mut got = [0; 7];
+    station.socket.read_exact(&mut got).unwrap();
+    assert_eq!(got[..], rtu_frame(&[3, 2, 0, 2]));
+}
+
+#[test]
+fn an_rtu_station_s_vendor_command_passes_though_nothing_follows_it() {
+    let rig = behind_gateway(|request| {
+        Some(if request.pdu[0] == 3 { sevens(request.pdu) } else { vec![65, 9] })
+    });
+    let mut station = rig.station(rig.follower(), 0);
+    station.socket.write_all(&rtu_frame(&[65, 1, 2, 3, 4])).unwrap();
+    let mut got = [0; 5];
+    station.socket.read_exact(&mut got).unwrap();
+    assert_eq!(got[..], rtu_frame(&[65, 9]));
+}
+
 /// A plant whose first controller is a serial gateway that takes broadcasts, and answers so.
 fn behind_gateway(answer: impl Fn(rtu::Frame<'_>) -> Option<Vec<u8>> + Send + 'static) -> Rig {
     let gateway = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -45,7 +45,8 @@ impl Stations {
     /// When to call [`Self::poll_pings`] next.
     pub(crate) fn wake_at(&self) -> Instant {
         let answers_at = self.gathers_until.filter(|_| !self.gathering.is_empty());
-        self.reach.wake_at().min(answers_at.unwrap_or(Instant::NEVER))
+        let paused_until = self.pausing.first().map(|&(at, _)| at);
+        answers_at.into_iter().chain(paused_until).fold(self.reach.wake_at(), Instant::min)
     }
 
     pub(super) fn reset_where(

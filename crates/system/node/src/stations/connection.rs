@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -10,7 +11,7 @@ use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{IdleConnection, Instant, Now};
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
 use qgate_load::Admission;
-use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame};
+use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, ReadError, count_rtu_frames};
@@ -26,6 +27,10 @@ const OUTSTANDING_MAX: usize = 768;
 const READ_BYTES_MAX: usize = 2048;
 /// How long the rest of a frame may take to follow its start.
 pub(super) const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// How long an RTU request without a layout must be followed by nothing. A frame whose CRC ends in
+/// zero passes it a byte early. A station that sends in pieces gets twice its longest gap.
+const FRAME_PAUSE: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(500);
 
 /// Well over what Linux delays an acknowledgement by on a local network.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(100);
@@ -65,6 +70,8 @@ pub(super) struct Connection {
     /// The start of a frame, and when it was read.
     partial: Vec<u8>,
     partial_since: Instant,
+    /// Set while `partial` may hold a whole frame, which mustn't be dated by a later read.
+    kept: Option<Box<Kept>>,
     framing: Option<Framing>,
     /// Whether its controller speaks RTU, and so the station may too.
     pub(super) takes_rtu: bool,
@@ -85,6 +92,22 @@ enum Input {
     Readable,
     /// Nothing more will be read. The connection closes when its last reply is out.
     Ended,
+}
+
+/// One read: the socket was empty at `empty_at`, and the stream then had `len` bytes.
+#[derive(Clone, Copy)]
+struct Piece {
+    len: usize,
+    empty_at: Now,
+    receipt: Receipt,
+}
+
+struct Kept {
+    piece: Piece,
+    /// The longest time between two pieces of `partial`.
+    gap: Duration,
+    /// When an RTU request that passes its CRC counts as whole.
+    whole_at: Instant,
 }
 
 /// What all connections share for reading.
@@ -153,6 +176,7 @@ impl Connection {
             empty_at,
             partial: Vec::new(),
             partial_since: Instant::NEVER,
+            kept: None,
             framing: None,
             takes_rtu: false,
             dialect: Dialect::Standard,
@@ -171,6 +195,18 @@ impl Connection {
         if self.input == Input::Empty {
             self.input = Input::Readable;
             self.empty_at = clock::later(self.empty_at, quiet_at);
+        }
+    }
+
+    /// When an RTU request that it has kept counts as whole, or [`Instant::NEVER`].
+    pub(super) fn pauses_until(&self) -> Instant {
+        self.kept.as_ref().map_or(Instant::NEVER, |it| it.whole_at)
+    }
+
+    /// Has it read again, to see whether anything has followed that request.
+    pub(super) fn end_pause(&mut self) {
+        if self.input == Input::Empty {
+            self.input = Input::Readable;
         }
     }
 
@@ -329,13 +365,14 @@ impl Connection {
         let receipt = match arrival::receive(stamps, &self.stream, room, empty_at, now) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 (self.input, self.empty_at) = (Input::Empty, now);
-                return Ok(());
+                return self.take_paused(now.instant, take);
             }
             result => result?,
         };
         if receipt.len == 0 {
             self.hung_up = true;
             self.input = Input::Ended;
+            self.take_paused(Instant::NEVER, take)?;
             return if self.partial.is_empty() {
                 Ok(())
             } else {
@@ -355,10 +392,25 @@ impl Connection {
         if self.framing.is_none() {
             self.framing = Framing::choose_in(self.dialect, stream, self.takes_rtu)?;
         }
+        let piece = Piece { len: stream.len(), empty_at, receipt };
+        let since_last = |it: &Kept| receipt.time.instant.since(it.piece.receipt.time.instant);
+        let gap = self.kept.as_deref().map_or(Duration::ZERO, |it| it.gap.max(since_last(it)));
+        let pause_ends =
+            receipt.time.instant + (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
         let rest = match self.framing {
-            Some(framing) => self.take_frames(framing, stream, empty_at, receipt, take)?,
+            Some(framing) => {
+                self.take_frames(framing, stream, piece, now.instant < pause_ends, take)?
+            }
             None => stream,
         };
+        // Until the framing is known, a whole Modbus TCP frame may be the start of an RTU one.
+        if self.framing.is_some() || !matches!(Frame::parse(&self.partial), Ok(Some(_))) {
+            self.kept = (!rest.is_empty() && self.framing != Some(Framing::Mbap)).then(|| {
+                let is_paused = self.framing.is_some() && count_rtu_frames(rest) == 1;
+                let whole_at = if is_paused { pause_ends } else { Instant::NEVER };
+                Box::new(Kept { piece: Piece { len: rest.len(), ..piece }, gap, whole_at })
+            });
+        }
         rest.clone_into(&mut self.partial);
         if !rest.is_empty() {
             self.partial_since = self.partial_since.min(now.instant);
@@ -368,19 +420,43 @@ impl Connection {
         Ok(())
     }
 
-    /// Hands on the whole frames in `stream`, which came after `empty_at`, and returns the rest.
+    /// Hands on an RTU request that nothing has followed until `now`.
+    fn take_paused(
+        &mut self,
+        now: Instant,
+        take: impl FnMut(Arrived<'_>) -> bool,
+    ) -> Result<(), ReadError> {
+        if let Some(kept) =
+            self.kept.take_if(|it| it.whole_at <= now && it.whole_at < Instant::NEVER)
+        {
+            let stream = std::mem::take(&mut self.partial);
+            self.take_frames(Framing::Rtu, &stream, kept.piece, false, take)?;
+        }
+        Ok(())
+    }
+
+    /// Hands on the whole frames in `all`, which ends with `latest`, and returns the rest. If it
+    /// `may_go_on`, that includes a last frame whose only end is its CRC.
     fn take_frames<'a>(
         &mut self,
         framing: Framing,
-        mut stream: &'a [u8],
-        empty_at: Now,
-        Receipt { last_byte, time, .. }: Receipt,
+        all: &'a [u8],
+        latest: Piece,
+        may_go_on: bool,
         mut take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<&'a [u8], BadFraming> {
-        let mut is_first = true;
+        let (mut stream, mut is_first) = (all, true);
         while let Some((frame, length)) = framing.parse(self.dialect, stream)? {
+            if may_go_on && framing == Framing::Rtu && Length::of_request(frame.pdu) == Length::Open
+            {
+                break;
+            }
             stream = &stream[length..];
-            let is_dated = stream.is_empty() && last_byte > empty_at.instant;
+            let end = all.len() - stream.len();
+            let kept = self.kept.as_deref().filter(|_| end <= self.partial.len());
+            let Piece { len, empty_at, receipt: Receipt { last_byte, time, .. } } =
+                kept.map_or(latest, |it| it.piece);
+            let is_dated = end == len && last_byte > empty_at.instant;
             // The frames before it lay unacknowledged, which may have held it up in the station.
             let held = if std::mem::take(&mut is_first) { Duration::ZERO } else { ACK_DELAY_MAX };
             let (instant, early) = match is_dated {
@@ -411,7 +487,7 @@ impl Connection {
 
     pub(super) fn end_input(&mut self) {
         self.input = Input::Ended;
-        self.partial = Vec::new();
+        (self.partial, self.kept) = (Vec::new(), None);
     }
 }
 
@@ -435,6 +511,53 @@ mod tests {
         socket.set_nonblocking(true).unwrap();
         let accepted = (TcpStream::from_std(socket), address);
         (station, Connection::new(0, 0, accepted, clock::now()).unwrap())
+    }
+
+    /// Sends `bytes`, reads until they are in, and returns the frames that are handed on, with their times.
+    fn feed(pair: &mut (std::net::TcpStream, Connection), bytes: &[u8]) -> Vec<(Vec<u8>, Instant)> {
+        let ((station, node), mut frames) = (pair, Vec::new());
+        let (mut reader, before) = (ReadState::default(), (node.frames, node.partial.len()));
+        station.write_all(bytes).unwrap();
+        while before == (node.frames, node.partial.len()) {
+            node.handle_readable(clock::now(), false);
+            let take = |it: Arrived<'_>| {
+                frames.push((it.frame.pdu.to_vec(), it.at.instant));
+                true
+            };
+            node.read(clock::now(), &mut reader, take).unwrap();
+        }
+        frames
+    }
+
+    #[test]
+    fn a_first_write_that_might_have_begun_an_rtu_frame_keeps_its_own_time() {
+        let pair = &mut pair();
+        pair.1.takes_rtu = true;
+        assert!(feed(pair, &[0, 16, 0, 0, 0, 6, 12, 6, 0, 40, 7, 8]).is_empty());
+        let came_by = clock::instant();
+        sleep(Duration::from_millis(20));
+        let frames = feed(pair, &[0, 17, 0, 0, 0, 6, 12, 3, 0, 40, 0, 1]);
+        assert!(frames[0].1 <= came_by && came_by < frames[1].1);
+    }
+
+    #[test]
+    fn an_rtu_station_s_vendor_command_waits_for_a_last_byte_of_zero() {
+        let (pair, pdu, mut bytes) = (&mut pair(), [65, 1, 0, 0x50], Vec::new());
+        qgate_modbus::rtu::Frame { unit: 1, pdu: &pdu }.encode(&mut bytes);
+        let ((station, node), mut reader) = (&mut *pair, ReadState::default());
+        node.framing = Some(Framing::Rtu);
+        station.write_all(&bytes[..bytes.len() - 1]).unwrap();
+        // This thread may be held up, so the node is told that no time has passed.
+        let start = node.empty_at;
+        while node.partial.is_empty() {
+            node.handle_readable(start, false);
+            node.read(start, &mut reader, |it| panic!("{:?} is a byte short", it.frame)).unwrap();
+        }
+        let mut frames = feed(pair, &[0]);
+        if frames.is_empty() {
+            frames = feed(pair, &[]);
+        }
+        assert_eq!(frames[0].0, pdu);
     }
 
     #[test]

@@ -14,7 +14,7 @@ mod room;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -57,6 +57,8 @@ pub(crate) struct Stations {
     /// The connections whose answers to polls are gathering, and when those leave.
     gathering: Vec<u64>,
     gathers_until: Option<Instant>,
+    /// The connections whose RTU request may yet get another byte, by when to look.
+    pausing: BTreeSet<(Instant, u64)>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
     reach: NetworkContact,
@@ -88,6 +90,7 @@ impl Stations {
             busy: 0,
             to_write: Vec::new(),
             gathering: Vec::new(),
+            pausing: BTreeSet::new(),
             gathers_until: None,
             unsent_bytes: 0,
             changes: VecDeque::new(),
@@ -131,8 +134,14 @@ impl Stations {
         self.schedule(slot);
     }
 
-    /// Has the answers that have gathered sent, if their time has come.
+    /// Has the answers that have gathered sent, and paused requests read, if their time has come.
     pub(crate) fn handle_time(&mut self, now: Instant, timing: Timing) {
+        while let Some(&(_, id)) = self.pausing.first().filter(|&&(at, _)| at <= now) {
+            self.pausing.pop_first();
+            let Some(slot) = self.slot_of(id) else { continue };
+            self.connections[slot].end_pause();
+            self.schedule(slot);
+        }
         if self.gathers_until.is_none_or(|until| now >= until) {
             self.gathers_until = Some(timing.polls_leave_at(now)).filter(|&until| now < until);
             while let Some(id) = self.gathering.pop() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_cell::{Now, Request, Ticket};
+use qgate_cell::{Instant, Now, Request, Ticket};
 use qgate_chain::Topic;
 use qgate_config::{OnDrop, Protocol};
 use qgate_load::Reading;
@@ -153,6 +153,9 @@ impl Stations {
         let result = connection.read(now, &mut self.reader, take);
 
         (connection.identity, connection.admission) = (Some(identity), admission);
+        if connection.pauses_until() != Instant::NEVER {
+            self.pausing.insert((connection.pauses_until(), connection.id));
+        }
         self.intake.handle_read(admitted, age);
         self.busy += usize::from(admitted > 0 && connection.outstanding == admitted);
         if shed_writes + shed_polls > 0 {
