@@ -16,6 +16,7 @@ mod outcome;
 mod record;
 mod summary;
 mod topic;
+mod unread;
 mod write;
 
 pub use assignments::{Exemption, Holder, Layout, Members};
@@ -26,4 +27,5 @@ pub use outcome::{Answer, DropReason, Outcome, Outcomes};
 pub use record::{BODY_BYTES_MAX, Category, FORMAT_VERSION, NAME_BYTES_MAX, Record};
 pub use summary::Summary;
 pub use topic::Topic;
+pub use unread::Unread;
 pub use write::{Write, WriteVersion};

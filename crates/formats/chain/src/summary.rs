@@ -7,10 +7,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Layout, Members};
+use crate::bytes::Reader;
 use crate::fields::Origin;
 use crate::link::{Hash, WriteRef};
 use crate::outcome::Outcomes;
 use crate::record::Record;
+use crate::unread::{Unread, UnreadWrites};
+use crate::write::Write;
 
 /// Incarnations whose highest sequence is remembered. Only those that are alive need to be.
 const ORIGINS_MAX: usize = 64;
@@ -47,7 +50,10 @@ pub struct Summary {
     exemptions: Vec<Exemption>,
     /// In chain order: the newest, and those that then had an open write. Format 4 only.
     #[serde(skip)]
-    layouts: Vec<Layout>,
+    layouts: Box<[Layout]>,
+    /// Of the writes since the first layout. Format 4 only.
+    #[serde(skip)]
+    unread: Box<UnreadWrites>,
 }
 
 impl Summary {
@@ -55,9 +61,12 @@ impl Summary {
     pub fn apply(&mut self, record: &Record<'_>, hash: Hash) {
         match *record {
             Record::Term { term, .. } => self.term = term,
-            Record::Write(_) => self.open.push_back(WriteRef { index: self.len, tag: hash.tag() }),
+            Record::Write(ref write) => self.open_write(write, hash),
             Record::Outcomes(outcomes) => {
-                outcomes.for_each(|(index, outcome)| self.settle(index, outcome.is_final()));
+                outcomes.for_each(|(index, outcome)| {
+                    self.unread.settle(index, &outcome);
+                    self.settle(index, outcome.is_final());
+                });
             }
             Record::Resend { of, .. } if self.version() > 1 => self.note_resent(of),
             Record::Exemption { device, is_exempt, .. } => {
@@ -74,7 +83,7 @@ impl Summary {
                     Vec::from_iter(self.open().filter_map(|it| self.layout_at(it.index)));
                 needed.dedup();
                 needed.push(Layout { digest, deadline_us, since: self.len });
-                self.layouts = needed;
+                self.layouts = needed.into();
             }
             _ => {}
         }
@@ -84,11 +93,12 @@ impl Summary {
         self.advance(record.origin(), hash);
     }
 
-    /// The same for a body that is known to be valid. Of a write it needs only the id.
+    /// The same for a body that is known to be valid.
     pub fn apply_valid(&mut self, body: &[u8], hash: Hash) {
         match Origin::of_write(body) {
             Some(origin) if self.version() > 1 => {
-                self.open.push_back(WriteRef { index: self.len, tag: hash.tag() });
+                let write = Write::decode(body[0], &mut Reader(&body[1..]));
+                self.open_write(&write.expect("the body is valid"), hash);
                 self.advance(Some(origin), hash);
             }
             None if let Some(list) = Outcomes::of_valid(body) => {
@@ -170,7 +180,7 @@ impl Summary {
             put(&self.exemptions, out);
         }
         if version > 3 {
-            put(&self.layouts, out);
+            put(&(&self.layouts, &self.unread), out);
         }
     }
 
@@ -191,7 +201,7 @@ impl Summary {
             (summary.exemptions, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if version > 3 {
-            (summary.layouts, rest) = postcard::take_from_bytes(rest).ok()?;
+            ((summary.layouts, summary.unread), rest) = postcard::take_from_bytes(rest).ok()?;
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)
@@ -213,6 +223,12 @@ impl Summary {
         self.open.iter().copied()
     }
 
+    /// The writes that may lie unread in a controller: those without an outcome, and each
+    /// controller's newest without an answer, unless it has answered a later one.
+    pub fn unread(&self) -> impl Iterator<Item = Unread> {
+        self.unread.iter()
+    }
+
     /// Whether `write` is in the chain without any outcome.
     pub fn is_open(&self, write: WriteRef) -> bool {
         self.open.binary_search(&write).is_ok()
@@ -226,6 +242,14 @@ impl Summary {
     /// Whether a resend has had the answer of the write at `index`.
     pub fn is_resent(&self, index: u64) -> bool {
         self.resent.binary_search(&index).is_ok()
+    }
+
+    fn open_write(&mut self, record: &Write<'_>, hash: Hash) {
+        let write = WriteRef { index: self.len, tag: hash.tag() };
+        self.open.push_back(write);
+        if !self.layouts.is_empty() {
+            self.unread.push(write, record);
+        }
     }
 
     fn advance(&mut self, origin: Option<Origin>, hash: Hash) {
@@ -251,6 +275,7 @@ impl Summary {
         };
         if self.open.capacity() > OPEN_ROOM_KEPT.max(4 * self.open.len()) {
             self.open.shrink_to(2 * self.open.len());
+            self.unread.shrink_to(2 * self.open.len());
         }
         if !is_final {
             self.doubts.insert(self.doubts.partition_point(|other| *other < write), write);

@@ -1,7 +1,8 @@
 //! What a summary remembers, and that it stays small.
 
 use qgate_chain::{
-    DropReason, Origin, Outcome, Outcomes, Record, Summary, WallTime, Write, WriteRef, WriteVersion,
+    Answer, DropReason, Origin, Outcome, Outcomes, Record, Summary, WallTime, Write, WriteRef,
+    WriteVersion,
 };
 
 fn apply(summary: &mut Summary, record: &Record<'_>) -> WriteRef {
@@ -44,6 +45,27 @@ fn a_doubt_can_be_amended_and_a_final_outcome_cannot() {
     settle(summary, first, Outcome::Dropped(DropReason::LeaderLost));
     settle(summary, first, Outcome::InDoubt);
     assert!(!summary.is_open(first) && !summary.is_in_doubt(first));
+}
+
+#[test]
+fn an_unanswered_write_is_remembered_until_its_controller_answers_a_later_one() {
+    let summary = &mut Summary::default();
+    let time = WallTime(0);
+    apply(summary, &Record::Layout { time, digest: 1, deadline_us: 1, renames: false });
+    let unread = |summary: &Summary| Vec::from_iter(summary.unread().map(|it| it.write));
+    let writes = [1, 2, 3].map(|sequence| write(summary, 1, sequence));
+    assert_eq!(unread(summary), writes);
+    assert!(summary.unread().all(|it| it.is_for("oven") && !it.is_for("dryer")));
+
+    settle(summary, writes[0], Outcome::Forwarded { waited_us: 1, answer: Answer::Unknown });
+    settle(summary, writes[1], Outcome::Dropped(DropReason::Held));
+    let mut stored = Vec::new();
+    summary.encode(&mut stored);
+    let summary = &mut Summary::decode(4, &mut &stored[..]).unwrap();
+    assert_eq!(unread(summary), [writes[0], writes[2]]);
+
+    settle(summary, writes[2], Outcome::Forwarded { waited_us: 1, answer: Answer::Echo });
+    assert!(unread(summary).is_empty());
 }
 
 #[test]

@@ -68,6 +68,8 @@ pub struct Ticket {
     /// The station's connection, never used for another in this process. The requests of one
     /// connection take effect in the order in which they were handed in.
     pub connection: u64,
+    /// How many requests came before it on that connection, modulo 65,536.
+    pub number: u16,
     /// The station's transaction id.
     pub transaction: u16,
     /// The unit id.

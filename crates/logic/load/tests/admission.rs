@@ -15,7 +15,7 @@ fn at_us(us: u64) -> Instant {
 }
 
 fn ticket(transaction: u16) -> Ticket {
-    Ticket { connection: 0, transaction, unit: 1, function: 6 }
+    Ticket { connection: 0, number: 0, transaction, unit: 1, function: 6 }
 }
 
 fn host(number: u32) -> IpAddr {

@@ -65,6 +65,28 @@ fn a_release_closes_the_cell_and_outlasts_reloads_and_restarts() {
 }
 
 #[test]
+fn a_release_does_not_forget_an_unanswered_write() {
+    let mut rig = Rig::start();
+    let (leader, _) = rig.keep_two_nodes();
+    let mut station = rig.station(leader, 0);
+    rig.devices[0].set_mute(true);
+    station.send(&write(100));
+    let await_requests = |count| {
+        eventually(|| (rig.devices[0].received().len() >= count).then_some(()).ok_or(String::new()))
+    };
+    await_requests(2);
+    release(&rig, &[]);
+    station.assert_closed();
+    let before = rig.devices[0].received().len();
+    release(&rig, &["--undo"]);
+    eventually(|| (!is_refused(&rig, leader)).then_some(()).ok_or(String::new()));
+    let mut station = rig.station(leader, 0);
+    station.send(&write(200));
+    await_requests(before + 1);
+    assert_eq!(rig.devices[0].received()[before][0], 3, "a read comes first");
+}
+
+#[test]
 fn a_release_needs_no_quorum_and_its_end_needs_one() {
     let mut rig = Rig::start();
     let leader = rig.leader();

@@ -96,6 +96,7 @@ impl Lines {
                     TcpSockets::new(self.fence.clone(), self.registry.clone(), token_of)
                         .with_ways(self.ways.clone());
                 let line = Line::new(id, settings.clone(), &mut sockets);
+                engine.handle_new_line(id);
                 let entry =
                     DrivenLine { controller: id, line, sockets, queued: false, has_input: false };
                 let slot = self.lines.insert(Box::new(entry));

@@ -302,6 +302,7 @@ impl World {
         };
         let ticket = |connection: usize, transaction| Ticket {
             connection: connection as u64,
+            number: 0,
             transaction,
             unit: 1,
             function: pdu[0],

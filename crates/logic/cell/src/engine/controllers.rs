@@ -25,6 +25,13 @@ impl<J: Journal> Engine<J> {
         })
     }
 
+    /// Reports that a controller has a new line, which knows nothing of what an earlier one was told.
+    pub fn handle_new_line(&mut self, ControllerId { cell, slot }: ControllerId) {
+        if let Some(Replica { consensus, gate, .. }) = self.cells.get_mut(cell.number) {
+            gate.egress.handle_new_line(consensus, slot);
+        }
+    }
+
     /// The times that follow from a controller's own deadline.
     pub fn timing_of(&self, ControllerId { cell, slot }: ControllerId) -> Timing {
         self.cells

@@ -49,6 +49,7 @@ impl Hall {
         let request = Request {
             ticket: Ticket {
                 connection: connection as u64,
+                number: 0,
                 transaction,
                 unit: 1,
                 function: pdu[0],

@@ -8,7 +8,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use qgate_address::Parked;
 use qgate_backlog::STATION_SILENCE_MAX;
-use qgate_cell::{IdleConnection, Instant, Now};
+use qgate_cell::{IdleConnection, Instant, Now, Ticket};
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
 use qgate_load::Admission;
 use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
@@ -266,9 +266,14 @@ impl Connection {
     }
 
     /// Adds a reply to what is unsent, and returns by how many bytes that has grown.
-    pub(super) fn push_reply(&mut self, frame: Frame<'_>) -> usize {
-        let before = self.unsent.len();
-        self.framing.expect("a request has come").encode(frame, &mut self.unsent);
+    ///
+    /// An RTU station takes any reply for that of its newest request, and so gets no other.
+    pub(super) fn push_reply(&mut self, ticket: Ticket, pdu: &[u8]) -> usize {
+        let (before, framing) = (self.unsent.len(), self.framing.expect("a request has come"));
+        if framing == Framing::Mbap || ticket.number.wrapping_add(1) == self.frames as u16 {
+            let Ticket { transaction, unit, .. } = ticket;
+            framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
+        }
         self.unsent.len() - before
     }
 
@@ -472,7 +477,8 @@ impl Connection {
             if earlier == 0 {
                 self.first_transaction = frame.transaction;
             }
-            self.frames = earlier.saturating_add(1);
+            // Past its greatest value, the count goes on in its low half.
+            self.frames = earlier.checked_add(1).unwrap_or(u32::MAX << 16);
             let first_transaction = self.first_transaction;
             let count = self.count.filter(|&(last, _)| last.wrapping_add(1) == frame.transaction);
             let counted = count.map_or(0, |(_, counted)| counted.saturating_add(1));
@@ -577,7 +583,8 @@ mod tests {
         node.outstanding = 0;
         assert!(node.wants_read());
         while node.unsent_bytes() == 0 {
-            node.push_reply(Frame { transaction: 1, unit: 1, pdu: &[3; 252] });
+            let ticket = Ticket { connection: 0, number: 0, transaction: 1, unit: 1, function: 3 };
+            node.push_reply(ticket, &[3; 252]);
             node.write().unwrap();
         }
         assert!(!node.wants_read());

@@ -25,7 +25,7 @@ use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket, Timing};
 use qgate_chain::DropReason;
 use qgate_config::OnDrop;
 use qgate_load::Intake;
-use qgate_modbus::{Exception, Frame};
+use qgate_modbus::Exception;
 use slab::Slab;
 
 use self::connection::{Connection, ReadState};
@@ -178,8 +178,7 @@ impl Stations {
         };
         if let Some(pdu) = pdu {
             // A station that has sent its FIN still gets the answer, in case it only half closed.
-            let frame = Frame { transaction: ticket.transaction, unit: ticket.unit, pdu };
-            self.unsent_bytes += connection.push_reply(frame);
+            self.unsent_bytes += connection.push_reply(ticket, pdu);
         }
         if !may_gather {
             connection.send_soon();

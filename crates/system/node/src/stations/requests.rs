@@ -65,6 +65,8 @@ impl Stations {
             }
             reads_left -= 1;
             self.read_connection(engine, slot, now, reading);
+            let until = self.connections.get(slot).map(|it| it.pauses_until());
+            self.pausing.extend(until.filter(|&it| it != Instant::NEVER).map(|it| (it, id)));
         }
     }
 
@@ -87,8 +89,8 @@ impl Stations {
                 arrived;
             engine.prefetch_for_station(controller);
             let Frame { transaction, unit, pdu } = frame;
-            let ticket =
-                Ticket { connection: reading.connection, transaction, unit, function: pdu[0] };
+            let (connection, number) = (reading.connection, earlier as u16);
+            let ticket = Ticket { connection, number, transaction, unit, function: pdu[0] };
             let arrival = at;
             let request = Request {
                 ticket,
@@ -153,9 +155,6 @@ impl Stations {
         let result = connection.read(now, &mut self.reader, take);
 
         (connection.identity, connection.admission) = (Some(identity), admission);
-        if connection.pauses_until() != Instant::NEVER {
-            self.pausing.insert((connection.pauses_until(), connection.id));
-        }
         self.intake.handle_read(admitted, age);
         self.busy += usize::from(admitted > 0 && connection.outstanding == admitted);
         if shed_writes + shed_polls > 0 {
@@ -165,9 +164,8 @@ impl Stations {
                 connection.acknowledge();
             }
         }
-        for (Ticket { transaction, unit, .. }, pdu) in refusals {
-            let frame = Frame { transaction, unit, pdu: &pdu };
-            self.unsent_bytes += connection.push_reply(frame);
+        for (ticket, pdu) in refusals {
+            self.unsent_bytes += connection.push_reply(ticket, &pdu);
             connection.send_soon();
         }
         match result {

@@ -95,7 +95,8 @@ fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() 
     }
     node.busy = 1;
     let (id, timing) = (connection.id, Timing { poll_gap: DEADLINE, ..Timing::new(DEADLINE) });
-    let ticket = |transaction| Ticket { connection: id, transaction, unit: 1, function: 3 };
+    let ticket =
+        |transaction| Ticket { connection: id, number: 0, transaction, unit: 1, function: 3 };
     let reading = node.intake.next(Instant(0));
     let admission = &mut node.connections[0].admission;
     assert!(admission.admit_write(Instant(0), reading.unwrap(), &timing, ticket(2), Instant(0)));

@@ -45,6 +45,7 @@ impl Process {
             let cell = env.cell_ids[env.settings.cell_of(number)];
             let id = engine.controller(cell, &controller_name(number)).expect("it was configured");
             self.lines.push(Line::new(env, id, number, caller));
+            engine.handle_new_line(id);
             self.agenda.attend(number);
         }
         inputs.into_iter().for_each(|input| self.handle(env, input));

@@ -18,6 +18,7 @@ mod resends;
 mod seeds;
 mod service;
 mod stalls;
+mod unread;
 
 use std::collections::HashSet;
 use std::time::Duration;

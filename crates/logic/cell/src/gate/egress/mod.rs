@@ -10,6 +10,7 @@ mod outcomes;
 mod polls;
 mod queue;
 mod reach;
+mod unread;
 mod unresolved;
 mod writes;
 

@@ -41,7 +41,13 @@ impl Rig {
     fn push(&mut self, pdu: &[u8]) {
         self.turn += 1;
         let request = Request {
-            ticket: Ticket { connection: 7, transaction: self.turn, unit: 1, function: pdu[0] },
+            ticket: Ticket {
+                connection: 7,
+                number: 0,
+                transaction: self.turn,
+                unit: 1,
+                function: pdu[0],
+            },
             controller: ControllerId::default(),
             station_name: "",
             denied: false,

@@ -1,0 +1,78 @@
+//! The writes that may lie unread in a stalled controller, which can outlast every node's memory.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::link::WriteRef;
+use crate::outcome::{Answer, Outcome};
+use crate::write::Write;
+
+/// More controllers than a cell can have. Beyond this, the oldest is forgotten.
+const UNANSWERED_MAX: usize = 4096;
+
+/// A write that its controller is not known to have answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unread {
+    /// Which write it is.
+    pub write: WriteRef,
+    /// Its unit id.
+    pub unit: u8,
+    /// A digest of its controller's name.
+    controller: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct UnreadWrites {
+    /// Those without an outcome, in chain order.
+    open: VecDeque<Unread>,
+    /// Each controller's newest that has ended without an answer, unless a later one has had one.
+    unanswered: Vec<Unread>,
+}
+
+impl Unread {
+    /// Whether it went to the controller that had this name.
+    pub fn is_for(&self, controller: &str) -> bool {
+        self.controller == digest(controller)
+    }
+}
+
+impl UnreadWrites {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Unread> {
+        self.unanswered.iter().chain(&self.open).copied()
+    }
+
+    pub(crate) fn push(&mut self, write: WriteRef, record: &Write<'_>) {
+        let (unit, controller) = (record.unit, digest(record.controller));
+        self.open.push_back(Unread { write, unit, controller });
+    }
+
+    pub(crate) fn settle(&mut self, index: u64, outcome: &Outcome<&[u8]>) {
+        let place = match self.open.front() {
+            Some(first) if first.write.index == index => Ok(0),
+            _ => self.open.binary_search_by_key(&index, |it| it.write.index),
+        };
+        let Some(ended) = place.ok().and_then(|place| self.open.remove(place)) else { return };
+        let is_rival = |it: &Unread| it.controller == ended.controller;
+        if !matches!(outcome, Outcome::Dropped(_)) {
+            self.unanswered.retain(|it| !is_rival(it) || it.write.index > index);
+        }
+        if matches!(outcome, Outcome::Forwarded { answer: Answer::Unknown, .. } | Outcome::InDoubt)
+            && !self.unanswered.iter().any(is_rival)
+        {
+            self.unanswered.drain(..(self.unanswered.len() + 1).saturating_sub(UNANSWERED_MAX));
+            self.unanswered.push(ended);
+        }
+    }
+
+    pub(crate) fn shrink_to(&mut self, room: usize) {
+        self.open.shrink_to(room);
+    }
+}
+
+/// FNV-1a, which is part of the stored format.
+fn digest(name: &str) -> u64 {
+    name.bytes().fold(0xcbf2_9ce4_8422_2325, |it, byte| {
+        (it ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
+    })
+}
