@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { appendFileSync } from "node:fs";
-import { browse, log, search, send, setting, signIn } from "./session.mjs";
+import { browse, download, log, search, send, setting, signIn } from "./session.mjs";
 
 /** @import { Page } from "playwright-core" */
 
@@ -18,6 +18,7 @@ await browse(async (page) => {
   await aLinksOwnFilterIsShown(page);
   await aCellIsShownAsItIs(page);
   await aBadListOfTagsIsNamed(page);
+  await aPausedPeerHoldsUpNoDownload(page);
   await aSilentCellIsUnknown(page);
   await aReleasePromisesNoLog(page);
 });
@@ -75,7 +76,20 @@ async function aCellIsShownAsItIs(page) {
 }
 
 /** @param {Page} page */
+async function aPausedPeerHoldsUpNoDownload(page) {
+  process.kill(otherPids[0], "SIGSTOP");
+  await search(page, { register: "40001" });
+  await page.getByText("The newest 100").waitFor();
+  const began = Date.now();
+  await download(page);
+  assert.ok(Date.now() - began < 50_000, "it waited until a question to that peer timed out");
+  process.kill(otherPids[0], "SIGCONT");
+}
+
+/** @param {Page} page */
 async function aBadListOfTagsIsNamed(page) {
+  await search(page, { tag: "total", controller: "Ovn" });
+  await page.getByRole("alert").getByText('no controller named "Ovn"').waitFor();
   appendFileSync(`${home}/tags.csv`, "broken,oven,nowhere,u16\n");
   await search(page, { tag: "total" });
   await page.getByRole("alert").getByText("the tags can't be read").waitFor();

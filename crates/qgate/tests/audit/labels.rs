@@ -162,6 +162,7 @@ fn tags_give_values_their_names_and_scales() {
     assert_eq!(commands("--changes"), changes);
     assert_eq!(commands("--tag DOOR"), ["door 1"]);
     site.qgate("log a --tags tags.csv --tag dor").expect(2, "it has: door, ");
+    site.qgate("log a --tags tags.csv --tag door --controller mixer").expect(2, "has it for oven");
     let tag = &site.qgate("log a --tags tags.csv --changes --format jsonl").json()[1]["tags"][0];
     assert_eq!((&tag["old"], &tag["value"]), (&180.0.into(), &182.5.into()));
 }
@@ -258,4 +259,16 @@ fn a_draft_of_rules_is_sent_only_the_first_allowed_write_of_each_shape() {
     let items = Local::new(site.source("a")).search(&request).unwrap().map(Result::unwrap);
     let index = |item| if let Item::Entry(entry) = item { Some(entry.index) } else { None };
     assert_eq!(Vec::from_iter(items.filter_map(index)), expected);
+}
+
+#[test]
+fn a_repeat_behind_a_pending_repeat_is_no_change() {
+    let mut bodies = traffic(0);
+    settle(&mut bodies, command("oven", 0, &[6, 0, 40, 0, 5]), CONFIRMED);
+    bodies
+        .extend([5, 5, 6, 5].map(|value| crate::records::write("oven", 1, &[6, 0, 40, 0, value])));
+    let site = Site::honest(&["a"], &bodies);
+    let lines = site.qgate("log a --changes --format jsonl").json();
+    let old = Vec::from_iter(lines.iter().map(|line| line["old_values"][0].as_u64()));
+    assert_eq!(old, [None, Some(5), None]);
 }

@@ -158,3 +158,13 @@ fn a_search_without_matches_flushes_as_it_goes() {
         assert!(out.0 < flushes + blocks, "the chain was read twice");
     }
 }
+
+#[test]
+fn a_name_is_kept_from_becoming_a_date_and_other_text_is_left_alone() {
+    let mut bodies = traffic(0);
+    bodies.extend(["sep-1", "oven-1"].map(|name| write(name, 0, &[6, 0, 1, 0, 3])));
+    bodies.push(note("one; two; =3"));
+    let site = Site::honest(&["a"], &bodies);
+    site.qgate("log a --format csv").expect(0, ",'sep-1,").expect(0, ",oven-1,");
+    site.qgate("log a --format csv --events").expect(0, ",one; two;' =3,");
+}

@@ -74,7 +74,9 @@ pub(super) fn resolve(
         gaps_only: query.notes_only,
     };
     if let Some(name) = &writes.tag {
-        narrow_to_tag(&mut request, name, &labels.tags)?;
+        let missing = missing_from_plant(&request, labels);
+        narrow_to_tag(&mut request, name, &labels.tags)
+            .map_err(|error| missing.unwrap_or(error))?;
     }
     // Nothing but a search of every record could show that it is a former name.
     if window.from.is_none() && window.start.is_none() {
@@ -222,6 +224,13 @@ fn narrow_to_tag(request: &mut Request, name: &str, tags: &Tags) -> Result<(), E
     let (named, mut others): (Vec<_>, Vec<_>) =
         in_search.partition(|t| t.name.to_lowercase() == wanted);
     let Some(&tag) = named.first() else {
+        if let Some(tag) = tags.iter().find(|tag| tag.name.to_lowercase() == wanted) {
+            return Err(Error::Refused(format!(
+                "the tag {name:?} belongs to another cell, controller or unit than those searched; \
+                 the list has it for {}",
+                tag.controller
+            )));
+        }
         let known = BTreeSet::from_iter(others.iter().map(|tag| &tag.name));
         return Err(Error::Refused(unknown_name("the list of tags", "tag", name, known)));
     };

@@ -71,9 +71,13 @@ impl Note {
     }
 }
 
+/// The alternate form names every cell.
 impl fmt::Display for Note {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: ", abridged(&self.cells))?;
+        match f.alternate() {
+            true => write!(f, "{}: ", Vec::from_iter(self.cells.iter().cloned()).join(", ")),
+            false => write!(f, "{}: ", abridged(&self.cells)),
+        }?;
         let writes = |count| format!("{count} {}", if count == 1 { "write" } else { "writes" });
         match self.gap {
             Gap::Archived { archived_before } if self.cells.len() == 1 => {
@@ -125,8 +129,8 @@ impl fmt::Display for Note {
             Gap::NoQuorum => write!(
                 f,
                 "the node that answered is not part of a quorum, or none could confirm it. Its \
-                 newest records may be missing, and writes that are refused now are logged once \
-                 there is a quorum"
+                 newest records may be missing, or all if its disk is new, and writes that are \
+                 refused now are logged once there is a quorum"
             ),
             Gap::Behind { held, owed } if self.cells.len() == 1 => write!(
                 f,
@@ -151,8 +155,24 @@ impl fmt::Display for Note {
                 "the cell was released for some of this time, so writes may have passed the gate \
                  unlogged. Its events say when"
             ),
-            Gap::Unanswered => write!(f, "no node answered, so any of its records may be missing"),
+            Gap::Unanswered => write!(
+                f,
+                "no node answered to the end, so any of its records may be missing. Its nodes are \
+                 down or their copies are damaged, and a search of that cell alone says which"
+            ),
             Gap::Diverged => write!(f, "the chain is no longer the one that was read before"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_full_form_of_a_note_names_every_cell() {
+        let note = Note { gap: Gap::Unanswered, cells: (1..=9).map(|n| format!("c{n}")).collect() };
+        assert!(note.to_string().starts_with("c1, c2, c3, c4, c5, c6 and 3 more: "));
+        assert!(format!("{note:#}").starts_with("c1, c2, c3, c4, c5, c6, c7, c8, c9: "));
     }
 }

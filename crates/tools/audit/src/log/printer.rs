@@ -228,7 +228,7 @@ impl<'a, 'b> Printer<'a, 'b> {
         for note in Vec::from_iter(self.notes.extract_if(.., |note| is_due(note))) {
             if self.query.partial && self.style.format == Format::Csv {
                 let mut row = Vec::new();
-                csv_row(&mut row, &[spreadsheet_text(&format!("Note: {note}"))])?;
+                csv_row(&mut row, &[spreadsheet_text(&format!("Note: {note:#}"))])?;
                 self.print_heading()?;
                 self.out.write_all(&row)?;
             } else if self.query.partial {

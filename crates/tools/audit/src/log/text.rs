@@ -31,8 +31,31 @@ pub(crate) fn printable(text: &str) -> String {
 /// Text that a spreadsheet won't take for a formula, a number or a date.
 pub(super) fn spreadsheet_text(text: &str) -> String {
     // Where the list separator is a semicolon, a spreadsheet starts a new cell at each.
-    let text = printable(text).replace(';', ";'");
-    if text.starts_with(|first: char| !first.is_alphabetic()) { format!("'{text}") } else { text }
+    let is_formula =
+        |part: &str| part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
+    let printable = printable(text);
+    let parts = printable.split(';').enumerate().map(|(place, part)| {
+        let is_at_risk = match place {
+            0 => printable.starts_with(|first: char| !first.is_alphabetic()) || is_date(part),
+            _ => is_formula(part),
+        };
+        format!("{}{part}", if is_at_risk { "'" } else { "" })
+    });
+    Vec::from_iter(parts).join(";")
+}
+
+/// Whether `text` is a month and a number, like `sep-1`, in a language of western Europe.
+fn is_date(text: &str) -> bool {
+    const MONTHS: &str = "january february march april may june july august september october \
+        november december januar februar maerz mrz mai juni juli oktober dezember janvier fevrier \
+        mars avril juin juillet aout septembre octobre novembre decembre enero febrero marzo abril \
+        mayo junio julio agosto septiembre octubre noviembre diciembre gennaio febbraio aprile \
+        maggio giugno luglio settembre ottobre dicembre januari februari maart mrt mei augustus";
+    let word = text.trim_end_matches(|c: char| c.is_ascii_digit() || " -./".contains(c));
+    let is_month = |month: &str| month.starts_with(&word.to_ascii_lowercase());
+    word.len() >= 3
+        && text.ends_with(|c: char| c.is_ascii_digit())
+        && MONTHS.split(' ').any(is_month)
 }
 
 /// Values in one cell. Several get brackets, since in some countries `5 100` is one number.

@@ -71,9 +71,25 @@ impl Values {
 
     /// Takes in a write that came after all so far.
     pub(crate) fn add_later(&mut self, write: &Write<'_>, resolution: &Resolution) {
+        // Whatever becomes of a pending repeat, the values stay as they are.
+        if resolution.outcome.is_none() && self.holds_already(write) {
+            return;
+        }
         if let Some((span, value_at)) = effect(write, resolution) {
             self.update(write, span, true, value_at);
         }
+    }
+
+    /// Whether `write` sets only values that are known to be there. Other units that it may reach
+    /// have been uncertain since those were set.
+    fn holds_already(&self, write: &Write<'_>) -> bool {
+        qgate_modbus::Write::decode(write.pdu).is_some_and(|effect| {
+            let Span { table, start, last } = effect.span;
+            (start..=last).all(|address| {
+                let held = self.get(write, table, address).flatten();
+                held.is_some() && held == effect.value_at(address)
+            })
+        })
     }
 
     /// Takes in a write that came before all so far.
