@@ -17,7 +17,10 @@ Every accepted loss starts a new era of terms. A node that hears of a later era 
 `node_that_was_cut_off_during_a_loss_doubts_what_it_had_proposed`, in the simulator.
 
 ## Cost
-A node that lost its disk but not its boot memo, in a cell that once had a loss, reports its unlogged drops as `in_doubt`.
+The boot memo's notes of unsent writes carry their era, in room that was spare.
 
 ## Attempts
 Doubting whenever a node finds itself declared lost was the first idea. It misses a node that was away during `accept-loss`, and doubts writes after a declaration that lost nothing.
+
+The first fix knew a node's era only from its disk. A wiped node then took an old loss for a new one and doubted its memo, which the simulator's seed 4480 showed.
+`loss_long_ago_does_not_make_a_wiped_node_doubt_its_boot_memo` covers that.

@@ -96,6 +96,11 @@ impl Ballot {
         self.recovered_in.is_some()
     }
 
+    /// Rises with each accepted loss, and is 0 before the first.
+    pub fn era(&self) -> u64 {
+        crate::consensus::era_of(self.term)
+    }
+
     /// That of a new node which has just recovered under `boot`, for tests of a store.
     pub fn recovered(boot: u64) -> Self {
         Self { recovered_in: Some(boot), ..Self::default() }
@@ -165,4 +170,6 @@ pub struct Restored {
     pub kept: Vec<(KeptKey, Box<[u8]>)>,
     /// The newest note on each write that the boot memo still holds.
     pub notes: Vec<(WriteRef, Progress)>,
+    /// The latest [era](Ballot::era) in which one of those writes was noted as not sent.
+    pub noted_era: u64,
 }

@@ -167,7 +167,8 @@ impl Store {
             }
         };
         let mut restored = stored.restore(shared)?;
-        restored.notes = notes.unwrap_or_default();
+        let notes = notes.unwrap_or_default();
+        (restored.notes, restored.noted_era) = (notes.writes, notes.era);
         self.0.report.iter().for_each(|report| stored.note(report.clone()));
         damage.into_iter().for_each(|damage| stored.report(damage));
         shared.cells.lock().insert(cell, stored);

@@ -1,5 +1,6 @@
 //! An event loop's end of the log. All loops share its flushes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
@@ -21,6 +22,8 @@ pub struct LogWriter {
     memo: Arc<Memo>,
     /// Only this writer adds notes to this ring of the memo, so they need no lock.
     ring: usize,
+    /// The era of each cell that has had a loss. Its notes must tell it, in case the disk is lost.
+    eras: BTreeMap<CellId, u64>,
     inbox: Arc<Inbox>,
     notices: Receiver<Notice>,
 }
@@ -30,7 +33,7 @@ impl LogWriter {
         let (inbox, notices) = Inbox::new(wake);
         let (ring, memo) = (shared.notifier.add(inbox.clone()), shared.memo.current());
         assert!(ring < memo.rings(), "a store has no more writers than it was opened for");
-        Self { shared, payload: Vec::new(), memo, ring, inbox, notices }
+        Self { shared, payload: Vec::new(), memo, ring, eras: BTreeMap::new(), inbox, notices }
     }
 
     /// Has all the entries so far flushed. One [`Notice::Flushed`] follows each call, in order.
@@ -67,6 +70,9 @@ impl Journal for LogWriter {
         if ballot.has_recovered() {
             self.shared.memo.promise();
         }
+        if ballot.era() > 0 {
+            self.eras.insert(cell, ballot.era());
+        }
         LogEntry::Ballot(*ballot).encode(cell, &mut self.payload);
     }
 
@@ -78,6 +84,7 @@ impl Journal for LogWriter {
         if self.memo.is_replaced() {
             self.memo = self.shared.memo.current();
         }
-        self.memo.note(self.ring, cell.id, write, progress);
+        let era = self.eras.get(&cell.id).copied();
+        self.memo.note(self.ring, cell.id, write, progress, era);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use qgate_cell::{Ballot, CellId, CellKey, KeptKey, Progress, Restored};
-use qgate_chain::{Hash, Record, Summary, WriteRef};
+use qgate_chain::{Hash, Outcome, Record, Summary, WriteRef};
 use qgate_store::format::{self, Checkpoint, LogPosition};
 
 use crate::history::Entry;
@@ -38,6 +38,10 @@ pub(crate) struct Journal {
     /// The entries that the next flush will take.
     pub(crate) batch: Vec<u8>,
     pub(crate) notes: Notes,
+    /// The era of each cell's last ballot.
+    pub(crate) eras: BTreeMap<CellId, u64>,
+    /// The era of each cell's last note that a write wasn't sent. It's kept with the notes.
+    pub(crate) noted_eras: BTreeMap<CellId, u64>,
     /// The writes that a line has taken from the engine and not yet handed on or back.
     pub(crate) sending: Vec<WriteRef>,
 }
@@ -185,6 +189,7 @@ impl qgate_cell::Journal for Journal {
     }
 
     fn ballot(&mut self, cell: CellId, ballot: &Ballot) {
+        self.eras.insert(cell, ballot.era());
         format::LogEntry::Ballot(*ballot).encode(cell, &mut self.batch);
     }
 
@@ -206,6 +211,9 @@ impl qgate_cell::Journal for Journal {
         match owned {
             Progress::Sending => self.sending.push(write),
             _ => self.sending.retain(|&other| other != write),
+        }
+        if matches!(owned, Progress::Queued | Progress::Settled(Outcome::Dropped(_))) {
+            self.noted_eras.extend(self.eras.get(&cell).map(|&era| (cell, era)));
         }
         self.notes.insert((cell, write), owned);
     }

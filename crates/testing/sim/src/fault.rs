@@ -235,6 +235,13 @@ impl World {
         self.lose_data(node, span).disk.lose_log();
     }
 
+    /// Empties the disk of a node that has been killed. Its boot memo keeps its notes.
+    pub fn wipe_without_reboot(&mut self, node: NodeIndex) {
+        let machine = &mut self.machines[node];
+        (machine.disk, machine.boot) = (Disk::default(), self.env.rng.u64(..));
+        machine.has_lost_data = true;
+    }
+
     /// Copies a node's disk, for [`Fault::RollBack`].
     pub fn back_up(&mut self, node: NodeIndex) {
         let machine = &mut self.machines[node];

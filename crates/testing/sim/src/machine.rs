@@ -1,6 +1,8 @@
 //! A node's machine: what outlives its process.
 
-use qgate_cell::Identity;
+use std::collections::BTreeMap;
+
+use qgate_cell::{CellId, Identity};
 use qgate_chain::{Members, Record, WriteRef};
 
 use crate::clock::{Clock, Time, ms};
@@ -32,6 +34,7 @@ pub(crate) struct Machine {
     pub(crate) boot: u64,
     /// The boot memo's notes, while no process has them.
     pub(crate) notes: Notes,
+    noted_eras: BTreeMap<CellId, u64>,
     pub(crate) stalled_until: Time,
     /// Until then, its program isn't started.
     pub(crate) down_until: Time,
@@ -53,6 +56,7 @@ impl Machine {
             backups: Vec::new(),
             boot: env.rng.u64(..),
             notes: Notes::new(),
+            noted_eras: BTreeMap::new(),
             stalled_until: Time::ZERO,
             down_until: Time::ZERO,
             off_until: Time::ZERO,
@@ -85,6 +89,9 @@ impl Machine {
         for ((cell, write), progress) in &self.notes {
             restored[env.cell_number(*cell)].notes.push((*write, progress.clone()));
         }
+        for (&cell, &era) in &self.noted_eras {
+            restored[env.cell_number(cell)].noted_era = era;
+        }
         for (cell, found) in restored.iter().enumerate() {
             let (sealed, logged) = (found.base.len(), found.records.len());
             let damage = if found.damaged { ", damaged" } else { "" };
@@ -98,7 +105,8 @@ impl Machine {
         }
         let name = self.name.to_string();
         let identity = Identity { name, incarnation: env.rng.u64(..), boot: self.boot };
-        let journal = Journal { notes: std::mem::take(&mut self.notes), ..Journal::default() };
+        let (notes, noted_eras) = (std::mem::take(&mut self.notes), self.noted_eras.clone());
+        let journal = Journal { notes, noted_eras, ..Journal::default() };
         let caller = Caller { process: number, node, name: self.name, clock: self.clock };
         self.process = Some(Process::new(env, caller, identity, journal, restored, &self.roster));
         let first_seal = env.about(env.settings.seal_every);
@@ -114,6 +122,7 @@ impl Machine {
             (record.stop, record.stopped_at) = (Some(how), Some(env.now));
             process.record_counters(env);
             self.notes = std::mem::take(&mut process.engine.journal().notes);
+            self.noted_eras = std::mem::take(&mut process.engine.journal().noted_eras);
             self.disk.tear(&process.flushes.current.payload, &mut env.rng);
             for socket in process.sockets() {
                 env.disconnect(socket, if how == Stop::PowerCut { KEEPALIVE } else { Time::ZERO });
@@ -123,6 +132,7 @@ impl Machine {
             self.clock = Clock::boot(env.now, env.settings.wall_error, &mut env.rng);
             self.boot = env.rng.u64(..);
             self.notes.clear();
+            self.noted_eras.clear();
         }
     }
 

@@ -21,7 +21,7 @@ use crate::status::{LossNote, Status};
 /// The bits of a term below its era. Terms stay under 2^53, which JSON readers hold exactly.
 const ERA_SHIFT: u32 = 20;
 
-pub(super) fn era_of(term: u64) -> u64 {
+pub(crate) fn era_of(term: u64) -> u64 {
     term >> ERA_SHIFT
 }
 

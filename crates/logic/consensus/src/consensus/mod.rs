@@ -24,6 +24,7 @@ use qgate_prefetch::{prefetch, prefetch_all, prefetch_end};
 
 pub use self::entries::Entry;
 pub use self::log::Log;
+pub(crate) use self::loss::era_of;
 use self::recovery::Recovery;
 use self::replication::{Downstream, Upstream};
 use self::storage::Storage;
@@ -59,7 +60,7 @@ pub struct Consensus {
     recovered_at: Instant,
     /// An operator has agreed to go on without records that may be lost.
     accepts_loss: bool,
-    /// The latest [era](loss) that a peer has been heard in.
+    /// The latest [era](loss) that a peer has been heard in, or that the boot memo knows of.
     era_heard: u64,
     /// The cell has had a chain, whatever its disks hold.
     has_run: bool,
@@ -151,7 +152,7 @@ impl Consensus {
             timeouts: 0,
             recovered_at: host.instant(),
             accepts_loss: false,
-            era_heard: 0,
+            era_heard: restored.noted_era,
             has_run: false,
             is_leaving: false,
             changes: VecDeque::new(),
@@ -178,7 +179,7 @@ impl Consensus {
     /// Takes a peer's newest status.
     pub fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
         self.peers[peer].status = Some(status);
-        self.era_heard = self.era_heard.max(loss::era_of(status.term));
+        self.era_heard = self.era_heard.max(era_of(status.term));
         self.heed_recovery_ids(host, peer, &status);
         if self.member(peer).is_some() {
             self.observe_term(host, status.term);

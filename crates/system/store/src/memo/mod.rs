@@ -201,15 +201,16 @@ impl Memo {
         cell: CellId,
         write: WriteRef,
         progress: Progress<&[u8]>,
+        era: Option<u64>,
     ) {
-        self.ring(ring).push(cell, write, progress);
+        self.ring(ring).push(cell, write, progress, era);
     }
 
     /// Only the writer that appended a write makes notes on it, so no two rings disagree.
     pub(crate) fn notes(&self) -> MemoNotes {
         let mut notes = MemoNotes::new();
         (0..self.rings()).for_each(|ring| self.ring(ring).add_newest(&mut notes));
-        notes.values_mut().for_each(|notes| notes.sort_unstable_by_key(|note| note.0));
+        notes.values_mut().for_each(|cell| cell.writes.sort_unstable_by_key(|note| note.0));
         notes
     }
 

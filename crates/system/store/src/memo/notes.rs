@@ -7,10 +7,17 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use qgate_cell::{CellId, Progress};
 use qgate_chain::{Answer, DropReason, Outcome, WriteRef};
 
-/// The newest note on each write, by cell.
-pub(crate) type MemoNotes = HashMap<CellId, Vec<(WriteRef, Progress)>>;
+pub(crate) type MemoNotes = HashMap<CellId, CellNotes>;
 
-/// The cell, index, tag and progress, then the answer's bytes.
+#[derive(Default)]
+pub(crate) struct CellNotes {
+    /// The newest note on each write.
+    pub(crate) writes: Vec<(WriteRef, Progress)>,
+    /// The latest era among those that say that a write wasn't sent.
+    pub(crate) era: u64,
+}
+
+/// The cell, index, tag and progress, then the answer's bytes or the era.
 const NOTE_WORDS: usize = 8;
 const ANSWER_BYTES_MAX: usize = 32;
 /// At three notes a write, 100 ms of a leader that takes 100,000 writes a second.
@@ -25,12 +32,20 @@ pub(super) struct Ring<'a> {
 }
 
 impl Ring<'_> {
-    pub(super) fn push(&self, cell: CellId, write: WriteRef, progress: Progress<&[u8]>) {
+    pub(super) fn push(
+        &self,
+        cell: CellId,
+        write: WriteRef,
+        progress: Progress<&[u8]>,
+        era: Option<u64>,
+    ) {
         let (code, answer) = pack(progress);
+        let era = era.filter(|_| matches!(code as u8, QUEUED | DROPPED));
+        let code = if era.is_some() { code | HAS_ERA } else { code };
         let answer = answer
             .chunks(size_of::<u64>())
             .map(|chunk| chunk.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)));
-        let values = [cell.0, write.index, write.tag, code].into_iter().chain(answer);
+        let values = [cell.0, write.index, write.tag, code].into_iter().chain(era).chain(answer);
         let count = self.count.load(Acquire);
         values.zip(self.slot(count)).for_each(|(value, word)| word.store(value, Release));
         self.count.store(count + 1, Release);
@@ -51,7 +66,11 @@ impl Ring<'_> {
         }
         for ((cell, write), (code, answer)) in newest {
             let progress = unpack(code, answer.map(u64::to_le_bytes).as_flattened());
-            notes.entry(cell).or_default().extend(progress.map(|progress| (write, progress)));
+            let notes = notes.entry(cell).or_default();
+            notes.writes.extend(progress.map(|progress| (write, progress)));
+            if code & HAS_ERA != 0 {
+                notes.era = notes.era.max(answer[0]);
+            }
         }
     }
 
@@ -67,6 +86,7 @@ const DROPPED: u8 = 4;
 const ECHOED: u8 = 5;
 const ANSWERED: u8 = 6;
 const ANSWER_UNKNOWN: u8 = 7;
+const HAS_ERA: u64 = 1 << 16;
 
 /// A word with the kind, the reason or the answer's length, and the wait; and the answer's bytes.
 fn pack(progress: Progress<&[u8]>) -> (u64, &[u8]) {

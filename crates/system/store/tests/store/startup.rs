@@ -296,6 +296,22 @@ fn a_memo_that_is_deleted_under_a_running_node_comes_back() {
 }
 
 #[test]
+fn the_memo_knows_the_era_of_its_notes_when_the_disk_is_lost() {
+    let (machine, id) = (Machine::new("a"), CellId::of("c"));
+    // A ballot's first field is its term.
+    let mut bytes = postcard::to_extend(&(7u64 << 20), Vec::new()).unwrap();
+    bytes.extend(&postcard::to_extend(&Ballot::default(), Vec::new()).unwrap()[1..]);
+    let mut node = machine.start();
+    node.log.ballot(id, &postcard::from_bytes(&bytes).unwrap());
+    let write = WriteRef { index: 5, tag: 1 };
+    node.log.note(qgate_cell::CellKey { id, ..Default::default() }, write, Progress::Queued);
+    drop(node);
+    fs::remove_dir_all(machine.data()).unwrap();
+    let restored = machine.start().restore("c");
+    assert_eq!((restored.notes, restored.noted_era), (vec![(write, Progress::Queued)], 7));
+}
+
+#[test]
 fn a_memo_that_others_could_write_is_refused() {
     let (machine, _) = killed_with(&[]);
     let memo = files_in(&machine.memo_dir()).remove(0);

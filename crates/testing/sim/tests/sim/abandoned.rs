@@ -95,3 +95,22 @@ fn abandoned_chain_is_known_by_its_hashes_though_its_term_is_higher() {
         assert!(forwards(&mut world, B));
     });
 }
+
+#[test]
+fn loss_long_ago_does_not_make_a_wiped_node_doubt_its_boot_memo() {
+    on_one_cell(|mut world| {
+        [B, C].into_iter().for_each(|node| world.inject(Fault::Wipe(node), ms(10)));
+        world.run_for(ms(500));
+        world.accept_loss();
+        assert!(world.run_until(ms(10_000), |it| it.is_writable() && it.leader(0) == Some(A)));
+        world.run_for(ms(100));
+        // A's write reaches both peers, but A never hears so, and never sends it.
+        [B, C].into_iter().for_each(|node| world.inject(Fault::CutOneWay(node, A), ms(10)));
+        let request = world.write(A, 0).unwrap();
+        world.run_for(ms(5));
+        world.inject(Fault::Kill(A, Moment::Now), ms(300));
+        world.run_for(ms(200));
+        world.wipe_without_reboot(A);
+        assert_eq!(outcomes(&world.finish(), request).last(), Some(&"dropped"));
+    });
+}
