@@ -13,6 +13,16 @@ const LARGE_BYTES: usize = 64 << 10;
 
 pub(crate) struct BySize;
 
+/// Has the C library give its largest blocks back as they are freed. It would otherwise keep ever
+/// larger ones for each thread, and a node's searches would add up though none outgrew the budget.
+pub(crate) fn give_back_huge_blocks() {
+    #[cfg(target_env = "gnu")]
+    for (limit, bytes) in [(libc::M_MMAP_THRESHOLD, 1 << 20), (libc::M_TRIM_THRESHOLD, 1 << 20)] {
+        // SAFETY: this takes no pointer, and locks the allocator itself.
+        unsafe { libc::mallopt(limit, bytes) };
+    }
+}
+
 fn is_large(size: usize) -> bool {
     size > LARGE_BYTES
 }
@@ -71,6 +81,18 @@ unsafe impl GlobalAlloc for BySize {
 #[cfg(test)]
 mod tests {
     use super::LARGE_BYTES;
+
+    #[test]
+    #[cfg(target_env = "gnu")]
+    fn a_huge_block_gets_a_mapping_of_its_own_even_after_another_was_freed() {
+        const BYTES: usize = 20 << 20;
+        super::give_back_huge_blocks();
+        for _ in 0..2 {
+            let _block = std::hint::black_box(Vec::<u8>::with_capacity(BYTES));
+            // SAFETY: this only reads the allocator's counts.
+            assert!(unsafe { libc::mallinfo2() }.hblkhd >= BYTES);
+        }
+    }
 
     #[test]
     fn a_buffer_keeps_its_bytes_as_it_moves_between_the_allocators() {

@@ -23,6 +23,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { plant, node, data, loops }: Args) -> anyhow::Result<ExitCode> {
+    crate::allocator::give_back_huge_blocks();
     qgate_node::run(qgate_node::Options { plant, node, data, loops })?;
     Ok(ExitCode::SUCCESS)
 }
