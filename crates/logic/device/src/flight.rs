@@ -35,6 +35,8 @@ pub(crate) struct Flight<Q: RequestSource> {
     pub(crate) was_ack_delayed: bool,
     /// The last time that it was seen unacknowledged on a path that passed nothing.
     pub(crate) stalled_at: Option<Instant>,
+    /// The last time that it was seen unacknowledged, and the device's habits didn't explain that.
+    pub(crate) missing_at: Instant,
     /// Whether no answer is expected.
     pub(crate) is_broadcast: bool,
     /// Whether a serial adapter has sent its bytes back.
@@ -99,7 +101,7 @@ impl<Q: RequestSource> Flight<Q> {
     pub(crate) fn finish_arrived(self, step: &mut Step<'_, Q>, answer: Option<&[u8]>) {
         if let Job::Write(permit, _) = &self.job {
             let due_at = permit.deadline() + step.queue.timing_of(step.key).wire_margin();
-            let missing_at = self.stalled_at.unwrap_or_default().max(self.sent_at);
+            let missing_at = self.missing_at.max(self.sent_at);
             if missing_at > due_at {
                 step.queue.handle_late(step.now, step.key, permit, missing_at.since(due_at));
             }

@@ -238,7 +238,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         });
         if flight.stalled_at.is_none() {
             let (was_slow, speed) = (device.speed.is_slow(), &mut device.speed);
-            speed.note_answer(now, took);
+            speed.note_answer(now, took, job.is_write());
             speed.note_acknowledgement(took, flight.was_ack_delayed, job.is_write());
             if was_slow || speed.is_slow() {
                 step.queue.handle_answer_time(step.key, speed.answer_time());

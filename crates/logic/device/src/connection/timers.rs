@@ -183,6 +183,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         for flight in self.flights.iter_mut().filter(|it| it.bytes.end > self.stream.acknowledged) {
             flight.was_ack_delayed |= is_the_devices && now >= flight.sent_at + ACK_DELAY_USUAL;
             flight.stalled_at = is_stalled.then_some(now).or(flight.stalled_at);
+            if is_stalled || !flight.is_broadcast && device.speed.acknowledges_writes_at_once() {
+                flight.missing_at = now;
+            }
         }
     }
 

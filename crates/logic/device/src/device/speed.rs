@@ -11,6 +11,10 @@ const SLOW_ANSWER: Duration = ACK_POLL;
 /// Each answer adds how many times it took [`SLOW_ANSWER`], up to this, or takes one away. A
 /// device is slow from when the sum passes this until it is back at zero.
 const SLOWNESS_STEP_MAX: u32 = 4;
+/// Each answer within this time adds one to a device's quickness, and each other takes two away.
+const QUICK_ANSWER: Duration = ACK_POLL.saturating_mul(2);
+const QUICK_FROM: u8 = 2;
+const QUICKNESS_MAX: u8 = 16;
 
 #[derive(Default)]
 pub(crate) struct Speed {
@@ -24,6 +28,8 @@ pub(crate) struct Speed {
     latest_at: Instant,
     answers: u64,
     slowness: Slowness,
+    /// That of its reads, and of its writes once it has answered one.
+    quickness: (u8, Option<u8>),
 }
 
 struct Slowness {
@@ -40,9 +46,16 @@ impl Default for Slowness {
 }
 
 impl Speed {
-    pub(crate) fn note_answer(&mut self, now: Instant, took: Duration) {
+    pub(crate) fn note_answer(&mut self, now: Instant, took: Duration, was_write: bool) {
         self.answers += 1;
         if now - took >= self.latest_at {
+            let (reads, writes) = &mut self.quickness;
+            let quickness =
+                if was_write { writes.get_or_insert(QUICK_FROM.min(*reads)) } else { reads };
+            *quickness = match took < QUICK_ANSWER {
+                true => (*quickness + 1).min(QUICKNESS_MAX),
+                false => quickness.saturating_sub(2),
+            };
             (self.latest, self.latest_at) = ([took, self.latest[0]], now);
         }
 
@@ -88,6 +101,11 @@ impl Speed {
     /// Whether it answers requests of this kind so soon that half the usual wait is a sign of trouble.
     pub(crate) fn is_prompt(&self, is_write: bool) -> bool {
         self.answer_times[usize::from(is_write)].is_some_and(|it| it < ACK_DELAY_USUAL / 4)
+    }
+
+    /// Whether it mostly answers writes at once, so that a missing acknowledgement isn't its habit.
+    pub(crate) fn acknowledges_writes_at_once(&self) -> bool {
+        self.quickness.1.unwrap_or(self.quickness.0) >= QUICK_FROM
     }
 
     /// How long to wait for an answer that is unlikely to come.

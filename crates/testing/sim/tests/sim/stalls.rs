@@ -64,6 +64,21 @@ fn write_that_comes_out_of_a_stall_late_is_marked() {
     }
 }
 
+/// It leaves after 38 ms, so neither stall holds it for long enough that a ping would show that.
+#[test]
+fn write_that_a_short_stall_makes_late_at_a_quick_device_is_marked() {
+    for (span_ms, marks) in [(47, 0), (56, 1)] {
+        on_one_cell(|mut world| {
+            (0..4).for_each(|_| assert!(forwards(&mut world, A)));
+            [B, C].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), ms(38)));
+            world.write(A, 0);
+            world.inject(Fault::StallSide(0), ms(span_ms));
+            let is_mark = |(_, record): &_| matches!(record, Record::Late { .. });
+            assert_eq!(records(&passes(world)).filter(is_mark).count(), marks);
+        });
+    }
+}
+
 /// The slow answer makes the line wait longer before it pings, so the first stall ends unnoticed.
 #[test]
 fn stall_that_went_unnoticed_does_not_hide_the_next() {
