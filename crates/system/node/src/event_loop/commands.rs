@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
-use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now, WriteSource};
+use qgate_cell::{
+    CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now, Timing, WriteSource,
+};
 use qgate_chain::{Members, Topic};
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
@@ -113,6 +115,8 @@ impl EventLoop {
                 }));
             }
         }
+        let deadlines = controllers.values().map(|it| setup.plant.deadline_of(it));
+        self.sleep_max = deadlines.min().map_or(Duration::MAX, |it| Timing::new(it).beat());
         self.stations.set_ports(ports)?;
         self.addresses.set_cells(&mut self.engine, now, cells.iter().map(|plan| &plan.cell));
         // Lines go before their cells, so that they can hand back what they have in flight.

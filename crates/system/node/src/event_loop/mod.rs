@@ -63,6 +63,8 @@ pub(crate) struct EventLoop {
     class: Class,
     /// `epoll` has reported everything that happened before this.
     quiet_at: Now,
+    /// Requests may be dated from before a sleep, so each is short beside every controller's deadline.
+    sleep_max: Duration,
     /// The next turn starts no earlier, unless this one leaves work undone.
     rests_until: Instant,
     /// The most requests that were left ready for a controller which had just answered.
@@ -133,6 +135,7 @@ impl EventLoop {
             inbox,
             cells: BTreeMap::new(),
             leave_by: None,
+            sleep_max: Duration::MAX,
             paths: Arc::default(),
             poll,
         };

@@ -24,7 +24,7 @@ impl EventLoop {
         if !(self.lines.is_behind() || reads && self.stations.is_behind()) {
             has_rested = self.rest()?;
             if !(self.has_events || reads && self.stations.has_input()) {
-                sleep = self.wake_at().since(clock::instant());
+                sleep = self.wake_at().since(clock::instant()).min(self.sleep_max);
             }
         }
         self.await_sockets(sleep)?;
