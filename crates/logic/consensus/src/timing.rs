@@ -79,7 +79,12 @@ impl Timing {
         round_trip.min(self.deadline / 2).saturating_sub(self.wire_margin())
     }
 
-    /// How long after its arrival a write waits for its connection's earlier polls.
+    /// How long after its arrival a write waits for its connection's earlier polls of other registers.
+    pub fn wait_for_other_polls(&self) -> Duration {
+        self.deadline / 10
+    }
+
+    /// The same, for those of its own registers.
     pub fn wait_for_polls(&self) -> Duration {
         self.cutoff() * 3 / 5
     }

@@ -2,7 +2,7 @@
 
 use qgate_sim::{Fault, Settings, World, ms};
 
-use crate::{A, B, lost_writes, passes, plant};
+use crate::{A, B, C, lost_writes, passes, plant};
 
 /// Each flush of `A` takes too long for a vote, and too little for a stall.
 fn drag_the_disk(world: &mut World, rounds: usize) {
@@ -25,5 +25,23 @@ fn the_lead_stays_away_from_a_disk_that_is_too_slow_for_an_election_until_it_rec
         world.send_stations_home();
         assert!(world.run_until(ms(5_000), |world| world.leader(0) == Some(A)));
         assert_eq!(lost_writes(&passes(world), A), [0; 0]);
+    }
+}
+
+#[test]
+fn no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing() {
+    for (seed, node) in (0..).zip([A, B, C]) {
+        let mut world = plant(Settings::default(), seed);
+        [B, C].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), ms(1_000)));
+        let mut polls = Vec::new();
+        for _ in 0..40 {
+            let write = world.write(node, 0).unwrap();
+            polls.extend(world.follow(write, &[3, 0, 0, 0, 20]));
+            world.write(node, 0);
+            world.run_for(ms(20));
+        }
+        let history = passes(world);
+        polls.retain(|&poll| history.requests[poll].answer().is_none());
+        assert_eq!(polls, [0; 0], "on node {node}");
     }
 }

@@ -194,8 +194,8 @@ impl Ingress {
         controllers: &Controllers,
     ) -> Option<Local> {
         loop {
-            while let Some((connection, sequence)) = self.relay.poll_ended() {
-                self.order.end_write(connection, sequence);
+            while let Some((write, has_run)) = self.relay.poll_ended() {
+                self.order.end_write(&host.polls, write, has_run);
             }
             let (now, route, sequence) = (host.instant(), self.route(), self.relay.next_sequence());
             match self.order.next(&mut host.polls, now, route.has_leader(), sequence) {

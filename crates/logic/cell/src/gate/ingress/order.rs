@@ -1,10 +1,12 @@
 //! Keeps each station connection's requests in order, on the node where they arrive.
 //!
 //! - A poll waits until its connection's earlier writes have ended. Once such a write is past its
-//!   deadline with no answer, only polls of its registers go on waiting, until it has timed out.
-//! - A write waits briefly for its connection's earlier polls of its registers. It then gives them
-//!   up, since their answers might show its effect. One that can't be forwarded gives up none,
-//!   and no poll that came while the node had no quorum is given up.
+//!   deadline with no answer, only polls of its registers go on waiting, until it has timed out and
+//!   is out of transit.
+//! - A write waits briefly for its connection's earlier polls, and longer for those of its registers.
+//!   If it passes one of those, the poll's answer might show its effect. So that poll waits, and is
+//!   given up unless the write is dropped. It then goes first, if no earlier write keeps it back.
+//!   No write passes a poll that came while the node had no quorum.
 //! - Writes never pass each other, and neither do polls.
 //!
 //! A request that is *released* can then go to any leader, which needs to know nothing of this.
@@ -21,7 +23,7 @@ use crate::config::ControllerConfig;
 use crate::request::{Access, Pdu, Request, Ticket};
 use crate::slab::{Handle, OpenPoll, Pending, Slab};
 
-/// Requests of one cell that are kept here at a time.
+/// Past this many requests of one cell, a connection gets only its share of room for polls.
 const REQUESTS_MAX: usize = 1 << 13;
 
 pub(super) struct ConnectionOrder {
@@ -35,7 +37,7 @@ pub(super) struct ConnectionOrder {
     len: usize,
     /// Time alone releases or ends nothing before this.
     due_at: Instant,
-    /// No write gives up a poll with this turn or an earlier one.
+    /// No write passes a poll of its registers with this turn or an earlier one.
     spared: Turn,
 }
 
@@ -59,6 +61,10 @@ struct ConnectionState {
     waiting: InlineFifo<WaitingWrite, 1>,
     released: InlineFifo<ReleasedWrite, 1>,
     is_ready: bool,
+    /// The turns of the polls whose answers might show a later write's effect.
+    spoilt: Vec<Turn>,
+    /// The polls before this turn have waited for a later write in vain.
+    spared: Turn,
     /// No poll times out before this. One that waits in a pipeline which moves isn't abandoned.
     patient_until: Option<Instant>,
 }
@@ -69,6 +75,8 @@ pub(super) struct WaitingWrite {
     pub(super) access: Access,
     /// When the gate took it.
     pub(super) since: Instant,
+    /// Until when it waits for earlier polls of other registers, and of its own.
+    polite_until: Instant,
     patient_until: Instant,
     cutoff: Instant,
     effect: Effect,
@@ -78,6 +86,8 @@ pub(super) struct WaitingWrite {
 struct ReleasedWrite {
     sequence: u64,
     effect: Effect,
+    /// Whether it may be forwarded ahead of an earlier poll of its registers.
+    has_passed: bool,
 }
 
 /// What a write may change, and until when.
@@ -125,11 +135,15 @@ impl ConnectionOrder {
         request: &Request<'_>,
         controller: &ControllerConfig,
     ) -> bool {
-        if self.len >= REQUESTS_MAX {
+        let Request { ticket, station, pdu, .. } = *request;
+        if self.len >= REQUESTS_MAX
+            && let Some(at) = self.place_of(ticket.connection)
+            && self.connections[at].polls.len() >= REQUESTS_MAX / self.ids.len()
+        {
             return false;
         }
-        let (Request { ticket, station, pdu, .. }, reply_by) =
-            (*request, request.reply_by(controller));
+        // It has one timeout for its turn, and another for the answer.
+        let reply_by = request.reply_by(controller) + controller.timeout;
         let handle = polls.insert(OpenPoll {
             ticket,
             slot: request.controller.slot,
@@ -137,7 +151,7 @@ impl ConnectionOrder {
             pdu: Pdu::from_slice(pdu),
             span: Span::read_by(pdu),
             reply_by,
-            timeout: controller.timeout,
+            timeout: 2 * controller.timeout,
         });
         self.due_at = self.due_at.min(reply_by);
         self.add_to(ticket.connection).polls.push_back((turn, handle));
@@ -159,20 +173,34 @@ impl ConnectionOrder {
             unit: ticket.unit,
             span: Span::changed_by(request.pdu),
             deadline: arrival + controller.deadline,
-            times_out_at: request.reply_by(controller),
+            times_out_at: arrival
+                + controller.deadline
+                + controller.timeout.max(controller.transit_max),
         };
+        let polite_until = arrival + controller.timing().wait_for_other_polls();
         let patient_until = arrival + controller.timing().wait_for_polls();
         let cutoff = arrival + controller.timing().cutoff();
-        let write = WaitingWrite { handle, access, since, patient_until, cutoff, effect };
+        let write =
+            WaitingWrite { handle, access, since, polite_until, patient_until, cutoff, effect };
         self.add_to(ticket.connection).waiting.push_back(write);
     }
 
-    /// Notes that a released write has been answered, or will never reach its controller.
-    pub(super) fn end_write(&mut self, id: u64, sequence: u64) {
+    /// Notes that a released write has been carried out, or will never reach its controller.
+    pub(super) fn end_write(
+        &mut self,
+        polls: &Slab<OpenPoll>,
+        (id, sequence): (u64, u64),
+        has_run: bool,
+    ) {
         let Some(at) = self.place_of(id) else { return };
-        let released = &mut self.connections[at].released;
-        if let Ok(place) = released.binary_search_by_key(&sequence, |it| it.sequence) {
-            released.remove(place);
+        let connection = &mut self.connections[at];
+        if let Ok(place) = connection.released.binary_search_by_key(&sequence, |it| it.sequence) {
+            let write = connection.released.remove(place);
+            if write.has_passed && has_run {
+                connection.spoil_passed(polls, &write);
+            } else if write.has_passed {
+                connection.spared = connection.spared.max(write.effect.turn);
+            }
             self.follow_ending(at);
         }
     }
@@ -188,6 +216,13 @@ impl ConnectionOrder {
         let connection = &mut self.connections[at];
         let released = &connection.polls[..connection.polls_released];
         let place = released.binary_search_by_key(&turn, |&(turn, _)| turn).ok()?;
+        if connection.spoilt.contains(&turn)
+            || connection.is_passed(turn, &polls[released[place].1])
+        {
+            connection.spoilt.push(turn);
+            self.list(at);
+            return None;
+        }
         let poll = connection.remove_poll(polls, place);
         if let Some(now) = answered_at {
             // The polls behind one that was prompt have that long anyway.
@@ -243,7 +278,9 @@ impl ConnectionOrder {
     pub(super) fn tidy(&mut self, now: Instant) {
         for at in (0..self.connections.len()).rev() {
             let connection = &mut self.connections[at];
-            connection.released.retain(|write| now < write.effect.times_out_at);
+            let first_poll = connection.polls.first().map_or(Turn::MAX, |&(turn, _)| turn);
+            let is_needed = |it: &ReleasedWrite| it.has_passed && first_poll < it.effect.turn;
+            connection.released.retain(|write| now < write.effect.times_out_at || is_needed(write));
             connection.patient_until.take_if(|until| *until <= now);
             self.forget_if_idle(at);
         }
@@ -282,8 +319,8 @@ impl ConnectionOrder {
     }
 
     fn follow_ending(&mut self, at: usize) {
-        let ConnectionState { polls, polls_released, waiting, .. } = &self.connections[at];
-        if *polls_released < polls.len() || !waiting.is_empty() {
+        let ConnectionState { polls, polls_released, waiting, spoilt, .. } = &self.connections[at];
+        if *polls_released < polls.len() || !waiting.is_empty() || !spoilt.is_empty() {
             self.list(at);
         } else {
             self.forget_if_idle(at);
@@ -314,6 +351,11 @@ impl ConnectionState {
             *due_at = if now < time { time.min(*due_at) } else { *due_at };
             time <= now
         };
+        while let Some(turn) = self.spoilt.pop() {
+            if let Ok(place) = self.polls.binary_search_by_key(&turn, |&(turn, _)| turn) {
+                return Some(Release::GivenUp(self.remove_poll(polls, place).ticket));
+            }
+        }
         if let Some(&(_, first)) = self.polls.first()
             && has_come(polls[first].reply_by.max(self.patient_until.unwrap_or_default()))
         {
@@ -321,28 +363,59 @@ impl ConnectionState {
         }
         if let Some(&(turn, handle)) = self.polls.get(self.polls_released)
             && self.waiting.first().is_none_or(|write| write.effect.turn > turn)
-            && (self.released.iter().take_while(|write| write.effect.turn < turn))
-                .all(|write| has_come(write.effect.keeps_back_until(&polls[handle])))
+            && self.released.iter().all(|write| match write.effect.turn < turn {
+                true => has_come(write.effect.keeps_back_until(&polls[handle])),
+                false => {
+                    !write.has_passed(turn, &polls[handle]) || has_come(write.effect.times_out_at)
+                }
+            })
         {
+            if self.is_passed(turn, &polls[handle]) {
+                return Some(Release::GivenUp(self.remove_poll(polls, self.polls_released).ticket));
+            }
             self.polls_released += 1;
             return Some(Release::Poll(turn, handle));
         }
         let write = *self.waiting.first()?;
-        let mut earlier = self.polls.iter().take_while(|&&(turn, _)| turn < write.effect.turn);
-        if write.access == Access::Write
-            && let Some(place) = earlier.position(|&(_, it)| write.effect.shows_in(&polls[it]))
-            && !has_come(write.cutoff)
-        {
-            return (self.polls[place].0 > spared && has_come(write.patient_until))
-                .then(|| Release::GivenUp(self.remove_poll(polls, place).ticket));
+        let earlier = self.polls.iter().take_while(|&&(turn, _)| turn < write.effect.turn);
+        let mut has_passed = false;
+        if write.access == Access::Write && earlier.clone().next().is_some() {
+            match earlier.clone().find(|&&(_, it)| write.effect.shows_in(&polls[it])) {
+                None if !has_come(write.polite_until) => return None,
+                // After its cutoff it can only be dropped.
+                Some(&(turn, _)) if !has_come(write.cutoff) => {
+                    let is_free = self.released.first().is_none_or(|it| it.effect.turn > turn);
+                    let is_spared = turn <= spared || turn < self.spared && is_free;
+                    if is_spared || !has_come(write.patient_until) {
+                        return None;
+                    }
+                    has_passed = true;
+                }
+                _ => {}
+            }
         }
-        self.released.push_back(ReleasedWrite { sequence, effect: write.effect });
+        self.released.push_back(ReleasedWrite { sequence, effect: write.effect, has_passed });
         Some(Release::Write(self.waiting.remove(0)))
+    }
+
+    fn is_passed(&self, turn: Turn, poll: &OpenPoll) -> bool {
+        self.released.iter().any(|write| write.has_passed(turn, poll))
+    }
+
+    fn spoil_passed(&mut self, polls: &Slab<OpenPoll>, write: &ReleasedWrite) {
+        let passed = self.polls.iter().filter(|&&(turn, it)| write.has_passed(turn, &polls[it]));
+        self.spoilt.extend(passed.map(|&(turn, _)| turn));
     }
 
     fn remove_poll(&mut self, polls: &mut Slab<OpenPoll>, place: usize) -> OpenPoll {
         self.polls_released -= usize::from(place < self.polls_released);
         polls.remove(self.polls.remove(place).1)
+    }
+}
+
+impl ReleasedWrite {
+    fn has_passed(&self, turn: Turn, poll: &OpenPoll) -> bool {
+        self.has_passed && turn < self.effect.turn && self.effect.shows_in(poll)
     }
 }
 

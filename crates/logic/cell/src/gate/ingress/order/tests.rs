@@ -19,6 +19,8 @@ struct Rig {
     records: Slab<Pending>,
     now: Instant,
     has_leader: bool,
+    connection: u64,
+    controller: ControllerConfig,
     turn: u16,
     sequence: u64,
 }
@@ -31,6 +33,8 @@ impl Rig {
             records: Slab::default(),
             now: Instant(0),
             has_leader: true,
+            connection: 7,
+            controller: ControllerConfig::example(),
             turn: 0,
             sequence: 100,
         };
@@ -39,10 +43,14 @@ impl Rig {
     }
 
     fn push(&mut self, pdu: &[u8]) {
+        assert!(self.offer(pdu));
+    }
+
+    fn offer(&mut self, pdu: &[u8]) -> bool {
         self.turn += 1;
         let request = Request {
             ticket: Ticket {
-                connection: 7,
+                connection: self.connection,
                 number: 0,
                 transaction: self.turn,
                 unit: 1,
@@ -61,14 +69,19 @@ impl Rig {
             epoch: None,
             pdu,
         };
-        let controller = ControllerConfig::example();
+        let controller = self.controller.clone();
         let turn = self.turn.into();
         if pdu[0] == 3 {
-            return assert!(self.order.push_poll(&mut self.polls, turn, &request, &controller));
+            return self.order.push_poll(&mut self.polls, turn, &request, &controller);
         }
         let write = Pending { ticket: Some(request.ticket), ..Pending::note(Body::new()) };
         let write = (turn, self.records.insert(write));
         self.order.push_write(write, Access::Write, &request, self.now, &controller);
+        true
+    }
+
+    fn end_write(&mut self, sequence: u64, has_run: bool) {
+        self.order.end_write(&self.polls, (7, sequence), has_run);
     }
 
     fn end_poll(&mut self, turn: Turn, answered_at: Option<Instant>) -> bool {
@@ -103,9 +116,9 @@ impl Rig {
 fn a_poll_waits_for_every_earlier_write_whatever_it_reads() {
     let mut rig = Rig::with(&[WRITE, WRITE, OTHER_BLOCK]);
     assert_eq!(rig.released(), [1, 2]);
-    rig.order.end_write(7, 101);
+    rig.end_write(101, true);
     assert_eq!(rig.released(), [0; 0]);
-    rig.order.end_write(7, 100);
+    rig.end_write(100, true);
     assert_eq!(rig.released(), [3]);
 }
 
@@ -120,25 +133,76 @@ fn behind_a_held_write_only_polls_of_its_registers_wait_until_it_has_timed_out()
 }
 
 #[test]
-fn a_write_waits_only_for_polls_of_its_registers_and_no_write_passes_it() {
+fn a_write_waits_a_tenth_of_its_deadline_for_polls_of_other_registers() {
     let mut rig = Rig::with(&[OTHER_BLOCK, BLOCK, WRITE, [6, 0, 99, 0, 1]]);
     assert_eq!(rig.released(), [1, 2]);
     assert!(rig.end_poll(2, None));
-    assert_eq!(rig.released(), [3, 4]);
+    assert_eq!(rig.released(), [0; 0]);
+    assert_eq!((rig.wait(), rig.released()), (5 * MS, vec![3, 4]));
 }
 
 #[test]
 fn a_write_short_of_time_gives_up_the_polls_of_its_registers_and_their_answers() {
     let mut rig = Rig::with(&[BLOCK, OTHER_BLOCK, WRITE]);
     assert_eq!(rig.released(), [1, 2]);
-    assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![-1, 3]));
-    assert!(!rig.end_poll(1, None) && rig.end_poll(2, None));
+    assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![3]));
+    assert!(!rig.end_poll(1, Some(rig.now)) && rig.end_poll(2, None));
+    assert_eq!(rig.released(), [-1]);
     assert!(rig.order.is_idle());
 }
 
 #[test]
+fn a_poll_that_a_write_has_passed_is_given_up_only_if_that_write_has_run() {
+    for (has_run, expected) in [(true, vec![-2, 4]), (false, vec![2])] {
+        let mut rig = Rig::with(&[WRITE, BLOCK, WRITE]);
+        assert_eq!(rig.released(), [1]);
+        assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![3]));
+        rig.end_write(100, false);
+        assert_eq!(rig.released(), [0; 0]);
+        rig.push(&WRITE);
+        rig.now = rig.now + 30 * MS;
+        rig.end_write(101, has_run);
+        assert_eq!(rig.released(), expected);
+    }
+}
+
+#[test]
+fn a_poll_that_a_write_of_unknown_fate_has_passed_is_never_sent() {
+    let mut rig = Rig::with(&[WRITE, BLOCK, WRITE]);
+    assert_eq!(rig.released(), [1]);
+    assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![3]));
+    assert_eq!((rig.wait(), rig.released()), (45 * MS, vec![]));
+    assert_eq!((rig.wait(), rig.released()), (1050 * MS, vec![-2]));
+}
+
+#[test]
+fn a_read_back_waits_for_as_long_as_its_write_may_be_in_transit() {
+    let mut rig = Rig::with(&[]);
+    rig.controller.timeout = 600 * MS;
+    [WRITE, BLOCK].iter().for_each(|pdu| rig.push(pdu));
+    assert_eq!(rig.released(), [1]);
+    assert_eq!((rig.wait(), rig.released()), (1050 * MS, vec![2]));
+}
+
+#[test]
+fn a_poll_has_one_timeout_for_its_turn_and_another_for_its_answer() {
+    let mut rig = Rig::with(&[BLOCK]);
+    assert_eq!(rig.released(), [1]);
+    assert_eq!((rig.wait(), rig.released()), (2050 * MS, vec![-1]));
+}
+
+#[test]
+fn a_connection_that_floods_leaves_room_for_another() {
+    let mut rig = Rig::with(&vec![BLOCK; REQUESTS_MAX]);
+    rig.connection = 8;
+    (0..100).for_each(|_| rig.push(&BLOCK));
+    rig.connection = 7;
+    assert!(!rig.offer(&BLOCK));
+}
+
+#[test]
 fn a_poll_that_a_write_has_passed_goes_again_on_a_new_route() {
-    let mut rig = Rig::with(&[OTHER_BLOCK, WRITE]);
+    let mut rig = Rig { now: Instant(0) + 5 * MS, ..Rig::with(&[OTHER_BLOCK, WRITE]) };
     assert_eq!(rig.released(), [1, 2]);
     rig.order.reroute();
     assert_eq!(rig.released(), [1]);
@@ -166,9 +230,10 @@ fn a_poll_that_came_without_a_quorum_is_not_given_up_even_once_that_is_back() {
 #[test]
 fn a_connection_is_forgotten_once_it_has_nothing_under_way() {
     let mut rig = Rig::with(&[OTHER_BLOCK, WRITE]);
-    assert_eq!(rig.released(), [1, 2]);
+    assert_eq!(rig.released(), [1]);
     assert!(rig.end_poll(1, Some(rig.now + MS)) && rig.order.ids.len() == 1);
-    rig.order.end_write(7, 100);
+    assert_eq!(rig.released(), [2]);
+    rig.end_write(100, true);
     assert_eq!((rig.order.ids.len(), rig.polls.len()), (0, 0));
 }
 
@@ -176,8 +241,8 @@ fn a_connection_is_forgotten_once_it_has_nothing_under_way() {
 fn a_poll_that_lay_unread_behind_a_moving_pipeline_is_not_given_up() {
     let mut rig = Rig::with(&[BLOCK]);
     assert_eq!(rig.released(), [1]);
-    assert!(rig.end_poll(1, Some(Instant(0) + 1000 * MS)));
+    assert!(rig.end_poll(1, Some(Instant(0) + 2000 * MS)));
     rig.push(&BLOCK);
-    rig.now = Instant(0) + 1100 * MS;
+    rig.now = Instant(0) + 2100 * MS;
     assert_eq!(rig.released(), [2]);
 }

@@ -86,7 +86,7 @@ impl Relay {
         if may_go {
             self.hand_over(host, ending, answer);
         } else {
-            self.ended.push((ending.ticket.connection, sequence));
+            self.ended.push(((ending.ticket.connection, sequence), true));
             self.give_silence(host, ending);
         }
     }
@@ -98,7 +98,7 @@ impl Relay {
         }
         // A broadcast never gets an answer, so it is over once it has been forwarded.
         if ending.ticket.unit == 0 && ending.waited.is_some() {
-            self.ended.push((ending.ticket.connection, ending.sequence));
+            self.ended.push(((ending.ticket.connection, ending.sequence), true));
         }
         let event =
             Event::Reply { ticket: ending.ticket, reply: Reply::Silence, waited: ending.waited };
@@ -170,7 +170,7 @@ impl Relay {
     fn hand_over(&mut self, host: &mut Host, ending: Ending, answer: Pdu) {
         let (Ending { sequence, ticket, ids, arrival, waited, .. }, now) = (ending, host.instant());
         let age = now.since(arrival);
-        self.ended.push((ticket.connection, sequence));
+        self.ended.push(((ticket.connection, sequence), true));
         if ids == Ids::Counting && age > host.timing.deadline && self.was_disturbed(host, ending) {
             self.owe(now, sequence);
         }

@@ -175,7 +175,7 @@ impl Relay {
 
     /// Replies to a write that will never reach its controller.
     fn refuse(&mut self, host: &mut Host, Ending { sequence, ticket, .. }: Ending, reply: Reply) {
-        self.ended.push((ticket.connection, sequence));
+        self.ended.push(((ticket.connection, sequence), false));
         self.emit(host, sequence, Event::Reply { ticket, reply, waited: None });
     }
 }

@@ -41,8 +41,8 @@ pub(in crate::gate) struct Relay {
     next_sequence: u64,
     /// Everything below this sequence has gone down the current route.
     cursor: u64,
-    /// The connection and sequence of each write that has been answered or dropped.
-    ended: SmallVec<[(u64, u64); 1]>,
+    /// The connection and sequence of each write that has been answered or dropped, and whether it has run.
+    ended: SmallVec<[((u64, u64), bool); 1]>,
     /// The sequence of each committed write whose station has given up, and until when its end is
     /// still counted. They are in order.
     abandoned: Fifo<(u64, Instant)>,
@@ -324,8 +324,8 @@ impl Relay {
         Some(pending.handle)
     }
 
-    /// The connection and sequence of a write that can have no further effect.
-    pub(super) fn poll_ended(&mut self) -> Option<(u64, u64)> {
+    /// The connection and sequence of a write that can have no further effect, and whether it has run.
+    pub(super) fn poll_ended(&mut self) -> Option<((u64, u64), bool)> {
         self.ended.pop()
     }
 
@@ -369,7 +369,7 @@ impl Relay {
 
     fn drop_at_once(&mut self, host: &mut Host, handle: Handle<Pending>, reason: DropReason) {
         let ticket = host.records[handle].ticket.take().expect("its station waits");
-        self.ended.push((ticket.connection, self.next_sequence));
+        self.ended.push(((ticket.connection, self.next_sequence), false));
         let reply = host.records[handle].refusal(reason);
         host.events.push_back(Event::Reply { ticket, reply, waited: None });
     }
