@@ -13,11 +13,16 @@ const LOAD_MIN: u32 = 20;
 /// Nodes measure at different moments, and need two measurements to agree on the load. So a node
 /// that is given the lead straight back keeps it for that long, unless something is wrong.
 const HANDOVER_GAP: Duration = RETRY_GAP.saturating_mul(2);
+/// How long a leader that is leaving stays for a slow controller's writes. A stop has 3 s in all.
+const LEAVING_WAIT_MAX: Duration = Duration::from_millis(2_500);
 
 /// What the leader knows of its cell.
 pub(crate) struct Situation {
     pub(crate) leader: Health,
-    pub(crate) is_leaving: bool,
+    /// For how long it has been leaving, if it is.
+    pub(crate) leaving_for: Option<Duration>,
+    /// A successor would have to take the source address from under a slow controller's write.
+    pub(crate) has_slow_write: bool,
     /// How long ago this node last handed the lead over.
     pub(crate) since_handover: Duration,
     /// A floating address has left the first in succession, and so have its stations, whatever the load shows.
@@ -64,7 +69,7 @@ pub(crate) fn preferred_leader(cell: &Situation) -> Option<PeerIndex> {
     let merit = |peer: PeerIndex| {
         let follower = cell.followers[peer]?;
         let Health { fitness, connectivity, rank, lacks_source, .. } = follower.health;
-        let reason = reason_for(cell, peer, &follower)?;
+        let reason = reason_for(cell, peer, &follower).filter(|&it| !cell.puts_off(it))?;
         let connectivity = connectivity.min(Connectivity::Both);
         Some((reason, !lacks_source, fitness, connectivity, Reverse(rank), peer))
     };
@@ -76,7 +81,7 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
     let is_steady = theirs.connectivity == Connectivity::Steady && follower.link_is_steady;
     if theirs.fitness < Fitness::Sluggish {
         None
-    } else if cell.is_leaving {
+    } else if cell.leaving_for.is_some() {
         Some(Reason::LeaderIsLeaving)
     } else if theirs.lacks_source != ours.lacks_source {
         ours.lacks_source.then_some(Reason::CanHoldTheSourceAddress)
@@ -104,6 +109,13 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         Some(Reason::IsFirst)
     } else {
         None
+    }
+}
+
+impl Situation {
+    fn puts_off(&self, reason: Reason) -> bool {
+        self.has_slow_write
+            && self.leaving_for.map_or(reason <= Reason::HasABetterDisk, |it| it < LEAVING_WAIT_MAX)
     }
 }
 
@@ -149,7 +161,8 @@ mod tests {
         let followers = [follower(first), follower(second)];
         Situation {
             leader: healthy(leader),
-            is_leaving: false,
+            leaving_for: None,
+            has_slow_write: false,
             since_handover: Duration::MAX,
             addresses_are_away: false,
             followers,
@@ -178,7 +191,20 @@ mod tests {
         cell.followers[1] = None;
         cell.followers[0].as_mut().unwrap().health.unreached = ControllerSet::from_iter([0]);
         assert_eq!(preferred_leader(&cell), None);
-        cell.is_leaving = true;
+        cell.leaving_for = Some(Duration::ZERO);
+        assert_eq!(preferred_leader(&cell), Some(0));
+    }
+
+    #[test]
+    fn a_slow_write_puts_off_only_a_handover_that_can_wait() {
+        let mut cell = Situation { has_slow_write: true, ..cell([1, 0, 2], [0; 3]) };
+        for (leaving_for, successor) in
+            [(Some(Duration::ZERO), None), (Some(LEAVING_WAIT_MAX), Some(0)), (None, None)]
+        {
+            cell.leaving_for = leaving_for;
+            assert_eq!(preferred_leader(&cell), successor);
+        }
+        cell.leader.lacks_source = true;
         assert_eq!(preferred_leader(&cell), Some(0));
     }
 }

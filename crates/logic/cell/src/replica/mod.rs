@@ -48,6 +48,7 @@ pub(crate) struct Replica {
     terms_led: u64,
     handovers: u64,
     handed_over_at: Instant,
+    leaving_since: Option<Instant>,
 }
 
 impl Replica {
@@ -85,6 +86,7 @@ impl Replica {
             terms_led: 0,
             handovers: 0,
             handed_over_at: Instant::default(),
+            leaving_since: None,
         }
     }
 
@@ -441,6 +443,8 @@ impl Replica {
     }
 
     fn place_lead(&mut self, host: &mut Host) {
+        let (now, is_leaving) = (host.instant(), host.is_leaving || self.consensus.is_leaving());
+        self.leaving_since = is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if !self.consensus.is_leader() {
             return;
         }
@@ -454,7 +458,8 @@ impl Replica {
         };
         let situation = Situation {
             leader: self.health_for(host, 0),
-            is_leaving: host.is_leaving || self.consensus.is_leaving(),
+            leaving_for: self.leaving_since.map(|since| now.since(since)),
+            has_slow_write: self.gate.addresses.carries_slow_write(self.gate.controllers()),
             since_handover: match self.handovers {
                 0 => std::time::Duration::MAX,
                 _ => host.instant().since(self.handed_over_at),
@@ -470,6 +475,10 @@ impl Replica {
             self.consensus.hand_over(host, successor);
             self.handed_over_at = host.instant();
             self.handovers += 1;
+        } else if is_leaving && situation.has_slow_write {
+            // The end of a write is mere traffic, and wouldn't bring the cell back here.
+            let again_at = now + host.timing.beat();
+            host.advance_at(again_at);
         }
     }
 

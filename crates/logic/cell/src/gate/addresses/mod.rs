@@ -199,6 +199,11 @@ impl Addresses {
         self.source.is_outranked()
     }
 
+    /// Whether a successor would take the source address from under a slow controller's write.
+    pub(crate) fn carries_slow_write(&self, controllers: &Controllers) -> bool {
+        self.source.is_held() && controllers.have_slow_write()
+    }
+
     /// Whether a floating address is on a node that isn't the first in succession.
     pub(crate) fn are_away(&self, host: &Host, consensus: &Consensus) -> bool {
         self.floating.iter().any(|it| it.holders_rank(host, consensus).is_some_and(|rank| rank > 0))

@@ -95,12 +95,13 @@ impl Source {
             self.address.is_some() && [tip, committed.map(|it| it.address)].contains(&self.address);
         self.leads_since = consensus.is_leader().then(|| self.leads_since.unwrap_or(now));
         // An old leader that is still there gets to finish its writes first. If it has been cut from
-        // a controller, those that don't finish at once never will.
-        let wait = host.timing.wait_for_old_leader();
+        // a controller, those that don't finish at once never will. And the address serves the whole
+        // cell, so one controller's long deadline must not use up another's.
+        let after_cut = controllers.has_passed_trial().then(|| host.timing.wait_for_old_leader());
+        let wait = after_cut.into_iter().chain(controllers.bearable_wait(now)).min();
         let is_contested = controllers.are_contested(now)
             && PEERS.into_iter().all(|peer| consensus.is_alive(host, peer))
-            && !(controllers.has_passed_trial()
-                && self.leads_since.is_some_and(|since| host.has_come(since + wait)));
+            && !self.leads_since.zip(wait).is_some_and(|(since, wait)| host.has_come(since + wait));
         let new_claim = match consensus.is_leader() {
             _ if !is_in_use => Claim::None,
             true if !is_contested => Claim::Holder { epoch: consensus.term() },
@@ -191,7 +192,7 @@ impl Source {
         })
     }
 
-    fn is_held(&self) -> bool {
+    pub(super) fn is_held(&self) -> bool {
         self.claim != Claim::None && self.standing.tenure == Tenure::Held
     }
 

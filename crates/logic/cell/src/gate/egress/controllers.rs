@@ -299,6 +299,21 @@ impl Controllers {
         self.slots.iter().any(|it| it.holds.is_contested(now, &it.config))
     }
 
+    /// How long the requests can wait that no other node's write keeps back, if there are any.
+    pub(in crate::gate) fn bearable_wait(&self, now: Instant) -> Option<Duration> {
+        let waiting = self.busy().filter(|it| it.queue.has_writes() || it.queue.has_polls());
+        let free = waiting.filter(|it| !it.holds.is_contested(now, &it.config));
+        free.map(|it| it.config.timing().bearable_hold()).min()
+    }
+
+    /// Whether it has a write to finish whose deadline is longer than another controller's.
+    pub(crate) fn have_slow_write(&self) -> bool {
+        let listed = self.slots.iter().filter(|it| it.place.is_some());
+        let shortest = listed.clone().map(|it| it.config.deadline).min();
+        let mut slow = listed.filter(|it| Some(it.config.deadline) > shortest);
+        slow.any(|it| (it.queue.has_writes() || it.permits_out > 0) && !it.reach.is_down())
+    }
+
     pub(in crate::gate) fn attend_all(&self, host: &mut Host) {
         let ids = self.slots().map(|slot| ControllerId { cell: self.cell, slot });
         host.events.extend(ids.map(Event::Attend));
