@@ -24,3 +24,5 @@ Doubting whenever a node finds itself declared lost was the first idea. It misse
 
 The first fix knew a node's era only from its disk. A wiped node then took an old loss for a new one and doubted its memo, which the simulator's seed 4480 showed.
 `loss_long_ago_does_not_make_a_wiped_node_doubt_its_boot_memo` covers that.
+That test then found that a cell could turn steady before the note of its loss was committed. Its nodes went on owing the note, and the next failover began
+another era and doubted writes for nothing. A cell that owes a note is no longer steady.
