@@ -46,6 +46,9 @@ pub struct Backlog {
     pub leads: bool,
     /// Whether the cell is past its first term, and so may have had another leader.
     pub has_predecessor: bool,
+    /// If this node leads, when its last lease from a peer ends. A process that has been paused
+    /// for long after that may not have heard of its successor yet.
+    pub lease_ends_at: Option<Instant>,
     /// Whether another node may have taken the lead without this one's help.
     pub is_deposed: bool,
 }

@@ -17,7 +17,7 @@ use crate::health::Trouble;
 use crate::sockets::SocketId;
 use crate::source::RequestSource;
 use crate::step::Step;
-use crate::timing::CLOSE_WAIT;
+use crate::timing::{ACK_POLL, CLOSE_WAIT};
 
 pub(crate) struct Channel<Q: RequestSource> {
     pub(crate) dialer: Dialer,
@@ -201,6 +201,9 @@ impl<Q: RequestSource> Channel<Q> {
         if has_worked(connection, now) {
             (self.was_turned_away, self.dialer.failing_since) = (false, None);
         }
+        if may_have_successor(step) {
+            step.device.quiet_until = step.device.quiet_until.max(now + ACK_POLL);
+        }
         // A write that expires at the last moment leaves its room to the next request.
         while let Some(accepts) = self.intake(step, connection, mode) {
             if let Some(restart) = self.restart(step, connection, accepts) {
@@ -246,6 +249,13 @@ impl<Q: RequestSource> Channel<Q> {
             step.note(trouble);
         }
     }
+}
+
+/// Whether a request without an id might cross with those of a leader that this one hasn't heard of.
+/// For its first timeout, that leader expects replies to others.
+fn may_have_successor<Q: RequestSource>(step: &Step<'_, Q>) -> bool {
+    let is_long_over = |ends_at| step.sockets.now() > ends_at + step.settings().timeout / 2;
+    !step.settings().has_ids() && step.backlog().lease_ends_at.is_some_and(is_long_over)
 }
 
 fn has_worked<Q: RequestSource>(connection: &DeviceConnection<Q>, now: Instant) -> bool {

@@ -44,6 +44,7 @@ pub(crate) struct Script {
     pub(crate) wanted: bool,
     pub(crate) is_follower: bool,
     pub(crate) has_predecessor: bool,
+    pub(crate) lease_ends_at: Option<Instant>,
     pub(crate) waiting: VecDeque<Dispatch<Permit, Order>>,
     pub(crate) reached: Option<bool>,
     pub(crate) handshakes: Vec<Supersedes>,
@@ -224,7 +225,15 @@ impl RequestSource for Script {
         let polls = self.waiting.iter().filter(|it| matches!(it, Dispatch::Poll(_))).count();
         let (writes, last_unit) = (self.waiting.len() - polls, self.last_unit);
         let (leads, has_predecessor) = (!self.is_follower, self.has_predecessor);
-        Backlog { writes, polls, last_unit, leads, has_predecessor, ..Backlog::default() }
+        Backlog {
+            writes,
+            polls,
+            last_unit,
+            leads,
+            has_predecessor,
+            lease_ends_at: self.lease_ends_at,
+            ..Backlog::default()
+        }
     }
 
     fn next_request(

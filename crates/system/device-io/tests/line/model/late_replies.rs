@@ -9,7 +9,7 @@ use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
 use qgate_modbus::{Span, Table};
 
 use super::bus::{Bus, UNITS};
-use super::clock::stall;
+use super::clock::{now, stall};
 use super::device::Device;
 use super::{Rig, TIMEOUT};
 use crate::requests::{PROBE, Received, answer_to};
@@ -175,6 +175,20 @@ fn a_node_that_does_not_lead_sends_no_read_of_its_own_without_ids() {
     rig.queue.is_follower = true;
     rig.run_for(TIMEOUT);
     assert!(bus.device.log.all().is_empty());
+}
+
+#[test]
+fn a_leader_that_wakes_from_a_pause_sends_nothing_until_it_has_heard_from_a_peer() {
+    let (bus, _) = stalling(RtuOverTcp, true);
+    let mut rig = bus.leader(|_| {}).in_step();
+    assert_eq!(rig.read(1), Fate::Answered);
+    let (poll, before) = (rig.queue_poll(1, 1), bus.device.log.all().len());
+    rig.queue.lease_ends_at = Some(now());
+    stall(TIMEOUT);
+    rig.run_for(50 * MS);
+    assert_eq!(bus.device.log.all().len(), before);
+    rig.queue.lease_ends_at = Some(now() + TIMEOUT);
+    assert_eq!(rig.fate(&poll), Fate::Answered);
 }
 
 #[test]
