@@ -39,4 +39,4 @@ The earlier rule failed it within 128 seeds, and this one passed 20,000.
 
 ## What remains
 The model leaves out two stalls in a row, because nothing tells them from one stall and a request that went unheard.
-[devices.md](../docs/devices.md#replies-without-ids) lists that and the two other cases.
+[devices.md](../docs/devices.md#replies-without-ids) lists that and the other cases.
