@@ -1,9 +1,11 @@
 """A cell with a source address, an ordinary controller and a slow one."""
 
 import time
+from itertools import pairwise
 
+from ..blackbox.wire import Frame
 from .case import background, require, within
-from .modbus import Device, Frame, Station, usual_answer, write
+from .modbus import Device, Station, usual_answer, write
 from .network import plug
 from .plant import NETWORK_DEVICE, NODES, Plant, cell, controller
 
@@ -45,7 +47,7 @@ class Neighbours:
         time.sleep(seconds)
         writes = [it.time for it in self.oven.receipts if it.frame.pdu[0] == write(0)[0]]
         times = [began, *(at for at in writes if at > began), time.time()]
-        return max(later - earlier for earlier, later in zip(times, times[1:]))
+        return max(later - earlier for earlier, later in pairwise(times))
 
 
 def answer_slowly(request: Frame) -> bytes | None:

@@ -6,8 +6,9 @@ The right result is that neither is refused as late before its deadline has come
 import random
 import time
 
+from ...blackbox.wire import Frame
 from ..case import Expect, verdict
-from ..modbus import Device, Frame, receive, write
+from ..modbus import Device, receive, write
 from ..plant import DEVICE, Plant, cell, controller
 
 BUG = 121
@@ -24,7 +25,7 @@ def run(trigger: bool) -> None:
         time.sleep(random.uniform(0.05, 0.1))
         sent = time.monotonic()
         station.sock.sendall(b"".join(Frame(2 * pair + n, 1, write(n)).encode() for n in (1, 2)))
-        is_refused = any([receive(station.sock).pdu[0] > 127 for _ in range(2)])
+        is_refused = max(receive(station.sock).pdu[0] for _ in range(2)) > 127
         # A busy machine's drops take most of the deadline.
         early += is_refused and time.monotonic() < sent + 0.005
     verdict(early > PAIRS / 10, f"{early} of {PAIRS} pairs were refused within 5 ms")
