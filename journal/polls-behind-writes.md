@@ -21,3 +21,6 @@ The losses came while it still led with both peers gone, and in the last deadlin
 
 No poll that came while the node had no quorum is now given up, and three runs of the check lost none. We rejected the wider rule that a write never gives up a poll
 that waits for another write, since it would cost writes at a slow controller on a normal day.
+
+That rule needs the node to notice that it has no quorum, and two slow disks cost over half of the polls before it did. So a write now passes a poll without giving it up,
+and the poll is lost only if the write may have run. See [bug 81](bugs/081-polls-lost-without-a-quorum.md).
