@@ -50,6 +50,8 @@ pub(crate) struct Pending {
     /// The length of a write's PDU, with which its body ends.
     pub(crate) pdu_len: u16,
     pub(crate) ids: Ids,
+    /// How many requests came before it on its connection, if its id was the next after the last.
+    pub(crate) counted_after: Option<u32>,
     /// The id that it has from an earlier process, which refused it.
     pub(crate) inherited: Option<Box<Origin>>,
     /// It may resend a write that was carried out, so its station isn't told that it was dropped.
@@ -131,6 +133,7 @@ impl Pending {
             time: WallTime(0),
             pdu_len: 0,
             ids: Ids::Opening,
+            counted_after: None,
             inherited: None,
             is_silent: false,
         }

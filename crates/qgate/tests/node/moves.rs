@@ -4,12 +4,13 @@ use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use qgate_admin::Client;
-use qgate_config::Node;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
+use qgate_config::{Node, Plant};
 
-use crate::rig::{QGATE, Rig, Running, eventually};
+use crate::rig::{QGATE, Rig, Running, eventually, read, write};
 
 /// A running cell whose plant file now names other nodes, which are running too.
 struct Site {
@@ -21,7 +22,11 @@ struct Site {
 impl Site {
     /// The file replaces the cell's first `count` nodes.
     fn start(count: usize) -> Self {
-        let mut rig = Rig::start();
+        Self::start_with(count, |_| {})
+    }
+
+    fn start_with(count: usize, edit: impl FnOnce(&mut Plant)) -> Self {
+        let mut rig = Rig::start_with(edit);
         rig.station(0, 0).set(1);
         for place in 0..count {
             // The new names sort before the old ones, so order of name isn't order of position.
@@ -118,6 +123,34 @@ fn a_station_on_a_node_that_stays_loses_no_write() {
     assert_eq!(site.rig.devices[0].values(), Vec::from_iter(1..=sent + 1));
     [0, 1].into_iter().for_each(|node| site.await_cells(node, 0));
     site.await_signed(&[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn writes_that_the_old_leader_has_no_time_to_send_are_marked_as_dropped() {
+    const WRITES: u16 = 40;
+    let site = Site::start_with(1, |plant| {
+        plant.cells[0].controllers[0].deadline = Some(Duration::from_secs(10));
+    });
+    let mut station = site.rig.station(0, 0);
+    // Its polls draw the lead to the node that is to leave.
+    eventually(|| {
+        (0..200).for_each(|_| _ = station.ask(&read(0)));
+        (site.rig.leader() == 0).then_some(()).ok_or("it doesn't lead".into())
+    });
+    site.rig.devices[0].set_write_time(Duration::from_millis(250));
+    (0..WRITES).for_each(|value| _ = station.send(&write(100 + value)));
+    station.receive();
+    assert_succeeds(site.move_cell());
+    eventually(|| {
+        let mut log = Command::new(QGATE);
+        let log = assert_succeeds(
+            log.args(["log", "--format", "jsonl"]).arg(site.data(1)).output().unwrap(),
+        );
+        let count = |outcome| log.matches(&format!(r#""outcome":"{outcome}""#)).count();
+        let (forwarded, dropped) = (count("forwarded"), count("dropped"));
+        let is_true = forwarded == site.rig.devices[0].values().len();
+        (is_true && forwarded + dropped == 1 + usize::from(WRITES)).then_some(()).ok_or(log)
+    });
 }
 
 #[test]

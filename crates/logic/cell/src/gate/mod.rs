@@ -257,6 +257,7 @@ impl Gate {
         peer: PeerIndex,
         incarnation: u64,
     ) {
+        self.ingress.relay.handle_peer_lost(host.instant());
         self.ingress.resends.handle_lost(
             (host.instant(), host.timing.deadline),
             log,

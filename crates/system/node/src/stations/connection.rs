@@ -25,6 +25,8 @@ use crate::clock;
 const OUTSTANDING_MAX: usize = 768;
 /// What one connection may hand in before the next has its turn.
 const READ_BYTES_MAX: usize = 2048;
+/// Enough for a socket's usual buffer, and an end if the station goes on sending.
+const DRAINING_READS_MAX: usize = 256;
 /// How long the rest of a frame may take to follow its start.
 pub(super) const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -233,6 +235,27 @@ impl Connection {
             self.end_input();
         }
         result
+    }
+
+    /// Hands `take` the frames that lie unread, none of which will get a reply.
+    pub(super) fn drain(
+        &mut self,
+        now: Now,
+        reader: &mut ReadState,
+        mut take: impl FnMut(Arrived<'_>),
+    ) {
+        if self.input == Input::Empty {
+            self.input = Input::Readable;
+        }
+        for _ in 0..DRAINING_READS_MAX {
+            if self.input == Input::Readable {
+                // An error ends the input.
+                _ = self.read(now, reader, |arrived| {
+                    take(arrived);
+                    false
+                });
+            }
+        }
     }
 
     /// Ends the input if a frame has stayed unfinished for too long.

@@ -61,6 +61,8 @@ pub(crate) struct Stations {
     pausing: BTreeSet<(Instant, u64)>,
     unsent_bytes: usize,
     changes: VecDeque<StationChange>,
+    /// How many writes lay unread in connections that were closed, until the engine has been told.
+    unread_writes: Vec<(ControllerId, u64)>,
     reach: NetworkContact,
     reader: ReadState,
     crowding_log: Throttle,
@@ -94,6 +96,7 @@ impl Stations {
             gathers_until: None,
             unsent_bytes: 0,
             changes: VecDeque::new(),
+            unread_writes: Vec::new(),
             reach: NetworkContact::new(clock::instant()),
             reader: ReadState::default(),
             crowding_log: Throttle::default(),
@@ -262,6 +265,7 @@ impl Stations {
     }
 
     fn close(&mut self, slot: usize) {
+        self.count_unread(slot);
         let connection = self.connections.remove(slot);
         self.room.give_back();
         self.ports[connection.port].connections -= 1;

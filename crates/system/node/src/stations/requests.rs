@@ -38,6 +38,9 @@ impl Stations {
     /// Accepts and reads one turn's worth.
     pub(crate) fn read(&mut self, engine: &mut Engine) {
         let mut now = clock::now();
+        for (controller, writes) in std::mem::take(&mut self.unread_writes) {
+            engine.handle_overload(now, controller, writes, 0);
+        }
         let stop_at = now.instant + ACCEPTING_TIME_MAX;
         for _ in 0..self.to_accept.len() {
             let Some(slot) = self.to_accept.pop_front_if(|_| now.instant < stop_at) else { break };
@@ -52,6 +55,25 @@ impl Stations {
         while let Some(reading) = self.intake.next_set_aside(now.instant) {
             self.take_turn(engine, now, reading, EMPTYING_READS_MAX);
             now = clock::now();
+        }
+    }
+
+    /// Empties a connection that is about to be closed, so that the chain can count its writes.
+    pub(super) fn count_unread(&mut self, slot: usize) {
+        let (connection, now) = (&mut self.connections[slot], clock::now());
+        let (port, station) = (&mut self.ports[connection.port], connection.station);
+        let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
+        connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
+        connection.dialect = port.plan.settings.dialect();
+        let mut writes = 0;
+        connection.drain(now, &mut self.reader, |Arrived { frame, .. }| {
+            // A host that may not write must not be able to add records in this way.
+            let kind = port.judge(now.instant, station, &identity, frame);
+            writes +=
+                u64::from(matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite)));
+        });
+        if writes > 0 {
+            self.unread_writes.push((port.plan.controller, writes));
         }
     }
 
@@ -117,6 +139,7 @@ impl Stations {
                 }
                 Ok(RequestKind::Write | RequestKind::ReportedWrite) if is_suspect => {
                     has_backlog = true;
+                    shed_writes += 1;
                     return false;
                 }
                 Ok(RequestKind::Write | RequestKind::ReportedWrite)

@@ -118,3 +118,20 @@ fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() 
     }
     station.read_exact(&mut [0; 5 * 11]).unwrap();
 }
+
+#[test]
+fn writes_that_lie_unread_in_a_connection_that_is_closed_are_counted() {
+    let (_poll, mut node, address) = listening_node();
+    let mut station = std::net::TcpStream::connect(address).unwrap();
+    node.handle_port_event(0, clock::now());
+    node.accept(0, clock::now());
+    station.write_all(&[0, 1, 0, 0, 0, 6, 1, 3, 0, 0, 0, 1]).unwrap();
+    station.write_all(&[0, 2, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1].repeat(500)).unwrap();
+    while qgate_device_io::unacknowledged_bytes(&station) > 0 {
+        std::thread::yield_now();
+    }
+    socket2::SockRef::from(&station).set_linger(Some(Duration::ZERO)).unwrap();
+    drop(station);
+    node.close(0);
+    assert_eq!(node.unread_writes, [(some_controller(), 500)]);
+}

@@ -112,14 +112,23 @@ fn may_be_resent(write: &Request) -> bool {
     write.ticket.transaction != write.first_transaction
 }
 
-/// What came between a repeat that was dropped and its next try doesn't count.
+/// What came between a repeat that was dropped and its next try doesn't count. A frame may also
+/// directly retry one of its own connection that got no prompt answer.
 fn follows_only_repeats(history: &History, number: usize) -> bool {
     let connection = history.requests[number].connection();
     // A request that was held up can come after its own resend, and then counts as the repeat.
     let others = || history.requests.iter().filter(|it| it.connection() != connection);
-    let (mut is_in_run, mut dropped) = (true, Vec::new());
+    let (mut is_in_run, mut dropped, mut previous) = (true, Vec::new(), None);
     for own in history.requests[..=number].iter().filter(|it| it.connection() == connection) {
-        is_in_run = dropped.contains(&key(own))
+        let is_retry = previous.replace(own).is_some_and(|it: &Request| {
+            key(it) == key(own)
+                && it.counted > 0
+                && it.replies.first().is_none_or(|(at, reply)| {
+                    *at > it.arrived + history.deadline || !matches!(reply, Reply::Answer(_))
+                })
+        });
+        is_in_run = is_retry
+            || dropped.contains(&key(own))
             || is_in_run && own.is_write && others().any(|other| key(other) == key(own));
         if is_in_run && own.answer().is_none() {
             dropped.push(key(own));

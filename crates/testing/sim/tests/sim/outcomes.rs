@@ -299,3 +299,21 @@ fn writes_that_were_refused_without_a_quorum_outlast_their_node() {
         assert_eq!(records(&history).map(stands_for).sum::<u64>(), own.count() as u64, "{end:?}");
     }
 }
+
+#[test]
+fn outcome_that_only_a_dead_leaders_own_log_holds_is_told_when_it_returns() {
+    on_one_cell(|mut world| {
+        // The answer comes after the cut, and before the leader has noticed that.
+        world.inject(Fault::StallController(0), ms(15));
+        let request = world.write(A, 0).unwrap();
+        world.run_for(ms(12));
+        for node in [B, C] {
+            world.inject(Fault::CutLink(A, node), ms(200));
+        }
+        world.run_for(ms(100));
+        // A power cut takes the boot memo.
+        world.inject(Fault::PowerCut(A, Moment::Now), ms(2_000));
+        world.run_for(ms(3_000));
+        assert_eq!(outcomes(&passes(world), request), ["in_doubt", "forwarded"]);
+    });
+}

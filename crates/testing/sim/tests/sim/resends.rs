@@ -571,3 +571,26 @@ fn resend_is_carried_out_once_though_all_three_nodes_have_restarted() {
         });
     }
 }
+
+#[test]
+fn retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out() {
+    for node in [None, Some(B), Some(C)] {
+        on_one_cell(|mut world| {
+            world.poll(B, 0);
+            world.run_for(ms(20));
+            world.inject(Fault::Pause(A, Moment::AfterWrite), ms(2_500));
+            let first = world.write(B, 0).unwrap();
+            world.run_for(ms(1_500));
+            match node {
+                Some(node) => world.resend_through(node, first),
+                None => world.resend(first),
+            };
+            world.run_for(ms(1_500));
+            let last = world.resend(first).unwrap();
+            world.run_for(ms(100));
+            let history = passes(world);
+            assert_eq!(deliveries(&history, first), 1, "{node:?}");
+            assert!(history.requests[last].heard, "{node:?}");
+        });
+    }
+}

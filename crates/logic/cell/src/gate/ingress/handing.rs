@@ -110,6 +110,18 @@ impl Ingress {
         self.tell_changes(host);
     }
 
+    /// Lists this node's own writes that a lost leader has left without an answer.
+    pub(super) fn list_orphans(&mut self, host: &mut Host, log: &Log) {
+        let now = host.instant();
+        while let Some((index, write)) = self.relay.next_orphan(host) {
+            self.resends.list_own(now, log, index);
+            if let (Some(ticket), Some(earlier)) = (write.ticket, write.counted_after) {
+                self.resends.expect_retry(now, ticket, earlier);
+            }
+        }
+        self.tell_changes(host);
+    }
+
     /// Has a leader vouch for the answers that a lost peer never asked it to clear.
     pub(in crate::gate) fn vouch(&mut self, host: &mut Host, consensus: &Consensus) {
         // One that hears nobody may have a successor, which clears answers in its place.

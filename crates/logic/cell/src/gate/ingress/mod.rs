@@ -305,6 +305,7 @@ impl Ingress {
     pub(in crate::gate) fn sweep(&mut self, host: &mut Host, consensus: &Consensus) {
         let is_leaving = host.is_leaving || consensus.is_leaving();
         self.order.sweep(host.instant());
+        self.list_orphans(host, consensus.log());
         self.relay.sweep(host, consensus.log().applied(), is_leaving);
         let is_running = |incarnation| {
             let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));

@@ -114,6 +114,30 @@ impl Relay {
         self.owed.retain(|&(_, until)| now < until);
     }
 
+    /// The index of a further write whose leader was lost under it, and whose station may therefore
+    /// try it again.
+    pub(in crate::gate) fn next_orphan<'a>(
+        &mut self,
+        host: &'a Host,
+    ) -> Option<(u64, &'a Pending)> {
+        let from = self.committed.partition_point(|&(_, it)| it < self.orphans_until);
+        for &(index, sequence) in self.committed.range(from..) {
+            let Some(place) = self.place_of(sequence) else { continue };
+            let write = &host.records[self.pending[place].handle];
+            let arrival = write.record.deadline.arrival;
+            if arrival > self.rerouted_at.min(self.peer_lost_at)
+                || host.instant() <= arrival + host.timing.deadline
+            {
+                return None;
+            }
+            self.orphans_until = sequence + 1;
+            if write.ids != Ids::Opening {
+                return Some((index, write));
+            }
+        }
+        None
+    }
+
     /// Has the peers told that a repeat of one of this node's writes is owed its answer.
     pub(in crate::gate) fn owe(&mut self, now: Instant, sequence: u64) {
         if self.owed.len() < OWED_MAX {

@@ -64,6 +64,9 @@ pub(in crate::gate) struct Relay {
     /// The frames that the leader has dropped as duplicates, and that may be tried again.
     duplicates: Vec<(Ticket, Pdu)>,
     rerouted_at: Instant,
+    peer_lost_at: Instant,
+    /// The writes before this sequence have been looked at by [`Self::next_orphan`].
+    orphans_until: u64,
     /// When the node was last without a quorum.
     stranded_at: Instant,
     counters: Counters,
@@ -103,6 +106,8 @@ impl Relay {
             untold_owed: Vec::new(),
             duplicates: Vec::new(),
             rerouted_at: now,
+            peer_lost_at: now,
+            orphans_until: 0,
             stranded_at: now,
             counters: Counters::default(),
         }
@@ -133,6 +138,10 @@ impl Relay {
 
     pub(super) fn handle_stranded(&mut self, now: Instant) {
         self.stranded_at = now;
+    }
+
+    pub(in crate::gate) fn handle_peer_lost(&mut self, now: Instant) {
+        self.peer_lost_at = now;
     }
 
     pub(super) fn has_news_of_answers(&self) -> bool {
@@ -439,6 +448,7 @@ pub(super) fn keep_write(
             ..COUNTED_MIN => Ids::Unproved,
             _ => Ids::Counting,
         },
+        counted_after: (request.counted > 0).then_some(request.earlier),
         is_silent,
         inherited: None,
     })

@@ -1,8 +1,10 @@
 //! Recognises a station's resend of a write whose answer was lost with a node.
 //!
 //! On a healthy cell every frame is a new command, and nothing is kept here. A node tells its peers
-//! which writes it has replied to. When it's lost, the rest are *unreported*, and only these can be
-//! resent. A frame that repeats one is never carried out. It gets the first answer if there is
+//! which writes it has replied to. When it's lost, the rest are *unreported*, and can be resent.
+//! So can a write that a lost leader has left unanswered.
+//!
+//! A frame that repeats one is never carried out. It gets the first answer if there is
 //! proof that no other command has had that, which [`Handing`] tracks, and silence otherwise.
 //!
 //! The node of arrival [screens](screening) a frame against its own copy of the log, and the leader
@@ -119,6 +121,15 @@ impl Resends {
             let (under_way_until, until) = (now + deadline, now + RESEND_WINDOW);
             self.losses.push(Loss { reports, witness, under_way_until, until });
             self.follow_log(now, log);
+        }
+    }
+
+    /// Lists this node's own write at `index`, as if the node had been lost.
+    pub(super) fn list_own(&mut self, now: Instant, log: &Log, index: u64) {
+        if let (Some((at, write)), Some(entry)) = (log.write_at(index), log.get(index)) {
+            self.remember(at, Unreported::new(entry.body, &write, true, now + RESEND_WINDOW));
+            self.note_changed(index);
+            self.searched = self.searched.min(index);
         }
     }
 

@@ -165,6 +165,12 @@ impl Resends {
         self.tries(now, ticket).add(Try { ticket, pdu, is_unjudged: false });
     }
 
+    /// Looks out for a retry in the frame after this one, which followed `earlier` requests.
+    pub(in crate::gate) fn expect_retry(&mut self, now: Instant, ticket: Ticket, earlier: u32) {
+        let tries = self.tries(now, ticket);
+        tries.next = tries.next.max(earlier.saturating_add(1));
+    }
+
     /// Whether it has the same id and bytes as a write that its node hasn't reported.
     pub(in crate::gate) fn is_repeat(
         &mut self,

@@ -1,0 +1,22 @@
+# Unsent writes stayed in doubt after a move or a crash
+
+## Found by
+A model that tested 49e09ef on real processes.
+
+## How it showed
+A cell was moved off its leader with a long queue, and 12 writes that never left stayed `in_doubt`. So did 1,325 drops when a leader crashed while both followers' disks were frozen.
+
+## Cause
+The leaving node threw its queue away after 3 s. The crashed leader had logged its drops, but only in records that the next leader replaced, and its boot memo was too short to hold them.
+
+## Fix
+After 3 s the leaving node drops its queue, and stays to say so. A node that starts takes the outcomes in its uncommitted records for known, and tells them to the leader.
+
+## Test
+`writes_that_the_old_leader_has_no_time_to_send_are_marked_as_dropped` and `outcome_that_only_a_dead_leaders_own_log_holds_is_told_when_it_returns`.
+
+## Cost
+A move can take up to 2 s longer.
+
+## Attempts
+We first had the engine tell its peers as the cell was removed. The node closes its links in the same step, so the word never left.
