@@ -149,6 +149,7 @@ mod tests {
             has_leader: true,
             bridges: false,
             lacks_source: false,
+            is_released: false,
             unreached: ControllerSet::default(),
             reached: ControllerSet::default(),
         }

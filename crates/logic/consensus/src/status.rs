@@ -97,6 +97,8 @@ pub struct Health {
     pub bridges: bool,
     /// The sender can't hold the cell's source address at present.
     pub lacks_source: bool,
+    /// An operator has taken the cell out of its stations' way on the sender.
+    pub is_released: bool,
     /// The controllers that the sender failed to reach while it led.
     pub unreached: ControllerSet,
     /// Of those that the leader can't reach, the ones that the sender can.

@@ -138,3 +138,20 @@ fn the_port_of_a_released_cell_opens_for_the_next_cell_that_gets_it() {
     rig.station(0, 0).set(1);
     assert_eq!(device.values(), [1]);
 }
+
+#[test]
+fn a_node_with_a_new_disk_learns_of_a_release_from_its_peers() {
+    let mut rig = Rig::start();
+    assert_eq!(release(&rig, &[]).0, Some(0));
+    rig.cluster.nodes[2].kill();
+    std::fs::remove_dir_all(&rig.cluster.nodes[2].data).unwrap();
+    rig.cluster.nodes[2].start().unwrap();
+    rig.await_snapshot(2, |it| it.cells[0].released);
+    assert!(is_refused(&rig, 2));
+
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].status.writable));
+    let (code, said) = release(&rig, &["--undo"]);
+    assert_eq!(code, Some(0), "{said}");
+    rig.station(2, 0).set(1);
+    assert_eq!(rig.devices[0].values(), [1]);
+}

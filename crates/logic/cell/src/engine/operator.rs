@@ -4,6 +4,7 @@ use qgate_chain::{Summary, WriteRef};
 use qgate_consensus::{CellId, CellKey, DeclareError, Journal, Link, Now};
 
 use super::Engine;
+use crate::replica::{Release, Replica};
 use crate::report::CellStatus;
 
 impl<J: Journal> Engine<J> {
@@ -25,6 +26,23 @@ impl<J: Journal> Engine<J> {
     /// The newest record of a cell that this node knows to be committed.
     pub fn last_committed(&self, cell: CellId) -> Option<WriteRef> {
         self.cells.find(cell)?.consensus.log().last_committed()
+    }
+
+    /// Says whether this node has released a cell, which a peer that recovers must hear.
+    pub fn set_released(&mut self, now: Now, cell: CellId, is_released: bool) {
+        self.control(now, cell, |replica, _| {
+            replica.release = match replica.release {
+                _ if is_released => Release::Applied,
+                Release::Heard => Release::Heard,
+                Release::None | Release::Applied => Release::None,
+            };
+        });
+    }
+
+    /// The cells whose peers said, while this node recovered, that they are released. They connect
+    /// to no controller, and the caller should release them too.
+    pub fn releases_heard(&self) -> Vec<CellId> {
+        self.cells.iter().filter_map(Replica::release_heard).collect()
     }
 
     /// Starts handing over every cell that this node leads, in order to shut down.

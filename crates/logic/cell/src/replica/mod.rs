@@ -5,6 +5,7 @@
 //! other input only changes state. [`Replica::advance`] later works out all that follows from it,
 //! and [`Replica::write_to`] tells a peer what it hasn't been told.
 
+mod release;
 mod report;
 
 use qgate_chain::{Members, Topic};
@@ -15,6 +16,7 @@ use qgate_consensus::{
 };
 use qgate_prefetch::prefetch_all;
 
+pub(crate) use self::release::Release;
 use crate::config::CellConfig;
 use crate::gate::{Gate, Route};
 use crate::host::{Host, Input, Sequel};
@@ -26,6 +28,7 @@ pub(crate) struct Replica {
     key: CellKey,
     pub(crate) consensus: Consensus,
     pub(crate) gate: Gate,
+    pub(crate) release: Release,
     /// The newest status sent to each peer in this session.
     told: [Option<Status>; 2],
     /// Whether the status may have changed since.
@@ -73,6 +76,7 @@ impl Replica {
             key,
             consensus,
             gate,
+            release: Release::None,
             told: [None; 2],
             owes_status: [true; 2],
             has_missed: [true; 2],
@@ -151,6 +155,7 @@ impl Replica {
         if self.consensus.accepts_loss() {
             self.gate.handle_possible_loss(host, self.consensus.log());
         }
+        self.hear_of_release();
         self.consensus.advance(host);
         self.follow_consensus(host);
         self.place_lead(host);
@@ -170,7 +175,8 @@ impl Replica {
         let Gate { ingress, egress, addresses, .. } = &mut self.gate;
         addresses.advance(host, &mut self.consensus, ingress, &egress.controllers);
         let route = self.gate.route();
-        self.gate.controllers_mut().choose_lines(host, &self.consensus, route);
+        let is_barred = self.release == Release::Heard;
+        self.gate.controllers_mut().choose_lines(host, &self.consensus, route, is_barred);
         self.is_steady = !is_stuck
             && self.consensus.is_steady(host)
             && self.gate.is_steady(self.consensus.is_leader());
@@ -536,6 +542,7 @@ impl Replica {
                 && route.term_at(peer).is_some()
                 && controllers.could_bridge(host, &self.consensus),
             lacks_source: self.gate.addresses.lacks_source(),
+            is_released: self.release != Release::None,
             unreached: controllers.unreached(now),
             reached: controllers.reached(),
         }

@@ -91,6 +91,7 @@ impl EventLoop {
             // A cell that was removed before it ran must not begin a chain now.
             let has_run = setup.roster.has_run(&cell.name) || setup.is_removed(&cell.name);
             self.engine.set_has_run(now, id, has_run);
+            self.engine.set_released(now, id, *is_released);
             for text in rule_notes {
                 self.engine.handle_note(now, id, Topic::RulesChanged, text);
             }

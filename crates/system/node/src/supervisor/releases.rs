@@ -69,12 +69,26 @@ pub(crate) fn obey(node: &mut Supervisor, order: &ReleaseOrder) -> Result<(), Ba
     if order.undo { undo(node, cell) } else { release(node, cell) }
 }
 
-/// Tells the chains of the releases, after a start and then now and again.
+/// Brings the releases up to date, and tells the chains of them after a start and now and again.
 pub(crate) fn remind(node: &mut Supervisor) {
     forget_departed(node);
+    adopt_heard(node);
     if node.releases.reminded_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
         node.releases.reminded_at = Some(Instant::now());
         node.releases.since.iter().for_each(|(cell, &since)| note_release(node, cell, since));
+    }
+}
+
+/// A node with a new disk has lost its file, and one that was switched off has missed the order.
+fn adopt_heard(node: &mut Supervisor) {
+    let asked = node.loops().iter().map(|it| it.with_engine(|engine, _| engine.releases_heard()));
+    let heard = Vec::from_iter(asked.flat_map(|answer| answer.recv().unwrap_or_default()));
+    let setup = node.setup();
+    let cells = setup.plant.cells_of(&setup.name).map(|cell| &cell.name);
+    for cell in cells.filter(|cell| heard.contains(&CellId::of(cell))) {
+        if let Err(error) = release(node, cell) {
+            tracing::error!(%cell, "can't release the cell, as its peers have: {error}");
+        }
     }
 }
 

@@ -184,8 +184,14 @@ impl Controllers {
         is_unanswered(outcome) || suspects.any(|slot| self.slots[slot].holds.has_trouble())
     }
 
-    /// Decides which controllers this node should be connected to.
-    pub(crate) fn choose_lines(&mut self, host: &mut Host, consensus: &Consensus, route: Route) {
+    /// Decides which controllers this node should be connected to, which is none if it `is_barred`.
+    pub(crate) fn choose_lines(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        route: Route,
+        is_barred: bool,
+    ) {
         let now = host.instant();
         let has_quorum = consensus.present(host).next().is_some();
         let all_are_alive = PEERS.into_iter().all(|peer| consensus.is_alive(host, peer));
@@ -209,7 +215,7 @@ impl Controllers {
                     && (it.is_wanted || it.queue.has_polls());
                 fails_over || finishes || polls || is_on_trial
             };
-            let is_wanted = is_needed && it.place.is_some();
+            let is_wanted = is_needed && it.place.is_some() && !is_barred;
             if !is_wanted {
                 it.reach.disconnect();
             }
