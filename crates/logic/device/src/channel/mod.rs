@@ -251,11 +251,15 @@ impl<Q: RequestSource> Channel<Q> {
     }
 }
 
-/// Whether a request without an id might cross with those of a leader that this one hasn't heard of.
-/// For its first timeout, that leader expects replies to others.
+/// Whether a request without an id might cross with those of a later leader.
 fn may_have_successor<Q: RequestSource>(step: &Step<'_, Q>) -> bool {
+    if step.settings().has_ids() {
+        return false;
+    }
+    // For its first timeout, a leader that this one hasn't heard of expects replies to others.
     let is_long_over = |ends_at| step.sockets.now() > ends_at + step.settings().timeout / 2;
-    !step.settings().has_ids() && step.backlog().lease_ends_at.is_some_and(is_long_over)
+    let backlog = step.backlog();
+    backlog.lease_ends_at.is_some_and(is_long_over) || !backlog.leads && backlog.writes > 0
 }
 
 fn has_worked<Q: RequestSource>(connection: &DeviceConnection<Q>, now: Instant) -> bool {

@@ -178,6 +178,17 @@ fn a_node_that_does_not_lead_sends_no_read_of_its_own_without_ids() {
 }
 
 #[test]
+fn a_former_leader_sends_no_write_on_a_line_that_its_successor_may_be_probing() {
+    let (bus, _) = stalling(RtuOverTcp, true);
+    let mut rig = bus.leader(|_| {}).in_step();
+    assert_eq!(rig.read(1), Fate::Answered);
+    rig.queue.is_follower = true;
+    let write = rig.queue_write(1, TIMEOUT);
+    rig.run_for(TIMEOUT);
+    assert!(bus.device.log.receipts(&write).is_empty());
+}
+
+#[test]
 fn a_leader_that_wakes_from_a_pause_sends_nothing_until_it_has_heard_from_a_peer() {
     let (bus, _) = stalling(RtuOverTcp, true);
     let mut rig = bus.leader(|_| {}).in_step();
