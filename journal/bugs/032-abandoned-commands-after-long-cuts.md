@@ -17,8 +17,7 @@ the node's own machine, and the station's repeats. In the last case the node sen
 
 ## Fix
 The first four are fixed. A handed-over connection carries its silence with it. After a station's last new bytes,
-further segments count only once it has acknowledged something. A ping counts only if both a TCP handshake and an echo
-are answered, or the handshake is accepted.
+further segments count only once it has acknowledged something. A refused handshake counts only with an echo. Bugs 140, 145 and 147 show what this first fix got wrong.
 The paused node is still open. It notices that cut after 3 s, like any other.
 
 ## Test
@@ -26,8 +25,7 @@ The paused node is still open. It notices that cut after 3 s, like any other.
 `tools/faults/cases`. `paused_node_misses_its_cut` is expected to fail.
 
 ## Cost
-One more `TCP_INFO` call for a connection that falls quiet for half a second. An idle uIP station behind a firewall that
-passes ping but no new TCP connection from the node is now reset after 2.5 s. A node whose peers are both dead, and that
+One more `TCP_INFO` call for a connection that falls quiet for half a second.  A node whose peers are both dead, and that
 gets no echo from anybody, takes itself for cut off and resets its older connections.
 
 ## Attempts

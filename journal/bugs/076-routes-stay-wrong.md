@@ -25,7 +25,7 @@ A model that had written none of the product, on commit 49e09ef.
 `a_dead_node_answers_no_arp_after_its_loopback_has_been_down`, in the address crate's `tests/kernel.rs`.
 
 ## Cost
-None in service. Routes that a killed node of 0.3.0 has left have no such metric, and stay until a reboot.
+None in service. Bugs 141, 142 and 146 came from this fix.
 
 ## Attempts
 Removing every route of protocol 183 would have hit another node on the same machine. A list in the data folder would

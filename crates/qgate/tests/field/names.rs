@@ -1,7 +1,9 @@
 //! Controllers that have host names, while the name server is silent.
 
 use std::fs;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
+
+use qgate_config::Node;
 
 use crate::addresses::{SOURCE, addressed, status};
 use crate::recorder::Recorder;
@@ -21,8 +23,8 @@ fn silence_name_server(rig: &mut Rig, options: &str) -> UdpSocket {
     rig.lan().floor.run(|| UdpSocket::bind((Lan::FLOOR, 53))).unwrap()
 }
 
-fn working_station(rig: &Rig) -> Station {
-    let station = rig.lan().floor.run(|| Station::reconnecting(rig.gate(0, PORT), 0));
+fn working_station(rig: &Rig, gate: SocketAddr) -> Station {
+    let station = rig.lan().floor.run(|| Station::reconnecting(gate, 0));
     station.wait_until_working();
     station
 }
@@ -41,7 +43,7 @@ fn a_name_that_resolves_only_after_the_start_gets_its_writes_from_the_source_add
     eventually("the cell has a leader", || status(&rig)["cells"][0]["leader"].as_str().map(drop));
 
     fs::write(rig.folder().join("hosts"), format!("{} {NAME}\n", Lan::FLOOR)).unwrap();
-    let _station = working_station(&rig);
+    let _station = working_station(&rig, rig.gate(0, PORT));
     eventually("the source address is in use", || {
         device.take_writer().filter(|writer| writer.ip() == SOURCE)
     });
@@ -53,14 +55,23 @@ fn a_silent_name_server_holds_up_no_start_reload_or_stop() {
     let lan = Lan::new();
     let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
     let mut rig = Rig::on_lan(lan, device.address);
-    let mut named = controller("dryer", device.address, PORT + 1);
-    named.address.host = NAME.to_owned();
-    rig.plant.cells[0].controllers.push(named);
+    for number in 1..=100 {
+        let mut named = controller(&format!("dryer{number}"), device.address, PORT + number);
+        named.address.host = format!("dryer{number}.plant.test");
+        rig.plant.cells[0].controllers.push(named);
+    }
     // Each look-up takes far longer than this test waits for anything.
     let _server = silence_name_server(&mut rig, "timeout:30 attempts:5");
+    let gate = rig.gate(0, PORT);
+    let name = |node: &mut Node| {
+        let address = std::mem::replace(&mut node.host, format!("{}.plant.test", node.name));
+        format!("{address} {}\n", node.host)
+    };
+    let hosts = String::from_iter(rig.plant.nodes.iter_mut().map(name));
+    fs::write(rig.folder().join("hosts"), hosts).unwrap();
     rig.init();
     (0..3).for_each(|node| rig.start(node));
-    let _station = working_station(&rig);
+    let _station = working_station(&rig, gate);
     rig.reload(1);
     rig.stop(1);
 }

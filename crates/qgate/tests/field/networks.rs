@@ -113,6 +113,7 @@ fn a_write_that_waited_out_a_cut_in_the_handshake_is_not_carried_out() {
 fn a_station_like_uip_may_idle_for_as_long_as_it_is_in_reach() {
     let mut site = Site::new();
     site.imitate_uip();
+    site.station.lose("tcp flags == syn");
     site.start();
     let mut stream = site.connect();
     write(&mut stream).unwrap();

@@ -113,9 +113,9 @@ fn a_controller_behind_another_interface_stops_no_other() {
         node.sh(&format!("ip addr add 10.0.7.{}/24 dev office", number + 1));
     }
     let stray = controller("mixer", SocketAddr::from(([10, 0, 7, 11], 502)), PORT + 1);
-    rig.plant.cells[0].controllers.push(stray);
+    rig.plant.cells[0].controllers.insert(0, stray);
     reload(&rig);
-    await_problem(&rig, "behind both");
+    await_problem(&rig, &format!("behind both {}", Lan::INTERFACE));
     sleep(SURVEYS);
     working_station(&rig);
 }

@@ -1,11 +1,11 @@
 //! The evidence that a node hears one network. Any ARP packet will do, and where there is none,
-//! the node asks a few hosts that it knows: its *witnesses*.
+//! the node asks a few hosts that it knows: its *witnesses*. Only an answer shows that it is heard too.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::Instant;
 
-use crate::arp::{Arp, Frame, Link, Mac, Packet};
+use crate::arp::{Arp, Frame, Link, Mac, Operation, Packet};
 use crate::speaker::PROBE_GAP;
 
 /// The witnesses that are asked at a time.
@@ -15,6 +15,12 @@ const WITNESSES_MAX: usize = 2;
 pub(crate) struct Hearing {
     /// When another host was last heard.
     pub(crate) heard_at: Option<Instant>,
+    /// When one last answered this node.
+    pub(crate) answered_at: Option<Instant>,
+    /// The last host that was overheard, which can be a witness too.
+    pub(crate) overheard: Option<Ipv4Addr>,
+    /// The last two nodes whose probes were answered, and when.
+    greeted: [Option<(Mac, Instant)>; 2],
     /// When witnesses were last asked.
     asked_at: Option<Instant>,
     /// The witnesses that were last asked. Those that answered are asked again.
@@ -26,7 +32,20 @@ pub(crate) struct Hearing {
 impl Hearing {
     pub(crate) fn handle_heard(&mut self, now: Instant, sender: Ipv4Addr) {
         self.heard_at = Some(now);
+        self.overheard = Some(sender).filter(|it| !it.is_unspecified()).or(self.overheard);
         self.asked.iter_mut().for_each(|(witness, answered)| *answered |= *witness == sender);
+    }
+
+    /// Answers another node's probe as nobody in particular, so that it needs no other witness.
+    pub(crate) fn greet(&mut self, now: Instant, link: Link, node: Mac) -> Option<Frame> {
+        let is_recent = |&(mac, at): &(Mac, Instant)| mac == node && now < at + PROBE_GAP / 2;
+        if self.greeted.iter().flatten().any(is_recent) {
+            return None;
+        }
+        self.greeted = [Some((node, now)), self.greeted[0]];
+        let (nobody, operation) = (Ipv4Addr::UNSPECIFIED, Operation::Reply { target_mac: node });
+        let arp = Arp { sender_mac: link.mac, sender: nobody, target: nobody, operation };
+        Some(Frame { interface: link.interface, to: node, packet: Packet::Arp(arp) })
     }
 
     /// Probes for a few of `witnesses`, unless some have just been asked.

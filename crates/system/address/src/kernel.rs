@@ -5,8 +5,9 @@
 //! from this machine's own sockets too, which can therefore reach a controller with that address.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use qgate_cell::{CellId, SOURCE_PORTS};
 use qgate_config::{FLOATING_PORT, Node};
@@ -141,23 +142,34 @@ impl Kernel {
         }
     }
 
-    /// The settings that any process of this node has left in the kernel, apart from rules.
-    pub(crate) fn settings(&self) -> Vec<Setting> {
+    /// The settings that earlier processes of this node have left in the kernel, apart from rules.
+    ///
+    /// A route with another metric is from an earlier release or plant file if it is for one of the
+    /// node's `own` addresses. Those are removed, since this process has its own.
+    pub(crate) fn adopt(&self, own: &BTreeSet<IpAddr>) -> Vec<Setting> {
         let mut found = Vec::new();
-        for route in self.routes().iter().filter(|it| it.header.protocol == OUR_PROTOCOL) {
-            let Route { address, interface, metric, .. } = Route::parse(route);
-            let table = route.header.table;
+        for route in self.routes().into_iter().filter(|it| it.header.protocol == OUR_PROTOCOL) {
+            let (Route { address, interface, metric, .. }, table) =
+                (Route::parse(&route), route.header.table);
             let all = [Traffic::Requests, Traffic::Replies, Traffic::Icmp];
-            match (all.into_iter().find(|&it| it as u8 == table), interface) {
-                _ if metric & !1 != self.metric => {}
-                (Some(traffic), _) => found.push(Setting::Deliver(address, traffic)),
-                _ if table == FORWARDING => found.push(Setting::NoForwarding(address)),
-                (_, Some(interface)) => found.push(Setting::Device { address, interface }),
-                (_, None) => found.push(Setting::NowhereElse(address)),
+            let setting = match (all.into_iter().find(|&it| it as u8 == table), interface) {
+                _ if table == LOCAL_TABLE => continue,
+                (Some(traffic), _) => Setting::Deliver(address, traffic),
+                _ if table == FORWARDING => Setting::NoForwarding(address),
+                (_, Some(interface)) => Setting::Device { address, interface },
+                (_, None) => Setting::NowhereElse(address),
+            };
+            if metric & !1 != self.metric {
+                // Another node on this machine may guard the same controller.
+                if !own.contains(&address.into()) || table == FORWARDING && metric != 0 {
+                    continue;
+                }
+                _ = self.netlink.request(Message::DelRoute(route), 0);
             }
-            if let Some(&Setting::Deliver(address, Traffic::Requests)) = found.last() {
+            if setting == Setting::Deliver(address, Traffic::Requests) {
                 found.extend([Setting::Screen(address), Setting::Own(address)]);
             }
+            found.push(setting);
         }
         found
     }

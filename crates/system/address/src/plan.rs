@@ -24,6 +24,8 @@ pub(crate) struct Plan {
     pub(crate) peers: Vec<IpAddr>,
     /// The controllers on other machines, to which this one must forward nothing.
     pub(crate) controllers: Vec<Ipv4Addr>,
+    /// Some controller's name has yet to resolve, so that list may lack its address.
+    pub(crate) lacks_a_controller: bool,
 }
 
 impl Plan {
@@ -34,6 +36,7 @@ impl Plan {
         for cell in plant.cells_of(node) {
             for controller in &cell.controllers {
                 let device = ip(&controller.address);
+                plan.lacks_a_controller |= device.is_none();
                 if let Some(IpAddr::V4(device)) =
                     device.filter(|&it| !qgate_netlink::stays_on_loopback(it))
                 {

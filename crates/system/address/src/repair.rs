@@ -10,6 +10,8 @@ use libc::{TCP_QUEUE_SEQ, TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_REPAIR_WINDOW, TCP_T
 use qgate_cell::IdleConnection;
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::tickle;
+
 /// `TCP_RECV_QUEUE` and `TCP_SEND_QUEUE`.
 const QUEUES: [u32; 2] = [1, 2];
 /// `TCP_REPAIR_OFF_NO_WP`, which sends no window probe.
@@ -39,17 +41,13 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
     let parked = Parked(socket.as_fd().try_clone_to_owned()?);
     silence(&socket)?;
     let describe = || -> io::Result<_> {
-        let sequence = |queue| {
-            set(&socket, TCP_REPAIR_QUEUE, &[queue])?;
-            get(&socket, TCP_QUEUE_SEQ).map(|[sequence]| sequence)
-        };
         let has = |(_, bit): (u32, u8)| info.tcpi_options & bit != 0;
         let ([segment_max], [timestamp]) =
             (get(&socket, libc::TCP_MAXSEG)?, get(&socket, TCP_TIMESTAMP)?);
         let scales = [info.tcpi_snd_rcv_wscale & 0xf, info.tcpi_snd_rcv_wscale >> 4];
         let connection = IdleConnection {
             station,
-            sequences: [sequence(QUEUES[0])?, sequence(QUEUES[1])?],
+            sequences: sequences(&socket)?,
             segment_max,
             windows: get(&socket, TCP_REPAIR_WINDOW)?,
             scales: has(SCALES).then_some(scales),
@@ -112,6 +110,28 @@ pub fn adopt(address: SocketAddr, connection: &IdleConnection) -> io::Result<Soc
     set(&socket, TCP_REPAIR_WINDOW, &windows)?;
     set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
     Ok(socket)
+}
+
+/// Sends a keepalive probe that repeats one byte, on a connection with nothing unacknowledged. Every
+/// TCP answers that, and none takes the byte. This needs `CAP_NET_ADMIN` and `CAP_NET_RAW`.
+pub fn probe_with_data(socket: impl AsFd) -> io::Result<()> {
+    let ends = [SockRef::from(&socket).local_addr()?, SockRef::from(&socket).peer_addr()?];
+    let [Some(from), Some(to)] = ends.map(|it| it.as_socket()) else {
+        return Err(io::ErrorKind::Unsupported.into());
+    };
+    silence(&socket)?;
+    let next = sequences(&socket);
+    set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
+    tickle::repeat_byte(from, to, next?)
+}
+
+/// The numbers of the next bytes to receive and to send, on a socket that is under repair.
+fn sequences(socket: impl AsFd) -> io::Result<[u32; 2]> {
+    let sequence = |queue| {
+        set(&socket, TCP_REPAIR_QUEUE, &[queue])?;
+        get(&socket, TCP_QUEUE_SEQ).map(|[sequence]| sequence)
+    };
+    Ok([sequence(QUEUES[0])?, sequence(QUEUES[1])?])
 }
 
 impl Drop for Parked {

@@ -59,7 +59,7 @@ pub(crate) struct Speaker {
     /// An operator has released its cell, so it isn't held whatever is claimed.
     is_released: bool,
     hand_back: Option<HandBack>,
-    /// Since when it has waited to hear any host. Its first probes would prove nothing before that.
+    /// Since when it has waited for any host's answer. Its first probes would prove nothing before that.
     listens_since: Option<Instant>,
     /// That wait has been long.
     is_deaf: bool,
@@ -223,15 +223,23 @@ impl Speaker {
         }
     }
 
-    /// Notes when another host on its network was last heard.
-    pub(crate) fn handle_hearing(&mut self, now: Instant, heard_at: Option<Instant>) {
-        if self.listens_since.take_if(|since| heard_at >= Some(*since)).is_some() {
+    /// Notes when another host on its network last answered this node.
+    pub(crate) fn handle_hearing(&mut self, now: Instant, answered_at: Option<Instant>) {
+        if self
+            .listens_since
+            .take_if(|since| self.is_the_cells || answered_at >= Some(*since))
+            .is_some()
+        {
             self.probe_at = now;
         }
         self.is_deaf = self.listens_since.is_some_and(|at| now >= at + MISSED_PROBES * PROBE_GAP);
     }
 
-    /// Whether it has yet to hear a host on its network.
+    pub(crate) fn is_the_cells(&self) -> bool {
+        self.is_the_cells
+    }
+
+    /// Whether no host on its network has answered it yet.
     pub(crate) fn is_listening(&self) -> bool {
         self.port().is_some() && self.listens_since.is_some()
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use qgate_cell::Claim;
 
-use crate::arp::{Arp, Frame, Link};
+use crate::arp::{Arp, Frame, Link, Operation};
 use crate::hearing::Hearing;
 use crate::speaker::{PROBE_GAP, Speaker, State};
 use crate::survey::Sites;
@@ -22,6 +22,9 @@ pub(crate) struct Speakers {
     speakers: BTreeMap<IpAddr, Speaker>,
     /// By interface.
     hearing: BTreeMap<u32, Hearing>,
+    /// The interfaces that addresses are on.
+    links: Vec<Link>,
+    greetings: Vec<Frame>,
     check_from: Instant,
     released: BTreeSet<IpAddr>,
     /// Every other check goes to a released controller first, since its stations may be waiting.
@@ -30,12 +33,23 @@ pub(crate) struct Speakers {
 
 impl Speakers {
     pub(crate) fn new(now: Instant) -> Self {
-        let (speakers, hearing, released) = Default::default();
-        Self { speakers, hearing, check_from: now, released, favours_released: false }
+        let (speakers, hearing, links, greetings, released) = Default::default();
+        Self {
+            speakers,
+            hearing,
+            links,
+            greetings,
+            check_from: now,
+            released,
+            favours_released: false,
+        }
     }
 
     pub(crate) fn set_sites(&mut self, now: Instant, sites: Sites) {
         self.speakers.retain(|address, _| sites.contains_key(address));
+        self.links = sites.values().filter_map(|it| Some(it.port.as_ref().ok()?.link)).collect();
+        self.links.sort_by_key(|link| link.interface);
+        self.links.dedup();
         for (address, site) in sites {
             let speaker = self.speakers.entry(address).or_insert_with(|| match address {
                 IpAddr::V4(address) => Speaker::new(now, address, site.clone()),
@@ -70,7 +84,20 @@ impl Speakers {
     }
 
     pub(crate) fn handle_arp(&mut self, now: Instant, interface: u32, arp: Arp) {
-        self.hearing.entry(interface).or_default().handle_heard(now, arp.sender);
+        let hearing = self.hearing.entry(interface).or_default();
+        hearing.handle_heard(now, arp.sender);
+        if let Operation::Reply { target_mac } = arp.operation
+            && self.links.contains(&Link { interface, mac: target_mac })
+        {
+            hearing.answered_at = Some(now);
+        }
+        let asked = self.speakers.get(&arp.target.into()).filter(|it| !it.is_the_cells());
+        if let Some(link) = asked.and_then(Speaker::port).map(|port| port.link)
+            && (link.interface, arp.epoch()) == (interface, Some(0))
+            && arp.sender_mac != link.mac
+        {
+            self.greetings.extend(hearing.greet(now, link, arp.sender_mac));
+        }
         for address in [Some(arp.sender), (arp.target != arp.sender).then_some(arp.target)] {
             if let Some(speaker) = address.and_then(|ip| self.speakers.get_mut(&ip.into())) {
                 speaker.handle_arp(now, interface, arp);
@@ -81,6 +108,7 @@ impl Speakers {
     /// Acts on what has been heard, and gives the packets to send.
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
         let mut frames = self.listen(now);
+        frames.append(&mut self.greetings);
         let due = self.speakers.iter().filter_map(|(&address, it)| Some((it.check_at()?, address)));
         let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
         let is_favoured =
@@ -111,10 +139,11 @@ impl Speakers {
         let mut witnesses = BTreeMap::<u32, (Link, Vec<Ipv4Addr>)>::new();
         for speaker in self.speakers.values_mut() {
             let Some(link) = speaker.port().map(|port| port.link) else { continue };
-            speaker.handle_hearing(now, self.hearing.entry(link.interface).or_default().heard_at);
+            let hearing = self.hearing.entry(link.interface).or_default();
+            speaker.handle_hearing(now, hearing.answered_at);
             if speaker.is_listening() {
                 let (_, known) = witnesses.entry(link.interface).or_insert((link, Vec::new()));
-                known.extend(speaker.witnesses());
+                known.extend(speaker.witnesses().chain(hearing.overheard));
             }
         }
         let ask = |(interface, (link, witnesses)): (u32, (Link, Vec<_>))| {

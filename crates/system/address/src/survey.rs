@@ -101,7 +101,9 @@ impl Surveyor {
 
     /// Counts what earlier processes of this node have put in the kernel as this one's.
     pub(crate) fn adopt_leftovers(&mut self) {
-        self.settings.extend(self.kernel.settings());
+        let addresses = self.plan.addresses.iter().map(|&(address, _)| address);
+        let controllers = self.plan.controllers.iter().map(|&it| it.into());
+        self.settings.extend(self.kernel.adopt(&addresses.chain(controllers).collect()));
     }
 
     /// Works the plan out again, and says whether it has changed.
@@ -120,7 +122,7 @@ impl Surveyor {
     }
 
     pub(crate) fn has_controllers(&self) -> bool {
-        !self.plan.controllers.is_empty()
+        !self.plan.controllers.is_empty() || self.plan.lacks_a_controller
     }
 
     /// Whether an interface or a rule has changed since the last survey. This is much cheaper than a survey.
@@ -155,8 +157,14 @@ impl Surveyor {
         self.forbid_forwarding(&mut wanted);
         // A site that is lost for a moment keeps its settings, since its connections may outlast that.
         let is_source = |address: Ipv4Addr| Some(sites.get(&address.into())?.is_source);
+        let has_other_route = |setting: &Setting, device| {
+            let is_route =
+                |it: &&_| matches!(it, Setting::Device { address, .. } if *address == device);
+            wanted.iter().filter(is_route).any(|route| route != setting)
+        };
         let is_unwanted = |setting: &Setting| match setting {
             Setting::Rule { .. } => sites.is_empty(),
+            Setting::NoForwarding(_) if self.plan.lacks_a_controller => false,
             Setting::OwnPacketsRule | Setting::ForwardingRule | Setting::NoForwarding(_) => {
                 !wanted.contains(setting)
             }
@@ -169,6 +177,7 @@ impl Surveyor {
             &(Setting::Deliver(address, _) | Setting::Screen(address) | Setting::Own(address)) => {
                 is_source(address) != Some(false)
             }
+            &Setting::Device { address, .. } if has_other_route(setting, address) => true,
             Setting::Device { address, .. } | Setting::NowhereElse(address) => {
                 !self.plan.addresses.contains(&((*address).into(), Purpose::Retrofit))
             }
@@ -230,7 +239,8 @@ impl Surveyor {
             }
             Purpose::Source { controllers } => {
                 let interface;
-                (interface, stray) = self.towards_controllers(controllers, &mut neighbours)?;
+                (interface, stray) =
+                    self.towards_controllers(address, controllers, &mut neighbours)?;
                 interface.link()?;
                 self.on_link(address)?;
                 interface
@@ -283,16 +293,27 @@ impl Surveyor {
         let others = Vec::from_iter(self.interfaces.iter().filter(is_other));
         let by_route = others.iter().find(|it| Some(it.index) == routed);
         let by_subnet = others.iter().find(|it| it.has_on_link(device));
-        let only_one = others.first().filter(|_| others.len() == 1);
-        let found = by_route.or(by_subnet).or(only_one).ok_or(Trouble::NoSecondInterface)?;
+        let chosen = self.settings.iter().find_map(|setting| match *setting {
+            Setting::Device { address, interface } if address == device => {
+                self.interface(interface)
+            }
+            _ => None,
+        });
+        // Another interface that comes up, or that is left while this one is down, is no evidence.
+        let by_default = match chosen {
+            Some(chosen) => others.iter().find(|it| it.index == chosen.index),
+            None => others.first().filter(|_| others.len() == 1),
+        };
+        let found = by_route.or(by_subnet).or(by_default).ok_or(Trouble::NoSecondInterface)?;
         let (name, has_carrier) = (found.name.clone(), found.has_carrier);
         Ok(IsolatedPort { link: found.link()?, name, has_carrier })
     }
 
-    /// The interface that leads to most of `controllers`, and what is wrong if any is behind another.
+    /// The interface on which `source` serves `controllers`, and what is wrong if any is behind another.
     /// The next hops on it are added to `neighbours`.
     fn towards_controllers(
         &self,
+        source: Ipv4Addr,
         controllers: &[IpAddr],
         neighbours: &mut Vec<Ipv4Addr>,
     ) -> Result<(&Interface, Option<Trouble>), Trouble> {
@@ -303,10 +324,12 @@ impl Surveyor {
             }
             hops.extend(self.next_hop(controller).map(|hop| (controller, hop)));
         }
-        // A mistyped address usually leads to a router, so controllers on the network count first.
+        // The source address belongs to the controllers' network, which in a retrofit is the isolated one.
         let weight = |(_, hop): &&(IpAddr, NextHop)| {
             let beside = hops.iter().filter(|(_, it)| it.interface == hop.interface);
-            (beside.clone().filter(|(_, it)| it.gateway.is_none()).count(), beside.count())
+            let is_retrofit = |&(it, _): &_| self.plan.addresses.contains(&(it, Purpose::Retrofit));
+            let has_source = self.interface(hop.interface).is_some_and(|it| it.has_on_link(source));
+            (beside.clone().any(is_retrofit), has_source, beside.count())
         };
         let missing = if controllers.is_empty() { Trouble::Unresolved } else { Trouble::NoRoute };
         let chosen = hops.iter().rev().max_by_key(weight).ok_or(missing)?.1.interface;

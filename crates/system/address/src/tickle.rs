@@ -9,7 +9,7 @@
 //! So tickles go in pairs, half the sequence space apart.
 
 use std::io;
-use std::net::SocketAddrV4;
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
 use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader};
 use socket2::{Domain, Protocol, Socket, Type};
@@ -21,12 +21,29 @@ pub(crate) const SEQUENCES: [u32; 2] = [0, 1 << 31];
 pub fn tickle(from: SocketAddrV4, to: SocketAddrV4) -> io::Result<()> {
     let [first, second] = SEQUENCES.map(|sequence| packet(from, to, sequence));
     // Linux lets a handshake that is half done see only a segment that has no wrong acknowledgement.
-    send(to, &[first, second, encode(segment(from, to, 0).fin())])
+    send((*to.ip()).into(), &[first, second, encode(segment(from, to, 0).fin())])
 }
 
 /// Resets a connection on which `to` expects `sequence` next.
 pub(crate) fn reset(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> io::Result<()> {
-    send(to, &[encode(segment(from, to, sequence).rst())])
+    send((*to.ip()).into(), &[encode(segment(from, to, sequence).rst())])
+}
+
+/// Sends a byte under the number of the last that `to` has acknowledged.
+pub(crate) fn repeat_byte(from: SocketAddr, to: SocketAddr, next: [u32; 2]) -> io::Result<()> {
+    let ip = match (from.ip().to_canonical(), to.ip().to_canonical()) {
+        (IpAddr::V4(from), IpAddr::V4(to)) => {
+            PacketBuilder::ipv4(from.octets(), to.octets(), TIME_TO_LIVE)
+        }
+        (IpAddr::V6(from), IpAddr::V6(to)) => {
+            PacketBuilder::ipv6(from.octets(), to.octets(), TIME_TO_LIVE)
+        }
+        _ => return Err(io::ErrorKind::InvalidInput.into()),
+    };
+    let ([to_receive, to_send], mut bytes) = (next, Vec::new());
+    let segment = ip.tcp(from.port(), to.port(), to_send.wrapping_sub(1), u16::MAX).ack(to_receive);
+    segment.write(&mut bytes, &[0]).expect("one byte fits in a packet");
+    send(to.ip().to_canonical(), &[bytes])
 }
 
 /// A tickle, with its IP header.
@@ -45,9 +62,8 @@ fn encode(segment: PacketBuilderStep<TcpHeader>) -> Vec<u8> {
     bytes
 }
 
-fn send(to: SocketAddrV4, packets: &[Vec<u8>]) -> io::Result<()> {
-    let protocol = Protocol::from(libc::IPPROTO_RAW);
-    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
-    let host = SocketAddrV4::new(*to.ip(), 0).into();
-    packets.iter().try_for_each(|packet| socket.send_to(packet, &host).map(drop))
+fn send(to: IpAddr, packets: &[Vec<u8>]) -> io::Result<()> {
+    let (host, protocol) = (SocketAddr::new(to, 0), Protocol::from(libc::IPPROTO_RAW));
+    let socket = Socket::new(Domain::for_address(host), Type::RAW.nonblocking(), Some(protocol))?;
+    packets.iter().try_for_each(|packet| socket.send_to(packet, &host.into()).map(drop))
 }

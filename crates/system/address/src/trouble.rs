@@ -71,7 +71,7 @@ pub enum Trouble {
     )]
     Unresolved,
     #[error(
-        "can't be taken, since the node hears no other host on that network, and so can't tell \
+        "can't be taken, since no host on that network answers the node, which so can't tell \
          whether the address is free. Check its port on the switch"
     )]
     HearsNothing,

@@ -286,6 +286,42 @@ fn a_node_removes_what_its_killed_process_left_and_nothing_of_another_node() {
 
 #[test]
 #[ignore = "needs root, ip and nft"]
+fn a_node_removes_the_routes_of_an_earlier_release_or_peer_port() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let [gate, _hosts @ ..] = retrofit(&mut switch);
+    gate.sh("ip route add 10.0.0.10 dev isolated proto 183");
+    let Node { host: gate, .. } = Node::start(gate, &plant(CONTROLLER, None));
+    let mut plant = plant(FLOATING, None);
+    plant.nodes[0].peer_port += 1;
+    let node = Node::start(gate, &plant);
+    assert!(node.host.sh("ip route get 10.0.0.10").contains("dev eth0"));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_ban_on_forwarding_stays_while_a_controllers_name_is_unknown() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let mut plant = plant(FLOATING, None);
+    let Node { host: gate, .. } = Node::start(host(&mut switch, 1), &plant);
+    // No name server is asked for a name with an empty label.
+    plant.cells[0].controllers[0].address.host = "oven..test".to_owned();
+    assert!(Node::start(gate, &plant).host.sh("ip route show table 184").contains("10.0.0.10"));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_retrofit_keeps_its_interface_when_a_third_comes_up() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let [gate, peer, _station, _controller] = retrofit(&mut switch);
+    let node = Node::start(gate, &plant(CONTROLLER, None));
+    node.hold(CONTROLLER, 1, Vec::new());
+    node.host.plug("office", &peer, "office");
+    sleep(Duration::from_millis(500));
+    node.hold(CONTROLLER, 1, Vec::new());
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
 fn a_dead_node_answers_no_arp_after_its_loopback_has_been_down() {
     let mut switch = Switch::new("10.0.0.250/24").unwrap();
     let station = host(&mut switch, 20);

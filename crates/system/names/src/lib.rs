@@ -17,8 +17,8 @@ use qgate_config::{Address, Plant};
 const REFRESH_GAP: Duration = Duration::from_secs(3);
 /// The same, if it didn't resolve or its address didn't answer.
 const RETRY_GAP: Duration = Duration::from_secs(1);
-/// Look-ups at once. Further names wait their turn.
-const THREADS_MAX: usize = 32;
+/// Look-ups at once, which is more than a hall has names. Further names wait their turn.
+const THREADS_MAX: usize = 256;
 
 static BOOK: LazyLock<Mutex<Book>> = LazyLock::new(Mutex::default);
 static ANSWERED: Condvar = Condvar::new();
@@ -74,7 +74,7 @@ pub fn doubt(address: &Address) {
 pub fn learn(plant: &Plant, node: &str, limit: Duration) {
     let controllers = plant.cells_of(node).flat_map(|cell| &cell.controllers);
     let peers = plant.peers_of(node).map(|peer| peer.address(peer.peer_port));
-    let addresses = Vec::from_iter(controllers.map(|it| it.address.clone()).chain(peers));
+    let addresses = Vec::from_iter(peers.chain(controllers.map(|it| it.address.clone())));
     addresses.iter().for_each(|address| drop(known(address)));
     let started = Instant::now();
     addresses.iter().for_each(|it| drop(within(it, limit.saturating_sub(started.elapsed()))));
@@ -103,8 +103,9 @@ impl Book {
     fn note(&mut self, host: &str, found: io::Result<Vec<IpAddr>>) {
         let entry = self.entries.get_mut(host).expect("no entry is ever removed");
         (entry.is_asked, entry.answered_at) = (false, Some(Instant::now()));
-        // IPv4 comes first, as in the default `bind`. A name server may rotate its list.
-        let former = entry.answer.clone().and_then(Result::ok);
+        // IPv4 comes first, as in the default `bind`. A name server may rotate its list, so an address
+        // that works is kept.
+        let former = entry.answer.clone().and_then(Result::ok).filter(|_| !entry.is_doubted);
         let best =
             |all: Vec<IpAddr>| all.into_iter().min_by_key(|&it| (it.is_ipv6(), Some(it) != former));
         let found = found.map_err(|error| error.to_string());
@@ -139,13 +140,22 @@ mod tests {
         for (found, address, changes) in [
             (vec![], None, 0),
             (vec![first], Some(first), 1),
-            (vec![], Some(first), 1),
             (vec![second, first], Some(first), 1),
+            (vec![], Some(first), 1),
             (vec![second], Some(second), 2),
         ] {
             book.note("oven", Ok(found));
             let answer = book.entries["oven"].answer.clone().unwrap();
             assert_eq!((answer.ok(), book.changes), (address, changes));
         }
+    }
+
+    #[test]
+    fn an_address_that_has_failed_gives_way_to_the_first_of_the_list() {
+        let [old, new] = [1, 2].map(|number| IpAddr::from([10, 0, 0, number]));
+        let entry = Entry { answer: Some(Ok(old)), is_doubted: true, ..Entry::default() };
+        let mut book = Book { entries: [("oven".into(), entry)].into(), ..Book::default() };
+        book.note("oven", Ok(vec![new, old]));
+        assert_eq!(book.entries["oven"].answer, Some(Ok(new)));
     }
 }

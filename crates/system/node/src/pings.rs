@@ -84,13 +84,13 @@ impl Pings {
 }
 
 #[derive(PartialEq)]
-pub(crate) enum Answer {
+enum Answer {
     Accepted,
     Refused,
 }
 
 /// The answer to a handshake that [`connect`] began, if one has come.
-pub(crate) fn answer_to(socket: &Socket) -> Option<Answer> {
+fn answer_to(socket: &Socket) -> Option<Answer> {
     match socket.take_error().ok()? {
         None => socket.peer_addr().is_ok().then_some(Answer::Accepted),
         Some(error) => {
@@ -100,7 +100,7 @@ pub(crate) fn answer_to(socket: &Socket) -> Option<Answer> {
 }
 
 /// Begins a handshake that will never be finished.
-pub(crate) fn connect(own: IpAddr, to: SocketAddr) -> io::Result<Socket> {
+fn connect(own: IpAddr, to: SocketAddr) -> io::Result<Socket> {
     let socket = handshake::socket(own, to)?;
     socket.set_nonblocking(true)?;
     // A reset takes the place of the last ACK, so pings can't fill a paused peer's accept queue.

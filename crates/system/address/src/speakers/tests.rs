@@ -4,7 +4,7 @@ use qgate_cell::Tenure;
 
 use super::*;
 use crate::Trouble;
-use crate::arp::{Mac, Operation, Packet};
+use crate::arp::{Mac, Packet};
 use crate::survey::{IsolatedPort, Port, Site};
 
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 50);
@@ -21,6 +21,7 @@ struct Network {
     /// A paused node hears and says nothing.
     paused: [bool; 3],
     deaf: [bool; 3],
+    mute: [bool; 3],
     /// The switch that each node's isolated interface is plugged into.
     cables: [u32; 3],
     /// The switch on which a host that isn't a node answers for the address.
@@ -61,8 +62,18 @@ impl Network {
             speakers.set_sites(now, sites(node));
             speakers
         });
-        let (paused, deaf, other_host, station_cache, sent) = Default::default();
-        Self { now, nodes, paused, deaf, cables: [ISOLATED; 3], other_host, station_cache, sent }
+        let (paused, deaf, mute, other_host, station_cache, sent) = Default::default();
+        Self {
+            now,
+            nodes,
+            paused,
+            deaf,
+            mute,
+            cables: [ISOLATED; 3],
+            other_host,
+            station_cache,
+            sent,
+        }
     }
 
     fn claim(&mut self, node: usize, claim: Claim) {
@@ -80,7 +91,9 @@ impl Network {
             for node in (0..3).filter(|&node| !self.paused[node]).collect::<Vec<_>>() {
                 for frame in self.nodes[node].advance(self.now) {
                     self.sent.push((node, frame));
-                    if let Packet::Arp(arp) = frame.packet {
+                    if let Packet::Arp(arp) = frame.packet
+                        && !self.mute[node]
+                    {
                         self.deliver(self.switch(node, frame.interface), frame.to, arp);
                     }
                 }
@@ -238,6 +251,29 @@ fn a_node_that_starts_deaf_takes_no_address_until_it_has_heard_the_network() {
         assert_eq!(network.holders().is_empty(), other_host.is_some());
         assert_eq!(network.state(0).trouble, other_host.map(|_| Trouble::Taken(OTHER_MAC)));
     }
+}
+
+#[test]
+fn a_node_that_hears_and_is_not_heard_takes_no_address() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 1 });
+    (network.other_host, network.mute[0]) = (Some(FRONT), true);
+    network.run(5000);
+    network.mute[0] = false;
+    network.run(5000);
+    assert_eq!(network.speakers(), []);
+}
+
+#[test]
+fn nodes_with_no_witness_answer_each_other() {
+    let mut network = Network::with(|node| {
+        let mut site = site(node);
+        site.port.as_mut().unwrap().peers.clear();
+        [(ADDRESS.into(), site)].into()
+    });
+    network.claim(0, Claim::Holder { epoch: 1 });
+    network.run(500);
+    assert_eq!(network.holders(), [0]);
 }
 
 #[test]

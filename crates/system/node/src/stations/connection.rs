@@ -275,7 +275,7 @@ impl Connection {
 
     /// Whether the station's machine has been silent for too long.
     pub(super) fn is_out_of_reach(&mut self, now: Instant) -> bool {
-        self.presence.is_in_doubt(now) && self.presence.is_lost(now, &self.stream, self.station)
+        self.presence.is_in_doubt(now) && self.presence.is_lost(now, &self.stream)
     }
 
     /// Has the connection end with a reset, which empties the station's side too.
