@@ -4,9 +4,10 @@ can reach each other.
 The right result is that the device gets all the writes that are sent to its address.
 """
 
+import contextlib
 import time
 
-from ..case import Expect, shell, verdict, within
+from ..case import Expect, verdict, within
 from ..modbus import Device, Station, write
 from ..network import lose, plug
 from ..plant import FLOOR, NETWORK_DEVICE, NODES, Plant, cell, controller
@@ -32,8 +33,8 @@ def run(trigger: bool) -> None:
     time.sleep(5)
 
     def misleads_a_station() -> bool:
-        shell("ip neigh flush all", FLOOR)
-        Station(USED, FLOOR).ask(write(7))
+        with contextlib.suppress(OSError):
+            Station(USED, FLOOR).ask(write(7))
         return bool(oven.values())
 
     within(40 if trigger else 5, misleads_a_station)
