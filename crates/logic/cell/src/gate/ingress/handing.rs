@@ -116,7 +116,7 @@ impl Ingress {
         while let Some((index, write)) = self.relay.next_orphan(host) {
             self.resends.list_own(now, log, index);
             if let (Some(ticket), Some(earlier)) = (write.ticket, write.counted_after) {
-                self.resends.expect_retry(now, ticket, earlier);
+                self.resends.expect_retry(now, ticket, write.pdu(), earlier);
             }
         }
         self.tell_changes(host);

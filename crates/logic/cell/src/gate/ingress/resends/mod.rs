@@ -45,6 +45,10 @@ pub(in crate::gate) struct Resends {
     openers: Openers,
     /// How much of the log has been searched for unreported writes and their outcomes.
     searched: u64,
+    /// How long the log was then. `searched` goes back for each write that is listed late.
+    followed: u64,
+    /// Whether there is such a write.
+    has_unsearched: bool,
     /// The lowest index of which more has become known since the peers were told.
     first_changed: Option<u64>,
     /// For each peer, whether `unreported` has gained anything since it was last told all of it.
@@ -196,7 +200,7 @@ impl Resends {
     ) -> bool {
         self.follow_log(now, log);
         let mut listed = self.unreported.at(index);
-        listed.any(|(_, it)| it.handing.is_owed() && (!is_resent || it.went_unheard()))
+        listed.any(|(_, it)| it.handing.is_owed() && it.is_unspent(is_resent))
     }
 
     /// The writes from `index` on that may yet be resent, and that `peer` has not been told.
@@ -227,10 +231,16 @@ impl Resends {
 
     /// Looks through the log's new records, while there is anything to look for.
     pub(in crate::gate) fn follow_log(&mut self, now: Instant, log: &Log) {
-        let from = std::mem::replace(&mut self.searched, log.len()).max(log.base());
+        let searched = std::mem::replace(&mut self.searched, log.len());
+        let followed = std::mem::replace(&mut self.followed, log.len());
         if self.losses.is_empty() && self.unreported.is_empty() {
             return;
         }
+        // A restart, or history copied from a peer, hides the resends in between.
+        if std::mem::take(&mut self.has_unsearched) || followed < log.base() {
+            self.unreported.search_from(log.base(), followed < log.base());
+        }
+        let from = searched.max(log.base());
         for (index, entry) in (from..).zip(log.since(from)) {
             let loss = Origin::of_write(entry.body)
                 .map(|write| self.losses.iter().find(|it| it.reports.is_unreported(write)));
@@ -241,6 +251,7 @@ impl Resends {
                 (Record::Write(write), Some(loss)) if is_resendable(&write) => {
                     let was_under_way = now <= loss.under_way_until;
                     let new = Unreported::new(entry.body, &write, was_under_way, loss.until);
+                    let new = Unreported { seen_from: Some(index), ..new };
                     self.remember(WriteRef { index, tag: entry.hash.tag() }, new);
                 }
                 (Record::Outcomes(list), _) => list.for_each(|(of, it)| self.settle(log, of, it)),
@@ -324,6 +335,7 @@ impl Resends {
     fn remember(&mut self, write: WriteRef, new: Unreported) {
         let may_be_answered = self.reports().any(|it| it.may_have_answered(new.origin));
         self.may_vouch = true;
+        self.has_unsearched |= new.seen_from.is_none();
         if let Some(known) = self.unreported.get_mut(write) {
             known.was_under_way |= new.was_under_way;
         } else if self.unreported.insert(write, new) {
@@ -439,6 +451,28 @@ mod tests {
         resends.handle_reported(1, 3, 0..0);
         resends.follow_log(now, &Log::of([write(0, 1)]));
         assert_eq!(resends.unreported.from(0).count(), 1);
+    }
+
+    #[test]
+    fn an_unheard_answer_is_not_owed_by_a_node_that_may_have_missed_a_later_resend() {
+        let write = write(1, 2);
+        let (body, mut sealed) = (&write.to_body(), Summary::default());
+        (0..5).for_each(|_| sealed.apply(&write, Hash::ZERO.link(body)));
+        let log = Log::new(sealed, Instant(0));
+        for (unheard, is_owed) in [(3, false), (4, true)] {
+            let mut resends = Resends::default();
+            let told = UnreportedWrite {
+                write: WriteRef { index: 0, tag: 0 },
+                body,
+                answer: Some(&[WRITE_REGISTER]),
+                handing: Handing::Owed,
+                was_under_way: true,
+                unheard,
+                remaining_us: 1_000,
+            };
+            resends.handle_unreported(Instant(0), told, |_| None).unwrap();
+            assert_eq!(resends.is_owed(Instant(0), &log, 0, true), is_owed);
+        }
     }
 
     #[test]

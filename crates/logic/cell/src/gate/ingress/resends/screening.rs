@@ -29,6 +29,8 @@ struct Try {
     pdu: Pdu,
     /// Its time ran out before it could be screened.
     is_unjudged: bool,
+    /// It is the original, so only a frame that follows this many requests can be its retry.
+    only_after: Option<u32>,
 }
 
 /// A request that is kept back until it's known whether it, or one before it, is a resend.
@@ -162,13 +164,24 @@ impl Resends {
 
     /// Notes that the leader has dropped a frame which may be a resend.
     pub(in crate::gate) fn handle_duplicate(&mut self, now: Instant, ticket: Ticket, pdu: Pdu) {
-        self.tries(now, ticket).add(Try { ticket, pdu, is_unjudged: false });
+        self.tries(now, ticket).add(Try { ticket, pdu, is_unjudged: false, only_after: None });
     }
 
     /// Looks out for a retry in the frame after this one, which followed `earlier` requests.
-    pub(in crate::gate) fn expect_retry(&mut self, now: Instant, ticket: Ticket, earlier: u32) {
-        let tries = self.tries(now, ticket);
-        tries.next = tries.next.max(earlier.saturating_add(1));
+    pub(in crate::gate) fn expect_retry(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        pdu: &[u8],
+        earlier: u32,
+    ) {
+        let only_after = Some(earlier.saturating_add(1));
+        self.tries(now, ticket).add(Try {
+            ticket,
+            pdu: pdu.into(),
+            is_unjudged: false,
+            only_after,
+        });
     }
 
     /// Whether it has the same id and bytes as a write that its node hasn't reported.
@@ -187,7 +200,10 @@ impl Resends {
     fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
         let is_expected = |tries: &Tries| {
             request.earlier == tries.next
-                || tries.unanswered.iter().any(|it| it.is(request.ticket, request.pdu))
+                || tries.unanswered.iter().any(|it| {
+                    it.is(request.ticket, request.pdu)
+                        && it.only_after.is_none_or(|it| it == request.earlier)
+                })
         };
         matches!(access, Access::Write | Access::Refused)
             && (request.earlier == 0
@@ -215,7 +231,12 @@ impl Resends {
     /// The same, and in any later try of this one.
     fn expect_again(&mut self, now: Instant, request: &Request<'_>, is_unjudged: bool) {
         let tries = self.expect_more(now, request);
-        tries.add(Try { ticket: request.ticket, pdu: request.pdu.into(), is_unjudged });
+        tries.add(Try {
+            ticket: request.ticket,
+            pdu: request.pdu.into(),
+            is_unjudged,
+            only_after: None,
+        });
         if is_unjudged && tries.unanswered.len() == TRIES_MAX {
             tries.next = 0;
         }
@@ -229,9 +250,11 @@ impl Resends {
 
 impl Tries {
     fn add(&mut self, new: Try) {
-        let is_known = self.unanswered.iter().any(|it| it.is(new.ticket, &new.pdu));
-        if !is_known && self.unanswered.len() < TRIES_MAX {
-            self.unanswered.push(new);
+        let has_room = self.unanswered.len() < TRIES_MAX;
+        match self.unanswered.iter_mut().find(|it| it.is(new.ticket, &new.pdu)) {
+            Some(known) => known.only_after = known.only_after.and(new.only_after),
+            None if has_room => self.unanswered.push(new),
+            None => {}
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::wire::{Handing, UnreportedWrite};
 /// Twice what a node can have under way in one cell. Past it, the oldest are forgotten.
 const UNREPORTED_MAX: usize = 1 << 15;
 /// Writes that were not under way at the loss are listed only up to here, so they crowd none out.
-const LATER_MAX: usize = 1 << 12;
+const LATER_MAX: usize = 1 << 10;
 
 #[derive(Default)]
 pub(super) struct UnreportedWrites {
@@ -35,6 +35,8 @@ pub(super) struct Unreported {
     pub(super) last_resend: Option<Resent>,
     /// The index of its newest `Resend` record whose answer was withheld, or 0.
     pub(super) unheard: u64,
+    /// This node may have missed its `Resend` records before this index. None until it has looked.
+    pub(super) seen_from: Option<u64>,
     /// Whether each peer has been told all this.
     pub(super) is_told: [bool; 2],
 }
@@ -102,6 +104,13 @@ impl UnreportedWrites {
         }
     }
 
+    /// Notes that the log is searched from `base` on, for the new writes or, after a gap, for all.
+    pub(super) fn search_from(&mut self, base: u64, has_gap: bool) {
+        for it in self.by_index.values_mut().filter(|it| has_gap || it.seen_from.is_none()) {
+            it.seen_from = Some(base);
+        }
+    }
+
     pub(super) fn handle_truncated(&mut self, len: u64) {
         let gone = self.from(len).filter(|(_, it)| it.answer.is_none()).map(|(write, _)| write);
         Vec::from_iter(gone).into_iter().for_each(|write| self.remove(write));
@@ -134,6 +143,7 @@ impl Unreported {
             until,
             last_resend: None,
             unheard: 0,
+            seen_from: None,
             is_told: [false; 2],
         }
     }
@@ -164,7 +174,14 @@ impl Unreported {
         })
     }
 
-    pub(super) fn went_unheard(&self) -> bool {
+    /// Whether no resend can have had the answer, given that the log `is_resent` or not.
+    pub(super) fn is_unspent(&self, is_resent: bool) -> bool {
+        let has_seen_since =
+            self.seen_from.is_some_and(|from| from <= self.unheard.saturating_add(1));
+        !is_resent && self.last_resend.is_none() || self.went_unheard() && has_seen_since
+    }
+
+    fn went_unheard(&self) -> bool {
         self.unheard > 0 && self.last_resend.is_none_or(|it| it.index <= self.unheard)
     }
 
