@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use qgate_chain::{Outcome, WriteRef};
+use qgate_chain::{Hash, Outcome, WriteRef};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 
 use super::{Key, Resends};
@@ -14,6 +14,8 @@ use crate::slab::Doubt;
 
 /// How many of a connection's frames are remembered for their next tries.
 const TRIES_MAX: usize = 64;
+/// For how many connections. The engine never hears that one has closed, so the oldest make room.
+const CONNECTIONS_MAX: usize = 2048;
 
 /// Which of a connection's frames after its first may be resends.
 pub(super) struct Tries {
@@ -25,8 +27,10 @@ pub(super) struct Tries {
 }
 
 struct Try {
-    ticket: Ticket,
-    pdu: Pdu,
+    transaction: u16,
+    unit: u8,
+    /// That of its PDU. An outage in a flood leaves thousands of tries.
+    digest: u64,
     /// Its time ran out before it could be screened.
     is_unjudged: bool,
     /// It is the original, so only a frame that follows this many requests can be its retry.
@@ -155,7 +159,7 @@ impl Resends {
             Screening::New(_) if !is_informed => self.expect_again(now, request, true),
             Screening::New(_) => {
                 if let Some(tries) = self.resending.get_mut(&request.ticket.connection) {
-                    tries.unanswered.retain(|it| !it.is(request.ticket, request.pdu));
+                    tries.handle_new(request);
                 }
             }
         }
@@ -164,7 +168,7 @@ impl Resends {
 
     /// Notes that the leader has dropped a frame which may be a resend.
     pub(in crate::gate) fn handle_duplicate(&mut self, now: Instant, ticket: Ticket, pdu: Pdu) {
-        self.tries(now, ticket).add(Try { ticket, pdu, is_unjudged: false, only_after: None });
+        self.tries(now, ticket).add(Try::of(ticket, &pdu));
     }
 
     /// Looks out for a retry in the frame after this one, which followed `earlier` requests.
@@ -176,12 +180,7 @@ impl Resends {
         earlier: u32,
     ) {
         let only_after = Some(earlier.saturating_add(1));
-        self.tries(now, ticket).add(Try {
-            ticket,
-            pdu: pdu.into(),
-            is_unjudged: false,
-            only_after,
-        });
+        self.tries(now, ticket).add(Try { only_after, ..Try::of(ticket, pdu) });
     }
 
     /// Whether it has the same id and bytes as a write that its node hasn't reported.
@@ -215,9 +214,12 @@ impl Resends {
         let tries = self.resending.get(&request.ticket.connection);
         let tries = tries.into_iter().flat_map(|it| &it.unanswered);
         let earlier = tries.take_while(|it| !it.is(request.ticket, request.pdu));
-        earlier.filter(|it| it.is_unjudged).any(|Try { ticket, pdu, .. }| {
-            let frame = Key { transaction: ticket.transaction, unit: ticket.unit, pdu, ..frame };
-            self.lost_twins(frame).next().is_none()
+        earlier.filter(|it| it.is_unjudged).any(|tried| {
+            let alike = self.unreported.from(0).filter(|it| it.1.transaction == tried.transaction);
+            !alike.map(|(_, it)| it.record()).any(|write| {
+                (write.station.ip(), write.controller) == (frame.host, frame.controller)
+                    && (write.unit, digest(write.pdu)) == (tried.unit, tried.digest)
+            })
         })
     }
 
@@ -231,27 +233,40 @@ impl Resends {
     /// The same, and in any later try of this one.
     fn expect_again(&mut self, now: Instant, request: &Request<'_>, is_unjudged: bool) {
         let tries = self.expect_more(now, request);
-        tries.add(Try {
-            ticket: request.ticket,
-            pdu: request.pdu.into(),
-            is_unjudged,
-            only_after: None,
-        });
+        tries.add(Try { is_unjudged, ..Try::of(request.ticket, request.pdu) });
         if is_unjudged && tries.unanswered.len() == TRIES_MAX {
             tries.next = 0;
         }
     }
 
     fn tries(&mut self, now: Instant, ticket: Ticket) -> &mut Tries {
-        let anew = || Tries { next: 0, unanswered: Vec::new(), until: now + RESEND_WINDOW };
+        if self.resending.len() == CONNECTIONS_MAX
+            && !self.resending.contains_key(&ticket.connection)
+        {
+            self.resending.pop_first();
+        }
+        let anew =
+            || Tries { next: 0, unanswered: Vec::with_capacity(1), until: now + RESEND_WINDOW };
         self.resending.entry(ticket.connection).or_insert_with(anew)
     }
 }
 
 impl Tries {
+    /// Notes that a frame is a new command, as are those that came behind its first try.
+    fn handle_new(&mut self, request: &Request<'_>) {
+        let mut is_behind = false;
+        self.unanswered.retain(|it| {
+            let is_it = it.is(request.ticket, request.pdu);
+            is_behind |= is_it;
+            !is_it && !(is_behind && it.is_unjudged)
+        });
+    }
+
     fn add(&mut self, new: Try) {
         let has_room = self.unanswered.len() < TRIES_MAX;
-        match self.unanswered.iter_mut().find(|it| it.is(new.ticket, &new.pdu)) {
+        match self.unanswered.iter_mut().find(|it| {
+            (it.transaction, it.unit, it.digest) == (new.transaction, new.unit, new.digest)
+        }) {
             Some(known) => known.only_after = known.only_after.and(new.only_after),
             None if has_room => self.unanswered.push(new),
             None => {}
@@ -260,9 +275,18 @@ impl Tries {
 }
 
 impl Try {
-    fn is(&self, ticket: Ticket, pdu: &[u8]) -> bool {
-        self.ticket == ticket && self.pdu[..] == *pdu
+    fn of(Ticket { transaction, unit, .. }: Ticket, pdu: &[u8]) -> Self {
+        Self { transaction, unit, digest: digest(pdu), is_unjudged: false, only_after: None }
     }
+
+    fn is(&self, ticket: Ticket, pdu: &[u8]) -> bool {
+        (self.transaction, self.unit) == (ticket.transaction, ticket.unit)
+            && self.digest == digest(pdu)
+    }
+}
+
+fn digest(pdu: &[u8]) -> u64 {
+    Hash::ZERO.link(pdu).tag()
 }
 
 impl Waiting {
@@ -280,4 +304,17 @@ fn key<'a>(request: &Request<'a>, controller: &'a ControllerConfig) -> Key<'a> {
 fn time_to_notice_loss(host: &Host) -> Duration {
     let patience = host.links.iter().map(|link| link.liveness.patience(&host.timing)).max();
     patience.unwrap_or_default() + host.timing.beat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_try_is_the_same_frame_though_it_is_another_request() {
+        let ticket =
+            |number| Ticket { connection: 1, number, transaction: 7, unit: 1, function: 6 };
+        let first = Try::of(ticket(0), &[6]);
+        assert!(first.is(ticket(2), &[6]) && !first.is(ticket(2), &[6, 0]));
+    }
 }
