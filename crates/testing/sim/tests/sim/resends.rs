@@ -594,3 +594,18 @@ fn retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out() {
         });
     }
 }
+
+#[test]
+fn disk_does_not_vouch_for_an_answer_that_a_returning_node_then_handed_over() {
+    let mut world = plant_with(&[Ids::ByMessage]);
+    let first = write_in_flight(&mut world);
+    world.inject(Fault::Pause(B, Moment::Now), ms(220));
+    while !world.history().requests[first].heard {
+        world.run_for(us(100));
+    }
+    NODES.into_iter().for_each(|node| world.inject(Fault::Kill(node, Moment::Now), ms(10)));
+    world.run_for(ms(1_000));
+    let again = command_again(&mut world, C, first);
+    let history = passes(world);
+    assert_eq!(deliveries(&history, first), 1 + usize::from(history.requests[again].heard));
+}

@@ -296,6 +296,12 @@ impl Resends {
         }
     }
 
+    /// Shortens a list that a flood has made long.
+    pub(super) fn forget_settled(&mut self, now: Instant, log: &Log) {
+        self.follow_log(now, log);
+        self.unreported.forget_settled(log);
+    }
+
     pub(super) fn shrink(&mut self) {
         self.peers.iter_mut().for_each(PeerWrites::shrink);
     }

@@ -258,7 +258,7 @@ impl Tries {
         self.unanswered.retain(|it| {
             let is_it = it.is(request.ticket, request.pdu);
             is_behind |= is_it;
-            !is_it && !(is_behind && it.is_unjudged)
+            !(is_it || is_behind && it.is_unjudged)
         });
     }
 

@@ -120,6 +120,17 @@ impl UnreportedWrites {
         }
     }
 
+    /// If there are many, forgets those that are over and have no answer. Nearly all of them were
+    /// dropped, in outcomes that this node has only in its history.
+    pub(super) fn forget_settled(&mut self, log: &Log) {
+        if self.by_index.len() > LATER_MAX {
+            let all = self
+                .from(0)
+                .filter(|(write, it)| it.answer.is_none() && log.has_final_outcome(*write));
+            Vec::from_iter(all.map(|(write, _)| write)).into_iter().for_each(|it| self.remove(it));
+        }
+    }
+
     pub(super) fn sweep(&mut self, now: Instant) {
         // Those further on in the log were mostly found later.
         while self.remove_first_if(|it| it.until <= now) {}
