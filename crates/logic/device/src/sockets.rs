@@ -34,14 +34,15 @@ pub trait Sockets {
     /// that. Returns the time, no later than `limit`, until which payload is sure to pass.
     fn fence(&mut self, socket: SocketId, limit: Instant) -> io::Result<Instant>;
 
-    /// Takes some of `bytes` for sending, and says how many.
-    fn send(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize>;
+    /// Takes some of `bytes` for sending, and says how many. The caller has just read `now`.
+    fn send(&mut self, now: Instant, socket: SocketId, bytes: &[u8]) -> io::Result<usize>;
 
     /// When the kernel got the last bytes that were taken for sending, once it has.
     fn sent_at(&self, socket: SocketId) -> Option<Instant>;
 
     /// Reads into the spare capacity of `input`. Zero bytes are the end of the stream.
-    fn receive(&mut self, socket: SocketId, input: &mut Vec<u8>) -> io::Result<usize>;
+    fn receive(&mut self, now: Instant, socket: SocketId, input: &mut Vec<u8>)
+    -> io::Result<usize>;
 
     /// Sends the acknowledgement that the kernel is delaying.
     fn acknowledge(&mut self, socket: SocketId) -> io::Result<()>;

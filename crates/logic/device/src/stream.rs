@@ -50,8 +50,13 @@ impl SocketStream {
     }
 
     /// Sends all of `bytes` in one call. After an error the socket must be closed.
-    pub(crate) fn send(&mut self, sockets: &mut dyn Sockets, bytes: &[u8]) -> io::Result<()> {
-        let taken = sockets.send(self.socket, bytes)?;
+    pub(crate) fn send(
+        &mut self,
+        now: Instant,
+        sockets: &mut dyn Sockets,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        let taken = sockets.send(now, self.socket, bytes)?;
         self.written += taken as u64;
         if taken == bytes.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
     }

@@ -220,12 +220,11 @@ impl Sockets for TcpSockets {
         socket.set_mark(Mark::until(limit.0).bits()).map(|()| passes_until)
     }
 
-    fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
+    fn send(&mut self, now: Instant, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
         let Open { stream, departure, .. } = self.get_mut(id);
         departure.prepare(&*stream);
-        let began_at = Instant(now_ns());
         let len = stream.write(bytes)?;
-        departure.note_sent(began_at, Instant(now_ns()));
+        departure.note_sent(now, Instant(now_ns()));
         Ok(len)
     }
 
@@ -234,10 +233,10 @@ impl Sockets for TcpSockets {
         departure.time(stream, || self.now())
     }
 
-    fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
+    fn receive(&mut self, now: Instant, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
         let Open { stream, departure, .. } = self.get_mut(id);
         let len = rustix::net::recv(&*stream, spare_capacity(input), RecvFlags::empty())?.0;
-        departure.note_received(Instant(now_ns()));
+        departure.note_received(now);
         Ok(len)
     }
 

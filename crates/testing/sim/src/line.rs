@@ -182,7 +182,7 @@ impl Sockets for ModelledSockets<'_> {
         Ok(limit - early)
     }
 
-    fn send(&mut self, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
+    fn send(&mut self, _: Instant, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
         self.is_established(id)?;
         let mut rest = bytes;
         while let Ok(Some(frame)) = Frame::parse(rest) {
@@ -196,7 +196,7 @@ impl Sockets for ModelledSockets<'_> {
         self.socket(id).sent_at.filter(|_| self.bytes_in_outbox(id) == 0)
     }
 
-    fn receive(&mut self, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
+    fn receive(&mut self, _: Instant, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
         let inbox = &mut self.socket_mut(id).inbox;
         let length = inbox.len().min(input.capacity() - input.len());
         input.extend(inbox.drain(..length));

@@ -176,7 +176,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         }
         if !self.output.is_empty() {
             self.stream.fence_by(step.sockets, self.fence_limit(), sent_at)?;
-            self.stream.send(step.sockets, &self.output)?;
+            self.stream.send(sent_at, step.sockets, &self.output)?;
             self.active_at = sent_at;
         }
         Ok(())

@@ -32,7 +32,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     pub(crate) fn receive(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
         let socket = self.stream.socket;
         while self.is_readable {
-            let received = step.sockets.receive(socket, &mut self.input);
+            let received = step.sockets.receive(step.now.instant, socket, &mut self.input);
             // The answer's request needs its final time of sending.
             self.date_requests(step.sockets);
             match received {

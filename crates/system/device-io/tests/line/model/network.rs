@@ -192,7 +192,7 @@ impl Sockets for Memory {
         unreachable!("loopback has no fence")
     }
 
-    fn send(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize> {
+    fn send(&mut self, _: Instant, socket: SocketId, bytes: &[u8]) -> io::Result<usize> {
         clock::stall(self.pause_on_send);
         self.sent_at = now();
         let (missing, state) =
@@ -216,7 +216,7 @@ impl Sockets for Memory {
         Some(self.sent_at)
     }
 
-    fn receive(&mut self, socket: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
+    fn receive(&mut self, _: Instant, socket: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
         let state = &mut *self.stream(socket).0.borrow_mut();
         let length = state.to_node.len().min(input.capacity() - input.len());
         input.extend(state.to_node.drain(..length));
