@@ -20,7 +20,7 @@ use crate::metrics_file::MetricsFile;
 const TASK: &str = "feed";
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
-/// Pass every write and event of the plant on to a SIEM, with no gap and with repeats marked
+/// Pass every write and event of the plant on to a SIEM, with any gap or repeat marked
 ///
 /// It asks the nodes with read.token, and goes on where its state file says it stopped.
 #[derive(clap::Args)]
@@ -39,7 +39,7 @@ pub(crate) struct Args {
     /// Put each line's length before it, for a receiver that needs octet counting (RFC 6587)
     #[arg(long)]
     octet_counting: bool,
-    /// Leave out the writes that were confirmed and changed no value
+    /// Leave out the writes that were allowed, were confirmed in time and changed no value
     #[arg(long)]
     changes: bool,
     /// If the state file is new, start with what is logged from now on

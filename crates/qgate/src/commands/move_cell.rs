@@ -21,7 +21,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// Move a running cell, with its chain, to the nodes that the plant file now names
 ///
-/// The nodes are replaced one at a time, and the cell takes writes throughout. First run `qgate
+/// The nodes are replaced one at a time, and the other two take writes meanwhile. First run `qgate
 /// init`, give every node the new plant file and keys, reload the old nodes and start the new ones.
 /// If the command is interrupted, run it again.
 #[derive(clap::Args)]
