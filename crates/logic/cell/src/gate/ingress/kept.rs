@@ -19,7 +19,9 @@ const REFUSAL: u8 = 0;
 const COUNT: u8 = 1;
 const UNREPORTED: u8 = 2;
 
-/// How often the unreported writes are compared with those on the disk.
+/// A list of unreported writes up to this long is compared with the disk's in every sweep.
+const SHORT_LIST_MAX: usize = 64;
+/// How often a longer one is.
 const UNREPORTED_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -117,7 +119,9 @@ impl Ingress {
                 self.on_disk.count = count;
             }
         }
-        if host.instant() >= self.on_disk.compare_at || host.is_leaving {
+        // A quiet cell may not be swept again for a long time.
+        let is_short = self.on_disk.unreported.len() <= SHORT_LIST_MAX;
+        if host.instant() >= self.on_disk.compare_at || is_short || host.is_leaving {
             self.resends.forget_settled(host.instant(), log);
             self.on_disk.compare_at = host.instant() + UNREPORTED_GAP;
             self.keep_unreported(host, log);
