@@ -22,5 +22,5 @@ A write through a follower is answered one round trip later, until its connectio
 Taking a client's ids as the only proof fails for one whose fixed ids are 1, 2 and 3. Sending the report just before the answer, with no reply, fails if that packet is lost.
 
 The stricter checker then found two more ways, in 3 of 150,000 seeds. A node that had missed a sealed `resend` record gave a withheld answer a second time, so a leader now needs to have seen the log since.
-And a disk still said "never cleared" after the node had returned, so that is now kept only of a process that has ended. A broken connection passes for such an end, which matters only if all three nodes crash
-just as that node returns.
+And a leader's "never cleared" outlived its term, while the next leader cleared the answer and then forgot so. It now holds in later terms only if that leader saw the node's process end.
+A broken connection passes for such an end, which matters only if the node then returns, is cleared, and all who heard so crash at once.

@@ -157,8 +157,10 @@ pub(crate) enum Handing {
     #[default]
     Unknown,
     /// The leader that logged the write never cleared its answer. So the answer never left, or its
-    /// station does not reuse ids.
+    /// station does not reuse ids. That holds only in this leader's term, since the next can clear it.
     Uncleared,
+    /// The same, and that leader saw the node's process end, so it holds in later terms too.
+    Ended,
     /// The node has asked to hand it over, or has reported some reply.
     Possible,
     /// The node itself says that the answer never left, or that its station does not reuse ids.
@@ -168,7 +170,7 @@ pub(crate) enum Handing {
 impl Handing {
     /// Whether a repeat of the write can have the answer without being a second command to get it.
     pub(crate) fn is_owed(self) -> bool {
-        matches!(self, Self::Uncleared | Self::Owed)
+        matches!(self, Self::Uncleared | Self::Ended | Self::Owed)
     }
 }
 

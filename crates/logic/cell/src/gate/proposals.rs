@@ -82,6 +82,7 @@ impl Gate {
     /// Whether a resend may have the answer of the write at index `of`.
     fn has_answer_to_give(&mut self, host: &Host, consensus: &Consensus, of: u64) -> bool {
         let is_resent = consensus.tip().is_none_or(|tip| tip.is_resent(of));
-        self.ingress.resends.is_owed(host.instant(), consensus.log(), of, is_resent)
+        let is_own_term = consensus.term_start().is_some_and(|first| first <= of);
+        self.ingress.resends.is_owed(host.instant(), consensus.log(), of, (is_resent, is_own_term))
     }
 }

@@ -8,17 +8,20 @@ use crate::{A, B, C, deliveries, passes, plant};
 /// `B` starts again in 100 ms.
 fn kill_with_unreported_writes(world: &mut World, cells: usize, count: usize) -> usize {
     let (controllers, sending) = ((0..cells).map(|cell| 2 * cell), ms(1) * count as u32 + ms(20));
-    for controller in controllers.clone() {
-        world.poll(B, controller);
-    }
+    let polls = Vec::from_iter(controllers.clone().map(|it| world.poll(B, it).unwrap()));
     world.run_for(ms(20));
     controllers.clone().for_each(|it| world.inject(Fault::StallController(it), sending + ms(5)));
     let mut last = None;
-    for _ in 0..count {
+    for number in 0..count {
         world.run_for(ms(1));
         // These keep the lead, and so the queue, away from `B`.
         (0..cells).for_each(|cell| _ = world.poll(if cell % 3 == C { C } else { A }, 2 * cell + 1));
-        controllers.clone().for_each(|controller| last = world.write(B, controller));
+        for (cell, &poll) in polls.iter().enumerate() {
+            // A lone cell's list is padded, so that it too takes longer than a round trip.
+            let padding = vec![0; if cells == 1 { 230 } else { 0 }];
+            let serial = ((number * cells + cell) as u32).to_be_bytes();
+            last = world.follow(poll, &[&[0x41], &serial[..], &padding].concat());
+        }
     }
     world.run_for(ms(20));
     world.inject(Fault::Kill(B, Moment::Now), ms(4_100));

@@ -128,7 +128,9 @@ impl Ingress {
         if let Some(from) = consensus.term_start()
             && PEERS.into_iter().any(|peer| consensus.is_alive(host, peer))
         {
-            self.resends.vouch(from);
+            let links = PEERS.map(|peer| host.link(consensus.peer_id(peer)));
+            let ended = links.map(|link| link.incarnation().filter(|_| link.liveness.has_ended()));
+            self.resends.vouch(from, ended);
         }
         self.tell_changes(host);
     }

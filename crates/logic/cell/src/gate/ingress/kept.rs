@@ -135,12 +135,7 @@ impl Ingress {
         let key = |write: WriteRef| (UNREPORTED, write.index, write.tag);
         let mut old = std::mem::take(&mut self.on_disk.unreported);
         for it in self.resends.unreported(host.instant(), log).filter(|it| it.was_under_way) {
-            let UnreportedWrite { write, body, answer, mut handing, .. } = it;
-            // A process that returns can be cleared sooner than the disk would hear of it.
-            let was_kept = old.get(&write).is_some_and(|it| it.1 == handing);
-            if handing == Handing::Uncleared && !was_kept && !has_ended(host, body) {
-                handing = Handing::Unknown;
-            }
+            let UnreportedWrite { write, body, answer, handing, .. } = it;
             self.on_disk.unreported.insert(write, (answer.is_some(), handing));
             if old.remove(&write) != Some((answer.is_some(), handing)) {
                 let until = WallTime(host.now.wall.0.saturating_add(it.remaining_us.into()));
@@ -156,14 +151,4 @@ impl Ingress {
         kept.iter().for_each(|kept| wire::put(&mut value, kept));
         host.keep(self.cell.id, key, kept.map(|_| &value[..]));
     }
-}
-
-/// Whether the peer's process that took this write is known to be gone.
-fn has_ended(host: &Host, write: &[u8]) -> bool {
-    let Some(Origin { incarnation, .. }) = Origin::of_write(write) else { return false };
-    let mut its =
-        host.links.iter().filter(|it| Origin::incarnation_of(&it.name, incarnation) == incarnation);
-    its.any(|link| {
-        link.incarnation().is_some_and(|it| it != incarnation || link.liveness.has_ended())
-    })
 }

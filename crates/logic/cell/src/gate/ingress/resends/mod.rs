@@ -138,12 +138,14 @@ impl Resends {
     }
 
     /// Has a leader whose term began at index `from` vouch for the answers that it never cleared.
-    pub(in crate::gate) fn vouch(&mut self, from: u64) {
+    /// It has seen the `ended` processes end.
+    pub(in crate::gate) fn vouch(&mut self, from: u64, ended: [Option<u64>; 2]) {
         if std::mem::take(&mut self.may_vouch) {
             let is_lost = |write| self.losses.iter().any(|it| it.reports.is_unreported(write));
             let own = self.unreported.from(from).filter(|(_, it)| is_lost(it.origin));
-            for write in Vec::from_iter(own.map(|(write, _)| write)) {
-                self.learn(write, Handing::Uncleared);
+            for (write, origin) in Vec::from_iter(own.map(|(write, it)| (write, it.origin))) {
+                let has_ended = ended.contains(&Some(origin.incarnation));
+                self.learn(write, if has_ended { Handing::Ended } else { Handing::Uncleared });
             }
         }
     }
@@ -196,11 +198,15 @@ impl Resends {
         now: Instant,
         log: &Log,
         index: u64,
-        is_resent: bool,
+        (is_resent, is_own_term): (bool, bool),
     ) -> bool {
         self.follow_log(now, log);
         let mut listed = self.unreported.at(index);
-        listed.any(|(_, it)| it.handing.is_owed() && it.is_unspent(is_resent))
+        listed.any(|(_, it)| {
+            it.handing.is_owed()
+                && (is_own_term || it.handing != Handing::Uncleared)
+                && it.is_unspent(is_resent)
+        })
     }
 
     /// The writes from `index` on that may yet be resent, and that `peer` has not been told.
@@ -477,7 +483,7 @@ mod tests {
                 remaining_us: 1_000,
             };
             resends.handle_unreported(Instant(0), told, |_| None).unwrap();
-            assert_eq!(resends.is_owed(Instant(0), &log, 0, true), is_owed);
+            assert_eq!(resends.is_owed(Instant(0), &log, 0, (true, true)), is_owed);
         }
     }
 
