@@ -71,6 +71,7 @@ fn an_rtu_station_is_served_once_the_advice_is_followed() {
     await_advice(&rig, "rtu-over-tcp", false);
 
     // Stations of both kinds share the gateway.
+    await_service(&rig, rig.follower());
     let (mut serial, mut modern) = (rig.station(rig.follower(), 0), rig.station(rig.follower(), 0));
     for (request, answer) in [(read(0), vec![3, 2, 0, 7]), (write(2), write(2))] {
         serial.socket.write_all(&rtu_frame(&request)).unwrap();
@@ -113,6 +114,7 @@ fn a_flow_computer_behind_a_serial_gateway_gives_its_history_and_takes_wide_writ
         rig.await_snapshot(node, |it| it.plant_digest == rig.plant.fingerprint().to_string());
     }
 
+    await_service(&rig, rig.follower());
     let (mut serial, mut modern) = (rig.station(rig.follower(), 0), rig.station(rig.follower(), 0));
     for (request, answer) in [(&wide_write[..], &wide_write[..]), (&archive_read, &record)] {
         serial.socket.write_all(&rtu_frame(request)).unwrap();
@@ -125,8 +127,10 @@ fn a_flow_computer_behind_a_serial_gateway_gives_its_history_and_takes_wide_writ
 
 #[test]
 fn a_read_back_does_not_wait_for_a_broadcast_s_answer() {
-    let rig = behind_gateway(|request| (request.unit != 0).then(|| sevens(request.pdu)));
-    let mut station = rig.station(rig.follower(), 0);
+    let mut rig = behind_gateway(|request| (request.unit != 0).then(|| sevens(request.pdu)));
+    let (_, follower) = rig.keep_two_nodes();
+    await_service(&rig, follower);
+    let mut station = rig.station(follower, 0);
     let (mut broadcast, start) = (frame(9, &[6, 0, 0, 0, 7]), Instant::now());
     broadcast[6] = 0;
     station.socket.write_all(&broadcast).unwrap();
@@ -154,7 +158,7 @@ fn a_node_without_a_leader_polls_only_the_controllers_whose_replies_have_ids() {
 fn an_rtu_station_is_answered_only_for_its_newest_request() {
     let (release, is_released) = mpsc::channel();
     let (heard, has_heard) = mpsc::channel();
-    let rig = behind_gateway(move |request| match request.pdu[2] {
+    let mut rig = behind_gateway(move |request| match request.pdu[2] {
         0 => Some(sevens(request.pdu)),
         address => {
             heard.send(()).unwrap();
@@ -162,12 +166,14 @@ fn an_rtu_station_is_answered_only_for_its_newest_request() {
             Some(vec![3, 2, 0, address])
         }
     });
-    let mut station = rig.station(rig.leader(), 0);
+    let (leader, _) = rig.keep_two_nodes();
+    await_service(&rig, leader);
+    let mut station = rig.station(leader, 0);
     station.socket.write_all(&rtu_frame(&read(1))).unwrap();
-    has_heard.recv().unwrap();
+    has_heard.recv_timeout(10 * DEADLINE).unwrap();
     station.socket.write_all(&rtu_frame(&read(2))).unwrap();
     // An answer on another connection shows that the node has read that request.
-    rig.station(rig.leader(), 1).ask(&read(1));
+    rig.station(leader, 1).ask(&read(1));
     (0..2).for_each(|_| release.send(()).unwrap());
     let mut got = [0; 7];
     station.socket.read_exact(&mut got).unwrap();
@@ -176,10 +182,12 @@ fn an_rtu_station_is_answered_only_for_its_newest_request() {
 
 #[test]
 fn an_rtu_station_s_vendor_command_passes_though_nothing_follows_it() {
-    let rig = behind_gateway(|request| {
+    let mut rig = behind_gateway(|request| {
         Some(if request.pdu[0] == 3 { sevens(request.pdu) } else { vec![65, 9] })
     });
-    let mut station = rig.station(rig.follower(), 0);
+    let (_, follower) = rig.keep_two_nodes();
+    await_service(&rig, follower);
+    let mut station = rig.station(follower, 0);
     station.socket.write_all(&rtu_frame(&[65, 1, 2, 3, 4])).unwrap();
     let mut got = [0; 5];
     station.socket.read_exact(&mut got).unwrap();
@@ -206,8 +214,18 @@ fn behind_gateway(answer: impl Fn(rtu::Frame<'_>) -> Option<Vec<u8>> + Send + 's
     Rig::start_with(|plant| {
         let controller = &mut plant.cells[0].controllers[0];
         (controller.protocol, controller.address) = (Protocol::RtuOverTcp, address.into());
-        controller.broadcast_unit_0 = true;
+        (controller.broadcast_unit_0, controller.timeout) = (true, DEADLINE);
     })
+}
+
+/// A leader that had a predecessor serves nobody on a line without ids at first.
+fn await_service(rig: &Rig, node: usize) {
+    eventually(|| {
+        let mut station = rig.station(node, 0);
+        station.socket.set_read_timeout(Some(DEADLINE / 4)).unwrap();
+        station.send(&read(0));
+        station.socket.read(&mut [0]).map(drop).map_err(|error| error.to_string())
+    });
 }
 
 fn serve_rtu(mut socket: TcpStream) -> std::io::Result<()> {
