@@ -609,3 +609,16 @@ fn disk_does_not_vouch_for_an_answer_that_a_returning_node_then_handed_over() {
     let history = passes(world);
     assert_eq!(deliveries(&history, first), 1 + usize::from(history.requests[again].heard));
 }
+
+#[test]
+fn resend_through_a_node_that_never_heard_the_lost_one_is_carried_out_once() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::PowerCut(B, Moment::Now), FOR_GOOD);
+        world.inject(Fault::Kill(C, Moment::Now), ms(2));
+        world.run_for(ms(8));
+        world.resend_through(C, first);
+        world.run_for(ms(600));
+        assert_eq!(deliveries(&passes(world), first), 1);
+    });
+}

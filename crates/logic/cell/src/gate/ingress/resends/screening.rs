@@ -142,7 +142,10 @@ impl Resends {
             None => {
                 self.peers.iter_mut().for_each(|peer| peer.search(log));
                 let twin = self.open_twins(log, frame).map(|(at, _)| at.index + 1).max();
-                let unseen_from = twin.unwrap_or(0).max(log.commit_len());
+                // Without a peer's reports, none of its writes has been looked at.
+                let has_searched = self.peers.iter().all(|peer| peer.process().is_some());
+                let searched = if has_searched { log.commit_len() } else { 0 };
+                let unseen_from = twin.unwrap_or(0).max(searched);
                 match twin {
                     Some(_) if is_early => Screening::Wait,
                     _ => Screening::New(Doubt {
