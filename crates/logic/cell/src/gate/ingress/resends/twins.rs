@@ -55,7 +55,8 @@ impl Resends {
             let open = self.open_twins(log, frame).filter(|&(at, origin)| {
                 at.index >= from
                     && origin.incarnation != process
-                    && !self.reports().any(|it| it.may_have_answered(origin))
+                    // A node that has searched nothing has not waited for the twin's report either.
+                    && (from == 0 || !self.reports().any(|it| it.may_have_answered(origin)))
             });
             lost.chain(open.map(|(at, _)| at)).map(|at| at.index).next()
         });
