@@ -40,5 +40,5 @@ A campaign under a flood later had a write that was held for over 70 ms and went
 stall of 52 ms, one of 80 ms went unmarked. A quick device now counts as slow to acknowledge only if a ping was answered while its request stayed unacknowledged.
 That costs a device with one slow kind of write one ping. A device that has been slow from its first answer needs no ping.
 
-These limits no longer apply to a device that mostly answers within 4 ms. Its write is marked whenever it is seen unacknowledged after its deadline, with no ping.
+A device that mostly answers within 4 ms is now pinged as soon as a write is missing near its cutoff, so short stalls are marked too.
 [Bug 89](bugs/089-late-writes-look-prompt.md) has the figures.

@@ -10,18 +10,21 @@ Of 27 million writes, 17,562 reached their controller over 50 ms after they were
 A write may leave 5 ms before its deadline, and a stall after that can't be recalled. It was marked only if a ping went unanswered too, which takes over 30 ms, since a missing acknowledgement may be the device's habit.
 
 ## Fix
-Partly fixed. For a device that mostly answers writes within 4 ms, a write is now marked whenever it is seen unacknowledged after its deadline.
-In the simulator, with a backlog and 160 stalls of 5 to 30 ms, 13 of 14 late writes were marked, against none of 19 before. The other was 0.8 ms late, and the line looks every 2 ms. The 105 nodes were not run again.
+Partly fixed. For a device that mostly answers writes within 4 ms, the line now pings as soon as a write is unacknowledged near its cutoff.
+The write is marked if it is still missing after its deadline, and that ping has had no answer for 4 ms.
+The 105 nodes were not run again.
 
-**What is open.** No gate can keep the network from delaying a write. And a late write still goes unmarked if its sender is paused or killed meanwhile, or if the device is slow and the stall short.
+**What is open.** No gate can keep the network from delaying a write. And a late write still goes unmarked if its sender is paused or killed meanwhile, or if the stall is short and the device is slow or has under three connections.
 
 ## Test
 The simulator's `write_that_a_short_stall_makes_late_at_a_quick_device_is_marked`. The fault case `late_write_looks_prompt` shows what is open.
 
 ## Cost
-A quick device that takes long over one write, and saves its acknowledgement for the answer, gets a mark. The mark says when the write was acknowledged, so it is true, but that write may have come in time.
+A few more pings. A quick device that ignores them gets a false mark if it is busy at a write's deadline, where it took a longer delay before.
 
 ## Attempts
+- **No ping.** We first marked any write that a quick device hadn't acknowledged by its deadline. That marked 13 of 14 late writes in simulated stalls, against none of 19 before.
+  But it also marked all 36 timely writes to a device that was busy for 30 ms and delayed its acknowledgement, which undid the fix of bug 43.
 - **A margin that follows the path.** We stopped sending sooner by the longest recent answer time of a quick device. In the same simulated stalls at two rates, late writes went from 24 to 22, and lost writes doubled.
   The last stall says little about the next, so we took it out.
 - **The controller's TCP timestamps** were not built. A socket doesn't give them out, so they need a packet filter on the way in. And they date the acknowledgement's departure, not the write's arrival.

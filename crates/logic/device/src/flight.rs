@@ -35,7 +35,9 @@ pub(crate) struct Flight<Q: RequestSource> {
     pub(crate) was_ack_delayed: bool,
     /// The last time that it was seen unacknowledged on a path that passed nothing.
     pub(crate) stalled_at: Option<Instant>,
-    /// The last time that it was seen unacknowledged, and the device's habits didn't explain that.
+    /// Whether it's a quick device's write that is unacknowledged near its deadline.
+    pub(crate) is_watched: bool,
+    /// The last time that it was seen unacknowledged while a ping went unanswered too.
     pub(crate) missing_at: Instant,
     /// Whether no answer is expected.
     pub(crate) is_broadcast: bool,

@@ -250,8 +250,13 @@ impl<Q: RequestSource> Connections<Q> {
             return Instant::NEVER;
         }
         let now = step.instant();
-        if let Ok(Some(_)) = self.ping.advance(now, step.sockets, Goal::Ping) {
-            self.open_mut().for_each(|connection| connection.handle_ping_answered(now));
+        match self.ping.advance(now, step.sockets, Goal::Ping) {
+            Ok(Some(_)) => self.open_mut().for_each(|it| it.handle_ping_answered(now)),
+            Ok(None) => {
+                let seen_at = step.sockets.now();
+                self.open_mut().for_each(|it| it.handle_ping_unanswered(now, seen_at));
+            }
+            Err(_) => {}
         }
         self.ping.due_at()
     }

@@ -274,6 +274,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             has_missed_fence: false,
             was_ack_delayed: false,
             stalled_at: None,
+            is_watched: false,
             missing_at: Instant::default(),
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,

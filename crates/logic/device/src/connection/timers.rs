@@ -23,6 +23,8 @@ use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, SILENCES_MAX};
 const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
 /// How long a ping has to be answered before the path counts as stalled.
 const PING_GRACE: Duration = ACK_POLL.saturating_mul(4);
+/// The same, before it shows that a quick device's write is late. Nothing else follows from that.
+const QUICK_PING_GRACE: Duration = ACK_POLL.saturating_mul(2);
 const ABANDONED_MAX: usize = 16;
 
 /// A request has gone unacknowledged for longer than its device usually needs.
@@ -33,6 +35,10 @@ pub(super) struct Overdue {
     /// When the latest ping was asked for, and whether it has been answered.
     pinged_at: Instant,
     is_answered: bool,
+    /// When that ping was first seen to be on its way.
+    unanswered_since: Option<Instant>,
+    /// The path counts as stalled only from then on.
+    patient_until: Instant,
     /// Since when pings have been answered.
     clear_since: Option<Instant>,
 }
@@ -87,11 +93,24 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         }
     }
 
+    /// Notes that the ping has no answer as of `seen_at`, which is later than the turn's `now`.
+    pub(crate) fn handle_ping_unanswered(&mut self, now: Instant, seen_at: Instant) {
+        let acknowledged = self.stream.acknowledged;
+        let Some(overdue) = self.overdue.as_mut().filter(|it| !it.is_answered) else { return };
+        let since = *overdue.unanswered_since.get_or_insert(seen_at);
+        // Only a flight that this turn has looked at is known to be missing.
+        if now >= since + QUICK_PING_GRACE && self.acknowledgements_checked_at == now {
+            let missing = self.flights.iter_mut().filter(|it| it.bytes.end > acknowledged);
+            missing.filter(|it| it.is_watched).for_each(|flight| flight.missing_at = now);
+        }
+    }
+
     /// Whether the path passes nothing. That is too little to reset on, but enough to let another
     /// node try.
     pub(crate) fn is_stalled(&self) -> bool {
-        let has_had_time =
-            |it: Overdue| self.acknowledgements_checked_at >= it.pinged_at + PING_GRACE;
+        let has_had_time = |it: Overdue| {
+            self.acknowledgements_checked_at >= it.pinged_at.max(it.patient_until) + PING_GRACE
+        };
         self.wants_ping() && self.overdue.is_some_and(has_had_time)
     }
 
@@ -163,16 +182,31 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// Asks for pings while a request is overdue, and marks the requests that are still missing.
     fn watch_path(&mut self, now: Instant, device: &Device) {
-        let oldest =
-            self.unacknowledged().next().filter(|it| now >= it.sent_at + patience(it, device));
-        let anew = |end| Overdue { end, pinged_at: now, is_answered: false, clear_since: None };
-        self.overdue = self.overdue().or(oldest.map(|flight| anew(flight.bytes.end)));
+        // A write that left near its cutoff would be late long before the usual ping.
+        let is_quick =
+            device.speed.acknowledges_writes_at_once() && !device.is_short_of_connections();
+        for flight in self.flights.iter_mut().filter(|it| is_quick && !it.is_broadcast) {
+            flight.is_watched |=
+                now >= (flight.sent_at + ACK_POLL).max(flight.job.send_by() - ACK_POLL);
+        }
+        let is_any_watched = self.unacknowledged().any(|it| it.is_watched);
+        let oldest = self.unacknowledged().next().map(|flight| Overdue {
+            end: flight.bytes.end,
+            pinged_at: now,
+            is_answered: false,
+            unanswered_since: None,
+            patient_until: flight.sent_at + patience(flight, device),
+            clear_since: None,
+        });
+        self.overdue =
+            self.overdue().or(oldest.filter(|it| is_any_watched || now >= it.patient_until));
         let is_stalled = self.is_stalled();
         match &mut self.overdue {
             Some(overdue) if is_stalled => overdue.clear_since = None,
             // The path may stall at any time.
             Some(overdue) if overdue.is_answered && now >= overdue.pinged_at + ACK_DELAY_USUAL => {
                 (overdue.pinged_at, overdue.is_answered) = (now, false);
+                overdue.unanswered_since = None;
             }
             _ => {}
         }
@@ -183,7 +217,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         for flight in self.flights.iter_mut().filter(|it| it.bytes.end > self.stream.acknowledged) {
             flight.was_ack_delayed |= is_the_devices && now >= flight.sent_at + ACK_DELAY_USUAL;
             flight.stalled_at = is_stalled.then_some(now).or(flight.stalled_at);
-            if is_stalled || !flight.is_broadcast && device.speed.acknowledges_writes_at_once() {
+            if is_stalled {
                 flight.missing_at = now;
             }
         }

@@ -64,15 +64,18 @@ fn write_that_comes_out_of_a_stall_late_is_marked() {
     }
 }
 
-/// It leaves after 38 ms, so neither stall holds it for long enough that a ping would show that.
+/// It leaves after 38 ms. A busy device has it in time, and only delays its acknowledgement.
 #[test]
 fn write_that_a_short_stall_makes_late_at_a_quick_device_is_marked() {
-    for (span_ms, marks) in [(47, 0), (56, 1)] {
-        on_one_cell(|mut world| {
+    let (stall, busy) = (Fault::StallSide(0), Fault::StallController(0));
+    for (fault, span_ms, marks) in [(stall, 47, 0), (stall, 56, 1), (busy, 65, 0)] {
+        (0..8).for_each(|seed| {
+            let mut world = plant(Settings { retransmit_after: None, ..Settings::default() }, seed);
             (0..4).for_each(|_| assert!(forwards(&mut world, A)));
             [B, C].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), ms(38)));
             world.write(A, 0);
-            world.inject(Fault::StallSide(0), ms(span_ms));
+            world.inject(fault, ms(span_ms));
+            world.run_for(ms(100));
             let is_mark = |(_, record): &_| matches!(record, Record::Late { .. });
             assert_eq!(records(&passes(world)).filter(is_mark).count(), marks);
         });
