@@ -87,9 +87,9 @@ def on_time_or_never(trace: Trace) -> Findings:
         if not (request and receipt):
             continue
         arrival = trace.arrival(logged, request)
-        # Where there are packets, they say when it left, and what lay in a stalled cable.
+        # Nothing can recall a write that lies in a stalled cable.
         is_late = receipt.earliest - arrival > deadline and not trace.stalled(receipt)
-        says_late = (logged.waited or 0) > deadline and not trace.record.packets.left
+        says_late = (logged.waited or 0) > deadline
         if is_late or says_late:
             left = "unknown" if logged.waited is None else f"{logged.waited * 1e3:.1f} ms"
             yield (
@@ -120,6 +120,9 @@ def outcomes_are_true(trace: Trace) -> Findings:
             yield str(journey)
         if logged.answer not in (None, wire.write_answer(logged.pdu)):
             yield f"not the controller's answer: {logged}"
+        # A node that passed the answer on knows the truth, and amends the outcome.
+        if logged.outcome == "in_doubt" and trace.must_know_answer(journey):
+            yield f"in doubt, though its station got the answer: {journey}"
 
 
 @check
@@ -326,7 +329,10 @@ def short_of_records(trace: Trace) -> Iterator[tuple[list[Journey], list[Request
 @check
 def a_resend_after_a_crash_is_not_carried_out(trace: Trace) -> Findings:
     for first, resend in resends_due_an_answer(trace):
-        if any(it.earliest > resend.time for it in trace.received[first.station, first.pdu]):
+        key = first.station, first.pdu
+        # Once a resend has had the answer, even unheard, each further repeat is a new command.
+        new = len(trace.sent[key]) - 2
+        if sum(it.earliest > resend.time for it in trace.received[key]) > new:
             yield f"{resend} was carried out after {first}"
 
 
@@ -338,9 +344,9 @@ def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
     kills = [e for e in trace.changes if e.get("kind") in STOPS and e["kind"] != "restart"]
     opening = {request.connection: request for request in reversed(trace.record.requests)}
     for key, requests in trace.sent.items():
-        if len(requests) != 2 or requests[0].style != "other-node" or key not in trace.logged:
+        if len(requests) < 2 or requests[0].style != "other-node" or key not in trace.logged:
             continue
-        (first, resend), logged = requests, trace.logged[key][0].logged
+        (first, resend), logged = requests[:2], trace.logged[key][0].logged
         killed = {it["node"]: it["time"] for it in kills if abs(it["time"] - first.time) < 1}
         if (
             set(killed) == {first.node} != {trace.leader_of(logged)}
@@ -366,13 +372,22 @@ def refusals_are_true(trace: Trace) -> Findings:
         doubted = not all(
             trace.precedes_accepted_loss(it) or trace.is_forgotten(it) for it in doubts
         )
-        if all(request.refused for request in requests) and (doubted or key in trace.received):
+        unrefused = sum(not request.refused for request in requests)
+        arrived = len(trace.received.get(key, []))
+        if arrived > unrefused or (doubted and not unrefused):
             yield f"refused, but arrived or in doubt: {requests}"
+    for first, resend in resends_due_an_answer(trace):
+        if resend.refused:
+            yield f"{resend} was refused, though {first} was carried out"
 
 
 @check
 def times_are_those_of_arrival(trace: Trace) -> Findings:
-    """`on_time_or_never` counts from these times, so one that is too late could hide a delay."""
+    """`on_time_or_never` counts from these times, so one that is too late could hide a delay.
+
+    A node that was held up says how much sooner the write may have come. The write must then be on
+    time by its true arrival.
+    """
     for journey in trace.journeys:
         if (request := journey.request) and stretch(request) in trace.lead:
             early = request.time + trace.lead[stretch(request)] - journey.logged.time
@@ -380,7 +395,11 @@ def times_are_those_of_arrival(trace: Trace) -> Findings:
                 yield f"record {journey.logged.index} is dated {early:.3f} s before it was sent"
             on_its_way = max(request.left_by, request.held_at - ACK_DELAY) - request.time
             late = -early - max(on_its_way, trace.seen_arriving(request) - request.time)
-            if late > MARGIN and journey.receipt and not trace.cut_from_stations(request):
+            if not journey.receipt or trace.cut_from_stations(request):
+                continue
+            took = journey.receipt.earliest - request.time - on_its_way
+            admitted = journey.logged.early if took <= trace.record.deadline else 0
+            if late - admitted > MARGIN:
                 yield f"record {journey.logged.index} is dated {late:.3f} s after it was sent"
 
 

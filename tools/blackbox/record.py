@@ -75,6 +75,7 @@ class Logged:
     waited: float | None
     answer: bytes | None
     is_marked_late: bool = False
+    early: float = 0
 
 
 @dataclass
@@ -143,6 +144,7 @@ def read_logged(line: Json) -> Logged:
         waited=line["waited_us"] / 1e6 if "waited_us" in line else None,
         answer=bytes.fromhex(line["answer"]) if line.get("answer") else None,
         is_marked_late="late_us" in line,
+        early=line.get("early_ms", 0) / 1e3,
     )
 
 

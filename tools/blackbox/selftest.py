@@ -79,6 +79,29 @@ def resend_after_a_kill(record: Record, node: str, killed_at: float = 3) -> None
     send(record, replace(first, time=START + 3.1, node="c", port=9, connection=9))
 
 
+def refuse_a_resend(record: Record) -> None:
+    resend_after_a_kill(record, "b")
+    record.requests[-1].answer = bytes([0x90, wire.NO_PATH])
+    record.log[-1].outcome = "dropped"
+    record.receipts.pop()
+
+
+def refuse_one_of_two_runs(record: Record) -> None:
+    send(record, record.requests[-1])
+    record.requests[-1].answer = bytes([0x90, wire.NO_PATH])
+
+
+def try_a_third_time(record: Record) -> None:
+    resend_after_a_kill(record, "b")
+    send(record, replace(record.requests[-1], time=START + 3.3, port=10, connection=10))
+
+
+def doubt_an_answered_write(record: Record) -> None:
+    """The station of `a` gets its first answer, and the run lasts long enough to amend it."""
+    record.log[0].outcome = "in_doubt"
+    record.requests.append(replace(record.requests[-1], kind="poll", time=START + 9))
+
+
 def outage(record: Record, kind: str, node: str, seconds: float) -> None:
     fail(record, kind, node, 0.5, 0.3)
     drop(record, 25, round(seconds * 50))
@@ -252,6 +275,11 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     ),
     (checks.outcomes_are_true, [change("log", 0, outcome="dropped")]),
     (checks.outcomes_are_true, [lambda r: r.receipts.pop()]),
+    (checks.outcomes_are_true, [doubt_an_answered_write]),
+    (checks.on_time_or_never, [capture, change("log", 0, waited=0.051)]),
+    (checks.refusals_are_true, [refuse_a_resend]),
+    (checks.refusals_are_true, [refuse_one_of_two_runs]),
+    (checks.a_resend_after_a_crash_is_not_carried_out, [try_a_third_time]),
     (checks.in_chain_order, [swap_receipts]),
     (checks.links_hold, [lambda r: r.raw["a"].pop(5)]),
     (checks.one_chain, [lambda r: r.raw["b"].pop(5)]),
@@ -383,6 +411,20 @@ class EachCheck(unittest.TestCase):
     def test_a_leader_that_reboots_without_a_quorum_may_forget_a_refusal(self) -> None:
         check = checks.refusals_are_true
         self.assertEqual(findings(check, lambda r: forgotten_refusal(r, "reboot", "a")), [])
+
+    def test_a_node_that_is_killed_may_forget_an_answer(self) -> None:
+        check, doubt = checks.outcomes_are_true, doubt_an_answered_write
+        self.assertEqual(findings(check, doubt, lambda r: fail(r, "kill", "a", 0.1, 1)), [])
+
+    def test_a_record_may_be_dated_as_late_as_it_admits_if_the_write_was_on_time(self) -> None:
+        def is_found(early: float, deadline: float) -> bool:
+            changes = change("log", -1, early=early), lambda r: setattr(r, "deadline", deadline)
+            check = checks.times_are_those_of_arrival
+            return bool(findings(check, lambda r: delay_last(r, 0.3), *changes))
+
+        self.assertFalse(is_found(0.3, 0.5))
+        self.assertTrue(is_found(0.1, 0.5))
+        self.assertTrue(is_found(0.3, 0.05))
 
     def test_a_leaders_pause_may_cost_writes(self) -> None:
         check = service.harmless_faults_cost_nothing

@@ -8,9 +8,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
 from itertools import accumulate, combinations, pairwise, product
-from math import inf
+from math import ceil, floor, inf
 
-from .layout import Fault
+from .layout import NODE_NAMES, Fault
 from .packets import STEADY_CLOCKS
 from .record import Json, Logged, Receipt, Record, Request
 
@@ -147,6 +147,21 @@ class Trace:
         """Whether its node stopped so soon that a busy one may not have logged or counted it."""
         stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
         return any(request.time < down < self.read_by(request) + RECOVERY for down in stops)
+
+    def must_know_answer(self, journey: Journey) -> bool:
+        """Whether a write's only frame was answered, by a node that then had time to say so.
+
+        It keeps the answer in memory alone, so it must run on until the cell is calm.
+        """
+        request = journey.request
+        if not request or not request.answer or request.refused or request.node not in NODE_NAMES:
+            return False
+        stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
+        later = (down - SCHEDULE_SLACK for down in stops if down > request.time)
+        until = min(later, default=self.record.requests[-1].time)
+        moments = range(ceil(request.answered + RECOVERY), floor(until))
+        is_only_frame = len(self.sent[request.station, request.pdu]) == 1
+        return is_only_frame and any(map(self.calm, moments))
 
     def precedes_accepted_loss(self, logged: Logged) -> bool:
         """Whether a write came just as the cell lost the quorum that `declare-lost` restored."""

@@ -100,6 +100,8 @@ impl Env {
             stations: Station::all(&settings, &mut rng),
             connections: Vec::new(),
             history: History {
+                may_overload: settings.cpu_cost > 0
+                    || settings.load.gap <= Duration::from_millis(2),
                 transit_max: settings.transit_max,
                 controllers_per_cell: settings.controllers_per_cell,
                 deadline: settings.controller_deadline.unwrap_or(settings.timing.deadline),

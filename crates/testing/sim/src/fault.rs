@@ -239,7 +239,6 @@ impl World {
     pub fn wipe_without_reboot(&mut self, node: NodeIndex) {
         let machine = &mut self.machines[node];
         (machine.disk, machine.boot) = (Disk::default(), self.env.rng.u64(..));
-        machine.has_lost_data = true;
     }
 
     /// Copies a node's disk, for [`Fault::RollBack`].
@@ -332,7 +331,6 @@ impl World {
         self.machines[node].boot = self.env.rng.u64(..);
         // The roster is on that disk, and the key folder's may be as old as the plant.
         self.machines[node].roster = first_members();
-        self.machines[node].has_lost_data = true;
         &mut self.machines[node]
     }
 

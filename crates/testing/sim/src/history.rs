@@ -20,6 +20,8 @@ pub struct History {
     pub deadline: Duration,
     /// How long a node assumes that a packet may lie in the network.
     pub transit_max: Duration,
+    /// Whether the stations flood the nodes, or the nodes' work takes time.
+    pub may_overload: bool,
     /// How many controllers each cell has.
     pub controllers_per_cell: usize,
     /// Every fault, with the span in which it was in force.

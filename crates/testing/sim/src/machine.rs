@@ -24,8 +24,6 @@ pub(crate) struct Machine {
     pub(crate) roster: Members,
     /// Whether it has been told to leave its cell, which a crash makes it forget.
     pub(crate) has_left: bool,
-    /// Whether its disk was ever wiped, rolled back or damaged.
-    pub(crate) has_lost_data: bool,
     pub(crate) clock: Clock,
     pub(crate) disk: Disk,
     /// Copies of the disk at earlier times.
@@ -50,7 +48,6 @@ impl Machine {
             name,
             roster: first_members(),
             has_left: false,
-            has_lost_data: false,
             clock: Clock::boot(env.now, env.settings.wall_error, &mut env.rng),
             disk: Disk::default(),
             backups: Vec::new(),

@@ -8,6 +8,7 @@ use qgate_cell::Phase;
 use qgate_chain::Members;
 
 use crate::clock::{Time, ms};
+use crate::disk::Disk;
 use crate::env::{Action, trace};
 use crate::history::Stop;
 use crate::machine::Machine;
@@ -36,7 +37,23 @@ pub(crate) fn first_members() -> Members {
     Members { nodes: NODES.map(|node| Name::first(node).to_string()), since: 0 }
 }
 
+/// A copy of one of the plant's first machines, with its first roster.
+pub struct Image(NodeIndex, Disk);
+
 impl World {
+    /// Copies a machine before any move.
+    pub fn take_image(&self, node: NodeIndex) -> Image {
+        Image(node, self.machines[node].disk.clone())
+    }
+
+    /// Starts a machine that has since been replaced, from a copy that knows of no move.
+    pub fn start_image(&mut self, Image(node, disk): Image) {
+        let mut old = Machine::new(Name::first(node), &mut self.env);
+        old.disk = disk;
+        old.start(&mut self.env);
+        self.machines.push(old);
+    }
+
     /// Has an operator replace `node` by a new one, after any others that wait for that.
     pub fn begin_move(&mut self, node: NodeIndex) {
         assert_eq!(self.env.settings.cells, 1, "a process guards all the cells or none");
@@ -130,10 +147,6 @@ impl World {
     fn bring_in(&mut self, name: Name) {
         let new = Machine::new(name, &mut self.env);
         let mut old = std::mem::replace(&mut self.machines[name.node], new);
-        // It would still count as one lost disk, and the nemesis is about to allow another.
-        if old.has_lost_data {
-            return old.stop(&mut self.env, Stop::PowerCut);
-        }
         if old.process.is_none() && old.is_member() && self.env.rng.bool() {
             old.start(&mut self.env);
         }

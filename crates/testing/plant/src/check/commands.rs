@@ -8,6 +8,7 @@ use crate::clock::{SECOND, from_seconds};
 use crate::kind::Kind;
 use crate::logs::{Logged, Outcome};
 use crate::records::{Arrival, Attempt, Sent};
+use crate::report::Fault;
 
 /// How long after a write the gate still recognises its resend, less a margin.
 const RESEND_WINDOW_NS: u64 = 9 * SECOND;
@@ -69,7 +70,12 @@ impl Inquiry<'_> {
         if let (Some(logs), Some(first)) = (&self.evidence.logs, traces.first()) {
             let has = |outcome| command.records.iter().filter(|r| r.outcome == outcome).count();
             let (forwarded, arrived) = (has(Outcome::Forwarded), command.arrivals.len());
+            // Whichever records arrived, each of them must be on two nodes.
             let copied_len = logs.copied_len();
+            let lacks_copy = |r: &&Logged| r.index >= copied_len;
+            let uncopied = || command.records.iter().filter(lacks_copy);
+            let possible = command.records.len() - has(Outcome::Dropped);
+            let copied = possible - uncopied().filter(|r| r.outcome != Outcome::Dropped).count();
             let rules = [
                 (Rule::LoggedTwice, command.records.len() > traces.len()),
                 (Rule::NoOutcome, has(Outcome::Pending) > 0),
@@ -82,7 +88,8 @@ impl Inquiry<'_> {
                 ),
                 (
                     Rule::OneCopy,
-                    traces.iter().filter_map(|trace| trace.logged).any(|l| l.index >= copied_len),
+                    arrived.min(possible) > copied
+                        || uncopied().any(|r| r.outcome == Outcome::Forwarded),
                 ),
                 (
                     Rule::Swallowed,
@@ -123,7 +130,8 @@ impl Inquiry<'_> {
     }
 
     /// Whether the controller answered `first` to a leader that lived on, while the node that was
-    /// to hand that answer to the station was killed.
+    /// to hand that answer to the station was killed. A node that is paused or cut off may have
+    /// told its peers of its reply, and no record of a run shows whether it did.
     fn was_unreported(&self, first: &Trace, resend: &Trace) -> bool {
         let (Some(node), Some(arrived_ns)) = (self.node_of(first), first.arrived_ns) else {
             return false;
@@ -143,11 +151,16 @@ impl Inquiry<'_> {
     }
 
     /// Whether the cell had no fault and lost no scheduled write within a second of this frame.
+    /// A lost write is the only sign of an overload, in which the chain may merely count a frame.
     fn was_healthy_around(&self, trace: &Trace) -> bool {
         let sent_ns = trace.sent.scheduled_ns;
         let (from_ns, until_ns) = (sent_ns.saturating_sub(SECOND), sent_ns + SECOND);
         let nearby = &self.traces[self.scheduled_between(from_ns, until_ns)];
+        let disturbs = |fault: &Fault| {
+            let is_elsewhere = !fault.nodes.is_empty() && self.nodes_hit_by(fault).is_empty();
+            fault.overlaps(from_ns, until_ns) && !is_elsewhere
+        };
         nearby.iter().all(|other| other.arrived_ns.is_some())
-            && !self.checker.faults.iter().any(|f| f.overlaps(from_ns, until_ns))
+            && !self.checker.faults.iter().any(disturbs)
     }
 }

@@ -2,13 +2,20 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use qgate_chain::{Outcome, Record, Write, WriteRef};
 
 use crate::NodeIndex;
 use crate::address::Shared;
+use crate::clock::{Time, ms};
 use crate::history::{Cell, Delivery, History, Request, Stop};
 use crate::name::Name;
+
+/// A cell that no fault disturbs for this long has a leader, and has logged what its nodes know.
+const SETTLING: Duration = ms(400);
+/// A possible resend or a read-back may wait for the longest timeout that a plant here has.
+const WAIT_MAX: Duration = ms(1_000);
 
 pub(super) struct Evidence<'a> {
     pub(super) history: &'a History,
@@ -93,6 +100,7 @@ impl<'a> Evidence<'a> {
         let (history, expired) = (self.history, request.arrived + self.history.deadline);
         // The engine counts from the last moment at which the write could leave, on its own clock.
         got.arrived + history.deadline / 5 > expired + history.transit_max.mul_f64(0.99)
+            && got.arrived - got.sent > history.transit_max
     }
 
     /// Each logged write that reached a controller, with its request.
@@ -103,10 +111,30 @@ impl<'a> Evidence<'a> {
         })
     }
 
-    /// Whether a request's node read it, and didn't crash afterwards.
+    /// Whether a request's node read it, and didn't crash before it could deal with it.
     pub(super) fn is_owed(&self, request: &Request) -> bool {
-        request.taken
-            && matches!(self.history.processes[request.process].stop, None | Some(Stop::Drained))
+        let due = request.arrived.saturating_add(WAIT_MAX);
+        let ended = request.replies.first().map_or(due, |(at, _)| *at);
+        request.taken && self.had_time_to_log(request.process, ended)
+    }
+
+    /// Whether a process that learned something at `since` could bring it into the chain. A crash
+    /// excuses it only if the cell was never left in peace before then, or before it was replaced.
+    pub(super) fn had_time_to_log(&self, process: usize, since: Time) -> bool {
+        matches!(self.history.processes[process].stop, None | Some(Stop::Drained))
+            || self.has_settled(process, since)
+    }
+
+    /// Whether the cell had time to settle, with no fault in force, while a process was its member.
+    pub(super) fn has_settled(&self, process: usize, from: Time) -> bool {
+        let (own, later) = self.history.processes[process..].split_first().expect("it ran");
+        let successor = later.iter().find(|it| it.node == own.node).map(|it| it.started_at);
+        let until = own.stopped_at.into_iter().chain(successor).min().unwrap_or(Time::MAX);
+        let ends = self.history.faults_in(from..until).map(|(_, during)| during.end);
+        ends.chain([from]).any(|start| {
+            let calm = start.saturating_add(ms(1))..start.saturating_add(SETTLING);
+            calm.end < until && self.history.faults_in(calm).next().is_none()
+        })
     }
 
     fn read_chain(&mut self, cell: usize, sources: &HashMap<SocketAddr, usize>) {

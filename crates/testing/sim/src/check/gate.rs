@@ -46,15 +46,16 @@ pub(super) fn no_stale_backlog(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     for (number, request, _) in evidence.forwarded().filter(|(_, it, _)| it.sent < it.arrived) {
         let own = history.processes[request.process].node;
-        // A paused process can't watch its cable.
-        let is_watching = |cut: &Range<Time>| {
-            let mut faults = history.faults_in(cut.clone());
-            !faults.any(|(fault, _)| matches!(fault, Fault::Pause(node, _) if node == own))
+        // A paused process can't ping, so that part of a cut goes unnoticed. This is a known issue.
+        let paused_in = |cut: &Range<Time>| {
+            let pauses = history.faults_in(cut.clone());
+            let pauses = pauses.filter(|it| matches!(it.0, Fault::Pause(node, _) if node == own));
+            pauses.map(|(_, it)| it.end.min(cut.end) - it.start.max(cut.start)).sum::<Duration>()
         };
         for (fault, cut) in history.faults_in(request.sent..request.arrived) {
             let least = match fault {
                 Fault::Unplug(node) | Fault::StallCable(node) if node == own => {
-                    if is_watching(cut) { CABLE_CUT } else { ANY_CUT }
+                    ANY_CUT.min(CABLE_CUT + paused_in(cut))
                 }
                 Fault::CutStations(node) if node == own => ANY_CUT,
                 _ => continue,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::Reply;
-use qgate_chain::{Hash, Outcome, Record, Topic, WriteRef};
+use qgate_chain::{DropReason, Hash, Outcome, Record, Topic, WriteRef};
 
 use super::evidence::Logged;
 use super::{Evidence, Finding, ensure};
@@ -13,7 +13,7 @@ use crate::NodeIndex;
 use crate::clock::Time;
 use crate::clock::{ms, us};
 use crate::fault::Fault;
-use crate::history::{Cell, Process, Request, Stop};
+use crate::history::{Cell, Process, Request};
 use crate::settings::controller_name;
 
 /// A device may delay its acknowledgement for nearly this long, so a shorter stall proves nothing.
@@ -55,7 +55,8 @@ pub(super) fn logged_once(evidence: &Evidence<'_>) -> Finding {
 }
 
 pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
-    for Logged { id, write, request, delivery, outcomes, .. } in evidence.writes.values() {
+    for (&(cell, _), logged) in &evidence.writes {
+        let Logged { id, write, request, delivery, outcomes, .. } = logged;
         let index = id.index;
         let well_ordered = matches!(outcomes[..], [] | [_])
             || matches!(outcomes[..], [Outcome::InDoubt, last] if last.is_final());
@@ -63,6 +64,10 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
         match (outcomes.last(), delivery, request) {
             (Some(Outcome::Dropped(_)), Some(_), _) => {
                 return Err(format!("record {index} is marked dropped, and was forwarded"));
+            }
+            (Some(&Outcome::Dropped(reason)), None, Some((_, sent))) => {
+                let is_true = may_be_why(evidence, cell, logged, sent, reason);
+                ensure!(is_true, "record {index} can't have been dropped as {reason:?}");
             }
             (Some(Outcome::Forwarded { .. }), None, _) => {
                 return Err(format!("record {index} is marked forwarded, and never arrived"));
@@ -84,6 +89,26 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
+/// Whether what a reason names took place. A queue's length and the way that a write's time was
+/// spent can't be seen from outside, and the checker of resends judges duplicates.
+fn may_be_why(
+    evidence: &Evidence<'_>,
+    cell: usize,
+    logged: &Logged<'_>,
+    request: &Request,
+    reason: DropReason,
+) -> bool {
+    let is_term = |it: &&Record<'_>| matches!(it, Record::Term { .. });
+    let terms = |from: u64| evidence.records[cell][from as usize..].iter().filter(is_term).count();
+    match reason {
+        DropReason::Denied => false,
+        DropReason::AddressMoved => request.epoch.is_some(),
+        DropReason::LeaderLost => terms(logged.id.index) > 0,
+        DropReason::Held => terms(0) > 1 || !evidence.history.faults.is_empty(),
+        _ => true,
+    }
+}
+
 /// A write that the log calls forwarded, though it came out of a stall late, is marked as late.
 pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
@@ -92,15 +117,14 @@ pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
             continue;
         };
         // The mark waits in its sender's memory until it's committed.
-        let is_sender =
-            |it: &&Process| Some(it.node) == logged.appender && it.started_at < got.sent;
-        let sender = history.processes.iter().rfind(is_sender);
+        let is_sender = |it: &Process| Some(it.node) == logged.appender && it.started_at < got.sent;
+        let sender = history.processes.iter().rposition(is_sender);
         let is_paused =
             |(fault, _)| matches!(fault, Fault::Pause(node, _) if Some(node) == logged.appender);
         let needs_mark = got.arrived > got.sent + ACKNOWLEDGED_WITHIN
             && !history.faults_in(got.sent..got.arrived).any(is_paused)
             && matches!(logged.outcomes.last(), Some(Outcome::Forwarded { .. }))
-            && sender.is_some_and(|it| matches!(it.stop, None | Some(Stop::Drained)));
+            && sender.is_some_and(|it| evidence.had_time_to_log(it, got.arrived));
         let is_its_mark = |it: &Record<'_>| matches!(*it, Record::Late { of, .. } if of == index);
         ensure!(
             !needs_mark || evidence.records[cell].iter().any(is_its_mark),
@@ -124,10 +148,11 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
                 memos.all(|&(node, write)| write != logged.id || may_be_lost(node)),
                 "record {index} is in doubt, though a boot memo knows"
             );
-            // A relaying node keeps the answer in memory alone, so it must still be running.
+            // A relaying node keeps the answer in memory alone, so it must run until it can tell.
             let relayed = |(_, request): (_, &Request)| {
                 request.answer().is_some()
-                    && evidence.history.processes[request.process].stop.is_none()
+                    && (evidence.history.processes[request.process].stop.is_none()
+                        || evidence.has_settled(request.process, request.replies[0].0))
             };
             ensure!(
                 !logged.request.is_some_and(relayed),
@@ -184,20 +209,30 @@ pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
-/// Counters never exceed the truth. They fall short of it only if a node stopped, or if it never
-/// learned a write's end because that is in doubt or in history that it skipped over.
+/// Counters never exceed the truth. They fall short of it only by the writes of a process that
+/// stopped, or if a node never learned a write's end because that is in doubt or in history that it skipped over.
 pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     let counters = || history.processes.iter().flat_map(|process| &process.counters);
     let drops = counters().map(|it| it.refused + it.dropped.iter().sum::<u64>()).sum::<u64>();
-    let (mut forwarded, mut resends, mut dropped) = (0, 0, 0);
-    for (number, _) in history.requests.iter().enumerate().filter(|(_, it)| it.is_write && it.taken)
-    {
-        match evidence.write_of(number).and_then(|logged| logged.delivery) {
-            Some(_) => forwarded += 1,
-            None if evidence.is_absorbed(number) => resends += 1,
-            None => dropped += 1,
-        }
+    // Each holds all such writes, and then those whose counting process ran to the end.
+    let [mut forwarded, mut resends, mut dropped] = [[0, 0]; 3];
+    let writes = history.requests.iter().enumerate().filter(|(_, it)| it.is_write && it.taken);
+    for (number, request) in writes {
+        let own = Some(&history.processes[request.process]);
+        let logged = evidence.write_of(number);
+        let (tally, counter) = match logged.and_then(|it| Some((it.appender, it.delivery?.1))) {
+            Some((sender, got)) => {
+                let is_sender = |it: &&Process| Some(it.node) == sender && it.started_at < got.sent;
+                let running = history.processes.iter().filter(is_sender);
+                let running = running.filter(|it| it.stopped_at.is_none_or(|at| at >= got.sent));
+                (&mut forwarded, running.max_by_key(|it| it.stop.is_some()))
+            }
+            None if evidence.is_absorbed(number) => (&mut resends, own),
+            None => (&mut dropped, own),
+        };
+        tally[0] += 1;
+        tally[1] += u64::from(counter.is_some_and(|it| it.stop.is_none()));
     }
     let doubts = evidence.writes.values().filter(|it| it.outcomes.contains(&Outcome::InDoubt));
     let doubts = doubts.count() as u64;
@@ -208,18 +243,18 @@ pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
     let skipped = history.requests.iter().filter(is_skipped).count() as u64;
     let has_installed = history.processes.iter().any(|process| process.has_installed);
     let is_exact = history.processes.iter().all(|process| process.stop.is_none());
-    for (name, counted, truth, unsure) in [
+    for (name, counted, [truth, owed], unsure) in [
         ("forwarded writes", counters().map(|it| it.forwarded).sum(), forwarded, doubts),
         ("resends", counters().map(|it| it.resends).sum(), resends, skipped),
         ("drops", drops, dropped, doubts + skipped),
         (
             "doubts",
             counters().map(|it| it.in_doubt).sum(),
-            doubts,
+            [doubts, if is_exact { doubts } else { 0 }],
             if has_installed { doubts } else { 0 },
         ),
     ] {
-        let least = if is_exact { truth.saturating_sub(unsure) } else { 0 };
+        let least = owed.saturating_sub(unsure);
         ensure!((least..=truth).contains(&counted), "{counted} {name} are counted, of {truth}");
     }
     Ok(())

@@ -45,10 +45,12 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
         else {
             return Err(format!("request {number} doesn't repeat the write that answered it"));
         };
-        let flaw = if !may_be_resent(first) {
+        let flaw = if !may_be_resent(history, first) {
             "which may not be resent"
         } else if request.arrived > first.arrived + WINDOW.mul_f64(1.1) {
             "which is too old"
+        } else if !may_have_lost_a_node(evidence, first, request) {
+            "though no node was lost"
         } else if !follows_only_repeats(history, number) {
             "though its connection had carried a new request"
         } else {
@@ -64,10 +66,16 @@ pub(super) fn resends_run_once(evidence: &Evidence<'_>) -> Finding {
     let (history, mut newest) = (evidence.history, HashMap::new());
     let has_run = |number| evidence.write_of(number).is_some_and(|it| it.delivery.is_some());
     for (number, request) in history.requests.iter().enumerate() {
-        let Some(original) = newest.insert(key(request), number) else { continue };
+        // A try that was neither run nor answered leaves the station where it was.
+        let is_void = !has_run(number) && request.answer().is_none();
+        let earlier = newest.get(&key(request)).copied();
+        if !is_void {
+            newest.insert(key(request), number);
+        }
+        let Some(original) = earlier else { continue };
         let sent = &history.requests[original];
         let stopped = history.processes[sent.process].stopped_at;
-        let is_resend = may_be_resent(sent)
+        let is_resend = may_be_resent(history, sent)
             && sent.replies.is_empty()
             && stopped.is_some_and(|stopped| stopped < request.arrived)
             && request.arrived < sent.arrived.saturating_add(WINDOW.mul_f64(0.9))
@@ -108,8 +116,19 @@ fn key(request: &Request) -> Key<'_> {
     (request.source.ip(), request.controller, request.ticket.transaction, &request.pdu)
 }
 
-fn may_be_resent(write: &Request) -> bool {
-    write.ticket.transaction != write.first_transaction
+/// This goes by what the station sent, and not by what the engine was told of the connection.
+fn may_be_resent(history: &History, write: &Request) -> bool {
+    let opening = history.requests.iter().find(|it| it.connection() == write.connection());
+    opening.is_some_and(|it| it.ticket.transaction != write.ticket.transaction)
+}
+
+/// Whether a node stopped, fell silent or lost the lead between a write and its repeat.
+fn may_have_lost_a_node(evidence: &Evidence<'_>, first: &Request, again: &Request) -> bool {
+    let history = evidence.history;
+    let (from, until) = (first.arrived.min(again.arrived), first.arrived.max(again.arrived));
+    let answered = again.replies.first().map_or(until + history.deadline, |(at, _)| *at);
+    let span = from.saturating_sub(NOTICE)..answered.max(until);
+    history.faults_in(span).any(|(fault, _)| fault.can_silence_a_node())
 }
 
 /// What came between a repeat that was dropped and its next try doesn't count. A frame may also

@@ -1,11 +1,18 @@
 //! What the stations were told.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use qgate_cell::Reply;
 
 use super::{Evidence, Finding, ensure};
+use crate::clock::{Time, ms};
 use crate::history::{Delivery, Request};
+
+/// How long a fault may go on costing polls, while TCP backs off and the line dials again.
+const AFTERMATH: Duration = ms(1_000);
+/// The slowest controller here takes a request at least this often while any wait.
+const BUSY_GAP: Duration = ms(15);
 
 pub(super) fn one_reply(evidence: &Evidence<'_>) -> Finding {
     for (number, request) in evidence.history.requests.iter().enumerate() {
@@ -38,10 +45,31 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
                 ensure!(request.is_write, "poll {number} got a write's reply");
                 ensure!(own.is_none(), "request {number} was called dropped, and was forwarded");
             }
-            Reply::Silence => {}
+            Reply::Silence => {
+                let is_excused = request.is_write || may_go_unanswered(evidence, number, *at);
+                ensure!(is_excused, "poll {number} got no answer, for no reason");
+            }
         }
     }
     Ok(())
+}
+
+/// A poll gives way to a fault, to an overloaded node or controller, and to a later write of its
+/// connection that may have changed its registers before it was read.
+fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
+    let (history, poll) = (evidence.history, &evidence.history.requests[number]);
+    let has_passed = |write: &Request| {
+        write.is_write && write.connection() == poll.connection() && may_show(&poll.pdu, &write.pdu)
+    };
+    let is_meanwhile = |it: &&Delivery| {
+        it.controller == poll.controller && (poll.arrived..at).contains(&it.arrived)
+    };
+    let (waited, served) = (at - poll.arrived, history.deliveries.iter().filter(is_meanwhile));
+    let is_crowded_out = waited > history.deadline && waited < BUSY_GAP * served.count() as u32;
+    history.may_overload
+        || is_crowded_out
+        || history.faults_in(poll.sent.saturating_sub(AFTERMATH)..at).next().is_some()
+        || history.requests[number..].iter().take_while(|it| it.sent <= at).any(has_passed)
 }
 
 /// A write takes effect when it arrives, and a poll when the read that answered it does. Polls go

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use qgate_cell::Reply;
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, WriteRef};
 use qgate_sim::check::Promise;
-use qgate_sim::history::{Delivery, Entry, Request};
+use qgate_sim::history::{Delivery, Entry, Request, Stop};
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
 use crate::{A, B, logged, passes, plant, write};
@@ -185,6 +185,7 @@ fn resend_after_a_crash(history: &mut History) -> &mut Request {
     let first = &mut history.requests[1];
     first.replies.clear();
     history.processes[first.process].stopped_at = Some(first.arrived);
+    history.faults.push((Fault::Kill(B, Moment::Now), first.arrived..first.arrived + ms(10)));
     resend(history)
 }
 
@@ -203,7 +204,8 @@ fn new_command_taken_for_a_resend() {
     absorb(&mut lawful);
     Promise::OnlyResendsAbsorbed.check(&lawful).unwrap();
 
-    let flaws: [fn(&mut History); 5] = [
+    let flaws: [fn(&mut History); 6] = [
+        |history| _ = resend(history),
         |history| resend(history).command = usize::MAX,
         |history| resend_after_a_crash(history).ticket.transaction += 1,
         |history| resend_after_a_crash(history).arrived += ms(70_000),
@@ -211,8 +213,10 @@ fn new_command_taken_for_a_resend() {
             let ticket = history.requests[1].ticket;
             resend_after_a_crash(history).ticket = ticket;
         },
+        // The engine may have been told otherwise of how the connection opened.
         |history| {
-            history.requests[1].first_transaction = resend_after_a_crash(history).ticket.transaction
+            history.requests[0].ticket.transaction =
+                resend_after_a_crash(history).ticket.transaction
         },
     ];
     for flaw in flaws {
@@ -223,16 +227,30 @@ fn new_command_taken_for_a_resend() {
     }
 }
 
+/// Logs and delivers the newest request as a write like request 1.
+fn carry_out(history: &mut History) {
+    let station = history.requests.last().unwrap().source;
+    let (_, first) = logged(history, 1).unwrap();
+    append(history, Record::Write(qgate_chain::Write { station, ..first }).to_body());
+    let chain = history.cells[0].chain();
+    let (index, tag) = (chain.len() as u64 - 1, chain.last().unwrap().hash.tag());
+    let write = Some(WriteRef { index, tag });
+    history.deliveries.push(Delivery { write, ..history.deliveries[1].clone() });
+}
+
 #[test]
 fn resend_carried_out_again() {
     breaks(Promise::ResendsRunOnce, |history| {
-        let station = resend_after_a_crash(history).source;
-        let (_, first) = logged(history, 1).unwrap();
-        append(history, Record::Write(qgate_chain::Write { station, ..first }).to_body());
-        let chain = history.cells[0].chain();
-        let (index, tag) = (chain.len() as u64 - 1, chain.last().unwrap().hash.tag());
-        let write = Some(WriteRef { index, tag });
-        history.deliveries.push(Delivery { write, ..history.deliveries[1].clone() });
+        resend_after_a_crash(history);
+        carry_out(history);
+    });
+    // A try that got nowhere lies between the two.
+    breaks(Promise::ResendsRunOnce, |history| {
+        let lost = resend_after_a_crash(history);
+        lost.taken = false;
+        lost.source.set_port(u16::MAX - 1);
+        resend(history);
+        carry_out(history);
     });
 }
 
@@ -292,4 +310,80 @@ fn plant_that_does_not_come_back() {
 fn engine_that_hoards() {
     assert!(CLEAN.processes.iter().all(|process| process.heap_bytes > Some(1_000)));
     breaks(Promise::BoundedMemory, |history| history.processes[0].heap_bytes = Some(64 << 20));
+}
+
+/// Kills a node's process once the cell has had two seconds of peace since request 0.
+fn kill_much_later(history: &mut History, node: usize) {
+    let at = history.requests[0].arrived + ms(2_000);
+    let process = &mut history.processes[node];
+    (process.stop, process.stopped_at) = (Some(Stop::Killed), Some(at));
+    history.faults.push((Fault::Kill(node, Moment::Now), at..at + ms(10)));
+}
+
+#[test]
+fn crash_long_afterwards_excuses_nothing() {
+    breaks(Promise::OneReply, |history| {
+        kill_much_later(history, B);
+        history.requests[0].replies.clear();
+    });
+    breaks(Promise::Accounted, |history| {
+        kill_much_later(history, B);
+        history.requests[0].source.set_port(u16::MAX);
+    });
+    breaks(Promise::KnownOutcomes, |history| {
+        kill_much_later(history, B);
+        relabel(history, &[Outcome::InDoubt]);
+        history.cells[0].remembered.clear();
+    });
+    breaks(Promise::LateWritesMarked, |history| {
+        kill_much_later(history, A);
+        history.deliveries[0].arrived = history.requests[0].arrived + ms(560);
+    });
+}
+
+#[test]
+fn one_nodes_crash_excuses_no_other_nodes_counter() {
+    breaks(Promise::CountedOnce, |history| {
+        kill_much_later(history, B);
+        history.processes[A].counters[0].forwarded -= 1;
+    });
+}
+
+#[test]
+fn drop_for_a_reason_that_never_arose() {
+    use DropReason::{AddressMoved, Denied, Held, LeaderLost};
+    for reason in [AddressMoved, Denied, Held, LeaderLost] {
+        breaks(Promise::TrueOutcomes, |history| {
+            history.deliveries.remove(0);
+            relabel(history, &[Outcome::Dropped(reason)]);
+        });
+    }
+}
+
+#[test]
+fn poll_lost_on_a_healthy_cell() {
+    breaks(Promise::RightReplies, |history| {
+        let last = history.requests.iter().rposition(|it| !it.is_write).unwrap();
+        *reply(history, last) = Reply::Silence;
+    });
+}
+
+#[test]
+fn overtaken_write_that_lay_for_less_than_the_transit_time() {
+    breaks(Promise::ChainOrder, |history| {
+        let first = &mut history.deliveries[0];
+        (first.stalled, first.sent) = (true, history.requests[0].arrived + ms(44));
+        first.arrived = first.sent + history.transit_max - ms(1);
+        history.deliveries.swap(0, 1);
+    });
+}
+
+#[test]
+fn write_that_lay_through_a_cut_in_which_its_node_paused_briefly() {
+    breaks(Promise::NoStaleBacklog, |history| {
+        let sent = history.requests[0].sent;
+        history.requests[0].arrived = sent + ms(310);
+        history.faults.push((Fault::Unplug(B), sent..sent + ms(310)));
+        history.faults.push((Fault::Pause(B, Moment::Now), sent..sent + ms(10)));
+    });
 }

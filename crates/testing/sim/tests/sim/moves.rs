@@ -4,7 +4,7 @@ use qgate_cell::Phase;
 use qgate_chain::Record;
 use qgate_sim::{Fault, History, Moment, NODES, Settings, World, ms, us};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, plant, records};
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, passes, plant, records, write};
 
 fn moves(history: &History) -> usize {
     records(history).filter(|(_, record)| matches!(record, Record::Members { .. })).count()
@@ -97,4 +97,29 @@ fn no_sound_node_is_replaced_while_a_disk_that_stays_has_hung() {
         assert_eq!((committed.len, moves(world.history())), (committed.committed, 0));
         assert_eq!(moves(&passes(world)), 1);
     });
+}
+
+/// Moves the cell off A and C, which then come back from copies that are older than that, just as
+/// B comes back from a fault. Each has the plant's first roster, unless its disk has a newer one.
+fn bring_back_old_nodes(mut world: World, fault: Fault) -> World {
+    let images = [A, C].map(|node| world.take_image(node));
+    [A, C].into_iter().for_each(|node| move_away_from(&mut world, node));
+    assert!(forwards(&mut world, B));
+    world.inject(fault, ms(5));
+    images.into_iter().for_each(|image| world.start_image(image));
+    world.run_for(ms(300));
+    write(&mut world, B);
+    world
+}
+
+#[test]
+fn two_old_nodes_that_know_of_no_move_start_no_second_chain() {
+    on_one_cell(|world| drop(passes(bring_back_old_nodes(world, Fault::PowerCut(B, Moment::Now)))));
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "OneChain")]
+fn three_old_nodes_that_know_of_no_move_start_no_second_chain() {
+    on_one_cell(|world| drop(passes(bring_back_old_nodes(world, Fault::Wipe(B)))));
 }

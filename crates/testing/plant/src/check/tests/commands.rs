@@ -103,3 +103,25 @@ fn commands_are_held_to_the_promises_too() {
     let twice = rules(&faults, &[DONE], |e| e.arrivals.push(e.arrivals[9]));
     assert_eq!(twice, [Rule::Unlogged, Rule::ForwardedTwice]);
 }
+
+#[test]
+fn a_fault_in_another_cell_excuses_no_missing_record() {
+    let frames = [UNREPORTED, Frame { arrives: false, ..UNREPORTED }];
+    assert_eq!(rules(&kill("g1-c"), &frames, |_| ()), []);
+    assert_eq!(rules(&kill("g2-c"), &frames, |_| ()), [Rule::Swallowed]);
+}
+
+#[test]
+fn a_command_needs_two_copies_even_if_it_is_unclear_which_record_arrived() {
+    let doubt_both = |copied_len: usize| {
+        move |e: &mut Evidence| {
+            e.arrivals.pop();
+            for (record, index) in e.writes()[9..].iter_mut().zip(10..) {
+                (record.index, record.outcome) = (index, Outcome::InDoubt);
+            }
+            (0..2).for_each(|node| e.chain(node).hashes.truncate(copied_len));
+        }
+    };
+    assert_eq!(rules(&kill("g1-c"), &[UNREPORTED; 2], doubt_both(11)), []);
+    assert_eq!(rules(&kill("g1-c"), &[UNREPORTED; 2], doubt_both(10)), [Rule::OneCopy]);
+}
