@@ -24,6 +24,8 @@ Partly fixed. These are narrower now:
 | Black box | Each frame that got exception 10 must not have run, and a resend that is due its answer must not get it. Resends are judged however many tries follow. |
 | Black box | An answered write can't stay `in_doubt` if its node ran on until the cell was calm. A logged wait beyond the deadline counts with captures too. |
 
+The simulator also has controllers that queue each connection's requests, under `--scans`.
+
 The narrower simulator showed three things, whose reasons now stand in its checkers. A node that is paused during a cut of its cable misses the cut, which is bug 32.
 A poll is given up while a write that passed it is undecided, even if that write is then dropped. And a machine that is replaced while it is cut off never logs the writes that it refused.
 
@@ -37,7 +39,7 @@ It now allows what the record admits, but only for a write that was on time by i
 - The plant judges resends only after a follower's crash. A stall at any of a cell's nodes excuses a late write, marks are needed only past 70 ms, and any fault on a node excuses its unreachable log.
   It checks P1 by the final folders and P5 for single faults, passes every `in_doubt`, and leaves ambiguous commands out of the check of order.
 - The black box checks service only at 500 ms in CI, which shares its machine. Its margins of 100 ms to 2 s around faults and stalls are unchanged, as are its rules for floating stations, identical writes and outages.
-- Devices without ids and devices that queue requests are in the line's model, `crates/system/device-io/tests/line/model`. None of the three checkers has them, so no random run puts them behind three engines.
+- Devices without ids are only in the line's model, `crates/system/device-io/tests/line/model`, so no random run puts one behind three engines. The plant and the black box also lack a device that queues requests.
 - The model check still lacks the lease and replaced machines, which only the simulator covers.
 
 ## Test
@@ -48,3 +50,4 @@ None to the product.
 
 ## Attempts
 Demanding a reply from every process that outlived a request by 400 ms was wrong, since a possible resend may wait for the controller's timeout.
+So was counting on peace alone, since a cell that waits for an operator has no fault in force and no quorum.

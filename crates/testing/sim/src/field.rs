@@ -1,5 +1,6 @@
 //! The controllers. [`tcp`](crate::tcp) has the connections to them.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use qgate_modbus::Frame;
@@ -31,6 +32,8 @@ pub(crate) struct Controller {
     pub(crate) last_arrival: [[Time; 2]; 3],
     /// The sockets whose connections it holds.
     pub(crate) connections: Vec<usize>,
+    /// The requests that wait for a scan, by socket, each with its arrival. A reset takes none back.
+    queues: BTreeMap<usize, VecDeque<(Time, Segment)>>,
 }
 
 /// Who opens a connection or sends a packet.
@@ -48,6 +51,8 @@ pub(crate) enum FieldAction {
         socket: usize,
         event: TcpEvent,
     },
+    /// A controller with queued requests starts a scan.
+    Scan(usize),
     /// The controller has worked out a reply.
     Reply {
         socket: usize,
@@ -76,12 +81,49 @@ impl Env {
     pub(crate) fn handle_field(&mut self, action: FieldAction) {
         match action {
             FieldAction::Tcp { socket, event } => self.handle_tcp(socket, event),
+            FieldAction::Scan(controller) => self.scan(controller),
             FieldAction::Reply { socket, frame } => self.send_reply(socket, &frame),
         }
     }
 
     /// Gives a request to its controller.
     pub(crate) fn deliver(&mut self, socket: usize, segment: &Segment) {
+        if !self.settings.scans {
+            return self.carry_out(socket, self.now, segment);
+        }
+        let controller = self.field.sockets[socket].controller;
+        let queues = &mut self.field.controllers[controller].queues;
+        let was_idle = queues.is_empty();
+        queues.entry(socket).or_default().push_back((self.now, segment.clone()));
+        if was_idle {
+            self.await_scan(controller);
+        }
+    }
+
+    fn await_scan(&mut self, controller: usize) {
+        let due = self.now + self.about(self.settings.service_time);
+        let due = due.max(self.field.controllers[controller].busy_until);
+        self.at(due, Action::Field(FieldAction::Scan(controller)));
+    }
+
+    /// The newest connection comes first, so that its writes would pass an older one's.
+    fn scan(&mut self, controller: usize) {
+        let device = &mut self.field.controllers[controller];
+        if device.busy_until <= self.now {
+            let queues = device.queues.iter_mut().rev();
+            let heads: Vec<_> =
+                queues.filter_map(|(&socket, queue)| Some((socket, queue.pop_front()?))).collect();
+            device.queues.retain(|_, queue| !queue.is_empty());
+            for (socket, (arrived, segment)) in heads {
+                self.carry_out(socket, arrived, &segment);
+            }
+        }
+        if !self.field.controllers[controller].queues.is_empty() {
+            self.await_scan(controller);
+        }
+    }
+
+    fn carry_out(&mut self, socket: usize, arrived: Time, segment: &Segment) {
         let Segment { sent, stalled, write, .. } = *segment;
         let request = Frame::parse(&segment.frame).ok().flatten().expect("it is a whole frame");
         let (now, service_time) = (self.now, self.about(self.settings.service_time));
@@ -98,7 +140,7 @@ impl Env {
         trace!(self, "plc{controller} receives {:02x?} {write:?}", request.pdu);
         let (cell, pdu) = (self.settings.cell_of(controller), request.pdu.into());
         let delivery =
-            Delivery { sent, arrived: now, stalled, controller, cell, write, pdu, answer };
+            Delivery { sent, arrived, ran: now, stalled, controller, cell, write, pdu, answer };
         self.history.deliveries.push(delivery);
     }
 

@@ -28,7 +28,7 @@ pub struct History {
     pub faults: Vec<(Fault, Range<Time>)>,
     /// Every request, in the order sent.
     pub requests: Vec<Request>,
-    /// Everything that reached a controller, in order of arrival.
+    /// Everything that reached a controller, in the order carried out.
     pub deliveries: Vec<Delivery>,
     /// What became of each cell's chain.
     pub cells: Vec<Cell>,
@@ -92,6 +92,8 @@ pub struct Delivery {
     pub sent: Time,
     /// When it arrived.
     pub arrived: Time,
+    /// When the controller carried it out, which is later only if that queues requests.
+    pub ran: Time,
     /// Whether it lay in a stalled link on its way.
     pub stalled: bool,
     /// The controller.

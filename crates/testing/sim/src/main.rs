@@ -7,7 +7,7 @@ use std::time::Instant;
 use clap::{Args, Parser};
 use qgate_sim::model::stream::Stream;
 use qgate_sim::model::{Protocol, Verdict};
-use qgate_sim::{Failure, History, fuzz_seed, run_seed};
+use qgate_sim::{Failure, History, fuzz_seed, run_seed, scan_seed};
 use rayon::prelude::*;
 
 /// Tests the cell's protocol under simulated faults.
@@ -42,6 +42,9 @@ struct Mode {
     /// Alter some packets, and fail only on a panic.
     #[arg(long)]
     fuzz: bool,
+    /// Have the controllers queue each connection's requests.
+    #[arg(long, conflicts_with = "fuzz")]
+    scans: bool,
 }
 
 /// What a number of runs add up to.
@@ -86,7 +89,13 @@ fn search<S: Debug>(model: impl FnOnce(usize) -> Verdict<S>) -> ExitCode {
 
 impl Mode {
     fn run(self, seed: u64, trace: bool) -> Tally {
-        let run = if self.fuzz { fuzz_seed } else { run_seed };
+        let run = if self.fuzz {
+            fuzz_seed
+        } else if self.scans {
+            scan_seed
+        } else {
+            run_seed
+        };
         run(seed, trace).map_or_else(|failure| Tally::failed(seed, &failure), |run| Tally::of(&run))
     }
 }

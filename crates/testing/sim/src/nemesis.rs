@@ -26,9 +26,18 @@ pub enum Failure {
 
 /// Runs the plant and faults that `seed` stands for, and checks every promise.
 pub fn run_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, false)
+}
+
+/// Like [`run_seed`], but with controllers that queue the requests of each connection.
+pub fn scan_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, true)
+}
+
+fn run_drawn(seed: u64, trace: bool, scans: bool) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);
     let cells_added_after = if seed % 8 == 7 { ms(seed % 11) } else { Duration::ZERO };
-    let settings = Settings { trace, cells_added_after, ..Settings::draw(&mut rng) };
+    let settings = Settings { trace, scans, cells_added_after, ..Settings::draw(&mut rng) };
     guard(|| Nemesis::run(settings, rng).verdict())?.map_err(Failure::Violation)
 }
 

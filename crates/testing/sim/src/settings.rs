@@ -53,6 +53,8 @@ pub struct Settings {
     pub transit_max: Duration,
     /// How many requests a connection to a controller carries at once.
     pub window: usize,
+    /// Whether controllers queue each connection's requests, and run one from each in a scan.
+    pub scans: bool,
     /// Whether controllers refuse a second connection.
     pub one_connection: bool,
     /// Whether a slow controller's polls may have connections of their own.
@@ -138,6 +140,7 @@ impl Default for Settings {
             exempt_controllers: Vec::new(),
             floating_addresses: false,
             cells_added_after: Duration::ZERO,
+            scans: false,
             fence: true,
             raw_clock: true,
             trace: false,

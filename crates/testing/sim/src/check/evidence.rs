@@ -133,7 +133,15 @@ impl<'a> Evidence<'a> {
         let ends = self.history.faults_in(from..until).map(|(_, during)| during.end);
         ends.chain([from]).any(|start| {
             let calm = start.saturating_add(ms(1))..start.saturating_add(SETTLING);
-            calm.end < until && self.history.faults_in(calm).next().is_none()
+            // A cell that waits for an operator has no fault in force, and no quorum either.
+            let has_quorum = |cell: &Cell| {
+                let since = &cell.commits[cell.commits.partition_point(|it| it.at < calm.start)..];
+                let mut soon = since.iter().take_while(|it| it.at < calm.end - SETTLING / 2);
+                soon.any(|it| it.node == own.node)
+            };
+            calm.end < until
+                && self.history.faults_in(calm.clone()).next().is_none()
+                && self.history.cells.iter().all(has_quorum)
         })
     }
 

@@ -72,7 +72,7 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         || history.requests[number..].iter().take_while(|it| it.sent <= at).any(has_passed)
 }
 
-/// A write takes effect when it arrives, and a poll when the read that answered it does. Polls go
+/// A write takes effect when it runs, and a poll when the read that answered it does. Polls go
 /// on beside a write that lies in a stall, once it's too late for that write to leave its node.
 pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
     let (history, polls) = (evidence.history, answered_polls(evidence));
@@ -84,7 +84,7 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
         let Some((place, got)) = written.or(read) else { continue };
         // Two reads in either order show a station nothing that it could object to.
         let (for_polls, earlier) = newest.entry(request.connection()).or_insert((None, Vec::new()));
-        let effect = (got.arrived, place);
+        let effect = (got.ran, place);
         let passed = match request.is_write {
             true => earlier.iter().rev().take_while(|&&(_, _, latest)| latest > effect).find_map(
                 |&(at, it, _)| {
@@ -111,7 +111,8 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
         earlier.push((effect, number, latest));
         if request.is_write {
             let expired = request.arrived + history.deadline * 4 / 5;
-            let over_at = if got.stalled { got.arrived.min(expired) } else { got.arrived };
+            let over_at =
+                if got.stalled || got.ran > got.arrived { got.ran.min(expired) } else { got.ran };
             *for_polls = Some(((over_at, place), number)).max(*for_polls);
         }
     }

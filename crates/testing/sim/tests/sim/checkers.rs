@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use qgate_cell::Reply;
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, WriteRef};
 use qgate_sim::check::Promise;
-use qgate_sim::history::{Delivery, Entry, Request, Stop};
+use qgate_sim::history::{Commit, Delivery, Entry, Request, Stop};
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
 use crate::{A, B, logged, passes, plant, write};
@@ -315,6 +315,9 @@ fn engine_that_hoards() {
 /// Kills a node's process once the cell has had two seconds of peace since request 0.
 fn kill_much_later(history: &mut History, node: usize) {
     let at = history.requests[0].arrived + ms(2_000);
+    let commits = &mut history.cells[0].commits;
+    let last = *commits.last().unwrap();
+    commits.extend((1..20).map(|step| Commit { at: last.at + ms(100) * step, node, ..last }));
     let process = &mut history.processes[node];
     (process.stop, process.stopped_at) = (Some(Stop::Killed), Some(at));
     history.faults.push((Fault::Kill(node, Moment::Now), at..at + ms(10)));

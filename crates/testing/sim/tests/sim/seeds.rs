@@ -1,6 +1,6 @@
 //! A fixed set of random runs.
 
-use qgate_sim::{Failure, History, fuzz_seed, run_seed};
+use qgate_sim::{Failure, History, fuzz_seed, run_seed, scan_seed};
 use rayon::prelude::*;
 
 fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<String> {
@@ -11,6 +11,11 @@ fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<S
 #[test]
 fn random_faults_break_no_promise() {
     assert_eq!(failures(2_000, run_seed), [""; 0], "`qgate-sim replay SEED` shows a run");
+}
+
+#[test]
+fn controllers_that_queue_requests_break_no_promise() {
+    assert_eq!(failures(300, scan_seed), [""; 0], "`qgate-sim replay --scans SEED` shows a run");
 }
 
 #[test]
