@@ -202,3 +202,18 @@ fn batches_shrink_until_a_receiver_can_take_them() {
     TcpStream::connect(to.to_string().trim_start_matches("tcp://")).unwrap();
     assert_eq!(received.join().unwrap().lines().count(), 2_002);
 }
+
+#[test]
+fn a_receiver_that_limits_requests_gets_no_smaller_batches() {
+    const REFUSALS: [&str; 4] = ["429 Slow Down", "429 Slow Down", "503 Busy", "503 Busy"];
+    let folders = folders(&traffic(2_000));
+    let (listener, to) = listen("http");
+    let sizes = thread::spawn(move || {
+        let requests = REFUSALS.into_iter().zip(listener.incoming());
+        Vec::from_iter(requests.map(|(status, stream)| answer(stream.unwrap(), status).len()))
+    });
+    let mut feed = open(&folders, to, Format::Jsonl);
+    REFUSALS.iter().for_each(|_| assert!(round(&mut feed, &folders).is_err()));
+    let sizes = sizes.join().unwrap();
+    assert!(sizes.iter().all(|&size| size >= 64 << 10), "{sizes:?}");
+}

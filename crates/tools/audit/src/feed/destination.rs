@@ -11,8 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use qgate_device_io::unacknowledged_bytes;
-use ureq::http::Uri;
 use ureq::http::header::AUTHORIZATION;
+use ureq::http::{StatusCode, Uri};
 
 use crate::http;
 
@@ -156,11 +156,15 @@ fn post(url: &str, text: &[u8]) -> io::Result<()> {
     if let Ok(credentials) = std::env::var(AUTHORIZATION_VARIABLE) {
         request = request.header(AUTHORIZATION, credentials);
     }
-    let status = request.send(text).map_err(io::Error::other)?.status();
-    status
-        .is_success()
-        .then_some(())
-        .ok_or_else(|| io::Error::other(format!("it answered {status}")))
+    let status = request.send(text).map_err(ureq::Error::into_io)?.status();
+    let kind = match status {
+        _ if status.is_success() => return Ok(()),
+        StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+            io::ErrorKind::ResourceBusy
+        }
+        _ => io::ErrorKind::Other,
+    };
+    Err(io::Error::new(kind, format!("it answered {status}")))
 }
 
 impl FromStr for Destination {

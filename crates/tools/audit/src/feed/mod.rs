@@ -206,7 +206,8 @@ impl Feed {
                 cursor.attempted = cursor.attempted.max(reached[cell].len);
             })?;
             let began = Instant::now();
-            let delivered = outlet.deliver(&text).inspect_err(|_| self.pace.note_failure());
+            let delivered = outlet.deliver(&text);
+            let delivered = delivered.inspect_err(|it| self.pace.note_failure(it, began.elapsed()));
             delivered.map_err(at(&self.destination))?;
             self.pace.note_success(text.len(), began.elapsed());
         }
