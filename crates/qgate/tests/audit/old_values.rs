@@ -113,3 +113,17 @@ fn a_node_refuses_to_keep_more_old_values_than_it_has_room_for() {
     assert!(changes("&register=1").unwrap().contains("\"old_values\":[null]"));
     assert!(site.serve("export", &format!("cell=paint&start={first}")).is_ok());
 }
+
+#[test]
+fn a_broadcast_ends_an_old_value_though_another_unit_was_set_since() {
+    let mut bodies = traffic(0);
+    for (run, (unit, value, second)) in
+        (1..).zip([(1, 100, 0), (0, 200, 1), (2, 7, 2), (1, 100, 9)])
+    {
+        let pdu = [6, 0, 40, 0, value];
+        settle(&mut bodies, Write { unit, ..command("oven", second * SECOND, &pdu) }, CONFIRMED);
+        pad(&mut bodies, run * 4 * 4096);
+    }
+    let site = Site::honest(&["a"], &bodies);
+    assert_eq!(changes(&site, &format!("a {RECENT}")), json!([[12 * 4096, [null]]]));
+}

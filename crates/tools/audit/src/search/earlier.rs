@@ -118,7 +118,7 @@ impl Earlier {
         let is_needed = |record: &Record<'_>| match record {
             Record::Write(write) => {
                 filter.needs_values_of(write)
-                    && span_of(write).is_some_and(|span| !self.values.covers(write, span))
+                    && span_of(write).is_some_and(|span| !self.values.outdates(write, span))
             }
             _ => ends_old_values(record),
         };

@@ -62,10 +62,22 @@ impl Values {
 
     /// Whether every address in `span` was set.
     pub(crate) fn covers(&self, write: &Write<'_>, span: Span) -> bool {
+        self.has_all(write, span, |group| group.set_for(write.unit))
+    }
+
+    /// Whether an earlier `write` to `span` would tell nothing more, of any unit that it may reach.
+    pub(super) fn outdates(&self, write: &Write<'_>, span: Span) -> bool {
+        self.has_all(write, span, |group| match is_wildcard(write.unit) {
+            true => group.set_by_wildcard,
+            false => group.set_for(write.unit),
+        })
+    }
+
+    fn has_all(&self, write: &Write<'_>, span: Span, mask: impl Fn(&Group) -> u64) -> bool {
         let Some(groups) = self.controllers.get(write.controller) else { return false };
         parts(span).all(|(number, part)| {
             let group = groups.get(&(span.table, number));
-            group.is_some_and(|group| mask_of(part) & !group.set_for(write.unit) == 0)
+            group.is_some_and(|group| mask_of(part) & !mask(group) == 0)
         })
     }
 
