@@ -21,6 +21,17 @@ and the best of them is read in the end. Whatever is still lacking is a `Gap`, a
 
 A release or a loss is noted when the cell next has a quorum, which may be after the time that was asked about. So a search reads on past its end, until a later write has been forwarded.
 
+## Removed cells
+A removed cell takes no more writes, and may never have a quorum again. If it has none though all of its listed nodes answer, there is nothing to wait for.
+
+| what those nodes hold | search and feed | witness |
+| --- | --- | --- |
+| Records that one knows to be committed | Read the longest copy | Checks it as any other |
+| Further records, which none can confirm | The same, with `Gap::Removed` | The same |
+| Nothing, or fewer than two are listed | `Gap::Removed`, unless the nodes are listed and the cell is not known to have run | Says that the cell is gone |
+
+While a listed node is silent the cell has no quorum in the usual sense, and its short copies raise no alarm.
+
 ## What it costs
 - A search just after a write waits for a flush. With one stalled disk, a search or a feed's round may take 1.5 s longer.
 - A reader that can reach only one follower never gets a whole answer.

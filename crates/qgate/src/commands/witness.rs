@@ -66,6 +66,9 @@ fn report(round: &Round) {
     for (cell, why) in &round.unseen {
         tracing::warn!(cell, "not seen: {why}");
     }
+    for cell in &round.gone {
+        tracing::info!(cell, "removed, and on no node any more: only an archive can be verified");
+    }
     for alarm in &round.alarms {
         tracing::error!("ALARM: {alarm}");
     }

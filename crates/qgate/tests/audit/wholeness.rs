@@ -10,6 +10,7 @@ use qgate_audit::witness::Witness;
 use qgate_audit::{Error, export};
 use qgate_chain::{Record, Topic};
 use qgate_config::Plant;
+use qgate_config::keys::Roster;
 use qgate_history::{Folder, SEGMENT_RECORDS};
 use serde_json::{Value, json};
 
@@ -293,4 +294,70 @@ fn following_tells_of_a_lost_quorum_and_of_lost_records() {
     let end = log::print(searcher, &query, &labels, &mut Vec::new(), &mut |it| notes.push(it.gap));
     assert!(end.unwrap_err().to_string().contains("no longer the one that was read"));
     assert_eq!(notes, [Gap::NoQuorum]);
+}
+
+/// `paint` has left the file, and its nodes have no quorum. They hold this many of its records.
+fn stranded(bodies: &Bodies, lens: [usize; 3], has_run: bool) -> Arc<Folders> {
+    let mut site = Site::honest(&NODES, bodies);
+    site.add_nodes(&["d", "e", "f"]);
+    let mut witness = Witness::open(&site.path("witness")).unwrap();
+    assert!(witness.round(&plant(&site), &FolderNodes::of(&site).remote()).unwrap().kept > 0);
+    if has_run {
+        Roster::update(&plant(&site), |roster| {
+            roster.note_run("paint");
+            Ok(())
+        })
+        .unwrap();
+    }
+    let text = fs::read_to_string(site.path("plant")).unwrap();
+    let text = text.replace("'paint'\nnodes=['a','b','c']", "'wash'\nnodes=['d','e','f']");
+    fs::write(site.path("plant"), text).unwrap();
+    let nodes = FolderNodes::of(&site);
+    for (node, len) in NODES.into_iter().zip(lens) {
+        site.fill(node, &bodies[..len], &site.sign(&NODES, &bodies[..len]));
+        nodes.say_of_paint(node, Replica { has_quorum: false, ..in_quorum(len as u64) });
+    }
+    Arc::new(Folders { nodes, site })
+}
+
+/// The witness's alarms, whether it has failed to see `paint`, and whether it finds that gone.
+fn witnessed(Folders { site, nodes }: &Folders) -> (usize, bool, bool) {
+    let mut witness = Witness::open(&site.path("witness")).unwrap();
+    let round = witness.round(&plant(site), &nodes.remote()).unwrap();
+    let is_unseen = round.unseen.iter().any(|(cell, _)| cell == "paint");
+    (round.alarms.len(), is_unseen, round.gone == ["paint"])
+}
+
+#[test]
+fn a_removed_cell_without_a_quorum_is_read_from_its_longest_copy() {
+    let bodies = traffic(100);
+    let len = bodies.len() as u64;
+    let folders = stranded(&bodies, [0, 20, bodies.len()], true);
+    assert_eq!(ask(&mut folders.nodes.remote(), "cell=paint").unwrap().len(), 100);
+    assert_eq!(witnessed(&folders), (0, false, false));
+    let (round, _) = run_once(&folders);
+    assert_eq!(round.lines, 102);
+    assert!(round.failures.iter().all(|it| !it.to_string().contains("paint")), "{round:?}");
+
+    folders.nodes.say_of_paint("c", Replica { committed: len, len: len + 1, ..Replica::default() });
+    assert!(lack(&mut folders.nodes.remote(), "cell=paint").contains("confirm the last ones"));
+    assert_eq!([0, 1].map(|_| run_once(&folders).0.lines), [1, 0]);
+
+    // A node that is down may have more.
+    folders.nodes.say("c", Account::Failed);
+    assert!(lack(&mut folders.nodes.remote(), "cell=paint").contains("not part of a quorum"));
+    assert_eq!(witnessed(&folders), (0, true, false));
+
+    assert_eq!(witnessed(&stranded(&bodies, [20; 3], true)).0, 1, "a cut chain is an alarm");
+}
+
+#[test]
+fn a_removed_cell_with_empty_copies_is_a_gap_if_it_ran_and_never_a_failure() {
+    for has_run in [false, true] {
+        let folders = stranded(&traffic(100), [0; 3], has_run);
+        assert_eq!(witnessed(&folders), (0, false, true));
+        let (round, _) = run_once(&folders);
+        assert_eq!(round.lines, u64::from(has_run));
+        assert!(round.failures.iter().all(|it| !it.to_string().contains("paint")), "{round:?}");
+    }
 }

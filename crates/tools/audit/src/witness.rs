@@ -44,6 +44,8 @@ pub struct Round {
     pub silent: Vec<(String, String)>,
     /// The cells whose present chains it couldn't see, and why.
     pub unseen: Vec<(String, &'static str)>,
+    /// The removed cells of which it has heads, and no node has records.
+    pub gone: Vec<String>,
     /// How many new heads were kept.
     pub kept: usize,
 }
@@ -101,14 +103,15 @@ impl Witness {
     pub fn round(&mut self, plant: &Plant, remote: &Remote) -> Result<Round, Error> {
         let (keys, cells) = (PublicKeys::load(plant)?, remote.cells());
         let mut standings = remote.standings(&Vec::from_iter(cells.iter().map(String::as_str)));
-        standings.retain(|_, standing| standing.doubt != Some(Gap::Removed));
+        let mut round = Round::default();
+        let gone = standings.extract_if(.., |_, standing| standing.is_gone).map(|(cell, _)| cell);
+        round.gone = gone.filter(|cell| self.newest.contains_key(cell)).collect();
         let questions = self.questions(&standings);
         let answers = questions.par_iter().map(|(&node, question)| {
             let answer = remote.nodes().ask(node, "heads", question);
             (node, answer.and_then(|body| parse(body).map_err(|e| e.to_string())))
         });
         let answers: BTreeMap<&str, Result<Vec<CopyState>, String>> = answers.collect();
-        let mut round = Round::default();
         for (&node, answer) in &answers {
             round.silent.extend(answer.as_ref().err().map(|why| (node.to_owned(), why.clone())));
         }
@@ -187,7 +190,9 @@ impl Witness {
         let keepers = standing.candidates.iter().filter(|it| it.keeps);
         let answered = keepers.filter(|it| states.iter().any(|(node, _)| **node == it.node));
         let signed = reach(known.clone().map(|head| head.len));
-        if len < signed && answered.count() > 1 {
+        // A removed cell may never have been copied to new disks, so one silent node may have it all.
+        let may_be_elsewhere = standing.is_removed && standing.doubt == Some(Gap::NoQuorum);
+        if len < signed && answered.count() > 1 && !may_be_elsewhere {
             round.alarms.push(Alarm::Shrunk { cell: name.clone(), signed, len });
         }
         if round.alarms.len() > alarms_before {
@@ -198,7 +203,7 @@ impl Witness {
         let keepers = standing.candidates.iter().filter(|it| it.keeps && it.is_fit);
         let strangers = keepers.filter(|it| !signers.keys.contains_key(&it.node)).count();
         let blind_spots = [
-            (standing.doubt.is_some(), "no quorum of its nodes answered"),
+            (standing.doubt == Some(Gap::NoQuorum), "no quorum of its nodes answered"),
             (strangers >= SIGNERS_MIN, "it has moved; get the key folder's public files again"),
             (len < standing.owed.max(signed), "no node that answered has its newest records"),
             (!longest.is_none_or(is_compared), "no node could read the last witnessed record"),

@@ -142,8 +142,8 @@ impl fmt::Display for Note {
             }
             Gap::Removed => write!(
                 f,
-                "the cell has left the plant, and so have its nodes. Search their folders or the \
-                 archive for its records"
+                "the cell has left the plant, and the nodes that are left lack its records, or can't \
+                 confirm the last ones. Search its former nodes' folders or the archive"
             ),
             Gap::Lost => write!(
                 f,

@@ -72,20 +72,21 @@ impl Searcher for Remote {
         let (mut choices, mut doubts) = (BTreeMap::new(), BTreeMap::new());
         // Counts go by accounts that may be older than their place.
         let can_diverge = !matches!(request.kinds, Kinds::Tallies { .. });
-        for (name, Standing { candidates, owed, ceiling, doubt }) in standings {
+        for (name, Standing { candidates, owed, ceiling, doubt, is_gone, .. }) in standings {
             let bounds = request.cells.get_mut(&name).expect("each standing is of such a cell");
             let is_lost = |&len: &u64| can_diverge && len < bounds.read_before();
-            let ending = match (ceiling.filter(is_lost), doubt) {
-                (Some(len), _) => Some((Gap::Diverged, len)),
-                (None, Some(Gap::Removed)) if is_wide || candidates.is_empty() => {
-                    Some((Gap::Removed, 0))
+            let ending = match ceiling.filter(is_lost) {
+                Some(len) => Some((Some(Gap::Diverged), len)),
+                None if is_gone && (is_wide || candidates.is_empty()) => {
+                    Some((doubt.or((bounds.read_before() > 0).then_some(Gap::Removed)), 0))
                 }
-                _ => None,
+                None => None,
             };
             if let Some((gap, len)) = ending {
                 let cell = Arc::<str>::from(&*name);
                 let end = Position { cell: cell.clone(), len, head: None, is_last: true };
-                settled.extend([Ok(Item::Gap(cell, gap)), Ok(Item::Position(end))]);
+                settled.extend(gap.map(|gap| Ok(Item::Gap(cell, gap))));
+                settled.push(Ok(Item::Position(end)));
                 request.cells.remove(&name);
             } else {
                 bounds.owed = owed;

@@ -74,6 +74,10 @@ pub(crate) struct Standing {
     pub(crate) ceiling: Option<u64>,
     /// Why there may be more than `owed`.
     pub(crate) doubt: Option<Gap>,
+    /// The cell has left the plant file.
+    pub(crate) is_removed: bool,
+    /// It has, and no node has any of its records.
+    pub(crate) is_gone: bool,
 }
 
 /// A node that may have a cell's chain.
@@ -91,6 +95,9 @@ pub(super) struct Homes {
     /// Each cell's nodes, as far as the plant file still lists them.
     pub(super) cells: BTreeMap<String, Vec<String>>,
     nodes: Vec<String>,
+    /// The cells that have left the plant file.
+    removed: BTreeSet<String>,
+    roster: Roster,
 }
 
 impl Homes {
@@ -107,7 +114,9 @@ impl Homes {
                 cells.insert(cell.name.clone(), cell.nodes.to_vec());
             }
         }
-        Ok(Self { cells, nodes: plant.nodes.iter().map(|node| node.name.clone()).collect() })
+        let nodes = plant.nodes.iter().map(|node| node.name.clone()).collect();
+        let removed = roster.removed_cells(plant).into_iter().map(|cell| cell.name).collect();
+        Ok(Self { cells, nodes, removed, roster })
     }
 
     /// Asks the cells' nodes. If that leaves a doubt, it asks every node, since a cell may have
@@ -119,7 +128,10 @@ impl Homes {
     ) -> BTreeMap<String, Standing> {
         let expected = cells.iter().flat_map(|cell| self.home(cell)).map(String::as_str);
         let mut accounts = nodes.accounts(&Vec::from_iter(BTreeSet::from_iter(expected)));
-        let is_open = |cell: &&str| self.standing(cell, &accounts).doubt == Some(Gap::NoQuorum);
+        let is_open = |cell: &&str| {
+            let Standing { doubt, is_gone, .. } = self.standing(cell, &accounts);
+            if is_gone { self.home(cell).len() > 1 } else { doubt.is_some() }
+        };
         let is_unknown = |cell: &&str| !self.cells.contains_key(*cell);
         if nodes.are_accounts_fresh() && cells.iter().any(|it| is_unknown(it) || is_open(it)) {
             thread::sleep(ELECTION_PAUSE);
@@ -155,7 +167,21 @@ impl Homes {
         let in_quorum = || replicas.iter().filter(|replica| replica.has_quorum);
         // A follower alone may be far behind the other two, and not know it.
         let is_vouched = in_quorum().any(|replica| replica.leads || replicas.len() > 1);
-        let has_left = replicas.is_empty() && self.home(cell).len() < 2;
+        let (home, is_removed) = (self.home(cell), self.removed.contains(cell));
+        let has_left = replicas.is_empty() && home.len() < 2;
+        let has_answered = |node: &String| matches!(accounts.get(node), Some(Account::Keeps(_)));
+        // Such a cell takes no more writes, and no node is left to wait for.
+        let is_stranded =
+            is_removed && !is_vouched && home.len() > 1 && home.iter().all(has_answered);
+        let longest = replicas.iter().map(|replica| replica.len).max().unwrap_or(0);
+        let counted = replicas.iter().filter(|replica| replica.has_quorum || is_stranded);
+        let owed = counted.map(|replica| replica.committed).max().unwrap_or(0);
+        let lacks_records = owed < longest || longest == 0 && self.roster.has_run(cell);
+        let doubt = if has_left || is_stranded {
+            (has_left || lacks_records).then_some(Gap::Removed)
+        } else {
+            (!is_vouched).then_some(Gap::NoQuorum)
+        };
         let mut lens = Vec::from_iter(in_quorum().map(|replica| replica.len));
         lens.sort_unstable();
 
@@ -173,9 +199,11 @@ impl Homes {
         };
         Standing {
             candidates: nodes.into_iter().map(candidate).collect(),
-            owed: in_quorum().map(|replica| replica.committed).max().unwrap_or(0),
+            owed,
             ceiling: lens.get(1).copied(),
-            doubt: (!is_vouched).then_some(if has_left { Gap::Removed } else { Gap::NoQuorum }),
+            doubt,
+            is_removed,
+            is_gone: has_left || is_stranded && longest == 0,
         }
     }
 }
