@@ -158,9 +158,11 @@ impl Holds {
             return;
         }
         match self.holds.iter_mut().find(|known| known.write == hold.write) {
-            // Each peer that passes the word on allows for more drift, and the first bound still holds.
+            // Each peer that passes the word on adds its trip and more drift, so the tightest bounds stay.
             Some(known) if [known.cause, hold.cause] == [Cause::StalledAtPeer; 2] => {
-                *known = Hold { expires: known.expires.min(hold.expires), ..hold };
+                let (expires, over_at) =
+                    (known.expires.min(hold.expires), known.over_at.min(hold.over_at));
+                *known = Hold { expires, over_at, ..hold };
             }
             Some(known) if hold.is_stalled() && known.cause != Cause::StalledHere => *known = hold,
             Some(_) => return,
@@ -316,5 +318,15 @@ mod tests {
             assert!(holds.next_dispatch(expires).is_none());
             holds.handle_elected();
         }
+    }
+
+    #[test]
+    fn word_of_a_stall_that_comes_round_again_does_not_prolong_its_hold() {
+        let (write, mut holds) = (WriteRef { index: 1, tag: 1 }, Holds::default());
+        for at in [Instant(100), Instant(200)] {
+            let cause = Cause::StalledAtPeer;
+            holds.add(Hold { write, unit: Some(1), expires: at, over_at: at, cause });
+        }
+        assert_eq!(holds.holds[0].over_at, Instant(100));
     }
 }
