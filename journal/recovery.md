@@ -32,5 +32,6 @@ Who leads afterwards, and how outcomes survive a change of leader, are in [deadl
 A folder that is known to be old counts as a lost disk, so that two rollbacks can't lose records in silence. The memo first took any run that it didn't know for an older one.
 That condemned a sound folder after a run on an empty one, or a run with another memo. Taking every such run for a mere reboot would have given up the protection.
 
-The memo now keeps the last run in which the node finished a recovery or was vouched for, since no other run has promised anything. File numbers order runs, because each
-run starts above that one's, in whichever folder. The mark is one for the whole node: a run on the wrong folder that takes part in one cell makes the right folder old for all.
+The memo keeps, for each cell, the last run in which the node finished a recovery or was vouched for, since no other run has promised anything. A folder lists the runs that it
+has been through, and is behind in a cell unless that run is among them. File numbers can't order runs, because an empty folder begins at 1 after a reboot. The promises are a second
+mapped file, so that the memo of the last release still vouches across an upgrade.

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! owner                  the plant and node, for people and as a second copy
+//! runs                   the runs that the log has been through
 //! log/checkpoint         the state that the log files continue
 //! log/NUMBER.wal         batches, or room for them
 //! history/CELL/          sealed segments and signed heads
@@ -47,6 +48,10 @@ impl DataFolder {
 
     pub(crate) fn file(&self, number: u64) -> PathBuf {
         self.log().join(format!("{number:016x}.wal"))
+    }
+
+    pub(crate) fn runs(&self) -> PathBuf {
+        self.0.join("runs")
     }
 
     pub(crate) fn histories(&self) -> PathBuf {

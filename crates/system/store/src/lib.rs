@@ -18,6 +18,7 @@ mod flush_queue;
 mod flushed_log;
 mod flusher;
 mod folder;
+mod lineage;
 mod live_tail;
 mod log_file;
 mod memo;

@@ -7,6 +7,7 @@ use qgate_cell::CellId;
 use crate::error::Error;
 use crate::folder::{self, DataFolder, Reading};
 use crate::format::{Alignment, Checkpoint, LogDamage, LogPosition, Owner};
+use crate::lineage::Lineage;
 use crate::memo::{MemoCheck, MemoPlace};
 
 pub(crate) struct Start {
@@ -35,25 +36,31 @@ pub(crate) fn start(
     }
     let mut place = MemoPlace::open(memo_dir, owner.clone(), writers)?;
     let memo = place.current();
+    let lineage = Lineage::read(folder, state.position.run)?;
+    // The log may have lost all that it knew of a cell, which must not pass for a new one.
+    let histories = folder::names_in(&folder.histories())?;
+    let mut damaged = Vec::from_iter(histories.iter().map(|name| CellId::of(name)));
+    damaged.extend(state.cells.keys());
     let (vouched, damage) = match (damage, memo.check(state.position)) {
+        (Some(damage), _) => (None, Some(damage)),
         (None, MemoCheck::Vouched(boot)) => (Some(boot), None),
-        (None, MemoCheck::Behind) if !state.cells.is_empty() => (None, Some(LogDamage::Behind)),
-        (damage, _) => (None, damage),
+        (None, _) if state.cells.is_empty() => (None, None),
+        (None, MemoCheck::Behind) => (None, Some(LogDamage::Behind)),
+        (None, MemoCheck::Unknown) => {
+            damaged.retain(|&cell| place.is_behind_in(cell, state.position, &lineage));
+            (None, (!damaged.is_empty()).then_some(LogDamage::Behind))
+        }
     };
 
     folder.claim(&owner)?;
     let report = damage.map(|damage| folder.keep_log(damage)).transpose()?;
     if damage.is_some() {
-        // The log may have lost all that it knew of a cell, which must not pass for a new one.
-        for name in folder::names_in(&folder.histories())? {
-            state.cells.entry(CellId::of(&name)).or_default();
-        }
-        state.cells.values_mut().for_each(|cell| cell.damaged = true);
+        damaged.into_iter().for_each(|cell| state.cells.entry(cell).or_default().damaged = true);
     }
     // Nothing is ever written after a torn tail, so no part of one can come back to life.
-    let newest = state.position.file.max(memo.promised_file());
-    let file = folder.file_numbers()?.into_iter().fold(newest, u64::max) + 1;
+    let file = folder.file_numbers()?.into_iter().fold(state.position.file, u64::max) + 1;
     let next = LogPosition { run: random(), file, offset: 0, batches: 0 };
+    lineage.extend(folder, next.run)?;
     if let Some(boot) = vouched {
         memo.vouch(boot, state.position);
         memo.expect(next);
@@ -62,9 +69,8 @@ pub(crate) fn start(
     folder::replace(&folder.checkpoint(), &state.encode())?;
     let boot = vouched.unwrap_or_else(random);
     place.begin(boot, next);
-    if state.cells.values().any(|cell| cell.ballot.has_recovered_in(boot)) {
-        place.promise();
-    }
+    let members = state.cells.iter().filter(|(_, log)| log.ballot.has_recovered_in(boot));
+    members.for_each(|(&cell, _)| place.promise(cell));
     Ok(Start { state, memo: place, boot, report })
 }
 

@@ -68,7 +68,7 @@ impl Journal for LogWriter {
 
     fn ballot(&mut self, cell: CellId, ballot: &Ballot) {
         if ballot.has_recovered() {
-            self.shared.memo.promise();
+            self.shared.memo.promise(cell);
         }
         if ballot.era() > 0 {
             self.eras.insert(cell, ballot.era());

@@ -20,14 +20,19 @@ pub(super) struct Mapping {
 }
 
 impl Mapping {
-    /// Opens the one file of `owner` in `dir`. It's named for the node and not for the data
+    /// Opens the one file of `owner` with this `suffix` in `dir`. It's named for the node and not for the data
     /// folder, so that running on another folder ends its word for this one.
     ///
     /// A file of fewer than `words` words grows by zeros.
-    pub(super) fn open(dir: &Path, owner: &Owner, words: usize) -> Result<Self, Error> {
+    pub(super) fn open(
+        dir: &Path,
+        owner: &Owner,
+        suffix: &str,
+        words: usize,
+    ) -> Result<Self, Error> {
         let user = rustix::process::geteuid().as_raw();
         let name = Hash::ZERO.link(format!("{owner} {user}").as_bytes()).tag();
-        let path = dir.join(format!("qgate-{name:016x}.memo"));
+        let path = dir.join(format!("qgate-{name:016x}.{suffix}"));
         fs::create_dir_all(dir).context("create", dir)?;
         let file = OpenOptions::new()
             .read(true)
@@ -82,7 +87,7 @@ mod tests {
     #[test]
     fn a_mapping_that_outlives_its_process_keeps_no_successor_out() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Mapping::open(dir.path(), &Owner::default(), 1);
+        let open = || Mapping::open(dir.path(), &Owner::default(), "memo", 1);
         let Mapping { map: _mapping, lock } = open().unwrap();
         assert!(matches!(open(), Err(Error::AlreadyRunning(_))));
         drop(lock);

@@ -1,10 +1,11 @@
 //! The boot memo: a mapped file that outlives the process but not the machine.
 //!
 //! It's an array of 64-bit words in the machine's own byte order: a header, then a ring of notes
-//! for each writer.
+//! for each writer. A second file has its [promises].
 
 mod mapping;
 mod notes;
+mod promises;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -19,14 +20,17 @@ use qgate_chain::{Hash, WriteRef};
 
 use self::mapping::Mapping;
 use self::notes::{RING_WORDS, Ring};
+use self::promises::Promises;
 use crate::error::{Context, Error};
 use crate::format::{LogPosition, Owner};
+use crate::lineage::Lineage;
 
 /// Where a node's memo is, and the file that is there now.
 pub(crate) struct MemoPlace {
     dir: PathBuf,
     owner: Owner,
     current: Mutex<Arc<Memo>>,
+    promises: Mutex<Promises>,
     /// Where this process's run of the log began, once it has.
     start: LogPosition,
 }
@@ -41,7 +45,7 @@ pub(crate) struct Memo {
 pub(crate) enum MemoCheck {
     /// It holds all that was reported as flushed under this boot number.
     Vouched(u64),
-    /// It lacks something that the node flushed while it took part in a cell.
+    /// It is of the last run, and lacks something that was reported as flushed.
     Behind,
     /// The machine has restarted, a flush has failed, or the memo last saw another run.
     Unknown,
@@ -59,11 +63,6 @@ const RUN: usize = 2;
 /// How many batches of that run were reported as flushed.
 const BATCHES: usize = 3;
 const NEXT_RUN: usize = 4;
-/// The last run in which the node took part in a cell, its batches and its first file. A run that
-/// never gets that far, such as one on the wrong folder, promises nothing and is no measure of others.
-const PROMISED_RUN: usize = 5;
-const PROMISED_BATCHES: usize = 6;
-const PROMISED_FILE: usize = 7;
 const HEADER_WORDS: usize = 8;
 /// A ring follows the count of its notes, which has a cache line of its own.
 const COUNT_WORDS: usize = 8;
@@ -71,8 +70,14 @@ const WRITER_WORDS: usize = COUNT_WORDS + RING_WORDS;
 
 impl MemoPlace {
     pub(crate) fn open(dir: PathBuf, owner: Owner, writers: usize) -> Result<Self, Error> {
-        let current = Mutex::new(Arc::new(Memo::open(&dir, &owner, writers)?));
-        Ok(Self { dir, owner, current, start: LogPosition::default() })
+        let memo = Memo::open(&dir, &owner, writers)?;
+        let promises = Promises::open(&dir, &owner)?;
+        match memo.load(RUN) {
+            0 => promises.clear(),
+            run => promises.settle(run, memo.load(BATCHES)),
+        }
+        let (current, promises) = (Mutex::new(Arc::new(memo)), Mutex::new(promises));
+        Ok(Self { dir, owner, current, promises, start: LogPosition::default() })
     }
 
     pub(crate) fn current(&self) -> Arc<Memo> {
@@ -85,9 +90,14 @@ impl MemoPlace {
         self.current().vouch(boot, start);
     }
 
-    /// Notes that the node takes part in a cell in this run, so that any older log is behind.
-    pub(crate) fn promise(&self) {
-        self.current.lock().promise(self.start);
+    /// Notes that the node takes part in `cell` in this run, so that any other log is behind.
+    pub(crate) fn promise(&self, cell: CellId) {
+        self.promises.lock().note(cell, self.start.run);
+    }
+
+    /// Whether the log that ends at `end` doesn't continue the last one that took part in `cell`.
+    pub(crate) fn is_behind_in(&self, cell: CellId, end: LogPosition, lineage: &Lineage) -> bool {
+        self.promises.lock().is_broken(cell, end, lineage)
     }
 
     /// Makes the memo anew if it has been deleted, as logind does when its user logs out. Only the
@@ -99,11 +109,9 @@ impl MemoPlace {
             new.forget_notes();
             let mut current = self.current.lock();
             new.vouch(current.load(BOOT), end);
-            for word in [PROMISED_FILE, PROMISED_BATCHES, PROMISED_RUN] {
-                new.store(word, current.load(word));
-            }
             std::mem::replace(&mut *current, new).is_replaced.store(true, Release);
         }
+        self.promises.lock().renew(&self.dir, &self.owner)?;
         Ok(self.current())
     }
 
@@ -115,12 +123,12 @@ impl MemoPlace {
 
 impl Memo {
     fn open(dir: &Path, owner: &Owner, writers: usize) -> Result<Self, Error> {
-        let mapping = Mapping::open(dir, owner, HEADER_WORDS + writers * WRITER_WORDS)?;
+        let mapping = Mapping::open(dir, owner, "memo", HEADER_WORDS + writers * WRITER_WORDS)?;
         let memo = Self { mapping, is_replaced: AtomicBool::new(false) };
         let kernel = fs::read(KERNEL_BOOT_ID).context("read", Path::new(KERNEL_BOOT_ID))?;
         let stamp = Hash::ZERO.link(LAYOUT.as_bytes()).link(&kernel).tag();
         if memo.load(STAMP) != stamp {
-            [BOOT, PROMISED_RUN, PROMISED_FILE].into_iter().for_each(|word| memo.store(word, 0));
+            [BOOT, RUN].into_iter().for_each(|word| memo.store(word, 0));
             memo.forget_notes();
             memo.store(STAMP, stamp);
         }
@@ -131,32 +139,11 @@ impl Memo {
     pub(crate) fn check(&self, end: LogPosition) -> MemoCheck {
         let holds_all = (end.run == self.load(RUN) && end.batches >= self.load(BATCHES))
             || (end.run == self.load(NEXT_RUN) && end.run != 0);
-        let is_behind = if end.run == self.load(RUN) {
-            true
-        } else if end.run == self.load(PROMISED_RUN) {
-            end.batches < self.load(PROMISED_BATCHES)
-        } else {
-            end.file <= self.promised_file()
-        };
         match self.load(BOOT) {
             0 => MemoCheck::Unknown,
             boot if holds_all => MemoCheck::Vouched(boot),
-            _ if is_behind => MemoCheck::Behind,
+            _ if end.run == self.load(RUN) => MemoCheck::Behind,
             _ => MemoCheck::Unknown,
-        }
-    }
-
-    /// The first file of the last run that took part in a cell. Later runs have higher numbers, in
-    /// whichever folder.
-    pub(crate) fn promised_file(&self) -> u64 {
-        self.load(PROMISED_FILE)
-    }
-
-    fn promise(&self, start: LogPosition) {
-        if self.load(PROMISED_RUN) != start.run {
-            self.store(PROMISED_FILE, start.file);
-            self.store(PROMISED_RUN, start.run);
-            self.store(PROMISED_BATCHES, self.load(BATCHES));
         }
     }
 
@@ -179,9 +166,6 @@ impl Memo {
 
     pub(crate) fn flushed(&self, end: LogPosition) {
         self.store(BATCHES, end.batches);
-        if end.run == self.load(PROMISED_RUN) {
-            self.store(PROMISED_BATCHES, end.batches);
-        }
     }
 
     /// Whether [`MemoPlace::renew`] has made a newer memo. That one starts without notes, which is

@@ -97,8 +97,12 @@ fn running_on_another_folder_ends_the_word_for_the_first() {
 
 /// Runs the node until it has recovered in the cell `c`, and gives its boot.
 fn take_part(machine: &Machine) -> u64 {
+    take_part_in(machine, "c")
+}
+
+fn take_part_in(machine: &Machine, cell: &str) -> u64 {
     let mut node = machine.start();
-    node.log.ballot(CellId::of("c"), &Ballot::recovered(node.store.boot()));
+    node.log.ballot(CellId::of(cell), &Ballot::recovered(node.store.boot()));
     node.flush();
     node.store.boot()
 }
@@ -127,6 +131,46 @@ fn runs_on_an_empty_folder_condemn_the_true_one_only_if_they_took_part() {
         assert_ne!(node.store.boot(), first);
         assert_eq!(node.restore("c").damaged, took_part);
     }
+}
+
+#[test]
+fn a_folder_from_before_a_reboot_is_behind_once_another_has_taken_part() {
+    let (machine, _) = killed_with(&chain("c", 5, 1));
+    (0..3).for_each(|_| _ = take_part(&machine));
+    machine.reboot();
+    fs::create_dir(machine.root.path().join("backup")).unwrap();
+    machine.swap_with_backup();
+    take_part(&machine);
+    machine.swap_with_backup();
+    assert!(machine.start().restore("c").damaged);
+}
+
+#[test]
+fn a_folder_is_behind_only_in_the_cells_that_took_part_on_another() {
+    let (machine, _) = killed_with(&chain("c", 5, 1));
+    take_part_in(&machine, "d");
+    take_part_in(&machine, "c");
+    fs::create_dir(machine.root.path().join("backup")).unwrap();
+    machine.swap_with_backup();
+    take_part_in(&machine, "d");
+    machine.swap_with_backup();
+    let node = machine.start();
+    assert!(node.restore("d").damaged && !node.restore("c").damaged);
+}
+
+#[test]
+fn a_copy_from_within_a_run_is_behind_after_a_run_on_an_empty_folder() {
+    let (machine, chain) = (Machine::new("a"), chain("c", 6, 1));
+    take_part(&machine);
+    let mut node = machine.start();
+    node.commit("c", &chain[..5], 0);
+    machine.back_up();
+    node.commit("c", &chain, 5);
+    drop(node);
+    fs::remove_dir_all(machine.data()).unwrap();
+    drop(machine.start());
+    machine.swap_with_backup();
+    assert!(machine.start().restore("c").damaged);
 }
 
 #[test]
