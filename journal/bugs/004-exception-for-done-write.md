@@ -10,10 +10,10 @@ With `on_drop = "exception"`, the leader was paused or killed as the controller 
 The exception spoke of the frame, and the station takes it to speak of the command. A resend that lost to another, or that waited for a write in doubt, was a dropped frame like any other.
 
 ## Fix
-A dropped frame gets silence if it repeats an unreported write, or if it may be a resend and its node can't know. A node without a leader does know if it saw a peer's process end, since nothing can have been committed without it.
+A dropped frame gets silence if it repeats an unreported write, or if it may be a resend and its node can't know. A node without a leader does know if it saw a peer's process end, since nothing can have been committed without it. That holds only once it has recovered, which fresh seeds showed.
 
 ## Test
-`each_try_on_one_connection_is_known_until_the_answer_has_come` and `pipeline_of_resends_is_known_though_its_first_found_no_leader`. `ResendsRunOnce` fails on any such refusal.
+`node_that_has_yet_to_catch_up_refuses_no_resend`, `each_try_on_one_connection_is_known_until_the_answer_has_come` and `pipeline_of_resends_is_known_though_its_first_found_no_leader`. `ResendsRunOnce` fails on any such refusal.
 
 ## Cost
 On a node that is cut off, or has not had a leader since it started, the writes that open a connection get silence in place of exception 10.

@@ -32,8 +32,12 @@ A poll is given up while a write that passed it is undecided, even if that write
 One check was too strict for a busy machine. The black box ignored `early_ms`, and failed when a node stood still for 0.4 s under a deadline of 500 ms.
 It now allows what the record admits, but only for a write that was on time by its true arrival.
 
+190,000 fresh seeds found [a hold that never ended](170-hold-never-ends.md), and a recovering node that [refused a resend](004-exception-for-done-write.md). Both are fixed.
+
 **What is open.**
 
+- One of those seeds is not settled. A frame that followed a poll on its connection was dropped as a duplicate, and its next try got the answer of a lost node's write.
+  `OnlyResendsAbsorbed` rejects that. It was seed 71010733, just after the checkers were narrowed.
 - The simulator needs no late mark under 520 ms, and takes any `waited_us` from the true wait up to the deadline. It judges exception 10 by frame, apart from resends after a crash.
   It excuses a double run within 40 ms of a process's start, past a connection's first frame, and beside a pause or a cut. It checks progress only after the last fault.
 - The plant judges resends only after a follower's crash. A stall at any of a cell's nodes excuses a late write, marks are needed only past 70 ms, and any fault on a node excuses its unreachable log.

@@ -1,8 +1,9 @@
 //! What a node that has been away must hear from its peers before it takes writes.
 
+use qgate_cell::Reply;
 use qgate_sim::{Fault, Moment, Settings, World, ms, us};
 
-use crate::{A, B, C, deliveries, passes, plant};
+use crate::{A, B, C, deliveries, on_one_cell, passes, plant};
 
 /// Leaves `count` writes of `B` in each cell that ran after `B` was killed, and returns the last.
 /// `B` starts again in 100 ms.
@@ -99,4 +100,24 @@ fn an_election_has_no_list_sent_again() {
     // Each node passes on once what it has been told.
     assert_eq!(after_each[1..], [0, 0]);
     passes(world);
+}
+
+#[test]
+fn node_that_has_yet_to_catch_up_refuses_no_resend() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Wipe(B), ms(5));
+        world.inject(Fault::StallDisk(B), ms(600));
+        world.poll(C, 0);
+        world.run_for(ms(100));
+        let first = world.write(C, 0).unwrap();
+        while deliveries(world.history(), first) == 0 {
+            world.run_for(us(10));
+        }
+        world.inject(Fault::Kill(A, Moment::Now), ms(200));
+        world.inject(Fault::Kill(C, Moment::Now), ms(200));
+        world.run_for(ms(10));
+        let again = world.resend_through(B, first).unwrap();
+        world.run_for(ms(100));
+        assert_eq!(world.history().requests[again].replies[0].1, Reply::Silence);
+    });
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Record, Topic, WallTime, WriteRef};
 use qgate_consensus::wire::{self};
-use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, micros};
+use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, Phase, micros};
 use qgate_prefetch::prefetch_all;
 
 use self::kept::OnDisk;
@@ -248,9 +248,10 @@ impl Ingress {
         controllers: &Controllers,
     ) {
         let has_ended = |peer| host.link(consensus.peer_id(peer)).liveness.has_ended();
+        let is_caught_up = self.has_had_leader && consensus.phase() == Phase::Active;
         let knowledge = if self.is_informed(consensus) {
             Knowledge::Informed
-        } else if self.has_had_leader && PEERS.into_iter().any(has_ended) {
+        } else if is_caught_up && PEERS.into_iter().any(has_ended) {
             Knowledge::Unchanged
         } else {
             Knowledge::Lacking
