@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
-use qgate_admin::Client;
+use anyhow::ensure;
+use qgate_admin::{Chain, Client};
 use qgate_config::Plant;
 
 /// Let a cell go on after two of its three disks were destroyed
@@ -25,22 +25,23 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let plant = Plant::load(&args.plant)?.placed()?;
+    let client = Client::admin(&Plant::load(&args.plant)?)?;
+    let mut chosen = client.chains();
     for name in &args.cell {
-        plant.cell(name).with_context(|| format!("the plant file has no cell named {name:?}"))?;
+        ensure!(
+            chosen.iter().any(|chain| chain.cell.name == *name),
+            "the plant file has no cell named {name:?}, and no node has records of a removed one"
+        );
     }
-    let client = Client::admin(&plant)?;
-    let overview = client.overview();
-    let mut chosen: Vec<_> = plant.cells.iter().zip(&overview.cells).collect();
-    chosen.retain(|(cell, state)| match args.all {
-        true => !state.incomplete_disks.is_empty(),
-        false => args.cell.contains(&cell.name),
+    chosen.retain(|chain| match args.all {
+        true => !chain.incomplete_disks.is_empty(),
+        false => args.cell.contains(&chain.cell.name),
     });
     ensure!(!chosen.is_empty(), "no cell is waiting for a loss to be accepted");
 
     let mut code = ExitCode::SUCCESS;
-    for (cell, state) in chosen {
-        let verdict = match &state.incomplete_disks[..] {
+    for Chain { cell, incomplete_disks } in &chosen {
+        let verdict = match &incomplete_disks[..] {
             [] => Err("nothing changed: it isn't waiting for a loss to be accepted".to_owned()),
             nodes => client.accept_loss(cell, nodes).map(|()| nodes).map_err(|it| it.to_string()),
         };

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{bail, ensure};
 use qgate_admin::Client;
-use qgate_config::Plant;
+use qgate_config::{Cell, Plant};
 
 /// Declare a dead node lost, so that its cells' other two nodes can recover without it
 ///
@@ -27,16 +27,25 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (plant, lost) = (Plant::load(&args.plant)?.placed()?, &*args.node);
-    plant.named_node(lost)?;
-    let mut cells: Vec<_> = plant.cells_of(lost).collect();
+    let (plant, lost) = (Plant::load(&args.plant)?, &*args.node);
+    let client = Client::admin(&plant)?;
+    let chains = client.chains();
+    // A removed cell can go on only if the file still lists both of its other nodes.
+    let has_survivors = |cell: &Cell| {
+        plant.cell(&cell.name).is_some()
+            || cell.nodes.iter().all(|node| node == lost || plant.node(node).is_some())
+    };
+    let mut cells = Vec::from_iter(chains.iter().map(|chain| &chain.cell));
+    cells.retain(|cell| cell.has_node(lost) && has_survivors(cell));
+    if cells.is_empty() {
+        plant.named_node(lost)?;
+    }
     if let Some(name) = args.cell.iter().find(|name| !cells.iter().any(|c| c.name == **name)) {
         bail!("{lost} guards no cell named {name:?}");
     }
     ensure!(!cells.is_empty(), "{lost} guards no cell");
     cells.retain(|cell| args.cell.is_empty() || args.cell.contains(&cell.name));
 
-    let client = Client::admin(&plant)?;
     let mut code = ExitCode::SUCCESS;
     for (cell, verdict) in client.declare_lost(lost, &cells, args.accept_loss) {
         match verdict {

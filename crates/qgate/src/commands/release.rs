@@ -30,10 +30,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { plant, cell: name, undo }: Args) -> anyhow::Result<ExitCode> {
-    let plant = Plant::load(&plant)?.placed()?;
-    let cell =
+    let plant = Plant::load(&plant)?;
+    let planned =
         plant.cell(&name).with_context(|| format!("the plant has no cell named {name:?}"))?;
     let client = Client::admin(&plant)?;
+    let chains = client.chains();
+    let cell = chains.iter().map(|it| &it.cell).find(|it| it.name == name).unwrap_or(planned);
     let was_released = undo && await_cables(&client, cell)?;
     let answers = client.release(&cell.nodes, &ReleaseOrder { cell: name.clone(), undo });
     if was_released && answers.iter().any(Result::is_ok) {

@@ -381,6 +381,21 @@ fn a_cell_is_released_on_the_nodes_that_hold_it() {
 }
 
 #[test]
+fn a_release_finds_a_cell_that_has_moved_since_its_roster_was_copied() {
+    let mut site = Site::start(1);
+    let roster = site.rig.plant.keys.join("roster");
+    let stale = std::fs::read(&roster).unwrap();
+    assert_succeeds(site.move_cell());
+    std::fs::write(&roster, stale).unwrap();
+    assert_succeeds(site.release(&[]));
+    (1..4).for_each(|node| site.rig.await_snapshot(node, |it| it.cells[0].released));
+
+    site.rig.plant.nodes.remove(0);
+    site.rig.save();
+    assert_succeeds(site.release(&[]));
+}
+
+#[test]
 fn a_node_that_missed_the_end_of_a_release_can_take_the_cell_back() {
     let mut site = Site::start(1);
     assert_succeeds(site.release(&[]));

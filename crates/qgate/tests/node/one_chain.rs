@@ -128,6 +128,29 @@ fn a_cell_is_not_forgotten_while_its_nodes_are_paused() {
 }
 
 #[test]
+fn a_cell_is_not_forgotten_while_nodes_that_have_left_the_file_run() {
+    let rig = Rig::start();
+    let mut plant = rig.plant.clone();
+    plant.cells[0].nodes = [0, 1, 2].map(|place| add_node(&mut plant, place));
+    plant.nodes.drain(..3);
+    let mut init = qgate("init", &write(&rig, &plant));
+    assert_refused(init.args(["--forget", &plant.cells[0].name]), "but it still runs");
+}
+
+#[test]
+fn an_address_that_two_cells_list_can_be_taken_out_of_one() {
+    let mut rig = Rig::prepare_for("--cells 2 --controllers 2");
+    rig.plant.cells[1].controllers[1].address = rig.plant.cells[0].controllers[0].address.clone();
+    rig.save();
+    fs::remove_dir_all(&rig.plant.keys).unwrap();
+    assert_succeeds(qgate("init", &rig.plant_file()));
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells.len() == 2));
+    rig.plant.cells[1].controllers.pop();
+    change(&rig, &[]);
+}
+
+#[test]
 fn a_name_starts_on_a_new_machine_only_once_the_old_one_has_stopped() {
     let mut rig = Rig::start();
     let mut plant = rig.plant.clone();
@@ -242,7 +265,7 @@ fn pass_on_a_device(plant: &Plant) -> (Plant, Plant) {
 }
 
 /// Lists a node that never starts, and returns its name.
-fn add_node(plant: &mut Plant, place: usize) -> String {
+pub(crate) fn add_node(plant: &mut Plant, place: usize) -> String {
     let (name, like) = (format!("added{place}"), plant.nodes[place].clone());
     let host = format!("{}.{}", like.host.rsplit_once('.').unwrap().0, 200 + place);
     plant.nodes.push(Node { name: name.clone(), bind: host.parse().unwrap(), host, ..like });

@@ -2,12 +2,12 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use qgate_config::Cell;
 
-use crate::one_chain::{assert_succeeds, change, qgate};
-use crate::rig::{QGATE, Rig, eventually, write};
+use crate::one_chain::{add_node, assert_succeeds, change, qgate};
+use crate::rig::{QGATE, Rig, Running, eventually, write};
 
 /// Two cells of one controller, on the same three nodes.
 fn two_cells() -> Rig {
@@ -115,4 +115,78 @@ fn a_cell_that_a_restore_left_out_waits_for_an_operator() {
         assert_succeeds(Command::new("cp").arg("-r").args([&kept, &history]));
     }
     assert_second_cell_waits(&mut rig);
+}
+
+/// Waits until `status` prints `words`.
+fn await_advice(rig: &Rig, words: &str) {
+    eventually(|| {
+        let output = qgate("status", &rig.plant_file()).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.contains(words).then_some(()).ok_or(text)
+    });
+}
+
+fn await_quorum_of_removed_cell(rig: &Rig, node: usize) {
+    rig.await_snapshot(node, |it| it.removed_cells.first().is_some_and(|it| it.status.writable));
+}
+
+#[test]
+fn a_loss_in_a_removed_cell_can_be_accepted_if_a_copy_is_left() {
+    for lost in [2, 3] {
+        let mut rig = two_cells();
+        rig.station(0, 1).set(1);
+        let cell = remove_second_cell(&mut rig);
+        rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+        rig.cluster.nodes[..lost].iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+        rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+        for node in 0..3 {
+            rig.await_snapshot(node, |it| {
+                it.chain(&cell.name).is_some_and(|it| it.status.incomplete_disks.len() == lost)
+            });
+        }
+        let accept = || {
+            let mut accept = qgate("accept-loss", &rig.plant_file());
+            accept.args(["--cell", &cell.name]).output().unwrap()
+        };
+        if lost == 3 {
+            assert!(!accept().status.success(), "it would begin a second chain");
+            continue;
+        }
+        await_advice(&rig, &format!("removed cell {}", cell.name));
+        assert!(accept().status.success());
+        await_quorum_of_removed_cell(&rig, 0);
+    }
+}
+
+#[test]
+fn a_retired_node_of_a_removed_cell_can_be_declared_lost() {
+    let mut rig = Rig::prepare_for("--cells 2 --controllers 1");
+    let retired = add_node(&mut rig.plant, 0);
+    rig.plant.cells[1].nodes[2].clone_from(&retired);
+    rig.save();
+    fs::remove_dir_all(&rig.plant.keys).unwrap();
+    assert_succeeds(qgate("init", &rig.plant_file()));
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    let mut run = qgate("run", &rig.plant_file());
+    run.args(["--node", &retired, "--data"]).arg(rig.plant_file().with_file_name("retired"));
+    let running = Running(run.stderr(Stdio::null()).spawn().unwrap());
+    let name = rig.plant.cells[1].name.clone();
+    let member = rig.plant.nodes.iter().position(|it| it.name == rig.plant.cells[1].nodes[0]);
+    let member = member.unwrap();
+    rig.await_snapshot(member, |it| it.cell(&name).is_some_and(|it| it.status.writable));
+    rig.station(member, 1).set(1);
+    drop(running);
+    rig.plant.nodes.pop();
+    remove_second_cell(&mut rig);
+
+    rig.cluster.nodes[member].kill();
+    fs::remove_dir_all(&rig.cluster.nodes[member].data).unwrap();
+    rig.cluster.nodes[member].start().unwrap();
+    await_advice(&rig, &format!("{name} waits for {retired}"));
+    eventually(|| {
+        let mut declare = qgate("declare-lost", &rig.plant_file());
+        let output = declare.args(["--node", &retired, "--accept-loss"]).output().unwrap();
+        output.status.success().then_some(()).ok_or(format!("{output:?}"))
+    });
+    await_quorum_of_removed_cell(&rig, member);
 }

@@ -26,7 +26,7 @@ mod snapshot;
 mod tls;
 
 pub use backend::{Backend, BackendError, Declaration, ReleaseOrder};
-pub use client::{Client, ClientError, Objection};
+pub use client::{Chain, Client, ClientError, Objection};
 pub use histogram::Histogram;
 pub use overview::{
     AddressOverview, CellOverview, Health, NodeOverview, NodeState, Overview, Problem, Reports,

@@ -1,12 +1,26 @@
 //! The plant as it is, which differs from its file while a move is pending or a cell is removed.
 
 use super::{Roster, RosterError};
-use crate::Plant;
+use crate::{Cell, Plant};
+
+impl Roster {
+    /// Whether nothing shows that a cell's chain is on other nodes than the plant file names.
+    pub fn is_as_planned(&self, cell: &Cell) -> bool {
+        self.members(&cell.name).into_iter().flatten().all(|member| cell.has_node(member))
+    }
+
+    /// Puts each cell on the nodes that hold its chain, even if `plant` lacks one of them.
+    pub fn locate(&self, plant: &mut Plant) {
+        for cell in plant.cells.iter_mut().filter(|cell| !self.is_as_planned(cell)) {
+            self.members(&cell.name).into_iter().for_each(|nodes| cell.nodes.clone_from(nodes));
+        }
+    }
+}
 
 impl Plant {
     /// Puts each cell on the nodes that hold its chain, by the key folder's roster.
     pub fn placed(mut self) -> Result<Self, RosterError> {
-        Roster::load(&self.keys)?.unwrap_or_default().place_cells(&mut self, None)?;
+        Roster::load(&self.keys)?.unwrap_or_default().locate(&mut self);
         Ok(self)
     }
 

@@ -113,7 +113,7 @@ impl<'a> Change<'a> {
                 let cure = "first remove it from the file, and reload that node";
                 bail!("{} runs cell {cell}, so it can't be forgotten; {cure}", node.name);
             }
-            survey.require_quorum(cell, &placement.nodes)?;
+            survey.require_quorum(plant, &stored, cell, &placement.nodes)?;
         }
         for device in passed_on.iter().filter(|device| !forgotten.contains(&device.cell)) {
             survey.require_answers(plant, &stored, device)?;
@@ -140,7 +140,9 @@ fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
         ensure!(!adds_nodes, "the file adds nodes and gives {idle} no cell; {CURE}");
     }
     let survey = Survey::patient(plant);
-    plant.cells.iter().try_for_each(|cell| survey.require_quorum(&cell.name, &cell.nodes))?;
+    for cell in &plant.cells {
+        survey.require_quorum(plant, &Roster::default(), &cell.name, &cell.nodes)?;
+    }
     let running = Vec::from_iter(survey.running());
     let is_running = |cell: &str| running.iter().any(|node| node.cell(cell).is_some());
     let adds_cells = plant.cells.iter().any(|cell| !is_running(&cell.name));

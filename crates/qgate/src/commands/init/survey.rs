@@ -1,6 +1,6 @@
 //! What the nodes say that they run. A node that can't be asked may run anything.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use qgate_config::{Address, Plant};
 /// How often a node is asked that is busy or paused, when its answer is needed.
 const TRIES: usize = 5;
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1500);
+const UNLISTED: &str = "the file no longer lists it, but it still runs";
 
 /// One answer for each node that has a key. No other can have run.
 pub(super) struct Survey {
@@ -90,10 +91,17 @@ impl Survey {
     }
 
     /// Fails if enough of a cell's `nodes` to run it couldn't be asked.
-    pub(super) fn require_quorum(&self, cell: &str, nodes: &[String; 3]) -> anyhow::Result<()> {
-        let mut unknown = nodes.iter().filter_map(|node| match self.answers.get(node)? {
-            Answer::Unknown(why) => Some((node, why)),
-            _ => None,
+    pub(super) fn require_quorum(
+        &self,
+        plant: &Plant,
+        roster: &Roster,
+        cell: &str,
+        nodes: &[String; 3],
+    ) -> anyhow::Result<()> {
+        let mut unknown = nodes.iter().filter_map(|node| match self.answers.get(node) {
+            Some(Answer::Unknown(why)) => Some((node, &**why)),
+            Some(_) => None,
+            None => still_listens(plant, roster, node).then_some((node, UNLISTED)),
         });
         let Some((node, why)) = unknown.nth(1) else { return Ok(()) };
         bail!(
@@ -103,7 +111,8 @@ impl Survey {
         )
     }
 
-    /// Fails if a node has a device in a cell from which `plant` takes it for another.
+    /// Fails if a node has a device in a cell from which `plant` takes it for another, which
+    /// doesn't have it yet.
     pub(super) fn require_unguarded(&self, plant: &Plant) -> anyhow::Result<()> {
         let mut owners = HashMap::<_, Vec<_>>::new();
         for cell in &plant.cells {
@@ -111,11 +120,17 @@ impl Survey {
                 owners.entry(controller.address.canonical()).or_default().push(&cell.name);
             }
         }
+        let cells = self.running().flat_map(|node| &node.cells);
+        let guarded: HashSet<_> = cells
+            .flat_map(|cell| cell.controllers.iter().map(|it| (&cell.name, it.address.as_ref())))
+            .collect();
         for node in self.running() {
             for CellSnapshot { name: cell, controllers, .. } in &node.cells {
                 for address in controllers.iter().filter_map(|it| it.address.as_ref()) {
+                    let owners = owners.get(address).map_or(&[][..], Vec::as_slice);
+                    let has_it = |owner: &&String| guarded.contains(&(*owner, Some(address)));
                     ensure!(
-                        owners.get(address).is_none_or(|owners| owners.contains(&cell)),
+                        owners.contains(&cell) || owners.iter().all(has_it),
                         "{} still guards the device at {address} in cell {cell}; reload it with a \
                          plant file that lacks the device before giving that to another cell",
                         node.name
@@ -140,9 +155,7 @@ impl Survey {
                 Some(Answer::Running(_)) => "it runs an older release",
                 Some(Answer::Stopped) => "it is stopped",
                 Some(Answer::Unknown(why)) => why,
-                None if plant.node(node).is_none() && still_listens(plant, roster, node) => {
-                    "the file no longer lists it, but it still runs"
-                }
+                None if still_listens(plant, roster, node) => UNLISTED,
                 None => continue,
             };
             bail!(
@@ -166,5 +179,6 @@ fn still_listens(plant: &Plant, roster: &Roster, node: &str) -> bool {
     };
     let connect = |address| TcpStream::connect_timeout(&address, CONNECT_TIME_MAX);
     let last = roster.addresses_of(node).last().filter(is_free);
+    let last = last.filter(|_| plant.node(node).is_none());
     last.is_some_and(|address| address.resolve().and_then(connect).is_ok())
 }

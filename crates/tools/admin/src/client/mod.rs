@@ -4,6 +4,7 @@ mod connector;
 mod declare;
 mod error;
 mod http;
+mod locate;
 mod search;
 
 use std::collections::BTreeMap;
@@ -19,11 +20,12 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
 use tokio_util::io::StreamReader;
 
-use crate::{Overview, ReleaseOrder, Report, Reports};
+use crate::{ReleaseOrder, Report, Reports};
 pub(crate) use connector::Credential;
 pub use declare::Objection;
 pub use error::ClientError;
 pub(crate) use http::{Dialer, SEARCH_TIME_MAX};
+pub use locate::Chain;
 
 /// A blocking client of every node in a plant, which threads may share. A key is sent only after
 /// the node has proved its own.
@@ -43,13 +45,6 @@ impl Client {
     /// A client that may also give commands.
     pub fn admin(plant: &Plant) -> Result<Self, ClientError> {
         Self::with(plant, Role::Admin.load_token(plant)?)
-    }
-
-    /// Asks all nodes at once how they are. Those that don't answer cost 1.5 s together.
-    pub fn overview(&self) -> Overview {
-        // If the roster can't place the cells, the nodes' reports say what is amiss.
-        let placed = Plant::clone(&self.plant).placed().ok();
-        Overview::during_moves(&self.plant, placed.as_ref().unwrap_or(&self.plant), &self.reports())
     }
 
     /// What [`Self::overview`] is made from.

@@ -143,6 +143,12 @@ impl Overview {
         overview
     }
 
+    /// Adds the problems of `removed` cells, which the `file` no longer lists.
+    pub(crate) fn add_removed(&mut self, file: &Plant, removed: &[Cell], reports: &Reports) {
+        let views = removed.iter().map(|cell| Views::of_chain(cell, reports));
+        self.problems.extend(views.filter_map(|views| problems::of_removed_cell(file, &views)));
+    }
+
     /// For a large plant, taking its fingerprint costs more than all the rest.
     pub(crate) fn with_fingerprint(plant: &Plant, fingerprint: String, reports: &Reports) -> Self {
         let views: Vec<_> = plant.cells.iter().map(|cell| Views::of(cell, reports)).collect();
@@ -200,6 +206,22 @@ impl Overview {
         });
         problems
     }
+}
+
+/// Whether some node is recovering in a cell that has left its plant file.
+pub(crate) fn recovers_removed_cell(reports: &Reports) -> bool {
+    let mut removed = reports.values().flatten().flat_map(|report| &report.snapshot.removed_cells);
+    removed.any(|view| view.status.phase == Phase::Recovering)
+}
+
+/// Whether any of a cell's nodes has a record of its chain.
+pub(crate) fn has_records(cell: &Cell, reports: &Reports) -> bool {
+    Views::of_chain(cell, reports).by_node.iter().any(|(_, view)| view.status.len > 0)
+}
+
+/// The nodes whose empty or damaged disks keep a cell's chain waiting for an operator.
+pub(crate) fn incomplete_disks(cell: &Cell, reports: &Reports) -> Vec<String> {
+    Views::of_chain(cell, reports).incomplete_disks().to_vec()
 }
 
 fn node_overview(

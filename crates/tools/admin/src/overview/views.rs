@@ -4,7 +4,7 @@ use qgate_config::{Cell, Controller, Plant};
 
 use super::{CellOverview, Health, Reports};
 use crate::report::SAMPLE_SPAN;
-use crate::{Activity, CellSnapshot, ControllerSnapshot, LineState, Path};
+use crate::{Activity, CellSnapshot, ControllerSnapshot, LineState, Path, Snapshot};
 
 /// Why committed writes can't arrive at a controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,11 +46,24 @@ pub(super) struct Views<'a> {
 
 impl<'a> Views<'a> {
     pub(super) fn of(cell: &'a Cell, reports: &'a Reports) -> Self {
+        Self::found_by(Snapshot::cell, cell, reports)
+    }
+
+    /// The same, even where the cell has been removed.
+    pub(super) fn of_chain(cell: &'a Cell, reports: &'a Reports) -> Self {
+        Self::found_by(Snapshot::chain, cell, reports)
+    }
+
+    fn found_by(
+        find: fn(&'a Snapshot, &str) -> Option<&'a CellSnapshot>,
+        cell: &'a Cell,
+        reports: &'a Reports,
+    ) -> Self {
         let none = Activity::default();
         let mut views = Self { cell, by_node: Vec::new(), latest: none, minute: none };
         for node in &cell.nodes {
             let Some(Ok(report)) = reports.get(node) else { continue };
-            views.by_node.extend(report.snapshot.cell(&cell.name).map(|view| (&**node, view)));
+            views.by_node.extend(find(&report.snapshot, &cell.name).map(|view| (&**node, view)));
             if let Some(recent) = report.recent.get(&cell.name) {
                 views.latest += &recent.latest;
                 views.minute += &recent.minute;

@@ -8,6 +8,7 @@ mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qgate_cell::Phase;
 use qgate_config::Plant;
 use serde::Serialize;
 
@@ -82,6 +83,24 @@ pub(super) fn add_pending_move(problems: &mut Vec<Problem>, cell: &str, leaving:
     problem.nodes.extend(leaving.iter().copied().cloned());
     *problems = found.problems;
     problems.sort_by_key(|problem| problem.severity);
+}
+
+/// What keeps a cell that has left the `file` from signing and repairing its chain for good.
+pub(super) fn of_removed_cell(file: &Plant, views: &Views<'_>) -> Option<Problem> {
+    let (cell, mut found) = (&views.cell.name, Found::default());
+    let recovers = views.by_node.iter().any(|(_, view)| view.status.phase == Phase::Recovering);
+    let retired = views.cell.nodes.iter().find(|node| file.node(node).is_none());
+    if let Some(node) = retired.filter(|_| recovers && views.lost().is_none()) {
+        let title = format!("The removed cell {cell} waits for {node}, which has left the plant");
+        let advice = format!("Run `qgate declare-lost PLANT --node {node} --accept-loss`.");
+        found.add(Health::Warning, &title, &advice);
+    } else if !views.incomplete_disks().is_empty() {
+        let title = format!("Two disks lack the whole chain of the removed cell {cell}");
+        let advice =
+            format!("To go on with the rest, run `qgate accept-loss PLANT --cell {cell}`.");
+        found.add(Health::Warning, &title, &advice);
+    }
+    found.problems.pop()
 }
 
 #[derive(Default)]
