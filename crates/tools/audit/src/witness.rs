@@ -257,6 +257,13 @@ impl Witness {
     }
 }
 
+impl Drop for Witness {
+    /// Closing alone wouldn't do while a child process that is just starting shares the file.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
 /// Pads the last line with spaces, so that a power cut in the next round can't tear these heads.
 fn end_on_a_sector(lines: &mut Vec<u8>) {
     let len = lines.len().next_multiple_of(durable::SECTOR_BYTES);
