@@ -118,10 +118,18 @@ impl Controllers {
         if logged.is_none_or(|layout| layout.digest != self.digest) {
             let listed = self.slots.iter().filter(|it| it.place.is_some());
             let deadline_us = micros(listed.map(|it| it.config.deadline).max().unwrap_or_default());
-            let renames = logged.is_some_and(|it| !self.digests_alike.contains(&it.digest));
+            let renames = !self.keeps_names_of(logged);
             let (time, digest) = (host.now.wall, self.digest);
             consensus.propose_record(host, &Record::Layout { time, digest, deadline_us, renames });
         }
+    }
+
+    /// Whether each name of an earlier layout is known to mean the same device now.
+    fn keeps_names_of(&self, layout: Option<Layout>) -> bool {
+        // Without one, all that is known is what has happened since the empty list at the start.
+        let Some(Layout { digest, .. }) = layout else { return self.digests_alike.contains(&0) };
+        let listed = self.slots.iter().filter(|it| it.place.is_some());
+        self.digests_alike.contains(&digest) || has_names_of(listed.map(|it| &it.config), digest)
     }
 
     fn note_digest(&mut self, configs: &[ControllerConfig]) {
@@ -136,6 +144,8 @@ impl Controllers {
     }
 }
 
+/// The high half folds each name with its address, so that it tells of those even after a restart.
+/// The low half covers the deadlines too.
 fn digest_of(configs: &[ControllerConfig]) -> u64 {
     let mut sorted = Vec::from_iter(configs);
     sorted.sort_by_key(|config| &config.name);
@@ -143,5 +153,79 @@ fn digest_of(configs: &[ControllerConfig]) -> u64 {
         let deadline = micros(config.deadline).to_be_bytes();
         hash.link(&[&config.id.address[..], &deadline, config.name.as_bytes()].concat())
     };
-    sorted.into_iter().fold(Hash::ZERO, link).tag()
+    let names = configs.iter().fold(0, |names, config| names ^ name_tag(config));
+    u64::from(names) << 32 | sorted.into_iter().fold(Hash::ZERO, link).tag() >> 32
+}
+
+fn name_tag(config: &ControllerConfig) -> u32 {
+    Hash::ZERO.link(&[&config.id.address[..], config.name.as_bytes()].concat()).tag() as u32
+}
+
+/// Whether `digest` is of these names and addresses, or of all but a few. The fewest are tried first.
+fn has_names_of<'a>(configs: impl Iterator<Item = &'a ControllerConfig>, digest: u64) -> bool {
+    /// That is every part of a list of 10. A wrong match has a chance of one in four million.
+    const TRIES_MAX: usize = 1024;
+    let tags = Vec::from_iter(configs.map(name_tag));
+    // The fold of each part, and the place from which more may be left out of it.
+    let mut parts = vec![(tags.iter().fold(0, |names, tag| names ^ tag), 0)];
+    for tried in 0..TRIES_MAX {
+        let Some(&(names, from)) = parts.get(tried) else { break };
+        if u64::from(names) == digest >> 32 {
+            return true;
+        }
+        let smaller = (from..tags.len()).map(|place| (names ^ tags[place], place + 1));
+        parts.extend(smaller.take(TRIES_MAX - parts.len()));
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Controllers with these names, hosts and deadlines in seconds.
+    fn list(entries: &[(&str, &str, u64)]) -> Vec<ControllerConfig> {
+        let config = |&(name, host, seconds): &(&str, &str, u64)| ControllerConfig {
+            name: name.into(),
+            id: DeviceId::new(host, 6001),
+            device: host.into(),
+            deadline: Duration::from_secs(seconds),
+            transit_max: Duration::ZERO,
+            timeout: Duration::ZERO,
+            max_in_flight: 1,
+            polls_without_leader: false,
+        };
+        entries.iter().map(config).collect()
+    }
+
+    fn started(entries: &[(&str, &str, u64)]) -> Controllers {
+        Controllers::new(qgate_consensus::CellKey::default(), list(entries))
+    }
+
+    const FIRST: [(&str, &str, u64); 2] = [("oven", "x", 1), ("belt", "y", 1)];
+    const SWAPPED: [(&str, &str, u64); 2] = [("oven", "y", 1), ("belt", "x", 1)];
+
+    #[test]
+    fn a_restart_tells_a_change_of_names_from_any_other() {
+        let logged = Layout { digest: started(&FIRST).digest, deadline_us: 0, since: 0 };
+        let slower = [("oven", "x", 2), ("belt", "y", 1)];
+        let more = [("fan", "z", 1), ("oven", "x", 1), ("pump", "w", 1), ("belt", "y", 2)];
+        for (entries, keeps) in
+            [(&slower[..], true), (&more, true), (&SWAPPED, false), (&FIRST[1..], false)]
+        {
+            let controllers = started(entries);
+            assert_ne!(controllers.digest, logged.digest);
+            assert_eq!(controllers.keeps_names_of(Some(logged)), keeps, "{entries:?}");
+        }
+    }
+
+    #[test]
+    fn a_change_of_names_before_the_first_layout_counts() {
+        let mut controllers = started(&FIRST);
+        assert!(controllers.keeps_names_of(None));
+        controllers.configure(list(&SWAPPED), 0);
+        assert!(!controllers.keeps_names_of(None));
+    }
 }

@@ -1,0 +1,22 @@
+# A rename before the first layout was not noted
+
+## Found by
+A model that was asked to break the first fixes.
+
+## How it showed
+Two controllers swapped names between an upgrade and the cell's next write, and `--changes` hid a change.
+
+## Cause
+The first layout never said that names had changed.
+
+## Fix
+It says so if the leader has seen them change since its start.
+
+## Test
+`a_change_of_names_before_the_first_layout_counts` in `controllers/identity.rs`.
+
+## Cost
+A rename before a new cell's first write is noted too.
+
+## Attempts
+A rename that comes with a restart before that first write can't be seen, since older chains don't say which device a name meant. Counting every upgrade as a rename would give every plant a false note.
