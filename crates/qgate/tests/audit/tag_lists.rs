@@ -139,6 +139,8 @@ fn a_skipped_row_still_takes_the_place_of_a_more_general_tag() {
         ("paint,,41,uint32,BADC", true),
         ("wash,,40,uint32,BADC", true),
         (",,40.3,bool,", true),
+        (",1,39,BCD,", true),
+        (",1,39,LBCD,", false),
     ] {
         let header = "name,controller,cell,unit id,wire address,type,word order";
         let sheet = format!("{header}\nheat,oven,,,40,,\nspeed,oven,{row}\n");
@@ -160,4 +162,20 @@ fn registers_of_32_bits_are_not_read_as_halves_or_as_16() {
     let rows = "size,oven,5001,uint32\ntrim,oven,5003,int16\ncount,oven,5004,uint16";
     read(&site, &format!("name,controller,wire address,type\n{rows}"), "").expect(0, "");
     site.qgate("log a --tags tags.csv").expect(0, "holding 5001-5003 = 3 7 65535, count 9\n");
+}
+
+#[test]
+fn an_export_keeps_a_tag_for_the_units_in_which_no_skipped_row_hides_it() {
+    let mut bodies = traffic(0);
+    for unit in [1, 2] {
+        let write = qgate_chain::Write { unit, ..command("oven", 0, &[6, 0, 40, 0, 3]) };
+        settle(&mut bodies, write, CONFIRMED);
+    }
+    let site = Site::honest(&["a"], &bodies);
+    let sheet = "name,controller,unit id,wire address,type\nheat,oven,,40,\ncount,oven,2,40,BCD\n";
+    read(&site, sheet, "").expect(0, "");
+    let export = site.qgate("export plant a --cell paint --tags tags.csv").expect(0, "").out;
+    fs::write(site.path("export"), export).unwrap();
+    let lines = site.qgate("log export --format jsonl").json();
+    assert!(lines.iter().map(|line| line["tags"][0]["name"].as_str()).eq([Some("heat"), None]));
 }

@@ -68,8 +68,6 @@ impl Numbering {
 
     /// The addresses of a row that gives no tag, as far as they can be made out.
     pub(super) fn reach(self, columns: &Columns<'_>, row: &Row) -> Option<Span> {
-        /// Of the types that tags lack, only strings are wider than 64 bits.
-        const UNKNOWN_REGISTERS: u16 = 4;
         let (named, field) = (named_table(columns, row).ok()?, |name| columns.field(row, name));
         let (text, kind) = (field("address")?, field("type").map(Type::named));
         let end = text.find(['-', '–', '[', '.', ':', '/']).unwrap_or(text.len());
@@ -79,7 +77,7 @@ impl Numbering {
         let number_in = |text: &str| whole(text.trim_matches(|c: char| !c.is_ascii_digit()));
         let last = rest.strip_prefix(['-', '–']).map(|it| self.address(it.trim(), named, is_coil));
         let counts = [
-            kind.map(|known| known.map_or(UNKNOWN_REGISTERS, Type::registers)),
+            field("type").map(registers_of),
             field("size").and_then(whole),
             field("type").filter(|it| it.to_lowercase().contains("str")).and_then(number_in),
             Some(rest).filter(|rest| rest.starts_with('[')).and_then(number_in),
@@ -182,4 +180,15 @@ fn table_of_function(text: &str) -> Result<Table, String> {
     });
     let is_input = |table: &Table| matches!(table, Table::DiscreteInputs | Table::InputRegisters);
     tables.min_by_key(is_input).ok_or_else(|| format!("{text:?} is not a function code such as 3"))
+}
+
+/// How many registers a value of this type takes at most, unless it is a string.
+fn registers_of(kind: &str) -> u16 {
+    Type::named(kind).map(Type::registers).unwrap_or_else(|| {
+        match kind.to_lowercase().replace(['_', '-', ' '], "").as_str() {
+            "bcd" | "bcd16" | "byte" | "int8" | "uint8" | "sint" | "usint" | "float16" => 1,
+            "lbcd" | "bcd32" => 2,
+            _ => 4,
+        }
+    })
 }
