@@ -352,11 +352,16 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
     waiting = sorted(heads, key=lambda head: -head.length)
     proof, time = Proof(), None
     start, arrivals = None, dict[int, int | None]()
+    # The longest that a write from before the first record is known to have waited.
+    first, lag = None, 0
     # Each node's longest head, and the times at which the records below it start and end.
     longest: dict[str, tuple[int, int | None, int | None]] = {}
     for record in records:
         proof.length, time = record.index + 1, record.time() or time
         start = start or logged_by(record, arrivals)
+        first = record.index if first is None else first
+        if first and record.body[0] == OUTCOMES:
+            lag = max([lag, *(wait or 0 for of, _, wait in outcomes(record.body) if of < first)])
         if record.body[0] == NOTE and record.body[25] == LOSS_ACCEPTED:
             proof.losses.append(record.index)
         while waiting and waiting[-1].length <= proof.length:
@@ -365,7 +370,7 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
                 continue
             if (head.length, head.hash) != (proof.length, record.hash) or not signers.signed(head):
                 raise NotIntact(f"{head.node!r} didn't sign these first {head.length} records")
-            longest[head.node] = proof.length, start, time
+            longest[head.node] = proof.length, start and start + lag, time
     if any(map(signers.counts, waiting)):
         raise NotIntact(f"the records from {proof.length} on were cut off")
     if len(longest) < 2:
@@ -395,7 +400,7 @@ def read_keys(folder: Path, cell: str) -> Signers:
 def check_export(path: Path, key_folder: Path | None) -> Proof:
     with path.open(encoding="utf-8-sig") as lines:
         manifest = json.loads(next(lines, ""))
-        if manifest["format"] not in ("qgate export 1", "qgate export 2", "qgate export 3"):
+        if manifest["format"] not in [f"qgate export {version}" for version in (1, 2, 3, 4)]:
             raise NotIntact("this is not an export of a known version")
         keys = {node: list(map(bytes.fromhex, keys)) for node, keys in manifest["keys"].items()}
         plant, former = bytes.fromhex(manifest["plant"]), manifest.get("former", {})

@@ -113,3 +113,9 @@ fn catches_every_edit(site: &Site, check: impl Fn() -> Output) {
     check(&|lines| lines[0] = lines[0].replace("\"node\":\"b\"", "\"node\":\"z\""))
         .expect(1, "NOT INTACT");
 }
+
+#[test]
+fn an_export_names_a_format_that_readers_of_older_records_refuse() {
+    let export = Site::honest(&["a"], &traffic(1)).qgate("export plant a --cell paint");
+    export.expect(0, "{\"format\":\"qgate export 4\"");
+}

@@ -150,6 +150,34 @@ fn python_takes_no_time_from_a_refused_write() {
     assert!(!cut_at_a_refusal(false).python("export").expect(0, "Intact").out.contains("the time"));
 }
 
+/// Exports from a write of second 2, while one of second 1 still waits, for 3 s in all.
+fn cut_behind_a_waiting_write() -> Site {
+    let mut bodies = traffic(0);
+    let waiting = bodies.len() as u64;
+    bodies.push(crate::records::write("belt", SECOND, SET_40));
+    let first = settle(&mut bodies, command("oven", 2 * SECOND, SET_40), CONFIRMED);
+    let answer = qgate_chain::Answer::Echo;
+    let sent = qgate_chain::Outcome::Forwarded { waited_us: 3_000_000, answer };
+    bodies.push(crate::records::outcome(waiting, sent));
+    settle(&mut bodies, command("oven", 9 * SECOND, SET_40), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    Export::of(&site, &format!(" --start {first}")).save(&site);
+    site
+}
+
+const AFTER_THE_WAIT: &str = "time from 2027-01-01T00:00:05.000005Z to";
+
+#[test]
+fn the_proved_time_starts_after_the_earlier_writes_were_sent() {
+    cut_behind_a_waiting_write().qgate("verify plant export").expect(0, AFTER_THE_WAIT);
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_starts_the_proved_time_after_the_earlier_writes_were_sent() {
+    cut_behind_a_waiting_write().python("export").expect(0, AFTER_THE_WAIT);
+}
+
 /// A site whose witness has seen `signers` sign a chain, and the first half of that chain.
 fn witnessed(signers: &[&str]) -> (Site, Bodies) {
     let (mut bodies, site) = (traffic(100), Site::new());

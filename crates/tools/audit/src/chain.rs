@@ -266,6 +266,7 @@ impl Chain {
         records: Range<u64>,
     ) -> Result<Option<(WallTime, WallTime)>, Error> {
         let Some(from) = self.start_of_period(records.clone())? else { return Ok(None) };
+        let from = WallTime(from.0.saturating_add(self.longest_earlier_wait(&records)?.into()));
         // No record is logged before its time.
         for run in Vec::from_iter(self.runs(records.clone())).into_iter().rev() {
             let run = self.run(run)?;
@@ -275,6 +276,28 @@ impl Chain {
             }
         }
         Ok(None)
+    }
+
+    /// How long a write from before `records` waited at most, if its outcome is among them. It may
+    /// have been sent that long after it was logged.
+    fn longest_earlier_wait(&self, records: &Range<u64>) -> Result<u32, Error> {
+        let mut longest = 0;
+        for first in self.segments(records.clone()).filter(|_| records.start > 0) {
+            for (run, scope) in self.scopes(first)? {
+                if scope.settles_from >= records.start || run < block_of(records.start) {
+                    continue;
+                }
+                for linked in self.run(run)?.iter().filter(|it| records.contains(&it.index)) {
+                    let Record::Outcomes(outcomes) = linked.record() else { continue };
+                    for (_, outcome) in outcomes.filter(|(of, _)| *of < records.start) {
+                        if let Outcome::Forwarded { waited_us, .. } = outcome {
+                            longest = longest.max(waited_us);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(longest)
     }
 
     /// A moment by which all the records before `records` had been logged. A refused write or a note

@@ -22,7 +22,7 @@ use crate::signers::{HeadLine, Signers};
 use crate::tags::{ListedTag, Tags};
 
 /// Every format that can be read. The last is written.
-const FORMATS: [&str; 3] = ["qgate export 1", "qgate export 2", "qgate export 3"];
+const FORMATS: [&str; 4] = ["qgate export 1", "qgate export 2", "qgate export 3", "qgate export 4"];
 /// The first line has all of a cell's tags.
 const LINE_BYTES_MAX: u64 = 256 << 20;
 
