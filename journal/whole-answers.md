@@ -30,12 +30,13 @@ A removed cell takes no more writes, and may never have a quorum again. If it ha
 | Further records, which none can confirm | The same, with `Gap::Removed` | The same |
 | Nothing, or fewer than two are listed | `Gap::Removed`, unless the nodes are listed and the cell is not known to have run | Says that the cell is gone |
 
+`init` notes in the roster when a removed cell's nodes have left the file, and a search that starts later has no gap.
 While a listed node is silent the cell has no quorum in the usual sense, and its short copies raise no alarm.
 
 ## What it costs
 - A search just after a write waits for a flush. With one stalled disk, a search or a feed's round may take 1.5 s longer.
 - A reader that can reach only one follower never gets a whole answer.
-- Over HTTP, more searches need `partial=true`. Those of the whole plant always do, once a removed cell's nodes have left the plant file.
+- Over HTTP, more searches need `partial=true`. Once a removed cell's nodes have left the plant file, those of the whole plant do unless their `from` is later.
 
 ## What is still open
 A range of indexes can be proved, and a range of times can't. A refused write may enter the chain later, under its old time.

@@ -1,14 +1,18 @@
 //! An answer from the nodes is whole, or says what it lacks, or fails.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::io::Read;
 use std::sync::Arc;
 
 use qgate_audit::log::{self, Labels, Query, Utc, Window};
-use qgate_audit::search::{Account, Bounds, Gap, Item, Items, Replica, Request, Searcher};
+use qgate_audit::search::{
+    Account, Bounds, Gap, Item, Items, Nodes, Remote, Replica, Request, Searcher,
+};
 use qgate_audit::tags::Tags;
 use qgate_audit::witness::Witness;
 use qgate_audit::{Error, export};
-use qgate_chain::{Record, Topic};
+use qgate_chain::{Record, Topic, WallTime};
 use qgate_config::Plant;
 use qgate_config::keys::Roster;
 use qgate_history::{Folder, SEGMENT_RECORDS};
@@ -360,4 +364,54 @@ fn a_removed_cell_with_empty_copies_is_a_gap_if_it_ran_and_never_a_failure() {
         assert_eq!(round.lines, u64::from(has_run));
         assert!(round.failures.iter().all(|it| !it.to_string().contains("paint")), "{round:?}");
     }
+}
+
+#[test]
+fn a_search_of_the_time_after_a_cell_was_retired_does_not_miss_it() {
+    let site = Arc::into_inner(stranded(&traffic(1), [0; 3], true)).unwrap().site;
+    let misses_paint = |site: &Site, from| {
+        let (cells, times) =
+            ([("paint".into(), Bounds::default())].into(), from..WallTime(i64::MAX));
+        let request = Request { cells, times: Some(times), ..Request::default() };
+        let mut items = FolderNodes::of(site).remote().search(&request).unwrap();
+        items.any(|item| matches!(item, Ok(Item::Gap(_, Gap::Removed))))
+    };
+    let init = || {
+        let admit = |roster: &mut Roster| roster.admit(&mut plant(&site), None).map(drop);
+        Roster::update(&plant(&site), admit).unwrap()
+    };
+    let text = fs::read_to_string(site.path("plant")).unwrap();
+    let text = text[text.find("[[cell]]").unwrap()..].replace("127.0.0.9", "127.0.0.8");
+    fs::write(site.path("plant"), text).unwrap();
+    let (before, later) = (WallTime(0), WallTime(i64::MAX / 2));
+    init();
+    assert!(misses_paint(&site, later), "its nodes may still run it");
+    init();
+    assert_eq!([before, later].map(|from| misses_paint(&site, from)), [true, false]);
+    assert!(!init());
+}
+
+#[test]
+fn a_cell_that_is_not_upgraded_yet_can_be_exported() {
+    struct Older(Arc<FolderNodes>);
+    impl Nodes for Older {
+        fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
+            self.0.accounts(nodes)
+        }
+
+        fn ask(
+            &self,
+            node: &str,
+            route: &str,
+            query: &str,
+        ) -> Result<Box<dyn Read + Send>, String> {
+            Query::from_url_query(query).map_err(|error| error.to_string())?;
+            self.0.ask(node, route, query)
+        }
+    }
+    let site = Site::honest(&NODES, &traffic(10));
+    let remote = Remote::new(&plant(&site), Arc::new(Older(FolderNodes::of(&site)))).unwrap();
+    let (window, tags, mut out) = (Window::default(), Tags::default(), Vec::new());
+    let fetched = export::fetch(&remote, &plant(&site), "paint", &window, &tags, &mut out).unwrap();
+    assert_eq!(fetched.report.copies[0].writes, 10);
 }

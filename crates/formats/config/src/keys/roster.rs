@@ -33,6 +33,9 @@ pub struct Roster {
     /// rosters say of it.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     forgotten: BTreeMap<String, u64>,
+    /// When the plant file no longer had two nodes of a removed cell, in seconds of Unix time.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    retired: BTreeMap<String, u64>,
     /// Every address that each node's peer port has had.
     nodes: BTreeMap<String, Vec<Address>>,
     /// Every cell that the plant has had, since a removed cell's chain stays on its disks.
@@ -252,6 +255,9 @@ impl Roster {
         if !moves.is_empty() {
             plant.check_placement(node)?;
         }
+        if node.is_none() {
+            self.note_retired(plant);
+        }
         let passed_on = self.assign_devices(plant, node)?;
         for node in &plant.nodes {
             let known = self.nodes.entry(node.name.clone()).or_default();
@@ -260,6 +266,23 @@ impl Roster {
             known.push(address);
         }
         Ok(Admitted { moves, passed_on })
+    }
+
+    /// A time after which a removed cell took no write, if its nodes have been retired.
+    pub fn retired_at(&self, cell: &str) -> Option<u64> {
+        self.retired.get(cell).copied()
+    }
+
+    fn note_retired(&mut self, plant: &Plant) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 1;
+        let is_retired = |cell: &Cell| {
+            // Nodes that leave in the same edit as their cell are never told to stop it.
+            self.devices.iter().all(|device| device.cell != cell.name || device.removed)
+                && cell.nodes.iter().filter_map(|node| plant.node(node)).count() < 2
+        };
+        let retired = self.removed_cells(plant).into_iter().filter(is_retired);
+        let dated = |cell: Cell| (cell.name.clone(), self.retired_at(&cell.name).unwrap_or(now));
+        self.retired = retired.map(dated).collect();
     }
 
     /// The part of [`admit`](Self::admit) that puts cells on their nodes.

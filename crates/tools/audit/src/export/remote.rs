@@ -45,14 +45,16 @@ pub fn fetch(
     let keys = PublicKeys::load(plant)?;
     let Standing { candidates, owed, doubt, .. } =
         remote.standings(&[cell]).remove(cell).unwrap_or_default();
-    let fields = [
-        serde_urlencoded::to_string([("cell", cell), ("owed", &owed.to_string())]),
-        serde_urlencoded::to_string(window),
-    ];
+    let fields =
+        [serde_urlencoded::to_string([("cell", cell)]), serde_urlencoded::to_string(window)];
     let query = fields.map(|fields| fields.expect("every field is text or a number")).join("&");
     let mut failures = Vec::new();
     for node in candidates.into_iter().map(|candidate| candidate.node) {
-        match remote.nodes().ask(&node, "export", &query) {
+        let ask = |query: &str| remote.nodes().ask(&node, "export", query);
+        // A plant is upgraded cell by cell, and a node of the release before can't wait for its disk.
+        let answer = ask(&format!("owed={owed}&{query}"));
+        let is_older = |why: &str| why.contains("no field named \"owed\"");
+        match answer.or_else(|why| if is_older(&why) { ask(&query) } else { Err(why) }) {
             Ok(answer) => {
                 let (place, mut unsigned) = (format!("the export from {node}"), 0);
                 let copied = lines(answer).enumerate().map(|(number, line)| {

@@ -78,7 +78,10 @@ impl Searcher for Remote {
             let ending = match ceiling.filter(is_lost) {
                 Some(len) => Some((Some(Gap::Diverged), len)),
                 None if is_gone && (is_wide || candidates.is_empty()) => {
-                    Some((doubt.or((bounds.read_before() > 0).then_some(Gap::Removed)), 0))
+                    let gap = doubt.or((bounds.read_before() > 0).then_some(Gap::Removed));
+                    let start = request.times.as_ref().map(|times| times.start);
+                    let is_later = start.is_some_and(|it| self.homes.was_retired_by(&name, it));
+                    Some((gap.filter(|_| !is_later), 0))
                 }
                 None => None,
             };

@@ -9,6 +9,7 @@ use std::io::Read;
 use std::thread;
 use std::time::Duration;
 
+use qgate_chain::WallTime;
 use qgate_config::Plant;
 use qgate_config::keys::Roster;
 
@@ -150,6 +151,12 @@ impl Homes {
             (cell.to_owned(), standing)
         };
         cells.iter().map(standing).collect()
+    }
+
+    /// Whether `cell` had left the plant with its nodes by `time`.
+    pub(super) fn was_retired_by(&self, cell: &str, time: WallTime) -> bool {
+        let seconds = u64::try_from(time.0 / 1_000_000).unwrap_or(0);
+        self.roster.retired_at(cell).is_some_and(|retired| retired <= seconds)
     }
 
     fn home(&self, cell: &str) -> &[String] {
