@@ -74,16 +74,18 @@ fn only_a_success_counts_over_http_and_a_batch_fits_a_web_servers_limit() {
         refused = bodies.recv().unwrap().lines().count().max(refused);
     }
     assert_eq!(round(&mut feed, &folders).unwrap().lines, 5_002);
-    let mut lines = 0;
+    let (mut lines, mut full) = (0, 0);
     while lines < 5_002 {
         let body = bodies.recv().unwrap();
         assert!(body.len() < 1 << 20);
+        full += usize::from(body.len() >= 512 << 10);
         for line in body.lines() {
             assert_eq!(line.contains("\"repeat\":true"), lines < refused);
             lines += 1;
         }
     }
     assert_eq!(lines, 5_002);
+    assert!(full > 1, "the batches never came up against the limit");
 }
 
 #[test]
