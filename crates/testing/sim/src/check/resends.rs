@@ -34,7 +34,13 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             );
         }
         if is_dropped_as_duplicate(evidence, number) {
-            let is_twin = |it: &Request| it.source != request.source;
+            // Without a lost node, only two frames that race each other to the leader are one command.
+            let is_twin = |it: &Request| {
+                let apart = it.arrived.abs_diff(request.arrived);
+                it.source != request.source
+                    && apart <= WINDOW.mul_f64(1.1)
+                    && (apart <= history.deadline || may_have_lost_a_node(evidence, it, request))
+            };
             let has_twin = history.requests.iter().any(|it| key(it) == key(request) && is_twin(it));
             ensure!(has_twin, "request {number} is no duplicate");
         }

@@ -294,7 +294,13 @@ fn leader_that_wakes_before_any_hold_could_end_gets_its_lease_back() {
 #[test]
 fn leader_that_wakes_as_its_lease_lapses_overtakes_no_write() {
     for step in 0..80 {
-        assert_eq!(pause_with_a_leased_write(on_loopback(), step, ms(38) + us(100 * step))[1], 1);
+        let pause = ms(38) + us(100 * step);
+        assert_eq!(pause_with_a_leased_write(on_loopback(), step, pause)[1], 1);
+        // On a network the next write may be held, and the run's checkers judge the order.
+        for source_addresses in [false, true] {
+            let settings = Settings { source_addresses, ..Settings::default() };
+            pause_with_a_leased_write(settings, step, pause);
+        }
     }
 }
 
