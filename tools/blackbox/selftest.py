@@ -301,6 +301,7 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "b")]),
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
     (checks.refusals_are_true, [lambda r: doubted_refusal(r, 149, b"accepting the loss")]),
+    (checks.refusals_are_true, [lambda r: doubted_refusal(r, 100, b"accepting the loss")]),
     (checks.refusals_are_true, [lambda r: doubted_refusal(r, 125, b"declared a lost")]),
     (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "reboot", "b")]),
     (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "kill", "a")]),

@@ -164,14 +164,18 @@ class Trace:
         return is_only_frame and any(map(self.calm, moments))
 
     def precedes_accepted_loss(self, logged: Logged) -> bool:
-        """Whether a write came just as the cell lost the quorum that `declare-lost` restored."""
+        """Whether a write is among the last before the outage that `declare-lost` ended.
+
+        A stall can stop the commits before the second node fails. Nothing is then forwarded either.
+        """
         declared = [e["time"] for e in self.record.events if e["event"] == "declare-lost"]
         is_on_record = any(b"accepting the loss" in body for body in self.bodies("note"))
+        span, receipts = 2 * MARGIN + self.record.deadline, self.record.receipts
         return is_on_record and any(
-            abs(logged.time - begin) < 2 * MARGIN + self.record.deadline and begin < at
+            logged.time < begin + span and begin < at
             for _, begin, _ in self.without_quorum()
             for at in declared
-            if not any(begin < r.time < at - MARGIN for r in self.record.receipts)
+            if not any(min(begin, logged.time + span) < r.time < at - MARGIN for r in receipts)
         )
 
     def is_forgotten(self, logged: Logged) -> bool:
