@@ -1,4 +1,4 @@
-# 170: peers keep each other's hold alive
+# 199: peers keep each other's hold alive
 
 ## Found by
 The seeded simulator's check of progress, in about one of 40,000 fresh seeds. A model traced it.
