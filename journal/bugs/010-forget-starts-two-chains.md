@@ -17,6 +17,7 @@ any node knows to have run, or two of whose nodes can't be asked.
 
 ## Test
 `nodes_follow_a_cell_that_is_forgotten_and_planned_anew`, in `crates/qgate/tests/node/one_chain.rs`.
+What is left is shown by `forgotten_cell_starts_second_chain` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 `--forget` needs two of the cell's machines to answer or to refuse the connection.

@@ -18,6 +18,7 @@ knows that it was restored, and lists all its cells.
 ## Test
 In `crates/qgate/tests/node/removed_cells.rs`: `new_disks_get_the_chain_of_a_removed_cell`,
 `empty_disks_are_a_loss_for_a_cell_that_init_has_seen_running` and `a_cell_that_a_restore_left_out_waits_for_an_operator`.
+What is left is shown by `empty_disks_start_second_chain` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 `init` asks the nodes while any cell isn't known to have run, which takes 1.5 s if one is silent. A trial plant whose data

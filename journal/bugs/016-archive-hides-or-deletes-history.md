@@ -18,6 +18,7 @@ no cell's folder is refused, and so is one that ends before the node's first rec
 ## Test
 `an_archive_of_another_chain_is_left_as_it_is`, `a_place_that_lacks_what_was_archived_gets_nothing_and_frees_nothing` and
 `archived_files_are_read_again_and_never_replaced`, in the audit tests.
+What is left is shown by `first_archive_fills_mount_point` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 One more listing and one block for each cell in each run. After a loss, a cell isn't archived until its folder in the archive has been moved away.

@@ -14,6 +14,7 @@ The line keeps each unit's lost requests, and withholds any reply that could be 
 
 ## Test
 `one_stall_shifts_no_answer_however_long_it_lasts` and the four tests after it, in `device-io/tests/line/model/late_replies.rs`.
+What is left is shown by `two_stalls_shift_answers` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 Nothing if the probe's answer is unmistakable. Otherwise one answer is withheld, and the line waits for another `timeout_ms`. A dead unit's first failure costs two timeouts where it cost one.

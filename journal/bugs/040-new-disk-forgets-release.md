@@ -15,6 +15,7 @@ so, it connects to no controller. Its supervisor then releases the cell within a
 
 ## Test
 `a_node_with_a_new_disk_learns_of_a_release_from_its_peers`, in `crates/qgate/tests/node/release_order.rs`.
+What is left is shown by `partial_release_lost_with_disk` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 One byte in a status, as part of protocol 4. Until it has heard its peers, the node takes connections and may pass polls on.

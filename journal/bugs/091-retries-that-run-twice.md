@@ -14,6 +14,7 @@ Partly fixed. A node now lists its own writes that a lost leader has left unansw
 
 ## Test
 `retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out`.
+What is left is shown by `retry_of_first_id_runs_twice` and `retry_after_poll_runs_twice` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 A write that a dead leader had only queued is in doubt too. Its retry with the same id gets silence until that node is back, or for a minute.

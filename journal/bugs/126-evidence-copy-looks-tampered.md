@@ -14,6 +14,7 @@ The manual now has the operator stop, copy and start one node at a time, so that
 
 ## Test
 The new steps were run on three real nodes under writes, with the same pauses inside each copy, and the copies verified. No test in the repository follows these steps.
+What is left is shown by `live_copy_looks_tampered` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 The cell has no spare while a node is being copied.

@@ -17,6 +17,7 @@ refuses to go on if another node holds a chain of the cell from the same placeme
 
 ## Test
 `a_roster_from_before_a_cell_existed_does_not_let_it_start_elsewhere`, in `crates/qgate/tests/node/one_chain.rs`.
+What is left is shown by `old_key_folder_starts_second_chain` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 `init` asks all nodes each time, which takes 1.5 s if one is silent.

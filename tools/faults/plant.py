@@ -107,6 +107,10 @@ class Plant:
         self.signal(node, number)
         self.processes.pop(node).wait()
 
+    def stop_all(self) -> None:
+        for node in list(self.processes):
+            self.stop(node)
+
     def kill(self, node: str) -> None:
         self.stop(node, SIGKILL)
 
@@ -137,6 +141,17 @@ class Plant:
 
     def station(self, node: str = "a", port: int = PORT) -> Station:
         return Station((self.address(node), port), self.floor)
+
+    def takes(self, pdu: bytes, node: str = "a", seconds: float = PATIENCE) -> bool:
+        """Whether the node confirms this write in time, on one new connection after another."""
+
+        def attempt() -> bool:
+            try:
+                return self.station(node).ask(pdu, 2) == pdu
+            except OSError:
+                return False
+
+        return within(seconds, attempt)
 
     def log(self, *options: str) -> list[Any]:
         """The lines of a search of the plant, which must succeed."""
