@@ -190,3 +190,34 @@ fn a_retired_node_of_a_removed_cell_can_be_declared_lost() {
     });
     await_quorum_of_removed_cell(&rig, member);
 }
+
+/// Waits until the first node's copy ends with three `event`s, as far as releases go.
+fn await_last_word(rig: &Rig, cell: &str, event: &str) {
+    eventually(|| {
+        let mut log = qgate("log", &rig.cluster.nodes[0].data);
+        let lines = assert_succeeds(log.args(["--cell", cell, "--events", "--format", "jsonl"]));
+        let words = lines.split('"').filter(|word| ["released", "resumed"].contains(word));
+        let is_last = words.rev().take_while(|word| *word == event).count() == 3;
+        is_last.then_some(()).ok_or(lines)
+    });
+}
+
+#[test]
+fn a_release_ends_in_the_chain_while_its_cell_is_removed() {
+    let mut rig = two_cells();
+    let name = rig.plant.cells[1].name.clone();
+    assert_succeeds(qgate("release", &rig.plant_file()).args(["--cell", &name]));
+    await_last_word(&rig, &name, "released");
+    let cell = remove_second_cell(&mut rig);
+    await_last_word(&rig, &name, "resumed");
+    rig.cluster.nodes[0].stop().unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    await_quorum_of_removed_cell(&rig, 0);
+    await_last_word(&rig, &name, "resumed");
+
+    // Its controllers may still be cabled to the stations' switch.
+    rig.plant.cells.push(cell);
+    change(&rig, &[]);
+    await_last_word(&rig, &name, "released");
+    rig.await_snapshot(0, |it| it.cell(&name).is_some_and(|it| it.released));
+}

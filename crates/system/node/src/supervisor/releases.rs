@@ -3,7 +3,7 @@
 //! That must work without a quorum, so the order lives in a file of each node, and not in the chain.
 //! The cell goes on replicating, and the chain is told as soon as it can commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -20,6 +20,8 @@ use super::owed_notes::own_notes;
 use crate::clock;
 
 const FILE: &str = "released";
+/// Begins the line of a cell in [`Releases::dormant`].
+const DORMANT: &str = "removed ";
 /// A search of any longer time then shows that the cell was released.
 const REMINDER_GAP: Duration = Duration::from_secs(3600);
 /// How long the note that ends a release may take to commit.
@@ -30,6 +32,9 @@ const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 pub(crate) struct Releases {
     path: PathBuf,
     since: BTreeMap<String, WallTime>,
+    /// Those that have left the plant file, and whose chains say that this ended the release. It
+    /// holds again if they return, since no cable need have been moved back.
+    dormant: BTreeSet<String>,
     reminded_at: Option<Instant>,
 }
 
@@ -41,11 +46,14 @@ impl Releases {
             let (micros, cell) = line.split_once(' ')?;
             Some((cell.to_owned(), WallTime(micros.parse().ok()?)))
         };
-        let since = text.lines().map(entry).collect::<Option<_>>().ok_or_else(|| {
+        let dormant = text.lines().filter_map(|line| line.strip_prefix(DORMANT));
+        let dormant = dormant.map(String::from).collect();
+        let entries = text.lines().filter(|line| !line.starts_with(DORMANT));
+        let since = entries.map(entry).collect::<Option<_>>().ok_or_else(|| {
             let cure = "delete it, and run `qgate release` again for each released cell";
             io::Error::other(format!("{} is damaged; {cure}", path.display()))
         })?;
-        Ok(Self { path, since, reminded_at: None })
+        Ok(Self { path, since, dormant, reminded_at: None })
     }
 
     pub(crate) fn contains(&self, cell: &str) -> bool {
@@ -54,7 +62,8 @@ impl Releases {
 
     fn save(&self) -> io::Result<()> {
         let lines = self.since.iter().map(|(cell, since)| format!("{} {cell}\n", since.0));
-        let text = String::from_iter(lines);
+        let dormant = self.dormant.iter().map(|cell| format!("{DORMANT}{cell}\n"));
+        let text = String::from_iter(lines.chain(dormant));
         durable::replace(&self.path, durable::ORDINARY, |file| file.write_all(text.as_bytes()))
             .map(drop)
     }
@@ -73,6 +82,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: &ReleaseOrder) -> Result<(), Ba
 pub(crate) fn remind(node: &mut Supervisor) {
     forget_departed(node);
     adopt_heard(node);
+    follow_removals(node);
     if node.releases.reminded_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
         node.releases.reminded_at = Some(Instant::now());
         node.releases.since.iter().for_each(|(cell, &since)| note_release(node, cell, since));
@@ -86,8 +96,31 @@ fn adopt_heard(node: &mut Supervisor) {
     let setup = node.setup();
     let cells = setup.plant.cells_of(&setup.name).map(|cell| &cell.name);
     for cell in cells.filter(|cell| heard.contains(&CellId::of(cell))) {
+        node.releases.dormant.extend(setup.is_removed(cell).then(|| cell.clone()));
         if let Err(error) = release(node, cell) {
             tracing::error!(%cell, "can't release the cell, as its peers have: {error}");
+        }
+    }
+}
+
+/// A removed cell has no gate that a write could pass, so its chain mustn't call it released for ever.
+fn follow_removals(node: &mut Supervisor) {
+    let (setup, mut dormant) = (node.setup(), BTreeSet::new());
+    for (cell, &since) in &node.releases.since {
+        let was_dormant = node.releases.dormant.contains(cell);
+        if setup.is_removed(cell) {
+            let text = format!("the cell's removal ended the release that began at {}", Utc(since));
+            if was_dormant || commit_resumption(node, cell, text).is_ok() {
+                dormant.insert(cell.clone());
+            }
+        } else if was_dormant {
+            note_release(node, cell, since);
+        }
+    }
+    if dormant != node.releases.dormant {
+        node.releases.dormant = dormant;
+        if let Err(error) = node.releases.save() {
+            tracing::warn!("can't store which released cells have been removed: {error}");
         }
     }
 }
@@ -133,6 +166,9 @@ fn undo(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
 }
 
 fn note_release(node: &Supervisor, cell: &str, since: WallTime) {
+    if node.setup().is_removed(cell) {
+        return;
+    }
     let text = format!("released since {}, so writes may pass the gate unlogged", Utc(since));
     let id = CellId::of(cell);
     node.loops().of(cell).with_engine(move |engine, now| {
