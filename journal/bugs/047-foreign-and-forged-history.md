@@ -15,10 +15,11 @@ and its peer takes the newest records of a copy on the source's word.
 A node exits if a history has heads and the plant's keys signed none of them for this cell. A node whose own head lies beyond its log counts as damaged.
 It then needs both peers to recover, and halts if they are full members without those records.
 
-This is a partial fix. A forger who also removes that head, or rebuilds the log and the memo, can still add up to 30 busy seconds at the end while the third node is down or recovering.
+This is a partial fix. A forger who signs nothing, and so needs no key, or who rebuilds the log and the memo, can still add up to 30 busy seconds at the end while the third node is down or recovering.
 
 ## Test
 The store's `a_history_that_was_signed_for_another_cell_is_refused` and `a_history_that_the_node_signed_beside_another_log_is_not_trusted`.
+What is left is shown by `peer_signs_invented_end` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 One signature is checked for each cell at start-up. One foreign history keeps the whole node from starting.

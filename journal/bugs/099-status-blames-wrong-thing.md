@@ -14,6 +14,7 @@ A node's lines count only if it says itself that it leads, and the command looks
 
 ## Test
 `an_outage_that_ends_within_a_handover_is_worth_a_second_look`, in `crates/tools/admin/tests/port/status.rs`, and `a_column_that_may_be_a_setting_is_read_or_refused`, in `crates/formats/config/tests/import.rs`.
+What is left is shown by `stall_blamed_on_controller` in `tools/faults/cases`, as a known issue.
 
 ## Cost
 `status` takes 300 ms longer, and asks twice, when a controller is down. A list with an unknown column of numbers needs `--ignore`.

@@ -1,0 +1,32 @@
+"""An export's value from before its range is edited.
+
+The right result is that `qgate verify` fails the file, or that a search doesn't show that value.
+"""
+
+import json
+import re
+import time
+
+from ..case import Expect, require, verdict
+from ..modbus import Device, write
+from ..plant import CELL, DEVICE, FILE, Plant
+
+BUG = 94
+EXPECT = Expect.FAULT
+
+
+def run(trigger: bool) -> None:
+    Device(DEVICE)
+    plant = Plant().start_all()
+    require(plant.takes(write(100)) and plant.takes(write(200)), "a healthy cell took no write")
+    time.sleep(3)
+    start = str(plant.log()[-1]["index"])
+    text = plant.succeed("export", FILE, "--cell", CELL, "--start", start)
+    if trigger:
+        text = re.sub(r'("earlier_values": ?)\[\d+\]', r"\1[900]", text)
+    (plant.folder / "export").write_text(text)
+    if plant.qgate("verify", FILE, "export").returncode:
+        verdict(False, "`verify` fails the file")
+    shown = plant.succeed("log", "export", "--format", "jsonl", "--changes")
+    old = [json.loads(line).get("old_values") for line in shown.splitlines()]
+    verdict([900] in old, f"`verify` passes the file, whose old values are {old}")
