@@ -32,7 +32,7 @@ A poll is given up while a write that passed it is undecided, even if that write
 One check was too strict for a busy machine. The black box ignored `early_ms`, and failed when a node stood still for 0.4 s under a deadline of 500 ms.
 It now allows what the record admits, but only for a write that was on time by its true arrival.
 
-190,000 fresh seeds found [a hold that never ended](170-hold-never-ends.md), and a recovering node that [refused a resend](004-exception-for-done-write.md). Both are fixed.
+190,000 fresh seeds found [a hold that never ended](199-hold-never-ends.md), and a recovering node that [refused a resend](004-exception-for-done-write.md). Both are fixed.
 
 **What is open.**
 
