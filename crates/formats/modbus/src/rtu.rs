@@ -16,6 +16,8 @@ pub const UNITS: RangeInclusive<u8> = 1..=247;
 /// The last sub-function of [`DIAGNOSTICS`] that the specification defines.
 const PUBLIC_DIAGNOSTICS_MAX: u16 = 20;
 const CRC_LEN: usize = 2;
+/// How many bytes a line without bias may pick up as a unit lets go of it.
+const NOISE_MAX: usize = 2;
 
 static CRC: Crc<u16> = Crc::<u16>::new(&CRC_16_MODBUS);
 
@@ -44,21 +46,25 @@ impl<'a> Frame<'a> {
     }
 
     /// Like [`Self::parse_reply`], for a reply without a fixed layout that is all of `stream` but
-    /// for some zeros.
+    /// for some zeros, and then a little noise.
     ///
     /// A frame passes its CRC again with each zero behind it, so its own bytes can't say where it
     /// ends. Of the ends that pass, this takes the last that leaves room for the usual `padding`.
     pub fn parse_padded_reply(stream: &'a [u8], padding: usize) -> Result<Option<Self>, Error> {
+        let without = |noise| Self::before_zeros(&stream[..stream.len() - noise], padding);
+        let frame = (0..=NOISE_MAX.min(stream.len())).find_map(without);
+        frame.map_or_else(|| Self::parse_reply(stream), |frame| Ok(Some(frame)))
+    }
+
+    fn before_zeros(stream: &'a [u8], padding: usize) -> Option<Self> {
         let zeros = stream.iter().rev().take_while(|&&byte| byte == 0).count();
         let ends = stream.len() - zeros..=stream.len();
         let frames = ends.filter_map(|end| Self::parse_reply(&stream[..end]).ok()?);
-        let best =
-            frames.reduce(
-                |best, longer| {
-                    if longer.wire_len() + padding <= stream.len() { longer } else { best }
-                },
-            );
-        best.map_or_else(|| Self::parse_reply(stream), |frame| Ok(Some(frame)))
+        frames.reduce(
+            |best, longer| {
+                if longer.wire_len() + padding <= stream.len() { longer } else { best }
+            },
+        )
     }
 
     /// Like [`Self::parse_reply`], for the server's side of the stream.
@@ -71,6 +77,25 @@ impl<'a> Frame<'a> {
         Self::parse(stream, |pdu| {
             if dialect.is_wide_write(pdu) { Length::Known(7) } else { Length::of_request(pdu) }
         })
+    }
+
+    /// Like [`Self::parse_request_in`], and a request without a layout also ends where it passes
+    /// its CRC and a whole request follows.
+    pub fn parse_first_request(dialect: Dialect, stream: &'a [u8]) -> Result<Option<Self>, Error> {
+        let parse = |bytes| Self::parse_request_in(dialect, bytes);
+        let whole = parse(stream);
+        if matches!(whole, Ok(Some(_)))
+            || stream.len() <= OVERHEAD
+            || Length::of_request(&stream[1..]) != Length::Open
+        {
+            return whole;
+        }
+        let ending_at = |end| {
+            let frame = parse(&stream[..end]).ok()??;
+            parse(&stream[end..]).ok()?.and(Some(frame))
+        };
+        let mut ends = OVERHEAD + 1..stream.len().min(OVERHEAD + PDU_LEN_MAX + 1);
+        ends.find_map(ending_at).map_or(whole, |frame| Ok(Some(frame)))
     }
 
     /// The frame's size on the wire.

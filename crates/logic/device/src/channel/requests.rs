@@ -124,6 +124,7 @@ impl<Q: RequestSource> Channel<Q> {
         self.carries_writes()
             && step.device.holds_writes()
             && step.instant() >= probe.next_at
+            && (!probe.spoils_polls() || step.backlog().writes > 0)
             && self.batch.iter().all(Job::is_write)
             && !connection.flights().any(|it| it.turn == probe.turn() && !it.job.is_write())
     }

@@ -18,7 +18,7 @@ use qgate_prefetch::prefetch_end;
 
 use self::timers::Overdue;
 use crate::codec::Codec;
-use crate::device::Device;
+use crate::device::{BROADCASTS_MAX, Device};
 use crate::flight::{Flight, Job};
 use crate::health::{Circumstance, Trouble};
 use crate::sockets::{SocketId, SocketPath, Sockets};
@@ -127,6 +127,11 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             return 0;
         }
         let settings = &device.settings;
+        if settings.broadcast_unit_0
+            && self.flights.iter().filter(|it| it.is_broadcast).count() >= BROADCASTS_MAX
+        {
+            return 0;
+        }
         let is_alone =
             self.codec != Codec::Ids || !settings.gap.is_zero() || device.is_single_use();
         let limit = if is_alone { 1 } else { settings.max_in_flight };

@@ -5,6 +5,7 @@ use qgate_modbus::Frame;
 use super::DeviceConnection;
 use crate::codec::Codec;
 use crate::device::Fit;
+use crate::flight::{Flight, Job};
 use crate::health::Trouble;
 use crate::source::RequestSource;
 use crate::step::Step;
@@ -17,17 +18,27 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let (flight, device) = (&mut self.flights[place], &mut *step.device);
         let (asked, dialect) = (flight.job.unit(), device.settings.dialect());
         let fit = device.shapes.fit(dialect, asked, flight.job.pdu(), reply.pdu);
+        let may_be_copy = fit < Fit::Exact && device.shapes.is_repeat(reply);
         if flight.bytes.end > self.stream.acknowledged
             || fit == Fit::None
-            || fit < Fit::Exact && device.shapes.is_repeat(reply)
+            || fit == Fit::Odd && may_be_copy
         {
             return false;
         }
         device.debts.meet(reply.unit);
         let fits = |unit, pdu: &[u8]| device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd;
         let debtor = device.debts.debtor(asked, reply.unit, fits);
+        if may_be_copy {
+            // A unit that clamps to the value of the last write confirms with these very bytes.
+            if debtor.is_none() && !device.debts.is_owing(asked) {
+                let wait = (device.settings.timeout / 2).max(device.speed.answer_patience());
+                flight.timeout_at = flight.timeout_at.min(step.now.instant + wait);
+                flight.odd_reply = Some(reply.pdu.to_vec());
+            }
+            return false;
+        }
         if fit == Fit::Odd {
-            if debtor.is_none() {
+            if debtor.is_none_or(|it| it == asked && device.debts.has_unknown(it)) {
                 flight.odd_reply = Some(reply.pdu.to_vec());
             }
             return false;
@@ -43,31 +54,40 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         if debtor != asked {
             device.note_lost(&flight.job);
         }
-        // An RTU frame starts with its unit's id, and a Modbus TCP header has zeros.
-        let mark = if self.codec == Codec::Rtu { reply.unit } else { 0 };
-        let ends_at = step.now.instant + device.settings.timeout;
-        device.debts.await_silence(debtor, flight.job.pdu(), mark, ends_at);
-        self.note_life(step, &flight);
-        flight.finish_arrived(step, None);
+        self.withhold(step, flight, debtor, reply.unit);
         true
     }
 
-    /// Gives the oldest request, which has timed out, the reply of the wrong size or address that
-    /// came for it. Says whether it did.
+    /// Ends `flight` without the reply that bore the id `signed`, which `debtor` may have owed.
+    fn withhold(&mut self, step: &mut Step<'_, Q>, flight: Flight<Q>, debtor: u8, signed: u8) {
+        let (device, job) = (&mut *step.device, &flight.job);
+        let rtu_unit = (self.codec == Codec::Rtu).then_some(signed);
+        let (now, timeout) = (step.now.instant, device.settings.timeout);
+        device.debts.await_silence(debtor, job.pdu(), rtu_unit, now, timeout);
+        if matches!(job, Job::Poll(_)) {
+            device.probe.note_withheld_poll(now, timeout);
+        }
+        self.note_life(step, &flight);
+        flight.finish_arrived(step, None);
+    }
+
+    /// Gives the oldest request, which has timed out, the doubtful reply that came for it, unless
+    /// its unit may have owed that. Says whether there was one.
     pub(super) fn take_odd_reply(&mut self, step: &mut Step<'_, Q>) -> bool {
         let unit = self.flights[0].job.unit();
         let Some(reply) = self.flights[0].odd_reply.take() else { return false };
-        if step.device.debts.is_owing(unit) {
-            if !self.flights[0].job.is_probe() {
-                step.device.debts.ask_for_probe(unit);
-            }
-            return false;
-        }
         let flight = self.flights.remove(0).expect("it has timed out");
+        if step.device.debts.is_owing(unit) {
+            self.withhold(step, flight, unit, unit);
+            return true;
+        }
         // A better reply may only be late.
         step.device.note_lost(&flight.job);
-        step.device.shapes.note_habit(unit, flight.job.pdu(), &reply);
-        step.note(Trouble::OddReply(unit));
+        let dialect = step.settings().dialect();
+        if step.device.shapes.fit(dialect, unit, flight.job.pdu(), &reply) == Fit::Odd {
+            step.device.shapes.note_habit(unit, flight.job.pdu(), &reply);
+            step.note(Trouble::OddReply(unit));
+        }
         self.note_life(step, &flight);
         flight.finish_arrived(step, Some(&reply));
         true

@@ -270,7 +270,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.stray_bytes += bytes.len();
         device.health.bad_answers += u64::from(self.padding == 0);
         self.padding = self.padding.saturating_sub(bytes.len());
-        device.debts.note_stray(bytes, step.now.instant + device.settings.timeout);
+        device.debts.note_stray(bytes, step.now.instant, device.settings.timeout);
         device.adapter.note_stray(bytes);
         bytes.len()
     }

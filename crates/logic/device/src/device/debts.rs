@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qgate_cell::Instant;
+use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 
 /// For how many timeouts after a takeover a unit that we have never asked may owe a reply.
 const TAKEOVER_TIMEOUTS: u32 = 3;
@@ -45,9 +46,38 @@ struct Silence {
     debtor: u8,
     /// The request whose reply was withheld.
     request: Vec<u8>,
-    /// A byte that each of its replies has. A gateway's heartbeat needn't restart the silence.
-    mark: u8,
+    /// The id that its replies bear, if they are RTU frames.
+    rtu_unit: Option<u8>,
+    /// The latest stray bytes, in which a reply may have begun.
+    heard: Vec<u8>,
     ends_at: Instant,
+    /// Bytes that make no whole reply can't prolong it past this. They may be a gateway's heartbeat.
+    ends_by: Instant,
+}
+
+impl Silence {
+    fn restart(&mut self, now: Instant, timeout: Duration) {
+        (self.ends_at, self.ends_by) = (now + timeout, now + 2 * timeout);
+        self.heard.clear();
+    }
+
+    fn note_stray(&mut self, bytes: &[u8], now: Instant, timeout: Duration) {
+        self.heard.drain(..self.heard.len().saturating_sub(FRAME_LEN_MAX));
+        self.heard.extend_from_slice(bytes);
+        let starts_with_reply = |bytes: &[u8]| match self.rtu_unit {
+            Some(unit) => {
+                bytes[0] == unit && matches!(rtu::Frame::parse_padded_reply(bytes, 0), Ok(Some(_)))
+            }
+            None => matches!(Frame::parse(bytes), Ok(Some(_))),
+        };
+        // A damaged RTU reply still has its unit's id, and a Modbus TCP header has zeros.
+        let may_be_damaged = bytes.contains(&self.rtu_unit.unwrap_or(0));
+        if (0..self.heard.len()).any(|at| starts_with_reply(&self.heard[at..])) {
+            self.restart(now, timeout);
+        } else if may_be_damaged {
+            self.ends_at = self.ends_by.min(now + timeout);
+        }
+    }
 }
 
 impl Debts {
@@ -88,6 +118,10 @@ impl Debts {
         self.by_unit.contains_key(&unit)
     }
 
+    pub(crate) fn has_unknown(&self, unit: u8) -> bool {
+        self.by_unit.get(&unit).is_some_and(|it| it.has_unknown)
+    }
+
     /// The known requests whose replies might bear this unit's id, each with its own unit.
     pub(crate) fn requests(&self, unit: u8) -> impl Iterator<Item = (u8, &[u8])> {
         let all = self.by_unit.iter().filter(move |&(&it, owed)| it == unit || owed.is_unsigned);
@@ -118,19 +152,28 @@ impl Debts {
         self.probe_due.take_if(|due| *due == unit);
     }
 
-    /// Clears `debtor` at `ends_at`, unless more of its replies come, each of which has the byte
-    /// `mark`. A reply to `request` has just been withheld.
-    pub(crate) fn await_silence(&mut self, debtor: u8, request: &[u8], mark: u8, ends_at: Instant) {
-        self.silence = Some(Silence { debtor, request: request.to_vec(), mark, ends_at });
+    /// Clears `debtor` once none of its replies has come for a `timeout`. A reply to `request` has
+    /// just been withheld, which bore the id `rtu_unit` if it was an RTU frame.
+    pub(crate) fn await_silence(
+        &mut self,
+        debtor: u8,
+        request: &[u8],
+        rtu_unit: Option<u8>,
+        now: Instant,
+        timeout: Duration,
+    ) {
+        let (request, heard) = (request.to_vec(), Vec::new());
+        let silence = Silence { debtor, request, rtu_unit, heard, ends_at: now, ends_by: now };
+        self.silence.insert(silence).restart(now, timeout);
     }
 
-    /// Notes bytes that went to no request, after which another reply may take until `until`.
-    pub(crate) fn note_stray(&mut self, bytes: &[u8], until: Instant) {
-        if let Some(silence) = self.silence.as_mut().filter(|it| bytes.contains(&it.mark)) {
-            silence.ends_at = until;
+    /// Notes bytes that went to no request, after which another reply may take a `timeout`.
+    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant, timeout: Duration) {
+        if let Some(silence) = &mut self.silence {
+            silence.note_stray(bytes, now, timeout);
         }
         if let Some(Takeover { ends_at: Some(ends_at), .. }) = &mut self.takeover {
-            *ends_at = until.max(*ends_at);
+            *ends_at = (now + timeout).max(*ends_at);
         }
     }
 
@@ -153,18 +196,13 @@ impl Debts {
         self.takeover
             .take_if(|it| now >= *it.ends_at.get_or_insert(now + timeout * TAKEOVER_TIMEOUTS));
         if let Some(silence) = self.silence.take_if(|it| now >= it.ends_at) {
-            let was_unknown = self.by_unit.get(&silence.debtor).is_some_and(|it| it.has_unknown);
+            let was_unknown = self.has_unknown(silence.debtor);
             self.clear(silence.debtor);
             // A reply is often owed at a takeover, so there a single stall could pass for silence.
             if was_unknown {
                 self.note_lost(silence.debtor, &silence.request, false, None);
             }
         }
-    }
-
-    /// Has `unit` probed, if nothing else is.
-    pub(crate) fn ask_for_probe(&mut self, unit: u8) {
-        self.probe_due.get_or_insert(unit);
     }
 
     /// The unit to probe, so that a station's request needn't lose its answer. `wanted` has been asked for.

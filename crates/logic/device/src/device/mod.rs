@@ -25,6 +25,9 @@ use crate::health::Diagnostics;
 use crate::source::RequestSource;
 use crate::timing::SILENCES_MAX;
 
+/// How many broadcasts may await their acknowledgement on a Modbus TCP connection.
+pub(crate) const BROADCASTS_MAX: usize = 12;
+
 #[derive(Default)]
 pub(crate) struct Device {
     pub(crate) settings: Controller,
@@ -108,7 +111,8 @@ impl Device {
             Codec::Ids => self.settings.max_in_flight + SILENCES_MAX as usize - 1,
             Codec::Order(_) | Codec::Rtu => 1,
         };
-        present.max(self.former_backlog_max)
+        let has_bursts = self.settings.broadcast_unit_0 && self.codec() != Codec::Rtu;
+        (present + if has_bursts { BROADCASTS_MAX } else { 0 }).max(self.former_backlog_max)
     }
 
     /// Notes a request without an id that has ended while its reply may yet come.

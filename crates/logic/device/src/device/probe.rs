@@ -6,6 +6,8 @@
 //! gone. It takes one read after another for each that the old connection may hold. No length of
 //! silence shows anything, so a demand for reads never lapses.
 
+use std::time::Duration;
+
 use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_modbus::function::READ_HOLDING_REGISTERS;
@@ -15,6 +17,8 @@ use crate::timing::ACK_DELAY_USUAL;
 
 /// After this many failures every unit that might answer has been tried.
 const ROUND: u8 = 4;
+/// How often the wait for a station's poll may double.
+const DOUBLINGS_MAX: u8 = 5;
 
 #[derive(Default)]
 pub(crate) struct Probe {
@@ -28,6 +32,8 @@ pub(crate) struct Probe {
     pub(super) failures: u8,
     /// The unit that has answered the last probe, and so gets the next.
     pub(super) proven: Option<u8>,
+    /// Polls that have lost their replies since probes began to fail.
+    withheld_polls: u8,
     /// No probe is sent before this, since it would be turned away or keep a better read waiting.
     pub(crate) next_at: Instant,
     /// Whether the device has ever answered a probe, once one has been tried.
@@ -94,7 +100,22 @@ impl Probe {
         }
         if !self.is_demanded() {
             (self.suspect, self.failures, self.proven, self.next_at) = Default::default();
+            self.withheld_polls = 0;
         }
+    }
+
+    /// Notes a poll whose reply may have been that of a lost probe. Another probe in vain would
+    /// cast the same doubt on the next poll, so each such loss leaves the polls more time.
+    pub(crate) fn note_withheld_poll(&mut self, now: Instant, timeout: Duration) {
+        if self.is_demanded() && self.has_failed() {
+            self.next_at = now + timeout * (1 << self.withheld_polls);
+            self.withheld_polls = (self.withheld_polls + 1).min(DOUBLINGS_MAX);
+        }
+    }
+
+    /// Whether a probe is worth its risk only for a write that waits.
+    pub(crate) fn spoils_polls(&self) -> bool {
+        self.withheld_polls > 0 && self.has_failed()
     }
 
     pub(crate) fn note_success(&mut self) {

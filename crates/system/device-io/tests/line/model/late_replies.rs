@@ -159,6 +159,22 @@ fn a_dead_unit_or_an_ignored_probe_does_not_shut_the_line() {
 }
 
 #[test]
+fn a_unit_that_ignores_the_probe_serves_a_station_that_polls_it_only_now_and_then() {
+    for protocol in FRAMINGS {
+        let bus = Bus::new(protocol, true, |request| {
+            (5 * MS, (request.pdu[..3] != PROBE[..3]).then(|| answer_to(&request.pdu)))
+        });
+        let mut rig = bus.leader(|_| {});
+        let fates = Vec::from_iter((0..10).map(|_| {
+            rig.run_for(3 * TIMEOUT);
+            rig.read(1)
+        }));
+        assert!(fates[3..].iter().all(|it| *it == Fate::Answered), "{fates:?}");
+        assert_eq!(rig.write(1), Fate::Answered);
+    }
+}
+
+#[test]
 fn a_missed_request_costs_no_further_wait_if_the_probe_s_answer_is_unmistakable() {
     let bus = Bus::new(RtuOverTcp, true, |request| {
         (5 * MS, (request.pdu[4] != 10).then(|| answer_to(&request.pdu)))

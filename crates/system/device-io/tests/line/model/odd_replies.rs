@@ -3,13 +3,15 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use qgate_cell::Dispatch;
 use qgate_config::Protocol::RtuOverTcp;
 
-use super::clock::{now, sleep};
+use super::clock::{now, sleep, spawn};
 use super::device::Device;
+use super::network::Stream;
 use super::{Rig, TIMEOUT};
 use crate::requests::{Received, answer_to};
-use crate::rig::{Fate, MS};
+use crate::rig::{Fate, MS, Order};
 
 fn rig_for(gateway: &Device) -> Rig {
     Rig::new(gateway.address, |it| it.protocol = RtuOverTcp)
@@ -170,4 +172,68 @@ fn a_vendor_s_reply_passes_whole_and_without_padding_whatever_its_crc() {
             assert_eq!(fate, Fate::Answered, "{last} with {padding} bytes of padding");
         }
     }
+}
+
+#[test]
+fn a_clamped_write_is_confirmed_though_the_last_one_wrote_the_limit() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, mut request| {
+        request.pdu[4] = request.pdu[4].min(100);
+        peer.answer(&request);
+    });
+    let (mut rig, start) = (rig_for(&gateway), now());
+    assert_eq!(rig.write_pdu(&[6, 0, 40, 0, 100]), Fate::Answered);
+    for value in [110, 120] {
+        let clamped = Fate::AnsweredWith(vec![6, 0, 40, 0, 100]);
+        assert_eq!(rig.write_pdu(&[6, 0, 40, 0, value]), clamped);
+    }
+    assert!(now() < start + TIMEOUT);
+}
+
+#[test]
+fn a_new_leader_learns_that_a_unit_answers_each_read_with_its_whole_block() {
+    let block = [vec![3, 20], vec![7; 20]].concat();
+    let reply = block.clone();
+    let gateway = Device::speaking(RtuOverTcp, async move |peer, it| peer.answer_with(&it, &reply));
+    let mut rig = rig_for(&gateway);
+    rig.queue.has_predecessor = true;
+    let mut poll = || {
+        rig.queue.forget();
+        let order = Order { unit: 1, pdu: vec![3, 0, 0, 0, 2] };
+        rig.queue.waiting.push_back(Dispatch::Poll(order.clone()));
+        rig.fate(&order) == Fate::AnsweredWith(block.clone())
+    };
+    (0..6).for_each(|_| _ = poll());
+    let start = now();
+    assert!((0..10).all(|_| poll()) && now() < start + TIMEOUT);
+}
+
+#[test]
+fn a_stray_byte_behind_a_reply_without_a_layout_is_left_off() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
+        peer.send(&[peer.frame(&request, &answer_to(&request.pdu)), vec![0xff]].concat());
+    });
+    let mut rig = rig_for(&gateway);
+    for last in 0..=255 {
+        assert_eq!(rig.write_pdu(&[65, 0x12, 0x34, 0, last, 9]), Fate::Answered, "{last}");
+    }
+}
+
+#[test]
+fn a_heartbeat_that_has_the_unit_s_id_does_not_keep_a_new_leader_silent() {
+    let newest = Rc::new(RefCell::new(Stream::default()));
+    let stream = newest.clone();
+    let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+        newest.replace(peer.stream.clone());
+        peer.answer(&request);
+    });
+    spawn(async move {
+        loop {
+            sleep(TIMEOUT / 3).await;
+            stream.borrow().write(&[0xfe, 1, 0xfe, 0xfe]);
+        }
+    });
+    let (mut rig, start) = (rig_for(&gateway), now());
+    rig.queue.has_predecessor = true;
+    assert_eq!(rig.read(1), Fate::Answered);
+    assert!(now() < start + 3 * TIMEOUT);
 }

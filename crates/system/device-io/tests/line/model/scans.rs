@@ -113,3 +113,21 @@ fn a_new_leader_s_poll_waits_for_the_writes_that_its_predecessor_left_in_the_dev
     assert_eq!(new.read(1), Fate::Answered);
     assert_ran_in_order(&device, &writes);
 }
+
+#[test]
+fn a_new_leader_s_write_waits_for_a_burst_of_broadcasts_that_its_predecessor_left() {
+    let is_stalled = Rc::new(Cell::new(true));
+    let device = scanning(is_stalled.clone());
+    let leader = || Rig::new(device.address, |it| it.broadcast_unit_0 = true);
+    let mut old = leader();
+    let mut writes = Vec::from_iter((0..8).map(|_| old.queue_write(0, AMPLE)));
+    old.run_for(100 * MS);
+    drop(old);
+    let mut new = leader();
+    new.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+    writes.push(new.queue_write(1, AMPLE));
+    is_stalled.set(false);
+    assert_eq!(new.fate(&writes[8]), Fate::Answered);
+    new.run_for(10 * SCAN);
+    assert_ran_in_order(&device, &writes);
+}
