@@ -36,7 +36,8 @@ pub struct Request<'a> {
     pub earlier: u32,
     /// The transaction id of the first request on its connection.
     pub first_transaction: u16,
-    /// For how many requests in a row its connection's transaction ids have gone up by one.
+    /// The length of the run of transaction ids that ends with it, each one higher than the last.
+    /// A connection's first id, one that repeats the last, and a jump to 0 count for nothing.
     pub counted: u32,
     /// If it came by a floating address, the epoch of the last [`Event::Serve`] for that.
     pub epoch: Option<u64>,

@@ -50,7 +50,7 @@ pub(crate) struct Pending {
     /// The length of a write's PDU, with which its body ends.
     pub(crate) pdu_len: u16,
     pub(crate) ids: Ids,
-    /// How many requests came before it on its connection, if its id was the next after the last.
+    /// How many requests came before it on its connection, if its id differed from the last.
     pub(crate) counted_after: Option<u32>,
     /// The id that it has from an earlier process, which refused it.
     pub(crate) inherited: Option<Box<Origin>>,

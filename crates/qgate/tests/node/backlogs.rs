@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qgate_netlab::Host;
 
-use crate::rig::{Rig, Station, write};
+use crate::rig::{Rig, Station, read, write};
 
 /// Runs `test` where it may cut cables, with a station on node 0 that has written 1.
 fn in_a_lab(test: impl FnOnce(&Host, &Rig, Station) + Send) {
@@ -71,5 +71,21 @@ fn an_idle_connection_outlasts_a_lost_keepalive_probe() {
         host.heal();
         sleep(Duration::from_secs(2));
         station.set(2);
+    });
+}
+
+#[test]
+#[ignore = "needs root, for a network namespace"]
+fn a_station_that_sends_and_gets_no_answers_outlasts_a_lost_keepalive_probe() {
+    in_a_lab(|host, rig, mut station| {
+        rig.devices[0].set_mute(true);
+        cut(host, rig, "127.0.0.1");
+        sleep(Duration::from_millis(1400));
+        host.heal();
+        for _ in 0..12 {
+            station.send(&read(1));
+            sleep(Duration::from_millis(200));
+        }
+        assert!(station.socket.take_error().unwrap().is_none());
     });
 }

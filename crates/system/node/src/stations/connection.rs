@@ -78,10 +78,12 @@ pub(super) struct Connection {
     /// Whether its controller speaks RTU, and so the station may too.
     pub(super) takes_rtu: bool,
     pub(super) dialect: Dialect,
+    /// How much of its deadline a request may spend in a [`FRAME_PAUSE`].
+    pub(super) pause_max: Duration,
     /// How many frames have come, and the transaction id of the first.
     frames: u32,
     first_transaction: u16,
-    /// The newest id, and for how many frames in a row the ids have gone up by one.
+    /// The newest id, and the run of ids that it ends: see [`qgate_cell::Request::counted`].
     count: Option<(u16, u32)>,
     unsent: Vec<u8>,
     /// Whether that is to leave now. Answers to polls may be gathering in it instead.
@@ -182,6 +184,7 @@ impl Connection {
             framing: None,
             takes_rtu: false,
             dialect: Dialect::Standard,
+            pause_max: Duration::MAX,
             frames: 0,
             first_transaction: 0,
             count: None,
@@ -423,8 +426,8 @@ impl Connection {
         let piece = Piece { len: stream.len(), empty_at, receipt };
         let since_last = |it: &Kept| receipt.time.instant.since(it.piece.receipt.time.instant);
         let gap = self.kept.as_deref().map_or(Duration::ZERO, |it| it.gap.max(since_last(it)));
-        let pause_ends =
-            receipt.time.instant + (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
+        let pause = (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
+        let pause_ends = receipt.time.instant + pause.min(self.pause_max);
         let rest = match self.framing {
             Some(framing) => {
                 self.take_frames(framing, stream, piece, now.instant < pause_ends, take)?
@@ -433,10 +436,18 @@ impl Connection {
         };
         // Until the framing is known, a whole Modbus TCP frame may be the start of an RTU one.
         if self.framing.is_some() || !matches!(Frame::parse(&self.partial), Ok(Some(_))) {
+            // A request keeps its own time while the one behind it comes in pieces.
+            let first =
+                self.kept.as_deref().map(|it| it.piece).filter(|it| {
+                    rest.len() == stream.len() && count_rtu_frames(&rest[..it.len]) == 1
+                });
             self.kept = (!rest.is_empty() && self.framing != Some(Framing::Mbap)).then(|| {
                 let is_paused = self.framing.is_some() && count_rtu_frames(rest) == 1;
                 let whole_at = if is_paused { pause_ends } else { Instant::NEVER };
-                Box::new(Kept { piece: Piece { len: rest.len(), ..piece }, gap, whole_at })
+                let gap = if rest.len() == stream.len() { gap } else { Duration::ZERO };
+                let latest = Piece { len: rest.len(), ..piece };
+                let piece = first.filter(|_| !is_paused).unwrap_or(latest);
+                Box::new(Kept { piece, gap, whole_at })
             });
         }
         rest.clone_into(&mut self.partial);
@@ -475,8 +486,8 @@ impl Connection {
     ) -> Result<&'a [u8], BadFraming> {
         let (mut stream, mut is_first) = (all, true);
         while let Some((frame, length)) = framing.parse(self.dialect, stream)? {
-            if may_go_on && framing == Framing::Rtu && Length::of_request(frame.pdu) == Length::Open
-            {
+            let is_open = framing == Framing::Rtu && Length::of_request(frame.pdu) == Length::Open;
+            if may_go_on && is_open && length == stream.len() {
                 break;
             }
             stream = &stream[length..];
@@ -503,8 +514,14 @@ impl Connection {
             // Past its greatest value, the count goes on in its low half.
             self.frames = earlier.checked_add(1).unwrap_or(u32::MAX << 16);
             let first_transaction = self.first_transaction;
-            let count = self.count.filter(|&(last, _)| last.wrapping_add(1) == frame.transaction);
-            let counted = count.map_or(0, |(_, counted)| counted.saturating_add(1));
+            let counted = match self.count {
+                Some((last, run)) if last.wrapping_add(1) == frame.transaction => {
+                    run.saturating_add(1)
+                }
+                // A counter of one byte comes round to 0, and its run must stay under 256.
+                Some((last, _)) => u32::from(![last, 0].contains(&frame.transaction)),
+                None => 0,
+            };
             self.count = Some((frame.transaction, counted));
             let arrived =
                 Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted };
@@ -587,6 +604,66 @@ mod tests {
             frames = feed(pair, &[]);
         }
         assert_eq!(frames[0].0, pdu);
+    }
+
+    /// Has a node to which no time seems to pass read `bytes`, and returns the PDUs that it hands on.
+    fn feed_at_once(pair: &mut (std::net::TcpStream, Connection), bytes: &[u8]) -> Vec<Vec<u8>> {
+        let ((station, node), mut pdus) = (pair, Vec::new());
+        let (start, before) = (node.empty_at, (node.frames, node.partial.len()));
+        station.write_all(bytes).unwrap();
+        while before == (node.frames, node.partial.len()) {
+            node.handle_readable(start, false);
+            let take = |it: Arrived<'_>| {
+                pdus.push(it.frame.pdu.to_vec());
+                true
+            };
+            node.read(start, &mut ReadState::default(), take).unwrap();
+        }
+        pdus
+    }
+
+    fn rtu(unit: u8, pdu: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        qgate_modbus::rtu::Frame { unit, pdu }.encode(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn an_rtu_station_s_vendor_command_ends_where_its_next_request_begins() {
+        for (command, unit) in [([65, 1, 2, 3], 1), ([65, 1, 2, 3], 0), ([65, 1, 0, 0x50], 1)] {
+            let (pair, next) = (&mut pair(), [6, 0, 5, 0, 1]);
+            pair.1.framing = Some(Framing::Rtu);
+            assert!(feed_at_once(pair, &rtu(1, &command)).is_empty());
+            assert!(feed_at_once(pair, &rtu(unit, &next)[..3]).is_empty());
+            assert_eq!(feed_at_once(pair, &rtu(unit, &next)[3..]), [&command[..], &next]);
+        }
+    }
+
+    #[test]
+    fn a_vendor_command_in_slow_pieces_does_not_spend_its_deadline_on_the_pause() {
+        let (pair, bytes) = (&mut pair(), rtu(1, &[65, 1, 2, 3]));
+        (pair.1.framing, pair.1.pause_max) = (Some(Framing::Rtu), Duration::from_millis(20));
+        feed_at_once(pair, &bytes[..3]);
+        sleep(Duration::from_millis(100));
+        feed_at_once(pair, &bytes[3..]);
+        assert!(pair.1.pauses_until() <= clock::instant() + pair.1.pause_max);
+    }
+
+    #[test]
+    fn only_a_repeated_id_counts_as_no_step_and_only_steps_of_one_make_a_run() {
+        let ((mut station, mut node), mut counts) = (pair(), Vec::new());
+        for id in [10, 12, 14, 15, 15] {
+            station.write_all(&[&[0, id], &REQUEST[2..]].concat()).unwrap();
+        }
+        while counts.len() < 5 {
+            node.handle_readable(clock::now(), false);
+            let take = |it: Arrived<'_>| {
+                counts.push(it.counted);
+                true
+            };
+            node.read(clock::now(), &mut ReadState::default(), take).unwrap();
+        }
+        assert_eq!(counts, [0, 1, 1, 2, 0]);
     }
 
     #[test]

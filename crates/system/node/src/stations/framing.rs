@@ -99,7 +99,7 @@ impl Framing {
     ) -> Result<Option<(Frame<'_>, usize)>, BadFraming> {
         Ok(match self {
             Self::Mbap => Frame::parse(stream)?.map(|frame| (frame, frame.wire_len())),
-            Self::Rtu => rtu::Frame::parse_request_in(dialect, stream)?
+            Self::Rtu => rtu::Frame::parse_first_request(dialect, stream)?
                 .map(|it| (Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len())),
         })
     }

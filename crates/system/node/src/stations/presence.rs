@@ -1,7 +1,8 @@
 //! The evidence that a station's machine is in reach, which [`qgate_backlog`] acts on.
 //!
 //! An idle connection gets keepalive probes. uIP ignores those, so a station with a small TCP stack
-//! that has missed one gets a probe with data. Nothing but the connection itself can tell, since a
+//! that has missed one gets a probe with data. So does one that sends again after a missed probe,
+//! since the kernel then has no cause to ask. Nothing but the connection itself can tell, since a
 //! firewall may cut it and pass all else.
 
 use std::time::Duration;
@@ -91,9 +92,13 @@ impl Presence {
     /// Whether the station at the other end of `socket` has been silent for too long.
     pub(super) fn is_lost(&mut self, now: Instant, socket: &TcpStream) -> bool {
         let silence = self.silence(now, socket);
-        // Timestamps, selective acknowledgements and window scaling are all beyond a small stack.
-        let is_small = || tcp_info(socket).tcpi_options == 0;
-        if self.has_missed && is_small() && unacknowledged_bytes(socket) == 0 {
+        let is_beyond_keepalive = || {
+            let info = tcp_info(socket);
+            // Timestamps, selective acknowledgements and window scaling are all beyond a small stack.
+            let is_small = info.tcpi_options == 0;
+            is_small || Duration::from_millis(info.tcpi_last_data_recv.into()) < KEEPALIVE_INTERVAL
+        };
+        if self.has_missed && is_beyond_keepalive() && unacknowledged_bytes(socket) == 0 {
             // This fails only without privileges. An idle uIP station is then reset.
             _ = qgate_address::probe_with_data(socket);
         }

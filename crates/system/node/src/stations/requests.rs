@@ -100,6 +100,7 @@ impl Stations {
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
         connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
         connection.dialect = port.plan.settings.dialect();
+        connection.pause_max = port.timing().cutoff() / 2;
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
         let (mut admission, timing) = (std::mem::take(&mut connection.admission), port.timing());
         let reading = admission.begin_read(now.instant, &timing, reading);
