@@ -23,6 +23,8 @@ pub(crate) struct Situation {
     pub(crate) leaving_for: Option<Duration>,
     /// A successor would have to take the source address from under a slow controller's write.
     pub(crate) has_slow_write: bool,
+    /// A controller takes only one node, and may serve nobody for a while after a change.
+    pub(crate) is_move_costly: bool,
     /// How long ago this node last handed the lead over.
     pub(crate) since_handover: Duration,
     /// A floating address has left the first in succession, and so have its stations, whatever the load shows.
@@ -99,7 +101,7 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         Some(Reason::HasABetterDisk)
     } else if cell.since_handover < HANDOVER_GAP {
         None
-    } else if is_steady && cell.load.draws_the_lead_to(peer) {
+    } else if is_steady && !cell.is_move_costly && cell.load.draws_the_lead_to(peer) {
         Some(Reason::HasTheStations)
     } else if is_steady
         && theirs.rank == 0
@@ -164,6 +166,7 @@ mod tests {
             leader: healthy(leader),
             leaving_for: None,
             has_slow_write: false,
+            is_move_costly: false,
             since_handover: Duration::MAX,
             addresses_are_away: false,
             followers,
@@ -184,6 +187,12 @@ mod tests {
         assert_eq!(preferred_leader(&cell([0, 1, 2], [40, 0, 60])), None);
         assert_eq!(preferred_leader(&cell([2, 0, 1], [60, 40, 0])), None);
         assert_eq!(preferred_leader(&cell([0, 1, 2], [0, 0, LOAD_MIN - 1])), None);
+    }
+
+    #[test]
+    fn load_alone_is_no_reason_for_a_costly_move() {
+        let cell = Situation { is_move_costly: true, ..cell([0, 1, 2], [10, 0, 90]) };
+        assert_eq!(preferred_leader(&cell), None);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Starting, reloading and stopping.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
@@ -8,7 +9,7 @@ use qgate_admin::{Client, Snapshot};
 use qgate_config::{Address, Cell, Controller, Plant};
 use qgate_plant::{Cluster, Signal, now_ns};
 
-use crate::rig::{Device, QGATE, Rig, Station, await_snapshot, eventually};
+use crate::rig::{Device, QGATE, Rig, Station, await_snapshot, eventually, frame, read, write};
 
 /// A controller like `model` on other ports.
 fn another(model: &Controller, name: &str, offset: u16) -> Controller {
@@ -199,5 +200,32 @@ fn a_node_that_cannot_start_says_why() {
         let output = run.output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(complaint), "{said}");
+    }
+}
+
+#[test]
+fn a_stop_by_plan_leaves_no_confirmed_command_to_pass_for_the_original_of_a_resend() {
+    let mut rig = Rig::start();
+    let (command, node) = (frame(2, &write(7)), rig.follower());
+    let mut station = rig.station(node, 0);
+    station.ask(&read(0));
+    let mut repeat = || {
+        station.socket.write_all(&command).and_then(|()| station.socket.read_exact(&mut [0; 12]))
+    };
+    repeat().unwrap();
+    let confirmed = std::thread::scope(|scope| {
+        let repeats = scope.spawn(|| (1..).find(|_| repeat().is_err()).unwrap());
+        rig.cluster.nodes[node].stop().unwrap();
+        repeats.join().unwrap()
+    });
+    let other = (node + 1) % 3;
+    rig.station(other, 1).set(1);
+    let ran = rig.devices[0].values().len();
+    let mut station = rig.station(other, 0);
+    station.socket.write_all(&command).unwrap();
+    // If the stop did cut a command off, this is its resend.
+    if ran == confirmed {
+        assert_eq!(station.receive(), (2, write(7)));
+        assert_eq!(rig.devices[0].values().len(), ran + 1);
     }
 }

@@ -51,6 +51,32 @@ fn a_renamed_device_gets_no_write_until_it_has_answered_a_read() {
 }
 
 #[test]
+fn a_restart_under_a_new_name_does_not_forget_an_unanswered_write() {
+    let mut rig = Rig::start();
+    let leader = rig.leader();
+    rig.station(leader, 0).set(1);
+    rig.devices[0].set_mute(true);
+    let mut station = rig.station(leader, 0);
+    station.send(&write(2));
+    eventually(|| {
+        let search = ["log", "--outcome", "forwarded", "--format", "jsonl", "--plant"];
+        let lines = Command::new(QGATE).args(search).arg(rig.plant_file()).output().unwrap().stdout;
+        let is_logged = String::from_utf8_lossy(&lines).contains("\"values\":[2]");
+        is_logged.then_some(()).ok_or("the write has no outcome".into())
+    });
+    rig.cluster.nodes.iter_mut().for_each(|node| node.stop().unwrap());
+    rig.plant.cells[0].controllers[0].name = "renamed".into();
+    rig.save();
+    rig.devices[0].set_mute(false);
+    let before = rig.devices[0].received().len();
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    rig.cluster.wait_until_ready().unwrap();
+    rig.station(rig.leader(), 0).set(3);
+    let since = rig.devices[0].received().split_off(before);
+    assert!(since.iter().take_while(|pdu| pdu[0] == 3).count() >= 3, "{since:?}");
+}
+
+#[test]
 fn stations_stay_connected_to_their_devices_when_two_swap_names() {
     let mut rig = Rig::start();
     let (_, follower) = rig.keep_two_nodes();

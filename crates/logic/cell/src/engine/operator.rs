@@ -60,6 +60,12 @@ impl<J: Journal> Engine<J> {
             && self.cells.iter().all(|replica| replica.is_drained(&self.host))
     }
 
+    /// Has a last packet go to each peer, with the reports of replies that would wait for a beat.
+    /// The peers would otherwise take a repeat of those commands for a resend.
+    pub fn hurry_last_packets(&mut self) {
+        self.host.base.links.iter_mut().for_each(Link::hurry);
+    }
+
     /// Says whether [`Self::declare_lost`] would succeed, and changes nothing.
     pub fn check_lost(
         &self,

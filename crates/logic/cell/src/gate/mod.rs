@@ -62,6 +62,12 @@ impl Gate {
         &self.egress.controllers
     }
 
+    /// Whether a controller takes only one node at a time.
+    pub(crate) fn has_exclusive_controller(&self) -> bool {
+        let controllers = self.controllers();
+        controllers.slots().any(|slot| !controllers[slot].config.polls_without_leader)
+    }
+
     pub(crate) fn controllers_mut(&mut self) -> &mut Controllers {
         &mut self.egress.controllers
     }

@@ -466,6 +466,7 @@ impl Replica {
             leader: self.health_for(host, 0),
             leaving_for: self.leaving_since.map(|since| now.since(since)),
             has_slow_write: self.gate.addresses.carries_slow_write(self.gate.controllers()),
+            is_move_costly: self.gate.has_exclusive_controller(),
             since_handover: match self.handovers {
                 0 => std::time::Duration::MAX,
                 _ => host.instant().since(self.handed_over_at),

@@ -150,14 +150,17 @@ impl EventLoop {
             self.turn()?;
             if let Some(leave_by) = self.leave_by {
                 if self.engine.is_drained() {
-                    return Ok(());
+                    break;
                 }
                 if clock::instant() >= leave_by {
                     tracing::warn!("stopping without a full handover");
-                    return Ok(());
+                    break;
                 }
             }
         }
+        self.engine.hurry_last_packets();
+        self.peers.write(&mut self.engine, clock::now());
+        Ok(())
     }
 
     /// Everything in, then time, then everything out. All that a turn takes in shares one flush,

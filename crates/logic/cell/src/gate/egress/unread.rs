@@ -2,20 +2,22 @@
 
 use qgate_consensus::Consensus;
 
-use super::{Controller, Egress};
+use super::Egress;
 
 impl Egress {
     /// Asks a controller's new line for the reads that an earlier one may not have seen answered.
     ///
     /// After a restart of all three nodes, only the chain's summary knows of a write that is sealed.
+    /// It has only the controller's name, which under another list may have meant any of them.
     pub(crate) fn handle_new_line(&mut self, consensus: &Consensus, slot: usize) {
-        let (log, Controller { config, holds, .. }) =
-            (consensus.log(), &mut self.controllers[slot]);
-        for unread in log.applied().unread().filter(|it| it.is_for(&config.name)) {
-            if log.write_at(unread.write.index).is_none() {
-                holds.note_unanswered(unread.write, unread.unit);
+        let (log, name) = (consensus.log(), self.controllers[slot].config.name.clone());
+        for unread in log.applied().unread().filter(|it| log.write_at(it.write.index).is_none()) {
+            let layout = log.applied().layout_at(unread.write.index);
+            let sure_slot = layout.and_then(|it| self.controllers.slot_under(it, &name));
+            if sure_slot.is_none() || unread.is_for(&name) {
+                self.controllers[slot].holds.note_unanswered(unread.write, unread.unit);
             }
         }
-        holds.handle_elected();
+        self.controllers[slot].holds.handle_elected();
     }
 }
