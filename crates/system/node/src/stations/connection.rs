@@ -8,7 +8,8 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use qgate_address::Parked;
 use qgate_backlog::STATION_SILENCE_MAX;
-use qgate_cell::{IdleConnection, Instant, Now, Ticket};
+use qgate_cell::{IdleConnection, Instant, Now, Ticket, Timing};
+use qgate_config::{Controller, Protocol};
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
 use qgate_load::Admission;
 use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
@@ -76,10 +77,10 @@ pub(super) struct Connection {
     kept: Option<Box<Kept>>,
     framing: Option<Framing>,
     /// Whether its controller speaks RTU, and so the station may too.
-    pub(super) takes_rtu: bool,
-    pub(super) dialect: Dialect,
+    takes_rtu: bool,
+    dialect: Dialect,
     /// How much of its deadline a request may spend in a [`FRAME_PAUSE`].
-    pub(super) pause_max: Duration,
+    pause_max: Duration,
     /// How many frames have come, and the transaction id of the first.
     frames: u32,
     first_transaction: u16,
@@ -191,6 +192,12 @@ impl Connection {
             unsent: Vec::new(),
             must_send: false,
         })
+    }
+
+    /// Has it read requests as they are framed for this controller.
+    pub(super) fn adapt_to(&mut self, controller: &Controller, timing: Timing) {
+        self.takes_rtu = controller.protocol == Protocol::RtuOverTcp;
+        (self.dialect, self.pause_max) = (controller.dialect(), timing.cutoff() / 2);
     }
 
     /// Notes that something has come since `quiet_at`, when `epoll` had nothing to report.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_cell::{Instant, Now, Request, Ticket};
 use qgate_chain::Topic;
-use qgate_config::{OnDrop, Protocol};
+use qgate_config::OnDrop;
 use qgate_load::Reading;
 use qgate_modbus::{Exception, Frame};
 
@@ -63,8 +63,7 @@ impl Stations {
         let (connection, now) = (&mut self.connections[slot], clock::now());
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
-        connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
-        connection.dialect = port.plan.settings.dialect();
+        connection.adapt_to(&port.plan.settings, port.timing());
         let mut writes = 0;
         connection.drain(now, &mut self.reader, |Arrived { frame, .. }| {
             // A host that may not write must not be able to add records in this way.
@@ -98,9 +97,7 @@ impl Stations {
         let (controller, epoch) = (port.plan.controller, port.epoch);
         engine.prefetch_cell(controller);
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
-        connection.takes_rtu = port.plan.settings.protocol == Protocol::RtuOverTcp;
-        connection.dialect = port.plan.settings.dialect();
-        connection.pause_max = port.timing().cutoff() / 2;
+        connection.adapt_to(&port.plan.settings, port.timing());
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
         let (mut admission, timing) = (std::mem::take(&mut connection.admission), port.timing());
         let reading = admission.begin_read(now.instant, &timing, reading);
