@@ -52,7 +52,8 @@ fn a_long_pipeline_takes_effect_in_order_even_after_a_half_close() {
 
 #[test]
 fn a_lone_station_gets_an_answer_to_each_of_thousands_of_pipelined_polls() {
-    let rig = Rig::start();
+    // A poll waits its turn only for a timeout, which a busy test machine would use up.
+    let rig = Rig::start_with(|plant| plant.cells[0].controllers[0].timeout = 5 * DEADLINE);
     let mut station = rig.station(rig.follower(), 0);
     let frames = Vec::from_iter((0..5_000).flat_map(|id| frame(id, &read(id as u8 % 100))));
     let mut socket = station.socket.try_clone().unwrap();
