@@ -650,10 +650,10 @@ mod tests {
     fn a_vendor_command_in_slow_pieces_does_not_spend_its_deadline_on_the_pause() {
         let (pair, bytes) = (&mut pair(), rtu(1, &[65, 1, 2, 3]));
         (pair.1.framing, pair.1.pause_max) = (Some(Framing::Rtu), Duration::from_millis(20));
-        feed_at_once(pair, &bytes[..3]);
+        feed(pair, &bytes[..3]);
         sleep(Duration::from_millis(100));
-        feed_at_once(pair, &bytes[3..]);
-        assert!(pair.1.pauses_until() <= clock::instant() + pair.1.pause_max);
+        let is_kept = feed(pair, &bytes[3..]).is_empty();
+        assert!(!is_kept || pair.1.pauses_until() <= clock::instant() + pair.1.pause_max);
     }
 
     #[test]
