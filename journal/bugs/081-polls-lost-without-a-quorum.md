@@ -29,3 +29,5 @@ The room for polls is no longer one fixed number. It grows with the logarithm of
 
 ## Attempts
 Our first rule spared a poll for good once a write had passed it in vain. If that poll waited for a write of unknown fate, it would have cost its station a second of writes.
+
+On the last code, the script with two slow disks lost 1.4 and 1.7% of its polls in two runs on a busy machine, against its limit of 1%. So that part is still open.

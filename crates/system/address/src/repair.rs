@@ -63,7 +63,7 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
     };
     let described = describe();
     if described.is_err() {
-        set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
+        end_repair(&socket)?;
     }
     Ok((parked, described?))
 }
@@ -108,7 +108,7 @@ pub fn adopt(address: SocketAddr, connection: &IdleConnection) -> io::Result<Soc
         set(&socket, TCP_TIMESTAMP, &[timestamp.wrapping_add(TIMESTAMP_LEAD_MS)])?;
     }
     set(&socket, TCP_REPAIR_WINDOW, &windows)?;
-    set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
+    end_repair(&socket)?;
     Ok(socket)
 }
 
@@ -121,7 +121,7 @@ pub fn probe_with_data(socket: impl AsFd) -> io::Result<()> {
     };
     silence(&socket)?;
     let next = sequences(&socket);
-    set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
+    end_repair(&socket)?;
     tickle::repeat_byte(from, to, next?)
 }
 
@@ -137,9 +137,16 @@ fn sequences(socket: impl AsFd) -> io::Result<[u32; 2]> {
 impl Drop for Parked {
     fn drop(&mut self) {
         if has_input(&self.0) {
-            _ = set(&self.0, TCP_REPAIR, &[REPAIR_OFF]);
+            _ = end_repair(&self.0);
         }
     }
+}
+
+/// The kernel also clears `SO_REUSEADDR`. If the node were killed, the connection would then keep
+/// its next process from the port for a minute.
+fn end_repair(socket: impl AsFd) -> io::Result<()> {
+    set(&socket, TCP_REPAIR, &[REPAIR_OFF])?;
+    SockRef::from(&socket).set_reuse_address(true)
 }
 
 fn has_input(socket: impl AsFd) -> bool {

@@ -331,6 +331,20 @@ fn a_dead_node_answers_no_arp_after_its_loopback_has_been_down() {
     assert!(!station.sh("ip neigh").contains("lladdr"));
 }
 
+/// A killed node's connections linger, and would keep its next process from the port.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_connection_that_was_probed_leaves_its_port_free() {
+    let (node, station) = Host::pair();
+    let listen = || node.run(|| TcpListener::bind("10.0.0.1:502"));
+    let listener = listen().unwrap();
+    let _station = station.run(|| connect([10, 0, 0, 1].into())).unwrap();
+    let (accepted, _) = listener.accept().unwrap();
+    node.run(|| qgate_address::probe_with_data(&accepted)).unwrap();
+    drop((listener, accepted));
+    listen().unwrap();
+}
+
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn each_obstacle_is_named() {

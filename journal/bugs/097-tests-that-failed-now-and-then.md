@@ -1,0 +1,29 @@
+# 97: tests that failed now and then
+
+## Found by
+A model that read the notes and the journal of commit 49e09ef.
+
+## How it showed
+A script showed a denied host adding 1.5 GB a day to a node, where the promise is 500 MB. The test of a lone station's
+long pipeline failed under load. Three other tests had each failed once.
+
+## Cause
+- The script measures the history's files over 20 s. Each sync pads a cell's `tail` to a whole sector, and that padding
+  was 83% of the growth in one measured minute. The rest came to about 90 MB a day.
+- The pipeline's polls used up their timeout in the queue when cores were short.
+- The others were not traced.
+
+## Fix
+The pipeline's test now has a long timeout, and still demands every answer.
+The script still fails. By the code, a tail is rewritten once 512 KiB of it is superseded, which bounds the padding to
+22 MB for 42 cells. A run of 48 minutes grew by 0.85 GB a day throughout, and ended before any tail had been rewritten,
+so that bound has not been seen.
+
+## Test
+None for the denied host. The unit test of its budget counts records, and not padding.
+
+## Cost
+None.
+
+## Attempts
+I expected the first rewrite within 25 minutes, and then within 48. The next run should last two hours.
