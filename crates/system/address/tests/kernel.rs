@@ -342,7 +342,8 @@ fn a_connection_that_was_probed_leaves_its_port_free() {
     let (accepted, _) = listener.accept().unwrap();
     node.run(|| qgate_address::probe_with_data(&accepted)).unwrap();
     drop((listener, accepted));
-    listen().unwrap();
+    // Another test's child may share the listener between its fork and its exec.
+    eventually(|| listen().is_ok());
 }
 
 #[test]
