@@ -1,25 +1,26 @@
 # 196: A reload fails after another cell has moved
 
 ## Found by
-A model that had written none of the product, as it tried the fixes for operators. The cause is its reading of the code,
-and no second reader has checked it.
+A model that had written none of the product, as it tried the fixes for operators.
 
 ## How it showed
 After a cell moved, `qgate init --check` failed on a node that had no part in it. The unit runs that before a reload.
-This is a regression.
+This was a regression.
 
 ## Cause
-`Change::checked` learns the placement of every cell from the running nodes, even with `--check`, and compares it with
-the older plant file of this node.
+`init --check` took in the running nodes' rosters, and judged the older plant file of this node by them. A device that
+had passed to another cell would have done the same, and so would two silent nodes if the key folder had no roster.
 
 ## Fix
-Open. A check should judge only the cells of its own node. Handing the new bundles to every node avoids it.
+A check passes if the key folder's own roster accepts the file. It asks the nodes only if that roster objects, or if the
+file passes a device on. The node judges its own cells as it reloads, by all that it knows.
 
 ## Test
-None yet.
+`files_from_before_a_move_still_pass_the_check_of_a_reload`, in `crates/qgate/tests/node/moves.rs`. It was seen to fail
+without the fix, and to pass with it.
 
 ## Cost
-None, since the code is unchanged.
+Only `init` itself notices that a key folder is an old copy. A reload no longer waits 1.5 s for a silent node.
 
 ## Attempts
-None was made.
+Judging only the cells of one node would need the node's name, which the released unit doesn't pass.

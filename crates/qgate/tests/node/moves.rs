@@ -425,3 +425,24 @@ fn no_node_leaves_while_one_that_stays_cannot_flush() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("takes no write"), "{output:?}");
     site.rig.station(0, 0).set(2);
 }
+
+#[test]
+fn files_from_before_a_move_still_pass_the_check_of_a_reload() {
+    let site = Site::start(1);
+    let (file, keys) = (site.rig.plant_file(), &site.rig.plant.keys);
+    let first_roster = std::fs::read(keys.join("roster")).unwrap();
+    assert_succeeds(site.move_cell());
+
+    // A node that had no part in the move has kept its bundle.
+    let mut first = site.rig.plant.clone();
+    first.nodes.pop();
+    first.cells[0].nodes[0].clone_from(&first.nodes[0].name);
+    std::fs::write(file, first.to_toml()).unwrap();
+    let check = || site.qgate("init").arg("--check").output().unwrap();
+    assert!(!check().status.success(), "the folder's own roster contradicts the file");
+    std::fs::write(keys.join("roster"), first_roster).unwrap();
+    assert_succeeds(check());
+    assert!(!site.qgate("init").output().unwrap().status.success());
+    std::fs::remove_file(keys.join("roster")).unwrap();
+    assert_succeeds(check());
+}

@@ -33,14 +33,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     warn_about(&plant);
     check_tags(&plant)?;
-    let change = Change::checked(&plant, &args.forget)?;
+    let is_settled = args.check && agrees_with_roster(&plant)?;
+    let change = (!is_settled).then(|| Change::checked(&plant, &args.forget)).transpose()?;
     let written = match (args.check, args.no_node_keys) {
         (true, _) => Vec::new(),
         (false, true) => keys::init_shared(&plant)?,
         (false, false) => keys::init(&plant)?,
     };
-    let roster_changed =
-        !args.check && Roster::update(&plant, |roster| change.make(roster).map(drop))?;
+    let roster_changed = match change.filter(|_| !args.check) {
+        Some(change) => Roster::update(&plant, |roster| change.make(roster).map(drop))?,
+        None => false,
+    };
     let keyed = if args.no_node_keys { with_keyed_nodes(&plant) } else { plant.clone() };
     PublicKeys::load(&keyed)?;
     AccessKeys::load(&plant)?;
@@ -82,6 +85,21 @@ fn check_tags(plant: &Plant) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Whether the key folder's roster accepts the file without any node's word. Such files are sound
+/// even if they are older than what the nodes know, as a node's are after other cells have changed.
+fn agrees_with_roster(plant: &Plant) -> anyhow::Result<bool> {
+    let admitted = Roster::load(&plant.keys)?.unwrap_or_default().admit(&mut plant.clone(), None);
+    let Some(admitted) = admitted.ok().filter(|it| it.passed_on.is_empty()) else {
+        return Ok(false);
+    };
+    warn_of_moves(&admitted);
+    Ok(true)
+}
+
+fn warn_of_moves(admitted: &Admitted) {
+    admitted.moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
+}
+
 /// What the command does to the key folder's roster.
 struct Change<'a> {
     plant: &'a Plant,
@@ -102,8 +120,8 @@ impl<'a> Change<'a> {
         if is_risky(change.make(&mut stored.clone())?) {
             change.survey = Survey::patient(plant);
         }
-        let Admitted { moves, passed_on } = change.make(&mut stored.clone())?;
-        moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
+        let admitted = change.make(&mut stored.clone())?;
+        warn_of_moves(&admitted);
         let survey = &change.survey;
         survey.teach(&mut stored);
         survey.require_unguarded(plant)?;
@@ -115,7 +133,7 @@ impl<'a> Change<'a> {
             }
             survey.require_quorum(plant, &stored, cell, &placement.nodes)?;
         }
-        for device in passed_on.iter().filter(|device| !forgotten.contains(&device.cell)) {
+        for device in admitted.passed_on.iter().filter(|device| !forgotten.contains(&device.cell)) {
             survey.require_answers(plant, &stored, device)?;
         }
         Ok(change)
