@@ -161,6 +161,8 @@ impl Replica {
         self.place_lead(host);
         let is_stuck = self.is_stuck(host);
         self.gate.choose_route(host, &self.consensus, is_stuck);
+        let Gate { egress, addresses, .. } = &mut self.gate;
+        addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
         self.announce(host);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);

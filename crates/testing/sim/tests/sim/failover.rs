@@ -296,11 +296,20 @@ fn leader_that_wakes_as_its_lease_lapses_overtakes_no_write() {
     for step in 0..80 {
         let pause = ms(38) + us(100 * step);
         assert_eq!(pause_with_a_leased_write(on_loopback(), step, pause)[1], 1);
-        // On a network the next write may be held, and the run's checkers judge the order.
-        for source_addresses in [false, true] {
-            let settings = Settings { source_addresses, ..Settings::default() };
-            pause_with_a_leased_write(settings, step, pause);
-        }
+        let addressed = Settings { source_addresses: true, ..Settings::default() };
+        assert_eq!(pause_with_a_leased_write(addressed, step, pause)[1], 1, "after {pause:?}");
+        // Without the address, only the old leader's word can end the hold in time.
+        let [_, second] = pause_with_a_leased_write(Settings::default(), step, pause);
+        assert!(second == 1 || pause > ms(43), "after {pause:?}");
+    }
+}
+
+#[test]
+fn leader_that_wakes_without_its_source_address_costs_no_later_write() {
+    for step in 0..40 {
+        let (addressed, pause) =
+            (Settings { source_addresses: true, ..Settings::default() }, ms(19) + us(500 * step));
+        assert_eq!(pause_with_a_leased_write(addressed, 2 * step, pause)[1], 1, "after {pause:?}");
     }
 }
 

@@ -9,13 +9,13 @@ mod source;
 
 use std::net::{IpAddr, SocketAddr};
 
-use qgate_chain::Record;
-use qgate_consensus::{CellKey, Consensus, Link, PEERS, PeerId, PeerIndex};
+use qgate_chain::{DropReason, Record};
+use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerId, PeerIndex};
 
 use self::floating::Departure;
 use self::floating::Floating;
 pub(super) use self::source::Source;
-use super::egress::Controllers;
+use super::egress::{Controllers, Egress};
 use super::ingress::Ingress;
 use crate::address::{AddressConfig, AddressStatus, Claim, IdleConnection, Standing, WriteSource};
 use crate::host::Host;
@@ -170,6 +170,24 @@ impl Addresses {
                         .max(lost_lead_at)
                         .is_some_and(|at| floating.has_been_held_since(at));
                 floating.advance(peers, route, departure, is_cut_off);
+            }
+        }
+    }
+
+    /// Gives up the writes that need the source address once that is a successor's. One that was
+    /// sent now would go unanswered, and hold its controller until it had expired.
+    pub(crate) fn drop_stranded_writes(
+        &self,
+        host: &mut Host,
+        consensus: &Consensus,
+        egress: &mut Egress,
+        handed_over_at: Instant,
+    ) {
+        if self.source.is_with_successor(consensus, handed_over_at) {
+            for slot in egress.controllers.slots() {
+                if self.write_source(consensus, &egress.controllers, slot) != WriteSource::Own {
+                    egress.drop_queued_writes(host, consensus, slot, DropReason::LeaderLost);
+                }
             }
         }
     }

@@ -32,6 +32,8 @@ pub(in crate::gate) struct Source {
     /// Until then, a leader that is about to hold the address makes no connection without it.
     taking_until: Option<Instant>,
     leads_since: Option<Instant>,
+    /// The same for its latest lead, even if that is over.
+    led_from: Instant,
     /// What the lines were last told to go by.
     told: (Option<u64>, Standing, Claim, bool),
     /// Since when this leader has heard another node claim the address with a later epoch.
@@ -68,6 +70,14 @@ impl Source {
         self.standing.tenure == Tenure::Outranked
     }
 
+    /// Whether this node claims the address for a term that is over, and nobody waits for it to let
+    /// go. Only a successor that it has named does, since any other took it for lost.
+    pub(super) fn is_with_successor(&self, consensus: &Consensus, handed_over_at: Instant) -> bool {
+        matches!(self.claim, Claim::Holder { epoch } if epoch < consensus.term())
+            && !consensus.is_leader()
+            && (self.is_outranked() || handed_over_at < self.led_from)
+    }
+
     /// On the leader, the record that starts or ends the use of an address.
     pub(super) fn decide(&self, consensus: &Consensus) -> Option<Assignment> {
         let (address, holder) = match in_use(consensus.tip()?) {
@@ -94,6 +104,7 @@ impl Source {
         let is_in_use =
             self.address.is_some() && [tip, committed.map(|it| it.address)].contains(&self.address);
         self.leads_since = consensus.is_leader().then(|| self.leads_since.unwrap_or(now));
+        self.led_from = self.leads_since.unwrap_or(self.led_from);
         // An old leader that is still there gets to finish its writes first. If it has been cut from
         // a controller, those that don't finish at once never will. And the address serves the whole
         // cell, so one controller's long deadline must not use up another's.

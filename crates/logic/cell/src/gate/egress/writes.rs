@@ -160,7 +160,7 @@ impl Egress {
     pub(crate) fn drop_unreachable_writes(&mut self, host: &mut Host, consensus: &Consensus) {
         for slot in self.controllers.slots() {
             if self.controllers[slot].reach.is_down() {
-                self.drop_queued_writes(host, consensus, slot);
+                self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
             }
         }
     }
@@ -174,7 +174,7 @@ impl Egress {
     ) {
         let strangers = self.controllers.configure(configs, consensus.log().len());
         for &slot in &strangers {
-            self.drop_queued_writes(host, consensus, slot);
+            self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
             while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
                 self.reply_to_poll(host, asker, None);
             }
@@ -184,20 +184,22 @@ impl Egress {
         }
     }
 
-    fn drop_queued_writes(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
+    pub(in crate::gate) fn drop_queued_writes(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+        reason: DropReason,
+    ) {
         while let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER) {
-            let outcome = Outcome::Dropped(DropReason::ControllerDown);
-            self.settle(host, consensus, it.write, it.requester, outcome);
+            self.settle(host, consensus, it.write, it.requester, Outcome::Dropped(reason));
         }
     }
 
     /// Drops every queued write, since this node won't stay to send them.
     pub(crate) fn give_up(&mut self, host: &mut Host, consensus: &Consensus) {
         for slot in self.controllers.slots() {
-            while let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER) {
-                let outcome = Outcome::Dropped(DropReason::LeaderLost);
-                self.settle(host, consensus, it.write, it.requester, outcome);
-            }
+            self.drop_queued_writes(host, consensus, slot, DropReason::LeaderLost);
         }
     }
 

@@ -142,6 +142,19 @@ fn a_write_waits_a_tenth_of_its_deadline_for_polls_of_other_registers() {
 }
 
 #[test]
+fn no_write_passes_a_poll_of_its_own_registers_when_that_tenth_is_over() {
+    let mut rig = Rig::with(&[OTHER_BLOCK, BLOCK, WRITE, [6, 0, 99, 0, 1]]);
+    assert_eq!(rig.released(), [1, 2]);
+    for at in [5, 6, 26] {
+        rig.now = Instant(0) + at * MS;
+        rig.order.sweep(rig.now);
+        assert_eq!(rig.released(), [0; 0], "at {at} ms");
+    }
+    assert!(rig.end_poll(2, None));
+    assert_eq!(rig.released(), [3, 4]);
+}
+
+#[test]
 fn a_write_short_of_time_gives_up_the_polls_of_its_registers_and_their_answers() {
     let mut rig = Rig::with(&[BLOCK, OTHER_BLOCK, WRITE]);
     assert_eq!(rig.released(), [1, 2]);
