@@ -14,23 +14,28 @@ use crate::log_file::LogFile;
 /// The size of a log file. One grows past it only when no spare is ready.
 pub(crate) const FILE_BYTES: u64 = 4 << 20;
 
-const SPARES_MIN: u64 = 2;
+/// All but the last are ready for the flush thread.
+const SPARES_MIN: u64 = 3;
 /// More than a round of the sealer frees, since filling a new file wears the disk as much as using it.
 const SPARES_MAX: u64 = 24;
 /// Zeros are flushed in pieces this small, so that no flush of the log queues behind many.
 const FILL_BYTES: usize = 256 << 10;
 
 /// Prepares files in the order of their numbers, for the flush thread to take.
+///
+/// It gets each only once the next exists, so the file after the last batch is never missing
+/// unless it has been lost.
 pub(crate) struct FilePool {
     folder: DataFolder,
     next: u64,
+    newest: Option<LogFile>,
     ready: Sender<LogFile>,
 }
 
 impl FilePool {
     pub(crate) fn new(folder: DataFolder, first: u64) -> (Self, Receiver<LogFile>) {
         let (ready, files) = channel();
-        (Self { folder, next: first, ready }, files)
+        (Self { folder, next: first, newest: None, ready }, files)
     }
 
     /// Reuses or removes the files before `first_needed`, while `current` is being written.
@@ -53,7 +58,7 @@ impl FilePool {
         if !renamed.is_empty() {
             folder::sync(&self.folder.log())?;
         }
-        renamed.try_for_each(|_| self.offer_next())
+        renamed.try_for_each(|_| self.add_next())
     }
 
     /// Makes new files until enough follow `current`.
@@ -72,7 +77,7 @@ impl FilePool {
                 file.append(FILL_BYTES, &mut scratch, zeros).context("fill", &path)?;
             }
             folder::sync_parent(&path)?;
-            self.offer_next()?;
+            self.add_next()?;
         }
         Ok(())
     }
@@ -85,12 +90,12 @@ impl FilePool {
         })
     }
 
-    fn offer_next(&mut self) -> Result<(), Error> {
+    fn add_next(&mut self) -> Result<(), Error> {
         let path = self.folder.file(self.next);
         let file = LogFile::open(&path).context("open", &path)?;
         self.next += 1;
         // With the flush thread gone, the file is just one that was never needed.
-        let _ = self.ready.send(file);
+        let _ = self.newest.replace(file).map(|previous| self.ready.send(previous));
         Ok(())
     }
 }

@@ -111,6 +111,13 @@ impl DataFolder {
             let path = self.file(number);
             if_present(fs::metadata(&path)).map(|it| it.map(|it| it.len())).context("read", &path)
         };
+        if state.has_files {
+            for number in [file, file + 1] {
+                if size(number)?.is_none_or(|size| size < FILE_BYTES) {
+                    return Ok(Some(LogDamage::File(number)));
+                }
+            }
+        }
         let least = if state.alignment == Alignment::Sector { FILE_BYTES } else { offset };
         if offset > 0 && size(file)?.is_none_or(|size| size < least) {
             return Ok(Some(LogDamage::File(file)));

@@ -23,6 +23,7 @@ mod live_tail;
 mod log_file;
 mod memo;
 mod notice;
+mod old_losses;
 mod parallel;
 mod schedule;
 mod sealer;

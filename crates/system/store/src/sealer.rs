@@ -189,7 +189,7 @@ impl Sealer {
     /// Leaves a folder that holds each record once, and no batch that could pass for a torn one.
     fn finish(self) -> Result<(), Error> {
         let mut checkpoint = self.seal_all(THREADS_MAX)?;
-        checkpoint.position = checkpoint.position.next_file();
+        (checkpoint.position, checkpoint.has_files) = (checkpoint.position.next_file(), false);
         folder::replace(&self.shared.folder.checkpoint(), &checkpoint.encode())?;
         self.spares.remove_all()
     }
@@ -206,15 +206,14 @@ impl Sealer {
         let covered = self.backlog();
         let flushed = self.shared.flushed();
         let (mut others, mut due) = (self.shared.cells.lock().clone(), Vec::new());
-        let Checkpoint { owner, position, cells, alignment } = &flushed.state;
+        let state = &flushed.state;
         let keep = |(&cell, log): (&CellId, &CellLog)| {
             let is_due = log.records.size() >= cell_bytes_min && others.contains_key(&cell);
             due.extend(is_due.then(|| others.remove(&cell)).flatten());
             (cell, if is_due { log.without_committed() } else { log.clone() })
         };
-        let cells = cells.iter().map(keep).collect();
-        let checkpoint =
-            Checkpoint { owner: owner.clone(), position: *position, cells, alignment: *alignment };
+        let cells = state.cells.iter().map(keep).collect();
+        let checkpoint = Checkpoint { owner: state.owner.clone(), cells, ..*state };
         drop(flushed);
 
         // A service may have taken one of these cells' records, and be sealing them still.

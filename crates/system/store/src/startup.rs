@@ -17,6 +17,8 @@ pub(crate) struct Start {
     pub(crate) boot: u64,
     /// What was wrong with the log, for the chains.
     pub(crate) report: Option<String>,
+    /// An earlier release was the last to use the folder.
+    pub(crate) is_upgrade: bool,
 }
 
 pub(crate) fn start(
@@ -66,12 +68,14 @@ pub(crate) fn start(
         memo.expect(next);
     }
     (state.owner, state.position, state.alignment) = (owner, next, Alignment::Sector);
+    let is_upgrade = state.is_older;
+    (state.has_files, state.is_older) = (false, false);
     folder::replace(&folder.checkpoint(), &state.encode())?;
     let boot = vouched.unwrap_or_else(random);
     place.begin(boot, next);
     let members = state.cells.iter().filter(|(_, log)| log.ballot.has_recovered_in(boot));
     members.for_each(|(&cell, _)| place.promise(cell));
-    Ok(Start { state, memo: place, boot, report })
+    Ok(Start { state, memo: place, boot, report, is_upgrade })
 }
 
 /// Never zero, which the memo takes for no number.

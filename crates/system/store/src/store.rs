@@ -14,10 +14,11 @@ use crate::error::{Context, Error};
 use crate::file_pool::FilePool;
 use crate::flushed_log::FlushedLog;
 use crate::flusher::Flusher;
-use crate::folder::DataFolder;
+use crate::folder::{self, DataFolder};
 use crate::format::Owner;
 use crate::live_tail::{LiveTail, TailCopier};
 use crate::memo::MemoNotes;
+use crate::old_losses;
 use crate::parallel;
 use crate::sealer::{self, Sealer};
 use crate::shared::Shared;
@@ -56,6 +57,8 @@ struct Inner {
     boot: u64,
     /// What start-up found wrong with the log.
     report: Option<String>,
+    /// An earlier release was the last to use the folder.
+    is_upgrade: bool,
     notes: Mutex<MemoNotes>,
     /// Histories that are open but not restored yet, each with what was wrong with it.
     prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
@@ -76,15 +79,17 @@ impl Store {
                 std::env::var_os(MEMO_DIR_VARIABLE).filter(|dir| !dir.is_empty()).map(Into::into)
             })
             .unwrap_or_else(|| MEMO_DIR_DEFAULT.into());
-        let Start { state, memo, boot, report } =
+        let Start { mut state, memo, boot, report, is_upgrade } =
             startup::start(&folder, Owner { plant, node }, memo_dir, writers)?;
 
         let position = state.position;
         let (mut spares, files) = FilePool::new(folder.clone(), position.file);
         spares.recycle(position.file, position.file)?;
-        // The sealer makes the spare files.
-        spares.fill_up_to(position.file)?;
+        // The sealer makes the other spare files.
+        spares.fill_up_to(position.file + 1)?;
         let file = files.recv().expect("the first file is ready");
+        state.has_files = true;
+        folder::replace(&folder.checkpoint(), &state.encode())?;
 
         let notes = Mutex::new(memo.current().notes());
         let (flushed, flushes) = channel();
@@ -109,6 +114,7 @@ impl Store {
             shared,
             boot,
             report,
+            is_upgrade,
             notes,
             prepared: Mutex::default(),
             tails: TailCopier::start(),
@@ -166,6 +172,9 @@ impl Store {
                 (Arc::new(stored), damage)
             }
         };
+        if self.0.is_upgrade {
+            old_losses::retire_heads(shared, &stored)?;
+        }
         let mut restored = stored.restore(shared)?;
         let notes = notes.unwrap_or_default();
         (restored.notes, restored.noted_era) = (notes.writes, notes.era);

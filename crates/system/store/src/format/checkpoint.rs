@@ -35,6 +35,13 @@ pub struct Checkpoint {
     /// That of the batches that follow. The file's format version stands for it.
     #[serde(skip)]
     pub alignment: Alignment,
+    /// The file of `position` and the next were made before this was written, and from then on each
+    /// file has its successor before its first batch. Unset until then, and once the log is closed.
+    #[serde(skip)]
+    pub has_files: bool,
+    /// It was read from a file of an earlier format.
+    #[serde(skip)]
+    pub is_older: bool,
 }
 
 /// The node that a data folder belongs to.
@@ -89,8 +96,8 @@ impl Checkpoint {
         );
         let head = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
         let kept = Vec::from_iter(self.cells.values().map(|log| &log.kept));
-        let mut bytes =
-            postcard::to_extend(&(self, kept), head).expect("a vector takes any checkpoint");
+        let mut bytes = postcard::to_extend(&(self, kept), head).expect("a vector takes anything");
+        bytes.push(self.has_files.into());
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -111,10 +118,12 @@ impl Checkpoint {
         let (mut state, rest): (Self, _) =
             postcard::take_from_bytes(fields).map_err(|_| CheckpointError::Damaged)?;
         if version > 3 {
-            let kept: Vec<_> = postcard::from_bytes(rest).map_err(|_| CheckpointError::Damaged)?;
+            let (kept, rest): (Vec<_>, _) =
+                postcard::take_from_bytes(rest).map_err(|_| CheckpointError::Damaged)?;
+            state.has_files = rest == [1];
             state.cells.values_mut().zip(kept).for_each(|(log, kept)| log.kept = kept);
         }
-        Ok(Self { alignment, ..state })
+        Ok(Self { alignment, is_older: version < FORMAT_VERSION, ..state })
     }
 
     /// Applies all the batches that follow the checkpoint in `files`, which are keyed by number.

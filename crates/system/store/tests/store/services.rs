@@ -5,10 +5,11 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
 use qgate_cell::{Ballot, CellId, Journal};
+use qgate_chain::{Origin, Record, Topic, WallTime};
 use qgate_history::{FileName, Folder, History, SignedHead};
 use qgate_store::Error;
 
-use crate::rig::{Machine, chain, copy_dir, eventually, flip};
+use crate::rig::{Machine, chain, copy_dir, eventually, flip, link};
 use crate::trio::{CELL, Member, Switch, sign, spoil};
 
 #[test]
@@ -105,6 +106,42 @@ fn heads_beyond_the_log_prove_a_loss_and_are_retired_once_a_ballot_has_recorded_
     a.node.flush();
     eventually(|| a.signed() == [20, 0, 0]);
     assert!(a.path().join("damaged/tail.1").exists());
+}
+
+#[test]
+fn heads_of_a_loss_that_an_earlier_release_accepted_prove_no_new_one() {
+    let lost = chain(CELL, 30, 1);
+    for (topic, version, is_sealed, is_damaged) in [
+        (Topic::LossAccepted, 3u16, true, false),
+        (Topic::LossAccepted, 3, false, false),
+        (Topic::LossAccepted, 4, true, true),
+        (Topic::Operator, 3, true, true),
+    ] {
+        let origin = Origin { incarnation: 1, sequence: 1 };
+        let note = Record::Note { origin, time: WallTime(1), topic, node: "a", text: "" };
+        let kept = lost[..20].iter().map(|record| record.1.to_vec());
+        let machine = Machine::new("a");
+        let mut node = machine.start();
+        node.restore(CELL);
+        node.commit(CELL, &link(kept.chain([note.to_body()])), 0);
+        if is_sealed {
+            node.store.close().unwrap();
+        }
+        drop(node);
+        let (mut history, _) = History::open(&machine.data().join("history").join(CELL)).unwrap();
+        history.add_heads(&[sign("b", 30, lost[29].0)]).and_then(|()| history.sync()).unwrap();
+        let path = machine.data().join("log/checkpoint");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[8..10].copy_from_slice(&version.to_le_bytes());
+        let (covered, sum) = bytes.split_last_chunk_mut().unwrap();
+        *sum = crc32fast::hash(covered).to_le_bytes();
+        fs::write(path, bytes).unwrap();
+
+        for start in ["first", "second"] {
+            let damaged = machine.start().restore(CELL).damaged;
+            assert_eq!(damaged, is_damaged, "{start} start on format {version} with {topic:?}");
+        }
+    }
 }
 
 #[test]

@@ -203,6 +203,22 @@ fn a_log_file_that_is_gone_or_cut_short_is_damage() {
 }
 
 #[test]
+fn a_log_that_has_lost_its_newest_files_is_damage_however_many_are_left() {
+    for (left, is_cut) in [(0, false), (1, false), (0, true), (1, true)] {
+        let (machine, _) = killed_with(&chain("c", 10, 1));
+        machine.reboot();
+        let mut files = files_in(&machine.data().join("log"));
+        files.retain(|path| path.extension().is_some_and(|it| it == "wal"));
+        for file in &files[left..] {
+            if is_cut { fs::write(file, "") } else { fs::remove_file(file) }.unwrap();
+        }
+        let mut node = machine.start();
+        assert!(node.restore("c").damaged, "{left} files are whole");
+        node.wait_for_note("is missing or cut short");
+    }
+}
+
+#[test]
 fn damage_is_kept_as_evidence_and_remembered_until_a_ballot() {
     let chain = chain("c", 10, 1);
     let (machine, boot) = killed_with(&chain);
