@@ -93,6 +93,13 @@ pub struct Salvaged {
     pub has_holes: bool,
 }
 
+impl Salvaged {
+    /// Its contents, unless some are missing.
+    pub fn whole(self) -> Option<Vec<u8>> {
+        (!self.has_holes).then_some(self.bytes)
+    }
+}
+
 /// Reads a whole file. A bad sector is damage to be repaired, and no reason to give up the rest.
 pub fn salvage(path: &Path) -> io::Result<Salvaged> {
     match fs::read(path) {

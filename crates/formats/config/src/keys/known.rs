@@ -5,7 +5,7 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 
-use qgate_durable::{self as durable, if_present};
+use qgate_durable::{self as durable, Salvaged, if_present};
 use serde::{Deserialize, Serialize};
 
 use super::{AccessKeys, KeyError, PUBLIC, PublicKey, PublicKeys};
@@ -49,9 +49,12 @@ impl KnownKeys {
 
     fn load(data: &Path) -> Result<Option<Self>, KeyError> {
         let path = data.join(FILE);
-        let bytes = if_present(fs::read(&path)).map_err(KeyError::io(&path))?;
-        let parse = |bytes: Vec<u8>| toml::from_slice(&bytes).or(Err(KeyError::Forgotten(path)));
-        bytes.map(parse).transpose()
+        let file = if_present(durable::salvage(&path)).map_err(KeyError::io(&path))?;
+        let parse = |file: Salvaged| {
+            let known = file.whole().and_then(|bytes| toml::from_slice(&bytes).ok());
+            known.ok_or(KeyError::Forgotten(path))
+        };
+        file.map(parse).transpose()
     }
 
     fn admit_nodes(&mut self, keys: &PublicKeys) -> Result<(), KeyError> {

@@ -114,12 +114,13 @@ impl Roster {
     /// Reads the roster in a key folder or a data folder. Older releases wrote none.
     pub fn load(folder: &Path) -> Result<Option<Self>, KeyError> {
         let path = folder.join(FILE);
-        let bytes = if_present(fs::read(&path)).map_err(KeyError::io(&path))?;
-        let parse = |bytes: Vec<u8>| {
-            let roster = toml::from_str::<Self>(&crate::text::decode(&bytes)).ok();
+        let file = if_present(durable::salvage(&path)).map_err(KeyError::io(&path))?;
+        let parse = |file: durable::Salvaged| {
+            let text = file.whole().map(|bytes| crate::text::decode(&bytes));
+            let roster = text.and_then(|text| toml::from_str::<Self>(&text).ok());
             roster.filter(|roster| roster.format == FORMAT).ok_or(KeyError::Damaged(path))
         };
-        bytes.map(parse).transpose()
+        file.map(parse).transpose()
     }
 
     /// What the key folder and `node`'s data folder know together.

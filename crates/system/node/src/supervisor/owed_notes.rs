@@ -34,9 +34,9 @@ struct Owed {
 impl OwedNotes {
     /// A line that is damaged is passed over.
     pub(super) fn load(data: &Path) -> io::Result<Self> {
-        let bytes = durable::if_present(fs::read(data.join(FILE)))?.unwrap_or_default();
+        let file = durable::if_present(durable::salvage(&data.join(FILE)))?.unwrap_or_default();
         let mut notes = Self::default();
-        for line in String::from_utf8_lossy(&bytes).lines() {
+        for line in String::from_utf8_lossy(&file.bytes).lines().filter(|it| !it.contains('\0')) {
             if let [cell, from, text] = Vec::from_iter(line.splitn(3, ' '))[..]
                 && let Ok(from) = from.parse()
             {

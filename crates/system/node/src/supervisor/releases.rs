@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use qgate_admin::{BackendError, ReleaseOrder};
 use qgate_audit::log::Utc;
@@ -41,7 +41,13 @@ pub(crate) struct Releases {
 impl Releases {
     pub(crate) fn load(data: &Path) -> io::Result<Self> {
         let path = data.join(FILE);
-        let text = durable::if_present(fs::read_to_string(&path))?.unwrap_or_default();
+        let damaged = || {
+            let cure = "delete it, and run `qgate release` again for each released cell";
+            io::Error::other(format!("{} is damaged; {cure}", path.display()))
+        };
+        let file = durable::if_present(durable::salvage(&path))?.unwrap_or_default();
+        let text = file.whole().and_then(|bytes| String::from_utf8(bytes).ok());
+        let text = text.ok_or_else(damaged)?;
         let entry = |line: &str| {
             let (micros, cell) = line.split_once(' ')?;
             Some((cell.to_owned(), WallTime(micros.parse().ok()?)))
@@ -49,10 +55,7 @@ impl Releases {
         let dormant = text.lines().filter_map(|line| line.strip_prefix(DORMANT));
         let dormant = dormant.map(String::from).collect();
         let entries = text.lines().filter(|line| !line.starts_with(DORMANT));
-        let since = entries.map(entry).collect::<Option<_>>().ok_or_else(|| {
-            let cure = "delete it, and run `qgate release` again for each released cell";
-            io::Error::other(format!("{} is damaged; {cure}", path.display()))
-        })?;
+        let since = entries.map(entry).collect::<Option<_>>().ok_or_else(damaged)?;
         Ok(Self { path, since, dormant, reminded_at: None })
     }
 
