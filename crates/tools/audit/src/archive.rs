@@ -24,6 +24,7 @@ use crate::chain::Chain;
 use crate::error::{Error, at};
 use crate::location::Location;
 use crate::log::Utc;
+use crate::mounts;
 use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
 
@@ -111,6 +112,10 @@ impl<'a> Archiver<'a> {
             if path.ancestors().any(source::is_node_folder) {
                 return Err(Error::Refused(format!("{archive} is inside a node's data folder")));
             }
+            if let Some(point) = mounts::find_unmounted(&path).map_err(at(archive))? {
+                let point = point.display();
+                return Err(Error::Refused(format!("{point} is in /etc/fstab but isn't mounted")));
+            }
             let place = Hash::ZERO.link(path.as_os_str().as_encoded_bytes()).tag();
             used_mark = Some(data.join(format!("archived-to-{place:016x}")));
         }
@@ -186,13 +191,14 @@ impl<'a> Archiver<'a> {
                 Some(before) => latest.filter(|t| t.0 >= before.as_microsecond()).map(Kept::Recent),
             });
             let absent = !present.contains(&FileName::Segment(first));
-            if !absent && kept.is_some() {
+            let has_heads = present.contains(&FileName::Heads(first));
+            if !absent && has_heads && kept.is_some() {
                 continue;
             }
             if signers.prove(&chain, end)?.first().is_none_or(|shorter| shorter.len < end) {
                 break;
             }
-            if !present.contains(&FileName::Heads(first)) {
+            if !has_heads {
                 copy_heads(&chain, &*storage, first)?;
             }
             if absent {

@@ -17,6 +17,7 @@ mod http;
 mod jsonl;
 mod location;
 pub mod log;
+mod mounts;
 mod s3;
 pub mod search;
 mod serve;
