@@ -25,4 +25,9 @@ One more listing and one block for each cell in each run. After a loss, a cell i
 
 ## Attempts
 Refusing an archive on the node's own file system would catch a bare mount point on the first run too, but the manual allows such an archive.
-So a node's very first run, with `--keep-days` and the share not mounted, still copies there. The next run on the share reports the gap, unless a peer has filled it.
+Refusing any empty folder that is no mount point would break every first run that follows the released manual. Releasing only what an earlier run had copied
+merely puts the fault off by an hour.
+
+Since [bug 180](180-upgrade-fills-mount-point.md), a mount point in `/etc/fstab` is never filled. What is left is a share that is mounted in some other way, and is missing at a node's very first run.
+That folder is an empty local directory, and nothing on the machine tells it from the local archive that the manual allows. So no fix can refuse the one and take the other.
+The records are hidden below the mount and not destroyed, and the next run on the share reports the gap, unless a peer has filled it.

@@ -1,24 +1,28 @@
 # 177: An upgrade takes an accepted loss for a new one
 
 ## Found by
-A model that had written none of the product, as it tried the fixes for operators. The cause is its reading of the code,
-and no second reader has checked it.
+A model that had written none of the product, as it tried the fixes for operators.
 
 ## How it showed
-A quiet cell that had accepted a loss under 0.3.0 refused writes after the upgrade. A second `qgate accept-loss` cured
-it. This is a regression.
+A quiet cell that had accepted a loss under 0.3.0 refused writes after the upgrade. A second `qgate accept-loss` cured it. The fix of bug 14 had
+caused this.
 
 ## Cause
-`restore` in `stored_cell.rs` takes the heads that the old loss left behind for evidence of a new one.
+Since that fix, a signed head beyond a node's records proves a loss, and is set aside once the loss is on record. Earlier releases left such heads in
+place, and a quiet cell never outgrew them.
 
 ## Fix
-Open. Heads that an accepted loss has outdated must not count.
+The first start on a folder of an earlier format sets those heads aside, if the newest segment's worth of records notes an accepted loss. Without such
+a note they still count as proof.
 
 ## Test
-None yet.
+`heads_of_a_loss_that_an_earlier_release_accepted_prove_no_new_one` in the store failed without the fix, and passes with it. So did a run of real
+nodes that accepted a loss under 49e09ef and were then upgraded.
 
 ## Cost
-None, since the code is unchanged.
+Up to a segment is read once, and only where there are such heads. A node that is killed between its first start and the opening of the cell misses
+the migration, and then asks for `accept-loss` as before. So does a loss that 0.1.0 accepted, whose note has no topic of its own.
 
 ## Attempts
-None was made.
+The ballot's era is 0 for every loss that an earlier release accepted, which looked like lasting evidence. But it would have excused those cells from
+the rule for good.

@@ -1,23 +1,22 @@
 # 179: The archive does not copy a heads file again
 
 ## Found by
-A model that had written none of the product, as it tried the fixes for operators. The cause is its reading of the code,
-and no second reader has checked it.
+A model that had written none of the product, as it tried the fixes for operators.
 
 ## How it showed
 After a damaged `.heads` file was moved out of the archive, `qgate archive` exited with 0 and copied nothing.
 
 ## Cause
-`copy_and_release` skips a segment that is present and not due for release before it looks for its heads.
+`copy_and_release` skipped a segment that was present and not due for release before it looked for its heads.
 
 ## Fix
-Open. The skip should also require the heads file.
+It skips a segment only if both of its files are there.
 
 ## Test
-None yet.
+The end of `archived_files_are_read_again_and_never_replaced` failed without the fix, and passes with it.
 
 ## Cost
-None, since the code is unchanged.
+None.
 
 ## Attempts
-None was made.
+The first one worked.

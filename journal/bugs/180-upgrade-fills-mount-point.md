@@ -1,23 +1,22 @@
-# 180: Bug 16 in the first run after an upgrade
+# 180: The first run of the archiver fills a bare mount point that the machine lists
 
 ## Found by
-A model that had written none of the product, as it tried the fixes for operators. The cause is its reading of the code,
-and no second reader has checked it.
+A model that had written none of the product, as it tried the fixes for operators.
 
 ## How it showed
-The first archive run after an upgrade showed the fault of bug 16.
+The first `qgate archive --keep-days` after an upgrade ran while the share wasn't mounted, and moved history into the bare mount point.
 
 ## Cause
-See bug 16.
+The only evidence of a share was the mark that an earlier run had left, and 0.3.0 left none. This is what bug 16 had left open.
 
 ## Fix
-Open, with bug 16.
+The archiver refuses a place at or below a mount point that `/etc/fstab` lists and that isn't mounted. That needs no earlier run.
 
 ## Test
-`first_archive_fills_mount_point` stages a first run, but not the upgrade.
+The case `archive_fills_listed_mount_point` failed without the fix, and passes with it.
 
 ## Cost
-None, since the code is unchanged.
+Two small files are read in each run.
 
 ## Attempts
-None was made.
+See [bug 16](016-archive-hides-or-deletes-history.md), which also has what is left.

@@ -1,24 +1,30 @@
 # 194: A missing log file can go unnoticed
 
 ## Found by
-A model that had written none of the product, as it tried the fixes for operators. The cause is its reading of the code,
-and no second reader has checked it.
+A model that had written none of the product, as it tried the fixes for operators.
 
 ## How it showed
-One node lost the `.wal` file written since its last start, and another lost its disk. Confirmed writes that were not
-yet signed vanished, and no loss was noted.
+One node lost the `.wal` files written since its last start, and another lost its disk. Confirmed writes that were not yet signed vanished, and no
+loss was noted.
 
 ## Cause
-`find_missing_file` in `folder.rs` misses the file when the checkpoint is at offset 0.
+The folder had no evidence that a log file had been made. A checkpoint at the start of a file looked the same before the file existed, after a clean
+stop, and after its loss. The file after the last batch could go missing unnoticed too, if no later one was left to show a gap.
 
 ## Fix
-Open. The folder needs evidence that the file was made.
+A start makes the first two files, and then writes a checkpoint that says so. A clean stop takes that back before it removes them. The flush thread
+gets a file only once the next exists. So while the checkpoint says that there are files, the file in which the replay ends and its successor must
+both have their full size, or the log is damaged.
 
 ## Test
-None yet.
+`a_log_that_has_lost_its_newest_files_is_damage_however_many_are_left` in the store, and the case `missing_log_loses_writes` on real processes. Both
+failed without the fix, and pass with it.
 
 ## Cost
-None, since the code is unchanged.
+A start writes the checkpoint twice and fills 4 MiB more. A log keeps one more spare file. The checkpoint has one more byte, within format 4. Deleting
+an unused spare now counts as damage, which costs a recovery.
 
 ## Attempts
-None was made.
+Making the file before the first checkpoint needs no flag at start. But old files can be reused only after that checkpoint, so a node on a full disk
+could no longer start. My first case on real processes failed its own control: it counted only `forwarded` writes, and the kill had left the write in
+doubt.

@@ -167,10 +167,14 @@ def untold_drop(record: Record) -> None:
     drop(record, 125, 25)
 
 
-def doubted_refusal(record: Record, place: int, note: bytes) -> None:
-    """Two nodes are lost at 2.5 s, and a write that was refused is in doubt after `declare-lost`."""
+def doubted_refusal(record: Record, place: int, note: bytes, stalled: int = 0) -> None:
+    """Two nodes are lost at 2.5 s, and a write that was refused is in doubt after `declare-lost`.
+
+    From that write on, `stalled` writes were dropped before the loss.
+    """
     fail(record, "kill", "ab", 2.5, 1)
     drop(record, 125, 25)
+    drop(record, place, stalled)
     record.events.append({"time": START + 3.4, "node": "c", "event": "declare-lost"})
     append(record, "note", note)
     record.requests[place].answer = bytes([0x90, wire.NO_PATH])
@@ -301,7 +305,8 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "b")]),
     (checks.refusals_are_true, [change("requests", 0, answer=bytes([0x90, wire.NO_PATH]))]),
     (checks.refusals_are_true, [lambda r: doubted_refusal(r, 149, b"accepting the loss")]),
-    (checks.refusals_are_true, [lambda r: doubted_refusal(r, 100, b"accepting the loss")]),
+    (checks.refusals_are_true, [lambda r: doubted_refusal(r, 100, b"accepting the loss", 1)]),
+    (checks.refusals_are_true, [lambda r: doubted_refusal(r, 25, b"accepting the loss", 100)]),
     (checks.refusals_are_true, [lambda r: doubted_refusal(r, 125, b"declared a lost")]),
     (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "reboot", "b")]),
     (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "kill", "a")]),
@@ -408,6 +413,7 @@ class EachCheck(unittest.TestCase):
     def test_an_accepted_loss_may_put_a_refused_write_in_doubt(self) -> None:
         check, note = checks.refusals_are_true, b"accepting the loss"
         self.assertEqual(findings(check, lambda r: doubted_refusal(r, 125, note)), [])
+        self.assertEqual(findings(check, lambda r: doubted_refusal(r, 100, note, 25)), [])
 
     def test_a_leader_that_reboots_without_a_quorum_may_forget_a_refusal(self) -> None:
         check = checks.refusals_are_true

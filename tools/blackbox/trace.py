@@ -166,13 +166,13 @@ class Trace:
     def precedes_accepted_loss(self, logged: Logged) -> bool:
         """Whether a write is among the last before the outage that `declare-lost` ended.
 
-        A stall can stop the commits before the second node fails. Nothing is then forwarded either.
+        A stall can stop the commits shortly before the second node fails. Nothing is then forwarded either.
         """
         declared = [e["time"] for e in self.record.events if e["event"] == "declare-lost"]
         is_on_record = any(b"accepting the loss" in body for body in self.bodies("note"))
         span, receipts = 2 * MARGIN + self.record.deadline, self.record.receipts
         return is_on_record and any(
-            logged.time < begin + span and begin < at
+            begin - span - SCHEDULE_SLACK < logged.time < begin + span and begin < at
             for _, begin, _ in self.without_quorum()
             for at in declared
             if not any(min(begin, logged.time + span) < r.time < at - MARGIN for r in receipts)

@@ -215,6 +215,11 @@ fn archived_files_are_read_again_and_never_replaced() {
     fs::remove_file(site.path(ARCHIVED)).unwrap();
     site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
     assert_eq!(inode(), before);
+
+    let sound = fs::read(site.path(&heads)).unwrap();
+    fs::remove_file(site.path(&heads)).unwrap();
+    site.qgate("archive plant a --to shelf").expect(0, "copied: 0");
+    assert!(fs::read(site.path(&heads)).is_ok_and(|copy| copy == sound));
 }
 
 #[test]

@@ -19,8 +19,10 @@ fn pymodbus_and_mbpoll_write_and_read_through_each_node() {
         let _server = pymodbus_server(device, protocol);
         let mut rig = Rig::on_loopback(device);
         rig.plant.cells[0].controllers[0].protocol = protocol;
-        // Without ids, a move of the lead keeps requests waiting for a timeout.
-        rig.plant.cells[0].controllers[0].deadline = Some(Duration::from_secs(2));
+        if protocol == Protocol::RtuOverTcp {
+            // Without ids, a move of the lead keeps requests waiting for a timeout.
+            rig.plant.cells[0].controllers[0].deadline = Some(Duration::from_secs(2));
+        }
         rig.start_all();
 
         for node in 0..3 {
