@@ -70,6 +70,23 @@ fn records_that_two_nodes_have_not_signed_stay_out_of_the_archive() {
 }
 
 #[test]
+fn the_newest_segment_of_a_removed_cell_is_archived_however_young() {
+    let mut bodies = traffic(600_000);
+    bodies.truncate(SEGMENT_RECORDS as usize);
+    let origin = Origin { incarnation: 7, sequence: 1 };
+    let time = WallTime(jiff::Timestamp::now().as_microsecond());
+    bodies
+        .push(Record::Note { origin, time, topic: Topic::Operator, node: "a", text: "" }.to_body());
+    let site = Site::honest(&["a"], &bodies);
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.qgate("init plant").expect(0, "");
+    site.qgate("archive plant a --to shelf").expect(0, "records copied: 0; segments copied: 1");
+    let file = fs::read_to_string(site.path("plant")).unwrap();
+    fs::write(site.path("plant"), file.replace("paint", "weld")).unwrap();
+    site.qgate("archive plant a --to shelf").expect(0, "records copied: 1;");
+}
+
+#[test]
 fn a_copy_of_an_archive_opens_as_a_history() {
     let site = sealed();
     fs::create_dir(site.path("shelf")).unwrap();

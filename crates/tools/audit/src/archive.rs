@@ -216,7 +216,8 @@ impl<'a> Archiver<'a> {
                 (released, archived_len) = (released + 1, end);
             }
         }
-        let recent = copy_part(&chain, &signers, &storage)?;
+        let is_removed = self.plant.cells.iter().all(|listed| listed.name != cell);
+        let recent = copy_part(&chain, &signers, &storage, is_removed)?;
         recheck(&chain, &storage, &present)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
             end if end <= chain.snapshot().blocks_end() => Kept::Unsigned(end),
@@ -336,13 +337,19 @@ fn copy_segment(
 }
 
 /// Copies the signed records of the growing segment that the archive lacks, and counts them.
-fn copy_part(chain: &Chain, signers: &Signers, storage: &Arc<dyn Storage>) -> Result<u64, Error> {
+/// That of a removed cell will never fill.
+fn copy_part(
+    chain: &Chain,
+    signers: &Signers,
+    storage: &Arc<dyn Storage>,
+    is_removed: bool,
+) -> Result<u64, Error> {
     let (first, names) = (segment_of(chain.snapshot().blocks_end()), storage.list()?);
     if let Some(previous) = first.checked_sub(SEGMENT_RECORDS) {
         let began = chain.scopes(first)?.first().map(|(_, scope)| scope.earliest.0);
         let is_slow =
             began.is_some_and(|us| us < (Timestamp::now() - PARTS_AFTER).as_microsecond());
-        if !is_slow || !names.contains(&FileName::Segment(previous)) {
+        if !(is_slow || is_removed) || !names.contains(&FileName::Segment(previous)) {
             return Ok(0);
         }
     }

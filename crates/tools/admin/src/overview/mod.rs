@@ -6,13 +6,13 @@ mod problems;
 mod text;
 mod views;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use qgate_cell::Phase;
 use qgate_config::{Cell, Plant};
 use serde::Serialize;
 
-use crate::{CellSnapshot, ClientError, Disk, FenceMode, Report};
+use crate::{CellSnapshot, ClientError, Disk, FenceMode, Report, Snapshot};
 pub use addresses::AddressOverview;
 pub use problems::Problem;
 use views::Views;
@@ -105,7 +105,8 @@ pub struct NodeOverview {
 pub enum NodeState {
     /// It does.
     Up,
-    /// It is catching up in at least one cell, or must once its stalled disk works again.
+    /// It is catching up in at least one cell, even a removed one. Or it must, once its stalled disk
+    /// works again or it has joined a cell that runs without it.
     Recovering,
     /// It gave no answer.
     Unreachable,
@@ -161,8 +162,9 @@ impl Overview {
         }
         let health_of = |cell: &Cell| health.get(&cell.name).copied().unwrap_or(Health::Ok);
         let cells: Vec<_> = views.iter().map(|v| v.overview(plant, health_of(v.cell))).collect();
-        let nodes =
-            plant.nodes.iter().map(|node| node_overview(plant, &node.name, reports, &cells));
+        let absent = HashSet::from_iter(views.iter().flat_map(|views| views.absentees(reports)));
+        let nodes = plant.nodes.iter();
+        let nodes = nodes.map(|node| node_overview(plant, &node.name, reports, &cells, &absent));
         Self { nodes: nodes.collect(), cells, problems, fingerprint }
     }
 
@@ -214,6 +216,17 @@ pub(crate) fn recovers_removed_cell(reports: &Reports) -> bool {
     removed.any(|view| view.status.phase == Phase::Recovering)
 }
 
+/// A node's views of the removed cells that have a chain to keep. The others wait for good.
+fn removed_chains<'a>(
+    node: &'a Snapshot,
+    reports: &'a Reports,
+) -> impl Iterator<Item = &'a CellSnapshot> {
+    node.removed_cells.iter().filter(|view| {
+        let mut all = reports.values().flatten().filter_map(|it| it.snapshot.chain(&view.name));
+        all.any(|view| view.status.len > 0)
+    })
+}
+
 /// Whether any of a cell's nodes has a record of its chain.
 pub(crate) fn has_records(cell: &Cell, reports: &Reports) -> bool {
     Views::of_chain(cell, reports).by_node.iter().any(|(_, view)| view.status.len > 0)
@@ -229,6 +242,7 @@ fn node_overview(
     name: &str,
     reports: &Reports,
     cells: &[CellOverview],
+    absent: &HashSet<&str>,
 ) -> NodeOverview {
     let answer = reports.get(name);
     let report = answer.and_then(|answer| answer.as_ref().ok());
@@ -239,7 +253,10 @@ fn node_overview(
         name: name.to_owned(),
         state: match snapshot {
             None => NodeState::Unreachable,
-            Some(snapshot) if snapshot.cells.iter().any(recovering) => NodeState::Recovering,
+            Some(_) if absent.contains(name) => NodeState::Recovering,
+            Some(it) if it.cells.iter().chain(removed_chains(it, reports)).any(recovering) => {
+                NodeState::Recovering
+            }
             Some(_) => NodeState::Up,
         },
         error: answer.and_then(|answer| answer.as_ref().err()).map(ToString::to_string),

@@ -85,6 +85,15 @@ impl<'a> Views<'a> {
         self.iter().any(|view| view.status.writable) && useless.count() < 2
     }
 
+    /// The running nodes that lack the cell, while its other two take writes.
+    pub(super) fn absentees(&self, reports: &Reports) -> impl Iterator<Item = &'a str> {
+        let is_running = |node: &str| reports.get(node).is_some_and(Result::is_ok);
+        let nodes = self.cell.nodes.iter().map(String::as_str);
+        nodes.filter(move |node| {
+            self.of_node(node).is_none() && is_running(node) && self.has_quorum()
+        })
+    }
+
     pub(super) fn of_node(&self, name: &str) -> Option<&'a CellSnapshot> {
         self.by_node.iter().find(|&&(node, _)| node == name).map(|&(_, view)| view)
     }

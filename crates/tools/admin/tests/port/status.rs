@@ -49,6 +49,36 @@ fn the_json_names_each_cells_leader_and_each_nodes_state() {
 }
 
 #[test]
+fn a_node_is_not_up_while_it_copies_a_removed_cell_that_has_a_chain() {
+    for (len, state) in [(18, NodeState::Recovering), (0, NodeState::Up)] {
+        let rig = Rig::start();
+        for index in 0..3 {
+            rig.edit(index, |node| {
+                let mut view = node.cells[0].clone();
+                (view.name, view.status.len) = ("gone".into(), len);
+                if index == 2 {
+                    (view.status.phase, view.status.len) = (Phase::Recovering, 0);
+                }
+                node.removed_cells.push(view);
+            });
+        }
+        let overview = overview(&rig);
+        assert_eq!((overview.nodes[1].state, overview.nodes[2].state), (NodeState::Up, state));
+        assert_eq!(overview.problems.iter().any(|it| it.cells.contains("gone")), len > 0);
+    }
+}
+
+#[test]
+fn a_node_is_not_up_while_a_cell_runs_without_it() {
+    let rig = Rig::start();
+    rig.edit(2, |node| drop(node.cells.remove(0)));
+    let overview = overview(&rig);
+    assert_eq!(overview.nodes[2].state, NodeState::Recovering);
+    assert_eq!((overview.cells[0].health, overview.cells[1].health), (Health::Warning, Health::Ok));
+    assert!(overview.problems[0].advice.contains("bundle"), "{:?}", overview.problems);
+}
+
+#[test]
 fn a_node_that_is_cut_off_does_not_name_the_leader() {
     let rig = Rig::start();
     rig.edit(2, |node| {

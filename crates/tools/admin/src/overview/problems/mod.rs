@@ -12,7 +12,7 @@ use qgate_cell::Phase;
 use qgate_config::Plant;
 use serde::Serialize;
 
-use super::{Health, Reports, Views};
+use super::{Health, Reports, Views, removed_chains};
 use crate::ClientError;
 
 /// Follows every advice to start a node. A disk may hold the only other copy of a record.
@@ -52,7 +52,14 @@ pub(super) fn find(
     }
     for node in plant.nodes.iter().map(|node| &*node.name) {
         match reports.get(node) {
-            Some(Ok(report)) => found.node(plant, fingerprint, node, report),
+            Some(Ok(report)) => {
+                found.node(plant, fingerprint, node, report);
+                for mut view in removed_chains(&report.snapshot, reports).cloned() {
+                    // A removed cell may go on for good without a node that has been retired.
+                    view.status.lost = None;
+                    found.replica(node, &view);
+                }
+            }
             Some(Err(error)) => found.unreachable(plant, node, error, cells),
             None => found.unreachable(plant, node, &ClientError::Silent, cells),
         }
@@ -68,6 +75,13 @@ pub(super) fn find(
         for &(node, view) in &views.by_node {
             found.replica(node, view);
             found.links(views, node, reports);
+        }
+        for node in views.absentees(reports) {
+            let advice = "The cell has no spare, so stop none of its other nodes. Run `qgate init \
+                          PLANT`, give the node its new bundle, and have it reload.";
+            let problem =
+                found.add(Health::Warning, "A running node lacks one of its cells", advice);
+            problem.node(node).cell(&views.cell.name);
         }
     }
     found.losses(cells);
