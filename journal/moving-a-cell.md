@@ -54,7 +54,7 @@ A later run of 40,000 seeds, all with moves and lost disks, made a second chain 
 missed its own replacement and ran on. Node c was then restored from a copy older than the move, and
 b was wiped, both with the plant's first roster. The three first nodes, none of which knew of any
 move, formed a cell again. That is two lost disks among them, and no rule can help where no node
-knows. The manual says to hand out the new roster, which prevents the case. It is
+knows. The manual says to hand out the new roster, which prevents the case. Part of it is
 [still open](bugs/093-old-nodes-start-second-chain.md).
 
 ## Under load

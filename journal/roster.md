@@ -23,13 +23,13 @@ others, the cell stays and a move is pending. If the file no longer lists a memb
 
 Each node remembers the whole plant, not just its own cells, so it also refuses a cell that is pushed onto it. Two rosters merge cell by cell:
 the one with the later `Members` record wins, and on a tie the node's own. So making the key folder's roster afresh changes no running node.
-Only `init --forget` overrules a node, by a time that the roster keeps for the cell. The plant is checked again once its cells are placed.
+Only a cell that has never run yields, to [better evidence](births.md) or to `init --forget`. The plant is checked again once its cells are placed.
 
 A device belongs to one cell until a plant file without it has been seen. A node that was switched off for that step would refuse the next file
 for ever, so for devices the key folder's roster wins if its revision is higher. `init` passes a device on only if all the old cell's nodes say that they lack it.
 
 A cell that leaves the file stays in the roster, and its nodes go on running it without controllers. So it needs no steps of its own to be drained,
-signed, repaired or copied to a new disk. The roster also lists the cells that are known to have run, for which three empty disks are a loss.
+signed, repaired or copied to a new disk. [Another rule](births.md) says when a cell may begin its chain.
 
 ## The holes that the first draft left
 - The released manual copies `plant.id`, `*.pub` and `*.sha256`, so a script written from it leaves the roster behind. A roster can't be required

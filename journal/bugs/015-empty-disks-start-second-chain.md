@@ -8,22 +8,27 @@ A removed cell came back after its nodes had got new disks one by one, and began
 restore from the archive had left out. Neither chain noted a loss.
 
 ## Cause
-Only a term on some disk showed that a cell had run, and no node copied a removed cell's chain to a new disk.
+Only a term on some disk showed that a cell had run, and no node copied a removed cell's chain to a new disk. A cell
+passed for new whenever nothing said otherwise.
 
 ## Fix
-Removed cells go on replicating. The roster also lists the cells that have run, and those wait for `accept-loss` on
-three empty disks. `init` learns that from the running nodes. A node that starts on a folder with histories and no log
-knows that it was restored, and lists all its cells.
+Removed cells go on replicating. A cell begins by itself only while the roster says that it is new, and each node notes
+beside its key that the cell has run, before the first record. [The design](../births.md) has the rule. A node that
+starts on a folder with histories and no log knows that it was restored, and takes all its cells to have run.
+
+One case is left, and no rule can prevent it: no `init` has seen the cell running, and every machine that has is
+installed afresh or taken out of the plant file.
 
 ## Test
 In `crates/qgate/tests/node/removed_cells.rs`: `new_disks_get_the_chain_of_a_removed_cell`,
 `empty_disks_are_a_loss_for_a_cell_that_init_has_seen_running` and `a_cell_that_a_restore_left_out_waits_for_an_operator`.
-What is left is shown by `empty_disks_start_second_chain` in `tools/faults/cases`, as a known issue.
+In `births.rs` beside it: `one_mark_keeps_three_empty_disks_from_beginning_again` and `no_chain_begins_before_its_mark_is_on_disk`.
+Those two and the case `empty_disks_start_second_chain` were seen to fail without the fix, and to pass with it.
+What is left is shown by `reinstalled_machines_start_second_chain` in `tools/faults/cases`, as a known issue.
 
 ## Cost
-`init` asks the nodes while any cell isn't known to have run, which takes 1.5 s if one is silent. A trial plant whose data
-folders are wiped needs `accept-loss`, or a new key folder.
+A cell's first election waits for a few more flushes. A trial plant whose data folders are wiped needs `accept-loss`, or a
+new key folder. A node that can't write its file of marks only warns.
 
 ## Attempts
-If all three disks go at once, nothing is restored and no `init` has seen the cell running, the nodes have the very files
-of a new plant, which must start by itself. No rule can tell the two apart, so commissioning now ends with an `init`.
+The first fix had only `init` note which cells have run. The other ideas are in [the design](../births.md).

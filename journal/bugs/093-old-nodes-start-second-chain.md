@@ -11,17 +11,21 @@ The three form a cell, and forward a write at an index that the true chain has a
 Nothing that the three hold mentions the move. They are exactly a plant that never moved, in which two nodes have rebooted and one has a new disk, and that plant must recover by itself.
 
 ## Fix
-Not fixed. The node that stayed halts once it sees both chains, which is too late for the writes in between.
-If it still has its disk, it tells the old nodes of the move. The roster that the manual says to hand out after a move prevents the case too.
+Each node now [marks](../births.md) every move beside its key, so neither an empty nor an old data folder makes it forget.
+A node on a new data folder also asks the nodes to which its plant file would move a cell, before it takes part.
+
+It is still open if all three *machines* are set back or installed afresh, and the third then has a plant file from before
+the move, or can't reach the new nodes. They then hold exactly the files of a plant that never moved, which must recover by
+itself. The node that stayed halts once it sees both chains.
 
 ## Test
-The simulator's `three_old_nodes_that_know_of_no_move_start_no_second_chain` is expected to fail, and `two_old_nodes_that_know_of_no_move_start_no_second_chain` is its control.
-Random runs again let a replaced machine run on after it has lost its data. The case has not been staged on real processes.
+`a_node_remembers_a_move_without_its_data_folder` and `a_node_that_is_installed_afresh_asks_the_new_nodes_of_its_cell`, in
+`crates/qgate/tests/node/births.rs`, were seen to fail without the fix, and to pass with it. The simulator has no marks, so a lost disk
+there is a lost machine. Its `three_old_nodes_that_know_of_no_move_start_no_second_chain` shows what is left, and is expected to fail.
 
 ## Cost
-None.
+While a move is pending, a start on a new folder waits up to a few seconds for each new node that is silent.
 
 ## Attempts
-- The roster's list of cells that have run doesn't help. It stops three empty disks, and here two disks hold a sound start of the chain. The simulator doesn't model that list.
-- While the new nodes are out of reach, no rule can help, unless every new disk waits for an operator. The script fails in the same way with the new nodes stopped.
-- Not built: a node on an empty disk whose plant file names other nodes than its roster could wait for their word. That would leave only the case in which the plant file is as old as the roster.
+- The roster's list of cells that have run doesn't help. It stops three empty disks, and here two disks hold a sound start of the chain.
+- Waiting for the new nodes' word would keep a cell from recovering for as long as a move is planned to nodes that don't exist yet. That was bug 74.

@@ -8,16 +8,18 @@ and no second reader has checked it.
 Bug 15 came back in a plant that was upgraded from 0.3.0.
 
 ## Cause
-The roster of 0.3.0 does not say which cells have run.
+The roster of 0.3.0 does not say which cells have run, and a cell passed for new unless the roster said so.
 
 ## Fix
-Open in the code. The changelog has `qgate init` as an upgrade step, which teaches the roster.
+The roster now lists the cells that are new, and one of 0.3.0 lists none. An upgraded node also [marks](../births.md) each
+cell of which it has records.
 
 ## Test
-None yet.
+`a_roster_of_an_older_release_is_no_evidence_that_a_cell_is_new`, in `crates/qgate/tests/node/births.rs`. It was seen to fail
+without the fix, and to pass with it.
 
 ## Cost
-None, since the code is unchanged.
+A cell that was planned under 0.3.0 and never started needs `qgate init --forget CELL` once.
 
 ## Attempts
-None was made.
+An upgrade step that ran `init` was the first answer. It protected only those who took it.

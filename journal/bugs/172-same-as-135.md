@@ -11,13 +11,13 @@ The tester met the fault of bug 135 again.
 See bug 135.
 
 ## Fix
-Open, with bug 135.
+It was fixed with bug 135.
 
 ## Test
 That of bug 135.
 
 ## Cost
-None, since the code is unchanged.
+That of bug 135.
 
 ## Attempts
-None was made.
+Those of bug 135.

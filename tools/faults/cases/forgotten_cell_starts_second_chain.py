@@ -11,7 +11,7 @@ from ..chains import SPARES, judge_empty, run_once
 from ..plant import CELL, FILE, NODES, Plant
 
 BUG = 10
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

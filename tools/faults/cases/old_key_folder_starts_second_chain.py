@@ -11,7 +11,7 @@ from ..chains import SPARES, judge_empty, run_once
 from ..plant import FILE, NODES, Plant, cell, controller
 
 BUG = 135
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -14,6 +14,17 @@ pub enum Phase {
     Halted,
 }
 
+/// What is on record of a cell outside its log. Of several nodes' accounts, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Past {
+    /// It may have had a chain.
+    Unknown,
+    /// It has had none.
+    New,
+    /// It has had one, whatever its disks hold.
+    HasRun,
+}
+
 /// Why a node won't accept that a peer, or a part of the chain, is lost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeclareError {

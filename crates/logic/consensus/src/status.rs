@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::journal::PeerRecoveryId;
+use crate::report::Past;
 
 /// All that a node tells one peer of itself in one cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub struct Status {
     pub(crate) is_whole: bool,
     /// An operator has told the sender to go on without records that may be lost.
     pub accepts_loss: bool,
+    /// What the sender has on record outside its log.
+    pub(crate) past: Past,
     pub(crate) loss_note: Option<LossNote>,
     /// The answer to `Role::Asking`.
     pub report: Option<RecoveryReport>,

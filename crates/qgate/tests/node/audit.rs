@@ -216,11 +216,13 @@ impl Drop for Running {
     }
 }
 
+/// Installs these nodes afresh.
 fn wipe(rig: &mut Rig, nodes: std::ops::Range<usize>) {
     for node in &mut rig.cluster.nodes[nodes.clone()] {
         node.kill();
         std::fs::remove_dir_all(&node.data).unwrap();
     }
+    nodes.clone().for_each(|node| fs::write(crate::births::marks(rig, node), "").unwrap());
     rig.cluster.nodes[nodes].iter_mut().for_each(|node| node.start().unwrap());
     rig.cluster.wait_until_ready().unwrap();
 }

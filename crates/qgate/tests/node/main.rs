@@ -3,6 +3,7 @@
 mod audit;
 mod backlogs;
 mod backup;
+mod births;
 mod dialects;
 mod lifecycle;
 mod loops;

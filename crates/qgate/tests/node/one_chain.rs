@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use qgate_config::{Cell, Node, Plant};
 
+use crate::births::marks;
 use crate::rig::{QGATE, Rig, Running, await_snapshot, eventually};
 
 #[test]
@@ -78,6 +79,8 @@ fn a_restart_refuses_one_changed_name_whatever_the_folders_remember() {
     fs::remove_file(plant.keys.join("roster")).unwrap();
     assert_refused(restart(), "has its chain on");
     fs::remove_file(data.join("roster")).unwrap();
+    assert_refused(restart(), "has its chain on");
+    fs::remove_file(marks(&rig, 0)).unwrap();
     assert_refused(restart(), "has signed the chain");
 }
 

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use qgate_config::Cell;
 
+use crate::births::marks;
 use crate::one_chain::{add_node, assert_succeeds, change, qgate};
 use crate::rig::{QGATE, Rig, Running, eventually, write};
 
@@ -73,11 +74,12 @@ fn new_disks_get_the_chain_of_a_removed_cell() {
     await_whole_chain(&rig, 0, &name);
 }
 
-/// Loses all three disks, and returns the nodes' folders.
+/// Loses all three disks along with the nodes' marks, and returns the nodes' folders.
 fn lose_all_disks(rig: &mut Rig) -> [PathBuf; 3] {
     rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
     let folders = [0, 1, 2].map(|node| rig.cluster.nodes[node].data.clone());
     folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    (0..3).for_each(|node| fs::write(marks(rig, node), "").unwrap());
     folders
 }
 

@@ -15,6 +15,7 @@
 
 mod addresses;
 mod backend;
+mod births;
 mod clock;
 mod command;
 mod cores;

@@ -1,13 +1,17 @@
-//! What signals and the admin port ask of the supervisor.
+//! What signals, the admin port and other threads ask of the supervisor.
 
 use std::sync::mpsc::Sender;
 
 use qgate_admin::{BackendError, ReleaseOrder};
-use qgate_config::keys::{MoveOrder, Placement};
+use qgate_config::keys::{MoveOrder, Placement, Roster};
 
 pub(crate) enum Order {
     Reload,
     Move(MoveOrder, Sender<Result<Placement, BackendError>>),
     Release(ReleaseOrder, Sender<Result<(), BackendError>>),
+    /// These cells have a chain, or are ready to begin one. The sender is dropped once that is noted.
+    Mark(Vec<String>, Sender<()>),
+    /// A node that could know of an earlier chain has answered.
+    Hear(String, Box<Roster>),
     Stop,
 }

@@ -18,7 +18,7 @@ use crate::setup::SharedSetup;
 use crate::throttle::Throttle;
 use crate::transport::PeerChannel;
 use crate::transport::handshake::{self, HandshakeError, Inbound, Purpose};
-use crate::{clock, eviction};
+use crate::{clock, eviction, roster};
 
 /// Handshakes at once. One more displaces another: see [`eviction::most_expendable`].
 const HANDSHAKES_MAX: usize = 64;
@@ -112,6 +112,7 @@ impl PeerPort {
                 }
                 self.histories.fetch_sub(1, Ordering::Relaxed);
             }
+            Purpose::Roster => roster::tell(&self.setup.current(), stream)?,
         }
         Ok(())
     }

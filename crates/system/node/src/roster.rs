@@ -1,11 +1,13 @@
 //! The evidence against a second chain that a roster can't give.
 
+use std::collections::HashMap;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use qgate_config::keys::Roster;
+use qgate_config::keys::{PendingMove, Roster};
 use qgate_config::{Address, Plant, Tls};
 use qgate_durable::if_present;
 use qgate_history::Snapshot;
@@ -13,9 +15,12 @@ use rustls::ClientConnection;
 
 use crate::Error;
 use crate::setup::Setup;
+use crate::transport::handshake::{self, Inbound, Purpose};
 
 /// How long each step of a look at a former address may take.
 const STEP_TIME_MAX: Duration = Duration::from_secs(1);
+/// Far more than the roster of the largest plant.
+const ROSTER_BYTES_MAX: u64 = 64 << 20;
 
 /// A folder from a release without rosters knows its cells' nodes by their signatures.
 pub(crate) fn check_signers(plant: &Plant, node: &str, data: &Path) -> Result<(), Error> {
@@ -42,6 +47,41 @@ pub(crate) fn check_signers(plant: &Plant, node: &str, data: &Path) -> Result<()
 pub(crate) fn is_restored(data: &Path) -> io::Result<bool> {
     let histories = if_present(fs::read_dir(data.join("history")))?;
     Ok(histories.is_some_and(|mut cells| cells.next().is_some()) && !data.join("log").exists())
+}
+
+/// Fetches another node's roster, if it answers.
+pub(crate) fn ask(setup: &Setup, node: &str) -> Option<Roster> {
+    let stream = handshake::connect(setup, node, Purpose::Roster).ok()?;
+    stream.sock.set_read_timeout(Some(STEP_TIME_MAX)).ok()?;
+    let mut text = String::new();
+    // TLS fails this unless the sender has said that the text is whole.
+    stream.take(ROSTER_BYTES_MAX).read_to_string(&mut text).ok()?;
+    Roster::from_text(&text)
+}
+
+/// Answers [`ask`].
+pub(crate) fn tell(setup: &Setup, mut stream: Inbound) -> io::Result<()> {
+    stream.write_all(setup.roster.to_text(setup.keys.plant_id()).as_bytes())?;
+    stream.conn.send_close_notify();
+    stream.flush()
+}
+
+/// A node that was installed afresh may have been given the bundle from before a move, and so may
+/// the others that held the cell then. The nodes that the file names for it know better.
+pub(crate) fn learn_of_moves(mut setup: Setup, data: &Path) -> Result<Setup, Error> {
+    if Roster::load(data)?.is_some() {
+        return Ok(setup);
+    }
+    let mut rosters = HashMap::new();
+    for PendingMove { cell, from, to } in setup.moves.clone() {
+        for node in to.iter().filter(|node| from.contains(&setup.name) && !from.contains(node)) {
+            let theirs = rosters.entry(node.clone()).or_insert_with(|| ask(&setup, node));
+            if let Some(placement) = theirs.as_ref().and_then(|it| it.placement(&cell)) {
+                setup.roster.note_placement(&cell, placement.clone());
+            }
+        }
+    }
+    setup.placed()
 }
 
 /// Three new machines under the old names would begin a chain of their own. So a node on a new

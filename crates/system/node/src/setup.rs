@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use qgate_cell::{CellId, Timing};
-use qgate_config::keys::{AccessKeys, KnownKeys, PendingMove, Roster};
+use qgate_cell::{CellId, Past, Timing};
+use qgate_config::keys::{AccessKeys, KnownKeys, Marks, PendingMove, Roster};
 use qgate_config::{Cell, Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
 
 use crate::{Error, Options, roster};
@@ -75,6 +75,15 @@ impl Setup {
 
     /// Saves what the node must not forget, whichever files it is given next.
     pub(crate) fn save_in(&self, data: &Path) -> Result<(), Error> {
+        let marks = Marks::of(&self.file, self.keys.plant_id(), &self.name);
+        // A key folder that can't be written to is no reason to stop the plant.
+        if let Err(error) = marks.add(&self.roster) {
+            tracing::warn!(
+                "can't add to {}, so this node would forget with its data folder which cells have \
+                 run: {error}",
+                marks.path.display()
+            );
+        }
         self.known_keys.save_in(data)?;
         Ok(self.roster.save_in(data, self.keys.plant_id())?)
     }
@@ -112,6 +121,18 @@ impl Setup {
     /// Whether one of the cells of [`Self::plant`] has left the file.
     pub(crate) fn is_removed(&self, cell: &str) -> bool {
         self.file.cell(cell).is_none()
+    }
+
+    /// What is on record of a cell outside its log.
+    pub(crate) fn past_of(&self, cell: &str) -> Past {
+        // A cell that was removed before it ran must not begin a chain now.
+        if self.roster.has_run(cell) || self.is_removed(cell) {
+            Past::HasRun
+        } else if self.roster.is_new(cell) {
+            Past::New
+        } else {
+            Past::Unknown
+        }
     }
 
     /// This node's cells.

@@ -126,6 +126,9 @@ pub struct CellSnapshot {
     /// Damage that this node has found in its copy and not yet repaired, a sentence each.
     #[serde(default)]
     pub damage: Vec<String>,
+    /// The nodes that could show whether the cell is new, while this node doesn't know.
+    #[serde(default)]
+    pub awaited: Vec<String>,
     /// Its source address and floating addresses.
     #[serde(default)]
     pub addresses: Vec<AddressStatus>,

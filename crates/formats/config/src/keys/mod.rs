@@ -6,12 +6,15 @@
 //! | `roster` | where each cell's chain is | every node |
 //! | `NODE.pub` | the node's Ed25519 public keys, oldest first | everyone |
 //! | `NODE.key` | its secret key, for TLS and for signing heads | that node alone |
+//! | `NODE.ran` | which cells it has seen running | that node alone, which writes it |
 //! | `admin.token`, `read.token` | the keys to the admin port | people and their tools |
 //! | `admin.sha256`, `read.sha256` | their hashes | every node |
 
 mod access;
+mod births;
 mod bundle;
 mod known;
+mod marks;
 mod node;
 mod placed;
 mod placement;
@@ -27,6 +30,7 @@ use std::time::Duration;
 pub use access::{AccessKeys, Role, replace_access_key};
 pub use bundle::{Bundle, BundleError};
 pub use known::KnownKeys;
+pub use marks::Marks;
 pub use node::{
     NodeSecret, PublicKey, PublicKeys, make_node_key, replace_node_key, retire_node_keys,
 };

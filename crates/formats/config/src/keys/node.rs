@@ -63,7 +63,7 @@ impl<'de> Deserialize<'de> for PublicKey {
 pub struct PublicKeys {
     plant_id: PlantId,
     by_node: BTreeMap<String, Vec<PublicKey>>,
-    roster: Roster,
+    roster: Box<Roster>,
 }
 
 impl PublicKeys {
@@ -88,7 +88,8 @@ impl PublicKeys {
             }
             by_node.insert(name, keys);
         }
-        Ok(Self { plant_id, by_node, roster: Roster::load(&plant.keys)?.unwrap_or_default() })
+        let roster = Box::new(Roster::load(&plant.keys)?.unwrap_or_default());
+        Ok(Self { plant_id, by_node, roster })
     }
 
     /// The id of the plant that these keys belong to.

@@ -15,7 +15,8 @@ use std::{fmt, fs};
 use qgate_durable::{self as durable, if_present};
 use serde::{Deserialize, Serialize};
 
-use super::{Folder, KeyError, PUBLIC, Placement, PlantId, node};
+use super::births::Doubts;
+use super::{Folder, KeyError, Marks, PUBLIC, Placement, PlantId, node};
 use crate::{Address, Cell, Plant};
 
 /// What is known of a plant beyond its file.
@@ -28,18 +29,21 @@ pub struct Roster {
     revision: u64,
     /// The cells that are known to have a chain, so that empty disks mean a loss.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    started: BTreeSet<String>,
-    /// When each cell was last forgotten, in seconds of Unix time. That outdates all that other
-    /// rosters say of it.
+    pub(super) started: BTreeSet<String>,
+    /// The cells that are known to have none, once their doubts are settled.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    forgotten: BTreeMap<String, u64>,
+    pub(super) new: BTreeMap<String, Doubts>,
+    /// When each cell was last forgotten, in seconds of Unix time. That outdates all that other
+    /// rosters say of it, unless they know that it had run.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) forgotten: BTreeMap<String, u64>,
     /// When the plant file no longer had two nodes of a removed cell, in seconds of Unix time.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     retired: BTreeMap<String, u64>,
     /// Every address that each node's peer port has had.
     nodes: BTreeMap<String, Vec<Address>>,
     /// Every cell that the plant has had, since a removed cell's chain stays on its disks.
-    cells: BTreeMap<String, Placement>,
+    pub(super) cells: BTreeMap<String, Placement>,
     devices: Vec<Device>,
 }
 
@@ -117,37 +121,46 @@ impl Roster {
         let file = if_present(durable::salvage(&path)).map_err(KeyError::io(&path))?;
         let parse = |file: durable::Salvaged| {
             let text = file.whole().map(|bytes| crate::text::decode(&bytes));
-            let roster = text.and_then(|text| toml::from_str::<Self>(&text).ok());
-            roster.filter(|roster| roster.format == FORMAT).ok_or(KeyError::Damaged(path))
+            text.and_then(|text| Self::from_text(&text)).ok_or(KeyError::Damaged(path))
         };
         file.map(parse).transpose()
     }
 
-    /// What the key folder and `node`'s data folder know together.
+    /// What `node`'s data folder, its marks and the key folder know together.
     pub fn for_node(plant: &Plant, node: &str, data: &Path) -> Result<Self, KeyError> {
-        let id = PlantId::load(plant)?.to_string();
-        let load =
-            |folder| Self::load(folder).map(|found| found.filter(|roster| roster.plant == id));
-        match (load(data)?, load(&plant.keys)?) {
-            (Some(own), Some(shared)) => Ok(own.merge(shared)),
-            (Some(roster), None) | (None, Some(roster)) => Ok(roster),
-            (None, None) if node::was_added(plant, node)? => {
-                Err(KeyError::Missing(plant.keys.join(FILE)))
-            }
-            (None, None) => Ok(Self::default()),
+        let id = PlantId::load(plant)?;
+        let is_ours = |roster: &Self| roster.plant == id.to_string();
+        let load = |folder| Self::load(folder).map(|found| found.filter(is_ours));
+        let (own, shared) = (load(data)?, load(&plant.keys)?);
+        if own.is_none() && shared.is_none() && node::was_added(plant, node)? {
+            return Err(KeyError::Missing(plant.keys.join(FILE)));
         }
+        let all = [own, Some(Marks::of(plant, id, node).load()), shared].into_iter().flatten();
+        let mut roster = all.reduce(Self::merge).unwrap_or_default();
+        // Whatever this node could tell others has just been merged.
+        roster.hear(node, &Self::default());
+        Ok(roster)
+    }
+
+    /// Reads what [`to_text`](Self::to_text) wrote.
+    pub fn from_text(text: &str) -> Option<Self> {
+        toml::from_str::<Self>(text).ok().filter(|roster| roster.format == FORMAT)
+    }
+
+    /// The roster as its file has it.
+    pub fn to_text(&self, plant: PlantId) -> String {
+        let stamped = Self { format: FORMAT, plant: plant.to_string(), ..self.clone() };
+        format!("{HEADING}{}", toml::to_string(&stamped).expect("a roster is TOML values"))
     }
 
     /// Replaces the roster in a node's data folder.
     pub fn save_in(&self, folder: &Path, plant: PlantId) -> Result<(), KeyError> {
-        let stamped = Self { format: FORMAT, plant: plant.to_string(), ..self.clone() };
-        if Self::load(folder).is_ok_and(|stored| stored.as_ref() == Some(&stamped)) {
+        let (path, text) = (folder.join(FILE), self.to_text(plant));
+        if fs::read(&path).is_ok_and(|stored| stored == text.as_bytes()) {
             return Ok(());
         }
-        let path = folder.join(FILE);
-        let text = toml::to_string(&stamped).expect("a roster is TOML values");
         let fill = |file: &mut fs::File| {
-            write!(file, "{HEADING}{text}")?;
+            file.write_all(text.as_bytes())?;
             file.set_permissions(Permissions::from_mode(PUBLIC))
         };
         durable::replace(&path, PUBLIC, fill).map(drop).map_err(KeyError::io(&path))
@@ -188,16 +201,6 @@ impl Roster {
         removed.map(cell).collect()
     }
 
-    /// Whether a cell is known to have a chain.
-    pub fn has_run(&self, cell: &str) -> bool {
-        self.started.contains(cell) || self.placement(cell).is_some_and(|it| it.since > 0)
-    }
-
-    /// Notes that a cell has a chain.
-    pub fn note_run(&mut self, cell: &str) {
-        self.started.insert(cell.to_owned());
-    }
-
     /// When a cell was last [forgotten](Self::forget), if ever.
     pub fn forgotten_at(&self, cell: &str) -> Option<u64> {
         self.forgotten.get(cell).copied()
@@ -228,14 +231,14 @@ impl Roster {
         }
         // A count would start again in a key folder whose roster was made afresh.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        self.forget_as_of(cell, now.max(self.forgotten_at(cell).unwrap_or(0) + 1));
+        let time = now.max(self.forgotten_at(cell).unwrap_or(0) + 1);
+        self.forgotten.insert(cell.to_owned(), time);
+        self.cells.remove(cell);
+        self.release_devices(cell);
         Ok(())
     }
 
-    fn forget_as_of(&mut self, cell: &str, time: u64) {
-        self.forgotten.insert(cell.to_owned(), time);
-        self.cells.remove(cell);
-        self.started.remove(cell);
+    pub(super) fn release_devices(&mut self, cell: &str) {
         let devices = self.devices.iter_mut().filter(|device| device.cell == cell);
         devices.for_each(|device| device.removed = true);
     }
@@ -258,6 +261,7 @@ impl Roster {
         }
         if node.is_none() {
             self.note_retired(plant);
+            self.drop_doubts_of_unlisted_nodes(plant);
         }
         let passed_on = self.assign_devices(plant, node)?;
         for node in &plant.nodes {
@@ -295,6 +299,9 @@ impl Roster {
         let listed: HashSet<_> = plant.nodes.iter().map(|node| &node.name).collect();
         let mut moves = Vec::new();
         for cell in &mut plant.cells {
+            if self.placement(&cell.name).is_none() && !self.has_run(&cell.name) {
+                self.new.entry(cell.name.clone()).or_default();
+            }
             let first = || Placement::new(cell.nodes.clone(), 0);
             let nodes = self.cells.entry(cell.name.clone()).or_insert_with(first).nodes.clone();
             if nodes.iter().all(|member| cell.nodes.contains(member)) {
@@ -359,17 +366,8 @@ impl Roster {
 
     /// Adds what `shared` knows better than this roster, which wins where they tie.
     fn merge(mut self, shared: Self) -> Self {
-        for (cell, &time) in &shared.forgotten {
-            if Some(time) > self.forgotten_at(cell) {
-                self.forget_as_of(cell, time);
-            }
-        }
-        for (cell, placement) in shared.cells() {
-            // A cell that has moved has run, so that placement was never forgotten.
-            if placement.since > 0 || shared.forgotten_at(cell) == self.forgotten_at(cell) {
-                self.note_placement(cell, placement.clone());
-                self.started.extend(shared.started.get(cell).cloned());
-            }
+        for cell in BTreeSet::from_iter(shared.cells.keys().chain(shared.forgotten.keys())) {
+            self.merge_cell(&shared, cell);
         }
         // The node may have missed a plant file, as one does that was switched off.
         if shared.revision > self.revision {

@@ -1,7 +1,7 @@
 //! Moving a cell to other nodes.
 
 use qgate_chain::Members;
-use qgate_consensus::{CellId, Journal, MoveError, Now};
+use qgate_consensus::{CellId, Journal, MoveError, Now, Past};
 
 use super::Engine;
 
@@ -22,10 +22,16 @@ impl<J: Journal> Engine<J> {
         });
     }
 
-    /// Says whether a cell is known to have had a chain. If so, it starts no other on empty disks
-    /// until an operator [accepts the loss](Self::accept_loss).
-    pub fn set_has_run(&mut self, now: Now, cell: CellId, has_run: bool) {
-        self.control(now, cell, |replica, _| replica.consensus.set_has_run(has_run));
+    /// Says what is on record of a cell outside its log. Unless it's new, it starts no chain on
+    /// empty disks until an operator [accepts the loss](Self::accept_loss).
+    pub fn set_past(&mut self, now: Now, cell: CellId, past: Past) {
+        self.control(now, cell, |replica, _| replica.consensus.set_past(past));
+    }
+
+    /// Whether a cell has a chain, or would begin one. It does that only once this is on record,
+    /// and [reported](Self::set_past).
+    pub fn has_begun(&self, cell: CellId) -> bool {
+        self.cells.find(cell).is_some_and(|replica| replica.consensus.has_begun())
     }
 
     /// Starts handing over one cell, whose further requests are ignored. Says whether removing it

@@ -146,7 +146,7 @@ impl Consensus {
         }
         let is_due =
             matches!(self.state, State::PreCandidate { since } if self.should_stand(host, since));
-        if (is_due || self.is_successor()) && !host.disk.is_full() {
+        if (is_due || self.is_successor()) && !host.disk.is_full() && !self.awaits_mark() {
             let until = host.instant() + host.timing.suspicion() * (1 << self.timeouts);
             host.advance_at(until);
             self.state = State::Candidate { until };

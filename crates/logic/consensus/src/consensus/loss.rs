@@ -32,22 +32,13 @@ impl Consensus {
         PEERS.into_iter().find(|&peer| recovery_ids[peer] == PeerRecoveryId::Revoked)
     }
 
-    /// Says whether the cell is known to have had a chain, which three empty disks can't show.
-    pub fn set_has_run(&mut self, has_run: bool) {
-        self.has_run = has_run;
-    }
-
     /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
     pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
         let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
-        let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole, it.term));
-        let nodes: Vec<_> =
-            peers.chain([(&*host.identity.name, self.is_whole(), self.term())]).collect();
-        let mut names = Vec::from_iter(nodes.iter().filter(|it| !it.1).map(|it| it.0));
-        // Nothing commits before the first election, so a new cell has nothing to lose.
-        let has_history =
-            self.has_run || self.members.since > 0 || nodes.iter().any(|&(.., term)| term > 0);
-        if names.len() < 2 || !has_history || self.accepts_loss {
+        let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole));
+        let nodes = peers.chain([(&*host.identity.name, self.is_whole())]);
+        let mut names = Vec::from_iter(nodes.filter(|it| !it.1).map(|it| it.0));
+        if names.len() < 2 || self.is_new() || self.accepts_loss {
             names.clear();
         }
         names.sort_unstable();

@@ -5,6 +5,7 @@
 //!
 //! Inputs only change state. [`Consensus::advance`] then works out the changes of role that follow.
 
+mod birth;
 mod election;
 mod entries;
 mod log;
@@ -31,7 +32,7 @@ use self::storage::Storage;
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Restored, Vote};
 use crate::names::{CellKey, PEERS, PeerId, PeerIndex, third};
-use crate::report::Phase;
+use crate::report::{Past, Phase};
 use crate::status::{Health, LossNote, RecoveryReport, Role, Status};
 use crate::time::Instant;
 
@@ -62,8 +63,8 @@ pub struct Consensus {
     accepts_loss: bool,
     /// The latest [era](loss) that a peer has been heard in, or that the boot memo knows of.
     era_heard: u64,
-    /// The cell has had a chain, whatever its disks hold.
-    has_run: bool,
+    /// What is on record outside the log, if the log's user keeps such a record.
+    past: Option<Past>,
     /// This node is about to stop guarding this one cell.
     is_leaving: bool,
     changes: VecDeque<Change>,
@@ -153,7 +154,7 @@ impl Consensus {
             recovered_at: host.instant(),
             accepts_loss: false,
             era_heard: restored.noted_era,
-            has_run: false,
+            past: None,
             is_leaving: false,
             changes: VecDeque::new(),
         };
@@ -221,6 +222,7 @@ impl Consensus {
             third_is_lost: self.flushed_recovery_id(third(peer)) == PeerRecoveryId::Revoked,
             is_whole: self.is_whole(),
             accepts_loss: self.accepts_loss,
+            past: self.past(),
             loss_note: self.loss_note(),
             report: self.peers[peer].report,
             health,

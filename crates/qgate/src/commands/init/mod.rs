@@ -2,6 +2,7 @@
 
 mod survey;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -9,7 +10,7 @@ use anyhow::{bail, ensure};
 use qgate_admin::Snapshot;
 use qgate_audit::log::Labels;
 use qgate_config::keys::{self, Admitted, Roster, RosterError};
-use qgate_config::{AccessKeys, Plant, PublicKeys};
+use qgate_config::{AccessKeys, Cell, Plant, PublicKeys};
 
 use self::survey::Survey;
 
@@ -141,7 +142,22 @@ impl<'a> Change<'a> {
 
     fn make(&self, roster: &mut Roster) -> Result<Admitted, RosterError> {
         self.survey.teach(roster);
+        let before = roster.clone();
         self.forgotten.iter().try_for_each(|cell| roster.forget(cell))?;
+        let is_unheard = |nodes: &BTreeSet<String>| {
+            self.survey.running().all(|node| !nodes.contains(&node.name))
+        };
+        // A forgotten cell's nodes would know if it had run. Any node that has had a cell would
+        // know if this key folder were older than the cells that it lacks.
+        let holders = BTreeSet::from_iter(before.cells().flat_map(|(_, it)| it.nodes.clone()));
+        for cell in self.forgotten {
+            let nodes = before.members(cell).into_iter().flatten().cloned().collect();
+            roster.doubt(cell, Some(nodes).filter(is_unheard).unwrap_or_default());
+        }
+        let is_added = |cell: &&Cell| before.members(&cell.name).is_none();
+        for cell in self.plant.cells.iter().filter(is_added).filter(|_| is_unheard(&holders)) {
+            roster.doubt(&cell.name, holders.clone());
+        }
         roster.admit(&mut self.plant.clone(), None)
     }
 }

@@ -18,7 +18,7 @@ const UNLISTED: &str = "the file no longer lists it, but it still runs";
 /// One answer for each node that has a key. No other can have run.
 pub(super) struct Survey {
     answers: BTreeMap<String, Answer>,
-    rosters: Vec<Roster>,
+    rosters: Vec<(String, Roster)>,
 }
 
 enum Answer {
@@ -58,7 +58,8 @@ impl Survey {
         let links = reports.values().flatten().flat_map(|report| &report.snapshot.peers);
         let heard = Vec::from_iter(links.filter(|it| it.connected).map(|it| it.name.clone()));
         let running = reports.iter().filter(|(_, report)| report.is_ok()).map(|(node, _)| &**node);
-        let rosters = client.rosters(running).into_values().flatten().collect();
+        let rosters = client.rosters(running).into_iter();
+        let rosters = rosters.filter_map(|(node, roster)| Some((node, roster.ok()?))).collect();
         let answers = reports.into_iter().map(|(node, report)| {
             let answer = match report {
                 Ok(report) => Answer::Running(Box::new(report.snapshot)),
@@ -84,7 +85,10 @@ impl Survey {
 
     /// Has `roster` take in where the nodes know the cells to be, and which have run.
     pub(super) fn teach(&self, roster: &mut Roster) {
-        self.rosters.iter().for_each(|theirs| roster.learn_from(theirs.clone()));
+        for (node, theirs) in &self.rosters {
+            roster.learn_from(theirs.clone());
+            roster.hear(node, theirs);
+        }
         let cells = self.running().flat_map(|node| node.cells.iter().chain(&node.removed_cells));
         let started = cells.filter(|it| it.status.term > 0 || it.status.len > 0);
         started.for_each(|cell| roster.note_run(&cell.name));

@@ -88,9 +88,7 @@ impl EventLoop {
             {
                 self.engine.set_members(now, id, Members { nodes, since }, rank);
             }
-            // A cell that was removed before it ran must not begin a chain now.
-            let has_run = setup.roster.has_run(&cell.name) || setup.is_removed(&cell.name);
-            self.engine.set_has_run(now, id, has_run);
+            self.engine.set_past(now, id, setup.past_of(&cell.name));
             self.engine.set_released(now, id, *is_released);
             for text in rule_notes {
                 self.engine.handle_note(now, id, Topic::RulesChanged, text);
@@ -157,6 +155,7 @@ impl EventLoop {
                 flushing_ms: self.engine.journal().flushing_for().as_millis() as u64,
                 signed: 0,
                 damage: Vec::new(),
+                awaited: Vec::new(),
                 addresses: self.addresses.statuses(&self.engine, &self.stations, id),
                 controllers: Vec::from_iter(
                     cell.controllers

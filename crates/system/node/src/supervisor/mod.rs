@@ -3,6 +3,7 @@
 //! Whatever can fail or wait is done here, before the event loop hears of it, so a reload that is refused
 //! changes nothing.
 
+mod births;
 mod moves;
 mod owed_notes;
 mod releases;
@@ -23,6 +24,7 @@ use qgate_store::Store;
 use self::owed_notes::OwedNotes;
 use self::releases::Releases;
 use crate::backend::AdminBackend;
+use crate::births::BirthWatch;
 use crate::clock::{self, StepWatch};
 use crate::command::{CellPlan, Command, LoopPlan};
 use crate::cores::CoreWatch;
@@ -55,6 +57,7 @@ pub(crate) struct Supervisor {
     move_error: Option<String>,
     pub(crate) releases: Releases,
     owed_notes: OwedNotes,
+    births: BirthWatch,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
     _path_checks: qgate_paths::PathWatch,
@@ -69,7 +72,7 @@ impl Supervisor {
         orders: Sender<Order>,
         fail: impl FnOnce(Error) + Clone + Send + 'static,
     ) -> Result<Self, Error> {
-        let setup = Arc::new(Setup::load(&options)?);
+        let setup = Arc::new(roster::learn_of_moves(Setup::load(&options)?, &options.data)?);
         let connections_max = room_for_stations(&setup, crate::make_room_for_files()?)?;
         roster::check_former_addresses(&setup, &options.data)?;
         let cores = thread::available_parallelism()?.get();
@@ -112,6 +115,7 @@ impl Supervisor {
 
         let room = Room::new(count, connections_max);
         let (loops, threads) = Loops::start(count, &surroundings, &room, fail)?;
+        let births = BirthWatch::start(&surroundings.setup, loops.clone(), &orders)?;
         let backend = Arc::new(AdminBackend::new(surroundings.clone(), loops.clone(), orders));
         let admin =
             qgate_admin::Server::start(setup.served().clone(), &setup.name, backend.clone())?;
@@ -133,6 +137,7 @@ impl Supervisor {
             move_error: None,
             releases,
             owed_notes,
+            births,
             backend,
             admin,
             _path_checks,
@@ -153,6 +158,7 @@ impl Supervisor {
     pub(crate) fn obey(mut self, orders: &Receiver<Order>) -> Result<(), Error> {
         let mut wall_clock = StepWatch::new(clock::slewed_now());
         loop {
+            self.births.wake();
             releases::remind(&mut self);
             owed_notes::settle(&mut self);
             let setup = self.setup();
@@ -171,6 +177,8 @@ impl Supervisor {
                 Ok(Order::Release(order, answer)) => {
                     drop(answer.send(releases::obey(&mut self, &order)))
                 }
+                Ok(Order::Mark(cells, _done)) => births::mark(&self, &cells),
+                Ok(Order::Hear(peer, roster)) => births::hear(&mut self, &peer, &roster),
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),
                 Err(RecvTimeoutError::Timeout) => moves::follow_engine(&mut self),
             }
@@ -258,12 +266,14 @@ impl Supervisor {
         Ok(())
     }
 
-    /// A running cell changes its nodes only by a record, so one that `new` starts afresh on other
-    /// nodes is closed first.
+    /// A running cell changes its nodes only by a record, so one that `new` puts on other nodes
+    /// without any is closed first.
     fn close_forgotten_cells(&mut self, new: &Setup) -> Result<(), Error> {
         let old = self.setup();
         let is_kept = |cell: &&Cell| {
-            old.roster.forgotten_at(&cell.name) == new.roster.forgotten_at(&cell.name)
+            let place = new.roster.placement(&cell.name);
+            place.is_some_and(|it| it.since > 0 || cell.nodes.iter().all(|node| it.has(node)))
+                && old.roster.forgotten_at(&cell.name) == new.roster.forgotten_at(&cell.name)
         };
         let kept = old.plant.cells_of(&old.name).filter(is_kept);
         let kept: HashSet<_> = kept.map(|cell| CellId::of(&cell.name)).collect();

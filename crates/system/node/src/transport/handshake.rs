@@ -20,6 +20,8 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(1);
 const STALL_TIME_MAX: Duration = Duration::from_secs(30);
 /// Marks a greeting for history, in the place of a lane's index.
 const HISTORY: u8 = u8::MAX;
+/// Marks one for the roster, in the place of that lane's count, which for history is 0.
+const ROSTER: u8 = 1;
 
 /// A blocking, authenticated connection that this node opened.
 pub(crate) type Outbound = StreamOwned<ClientConnection, TcpStream>;
@@ -33,6 +35,8 @@ pub(crate) enum Purpose {
     Link { from: Lane, to: Lane },
     /// Sealed history and signed heads.
     History,
+    /// The listener's roster.
+    Roster,
 }
 
 /// Why two nodes could not connect.
@@ -109,6 +113,7 @@ pub(crate) fn accept(
         .write(&mut stream)?;
     theirs.check_version()?;
     let purpose = match from.index {
+        HISTORY if from.count == ROSTER => Purpose::Roster,
         HISTORY => Purpose::History,
         _ if to.count != loops => return Err(HandshakeError::Loops(from.count)),
         _ if from.index < from.count && to.index < to.count => Purpose::Link { from, to },
@@ -149,6 +154,7 @@ impl Greeting {
         let (from, to) = match purpose {
             Purpose::Link { from, to } => (from, to),
             Purpose::History => (history, history),
+            Purpose::Roster => (Lane { count: ROSTER, ..history }, history),
         };
         Self { version: PROTOCOL_VERSION, from, to }
     }

@@ -156,6 +156,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
         flushing_ms: 0,
         signed: 18,
         damage: Vec::new(),
+        awaited: Vec::new(),
         addresses: Vec::new(),
         controllers: Vec::from_iter(cell.controllers.iter().map(|controller| ControllerSnapshot {
             name: controller.name.clone(),

@@ -1,5 +1,7 @@
 //! Trouble with a cell's quorum, its replicas and the links between them.
 
+use std::collections::BTreeSet;
+
 use qgate_cell::Phase;
 
 use super::{Found, REPLACE_LAST};
@@ -13,6 +15,9 @@ const LAG_RECORDS_MAX: u64 = 10_000;
 impl Found {
     pub(super) fn unwritable(&mut self, views: &Views<'_>, reports: &Reports) {
         if let nodes @ [_, ..] = views.incomplete_disks() {
+            if views.iter().all(|view| !view.awaited.is_empty()) {
+                return self.unproven(views);
+            }
             let title = "Writes are refused: two disks are empty or damaged";
             let advice = "Records that only those two disks held would be lost. If either of the \
                           old data folders exists, stop that node and start it on the old folder. \
@@ -65,6 +70,15 @@ impl Found {
         };
         let problem = self.add(Critical, title, &advice).cell(&views.cell.name);
         problem.nodes.extend(views.cell.nodes.iter().filter(|node| !answering(node)).cloned());
+    }
+
+    fn unproven(&mut self, views: &Views<'_>) {
+        let title = "Writes are refused: the cell may have run on other nodes";
+        let advice = "These nodes would know, and haven't answered. Give one of them its new bundle, and \
+                      start or reload it. If none can be started, see that they stay off, and run \
+                      `qgate accept-loss PLANT --cell NAME`.";
+        let awaited = BTreeSet::from_iter(views.iter().flat_map(|view| view.awaited.clone()));
+        self.add(Critical, title, advice).cell(&views.cell.name).nodes.extend(awaited);
     }
 
     pub(super) fn release(&mut self, views: &Views<'_>) {

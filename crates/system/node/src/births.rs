@@ -1,0 +1,94 @@
+//! Looks for the evidence on which a cell begins its chain, for as long as any cell lacks one.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::mpsc::Sender;
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use qgate_cell::CellId;
+use qgate_config::Cell;
+
+use crate::loops::Loops;
+use crate::order::Order;
+use crate::roster;
+use crate::setup::{Setup, SharedSetup};
+
+/// A cell that is ready to begin waits up to this long for its mark.
+const LOOK_GAP: Duration = Duration::from_millis(10);
+/// The pause between two rounds of asking the nodes that could know of an earlier chain.
+const ASK_GAP: Duration = Duration::from_millis(500);
+
+/// Two threads, which sleep while every cell has run.
+pub(crate) struct BirthWatch([Thread; 2]);
+
+impl BirthWatch {
+    pub(crate) fn start(
+        setup: &SharedSetup,
+        loops: Loops,
+        orders: &Sender<Order>,
+    ) -> io::Result<Self> {
+        let (to_mark, to_hear) = (orders.clone(), orders.clone());
+        // A send fails only when the node has already ended.
+        let look = move |setup: &Setup| {
+            let begun = begun_cells(setup, &loops);
+            if !begun.is_empty() {
+                let (done, is_done) = std::sync::mpsc::channel();
+                _ = to_mark.send(Order::Mark(begun, done));
+                _ = is_done.recv();
+            }
+        };
+        let ask = move |setup: &Setup| {
+            let awaited = unmarked(setup).flat_map(|cell| setup.roster.awaited(&cell.name));
+            for node in BTreeSet::from_iter(awaited) {
+                if let Some(theirs) = roster::ask(setup, node) {
+                    _ = to_hear.send(Order::Hear(node.to_owned(), Box::new(theirs)));
+                }
+            }
+        };
+        Ok(Self([repeat(setup, LOOK_GAP, look)?, repeat(setup, ASK_GAP, ask)?]))
+    }
+
+    /// Says that the node may have been given a new cell.
+    pub(crate) fn wake(&self) {
+        self.0.iter().for_each(Thread::unpark);
+    }
+}
+
+fn repeat(
+    shared: &SharedSetup,
+    gap: Duration,
+    step: impl Fn(&Setup) + Send + 'static,
+) -> io::Result<Thread> {
+    let shared = shared.clone();
+    let run = move || {
+        loop {
+            let setup = shared.current();
+            if unmarked(&setup).next().is_none() {
+                drop(setup);
+                thread::park();
+                continue;
+            }
+            step(&setup);
+            thread::sleep(gap);
+        }
+    };
+    Ok(thread::Builder::new().name("qgate-births".into()).spawn(run)?.thread().clone())
+}
+
+/// The node's cells that aren't known to have run. A removed one never begins.
+fn unmarked(setup: &Setup) -> impl Iterator<Item = &Cell> {
+    setup.served().cells_of(&setup.name).filter(|cell| !setup.roster.has_run(&cell.name))
+}
+
+fn begun_cells(setup: &Setup, loops: &Loops) -> Vec<String> {
+    let cells = Vec::from_iter(unmarked(setup).map(|cell| cell.name.clone()));
+    let answers = Vec::from_iter(loops.iter().map(|event_loop| {
+        let mut cells = cells.clone();
+        event_loop.with_engine(move |engine, _| {
+            cells.retain(|cell| engine.has_begun(CellId::of(cell)));
+            cells
+        })
+    }));
+    answers.iter().flat_map(|answer| answer.recv().unwrap_or_default()).collect()
+}

@@ -1,0 +1,54 @@
+//! Puts on record what the [`BirthWatch`](crate::births::BirthWatch) has found.
+
+use std::sync::Arc;
+
+use qgate_cell::{CellId, Past};
+use qgate_chain::Topic;
+use qgate_config::keys::Roster;
+
+use super::Supervisor;
+
+const AFTER_FORGETTING: &str = "began this chain after `qgate init --forget`";
+
+/// Notes on disk that `cells` have run, and then lets them begin.
+pub(super) fn mark(node: &Supervisor, cells: &[String]) {
+    let old = node.setup();
+    let mut setup = (*old).clone();
+    // A reload may have come between the look and this.
+    let has_begun = |cell: &&String| {
+        let id = CellId::of(cell);
+        node.loops().of(cell).with_engine(move |engine, _| engine.has_begun(id)).recv() == Ok(true)
+    };
+    let cells = Vec::from_iter(cells.iter().filter(has_begun));
+    cells.iter().for_each(|cell| setup.roster.note_run(cell));
+    if let Err(error) = setup.save_in(&node.options.data) {
+        tracing::warn!("can't note in the data folder which cells have run: {error}");
+    }
+    node.surroundings.setup.replace(Arc::new(setup));
+    for cell in cells {
+        let id = CellId::of(cell);
+        // Nobody may have been left who could show that the operator was right.
+        let is_afresh = old.roster.is_new(cell) && old.roster.forgotten_at(cell).is_some();
+        node.loops().of(cell).with_engine(move |engine, now| {
+            engine.set_past(now, id, Past::HasRun);
+            if is_afresh {
+                engine.handle_note(now, id, Topic::Operator, AFTER_FORGETTING);
+            }
+        });
+    }
+}
+
+/// Takes in the roster of a `peer` that some cell awaits.
+pub(super) fn hear(node: &mut Supervisor, peer: &str, theirs: &Roster) {
+    // Answers can come so often that the supervisor is never idle.
+    super::moves::follow_engine(node);
+    let old = node.setup();
+    let mut setup = (*old).clone();
+    setup.roster.hear(peer, theirs);
+    if setup.roster != old.roster {
+        match setup.placed() {
+            Ok(setup) => node.take_up_move(setup),
+            Err(error) => node.set_move_error(Some(error.to_string())),
+        }
+    }
+}
