@@ -31,5 +31,28 @@ Reading a station's request counted as hearing it. In a flood, a node that was b
 pulled, and missed a cut of 300 ms: about 1,000 held-up writes ran, in two runs of three. Only a new event from `epoll` counts now.
 Nine such cuts in a flood were then clean. The verdict needs 220 of the 300 ms, so a loop that stalls for over 80 ms can still miss it.
 
+## Short cuts, and a node that was paused
+The two rules above need 3 s, unless the cut takes the peers too and the node is awake. Both end in a reset, so neither can afford to act on a mere suspicion. The third rule makes a suspicion cheap, and can therefore have one often.
+
+| evidence | verdict |
+| --- | --- |
+| TCP timestamps | No. A repeat carries the time of the repeat, and echoes the last segment from before the cut, as an idle station's new command does. |
+| A FIN right behind the write | Only if it came first, which `tcpi_rcv_ooopack` shows. Otherwise it is also what a client sends that doesn't wait for answers. |
+| A reset behind the write | There is none to use. A socket that has sent one repeats nothing. |
+| The link's carrier counters | They miss a dead port, a filter and every cut beyond the first switch. Probes see all that they see. |
+| The kernel's keepalive | Linux sends one a second at most, and a Linux station answers two empty probes a second at most. |
+| A probe that repeats one byte, every 75 ms | Chosen. It is the keepalive that Windows sends, and Linux answers each one. |
+| The sequence number of the answer | Chosen. It says how much the station has sent, and the kernel keeps it as `snd_wl1`, which `TCP_REPAIR_WINDOW` reads. |
+
+A machine that has gone unseen for 300 ms has its connections put *in doubt*, whether it was cut off or the node was paused. Their writes are dropped. The doubt ends when two answers in a row carry
+the very number that the node expects, since the station then has nothing to repeat. A station that never falls quiet is cleared after 16 round trips in which no byte was missing and the socket was emptied.
+uIP answers with its oldest unacknowledged number, so a station without TCP options must first send something, or let 10 s pass.
+
+The write is dropped as `late`, by dating it one deadline back. So it is logged in full, and is still screened for being a resend. Dating it by the last answer was not enough: with a deadline of a second, a command that was given up after 300 ms would run.
+
+Only one connection of each machine is probed. A server that talks to a hall has 168 connections to a node, and probing each would cost it 2,200 packets a second for every such server.
+
 ## Left
-A cut of less than 3 s is missed if it spares the path to the peers, or if the node is paused for all of it.
+No rule can be complete. Let a cut begin after one probe's answer and end before the next probe. In one run the station sends a command into the cut, gives up, and its TCP repeats it after the cut and before that probe.
+In another the station is idle, and sends the same command for the first time at the moment of that repeat. The node gets the same segments at the same times in both, and must forward the second.
+More probes only shorten the cut. The same holds for a longer cut of a connection that isn't probed, for a cut inside a handshake, and for one that two holders of an address each see a part of.

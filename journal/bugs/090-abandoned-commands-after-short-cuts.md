@@ -12,21 +12,18 @@ The station's TCP keeps what it couldn't deliver, and sends it again when the cu
 only from probes that go unanswered, and Linux sends at most one a second.
 
 ## Fix
-None yet, and no fix can be complete. Take a cut that begins after one probe's answer and ends before the next probe. In
-one run the station sends a command into the cut, and repeats it afterwards. In another it is idle, and sends the
-command afterwards for the first time. The node receives the same bytes at the same moment in both: a repeat has the
-same sequence number, and its TCP timestamp is that of the repeat. A node that forwards the second must forward the
-first.
-The window can be narrowed, and that has not been built. A write on a connection that has missed one probe could be
-refused, which would catch cuts from about 1.3 s on. Each lost probe or answer would then cost a write.
+Fixed for a cut of 300 ms or more between the two machines. The node probes each station's machine every 75 ms. If that goes unseen, its writes are dropped until its TCP has shown that it holds nothing back.
+The same happens if the probed connection answers but some of its bytes keep missing, and to a write whose FIN has overtaken it.
+A shorter cut is still open, and so is one of under 3 s that spares the probed connection. [The design](../backlogs.md) has the rule, and the proof that no rule can be complete.
 
 ## Test
-`short_cut_runs_abandoned` in `tools/faults/cases` is expected to fail.
+`short_cut_runs_abandoned`, `lost_segment_runs_abandoned` and `close_overtakes_abandoned` in `tools/faults/cases` were seen to fail before the fix and to pass after it. The rules have unit tests in `qgate-backlog`.
+`one_connection_cut_runs_abandoned` is expected to fail.
 
 ## Cost
-None.
+Each event loop sends each station's machine 13 small segments a second. A machine that was out of reach loses its writes for a few more milliseconds, and a small stack may lose one write.
+A command that a cut of over 300 ms held up is now dropped even if its station still waits for it.
 
 ## Attempts
-A write with a FIN right behind it looks abandoned, and the station in the report did close. But `nc`, and any client
-that sends and closes without waiting, look the same, and a station that keeps its connection open would still get
-through.
+This file used to argue that Linux's one keepalive a second sets the limit. That holds only for the kernel's own probes. The argument that some cut always escapes was right.
+A write with a FIN right behind it looks abandoned, but `nc` and any client that closes without waiting look the same.

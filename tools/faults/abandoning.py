@@ -10,6 +10,8 @@ from .plant import NETWORK_DEVICE, PORT, Plant, cell, controller
 
 SCREEN, SCREEN_ADDRESS = "screen", "10.9.0.21"
 SCREENS_CABLE = (f'iifname "{SCREEN}-eth0"', f'oifname "{SCREEN}-eth0"')
+# Two headers, the option for timestamps, and a write of one register.
+COMMANDS = f"{SCREENS_CABLE[0]} ip length 64"
 OLD, NEW = 100, 200
 
 

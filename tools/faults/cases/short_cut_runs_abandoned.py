@@ -10,7 +10,7 @@ from ..case import Expect
 from ..network import lose
 
 BUG = 90
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

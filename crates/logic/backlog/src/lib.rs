@@ -2,9 +2,15 @@
 //!
 //! A station's TCP keeps what it couldn't deliver, and delivers it after the cut has healed, when
 //! the station has long given up on it. Such commands look fresh, and nothing can date them. So the
-//! node resets, unread, each connection whose station is shown to have been out of reach:
+//! node drops the writes of a connection that a cut may have hit:
 //!
-//! - **A cut anywhere.** The kernel sends a keepalive probe after each [`KEEPALIVE_INTERVAL`] of
+//! - **A short cut.** A [`PathWatch`] probes each station's machine. Once that has gone unseen for
+//!   [`UNSEEN_MAX`], its connections are in doubt, each until a [`Proof`] has cleared it.
+//!
+//! And it resets, unread, each connection whose station is shown to have been out of reach. These
+//! rules need no privileges, and the first also sees a cut of one connection alone:
+//!
+//! - **A long cut.** The kernel sends a keepalive probe after each [`KEEPALIVE_INTERVAL`] of
 //!   silence. A connection that stays silent for [`STATION_SILENCE_MAX`] is reset.
 //! - **A cut of the node's own cable.** [`NetworkContact`] sees that much sooner, because nobody at all is
 //!   heard and nobody answers a ping.
@@ -13,9 +19,15 @@
 
 #![forbid(unsafe_code)]
 
+mod proof;
+mod watch;
+
 use std::time::Duration;
 
 use qgate_cell::Instant;
+
+pub use self::proof::{Missing, Proof, ProofStep, Stream};
+pub use self::watch::{Echoes, PROBE_INTERVAL, PathWatch, UNSEEN_MAX};
 
 /// The shortest keepalive interval that Linux offers.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);

@@ -112,17 +112,49 @@ pub fn adopt(address: SocketAddr, connection: &IdleConnection) -> io::Result<Soc
     Ok(socket)
 }
 
-/// Sends a keepalive probe that repeats one byte, on a connection with nothing unacknowledged. Every
-/// TCP answers that, and none takes the byte. This needs `CAP_NET_ADMIN` and `CAP_NET_RAW`.
-pub fn probe_with_data(socket: impl AsFd) -> io::Result<()> {
-    let ends = [SockRef::from(&socket).local_addr()?, SockRef::from(&socket).peer_addr()?];
-    let [Some(from), Some(to)] = ends.map(|it| it.as_socket()) else {
-        return Err(io::ErrorKind::Unsupported.into());
-    };
-    silence(&socket)?;
-    let next = sequences(&socket);
-    end_repair(&socket)?;
-    tickle::repeat_byte(from, to, next?)
+/// Where a live connection stands, and the means to ask its other end the same.
+pub struct Position {
+    /// The number of the next byte to receive.
+    pub expected: u32,
+    /// The highest number that a segment from the other end has had. If that is beyond `expected`,
+    /// it has sent bytes which have yet to come.
+    pub announced: u32,
+    header: tickle::Header,
+}
+
+impl Position {
+    /// For a socket that the kernel knows as `info`, with at most so many `unacknowledged` bytes.
+    /// This needs `CAP_NET_ADMIN`, and sending needs `CAP_NET_RAW`.
+    pub fn of(socket: impl AsFd, info: &libc::tcp_info, unacknowledged: u64) -> io::Result<Self> {
+        let ends = [SockRef::from(&socket).local_addr()?, SockRef::from(&socket).peer_addr()?];
+        let [Some(from), Some(to)] = ends.map(|it| it.as_socket()) else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        silence(&socket)?;
+        // In this order, a segment that comes in between can't look like missing bytes.
+        let (windows, next) = (get(&socket, TCP_REPAIR_WINDOW), sequences(&socket));
+        end_repair(&socket)?;
+        let ([announced, _, _, offered, offered_at], [expected, to_send]) = (windows?, next?);
+        let room = offered.saturating_sub(expected.wrapping_sub(offered_at));
+        let scale =
+            if info.tcpi_options & SCALES.1 == 0 { 0 } else { info.tcpi_snd_rcv_wscale >> 4 };
+        let window = (room >> scale).try_into().unwrap_or(u16::MAX);
+        let sequence = to_send.wrapping_sub(unacknowledged as u32);
+        let header = tickle::Header { from, to, sequence, acknowledgement: expected, window };
+        Ok(Self { expected, announced, header })
+    }
+
+    /// Sends a keepalive probe that repeats one acknowledged byte. Every TCP answers that, however
+    /// often it comes, and none takes the byte.
+    pub fn probe(&self) -> io::Result<()> {
+        let sequence = self.header.sequence.wrapping_sub(1);
+        tickle::interject(tickle::Header { sequence, ..self.header }, &[0])
+    }
+
+    /// Acknowledges all that has come. The other end may disregard that part of a probe.
+    pub fn acknowledge(&self) -> io::Result<()> {
+        tickle::interject(self.header, &[])
+    }
 }
 
 /// The numbers of the next bytes to receive and to send, on a socket that is under repair.

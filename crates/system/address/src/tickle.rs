@@ -29,8 +29,19 @@ pub(crate) fn reset(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> io::
     send((*to.ip()).into(), &[encode(segment(from, to, sequence).rst())])
 }
 
-/// Sends a byte under the number of the last that `to` has acknowledged.
-pub(crate) fn repeat_byte(from: SocketAddr, to: SocketAddr, next: [u32; 2]) -> io::Result<()> {
+/// That of a segment on a connection which this machine's kernel keeps.
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    pub(crate) from: SocketAddr,
+    pub(crate) to: SocketAddr,
+    pub(crate) sequence: u32,
+    pub(crate) acknowledgement: u32,
+    pub(crate) window: u16,
+}
+
+/// Sends such a segment. One that a firewall refuses, or that has no route, is merely lost.
+pub(crate) fn interject(header: Header, data: &[u8]) -> io::Result<()> {
+    let Header { from, to, sequence, acknowledgement, window } = header;
     let ip = match (from.ip().to_canonical(), to.ip().to_canonical()) {
         (IpAddr::V4(from), IpAddr::V4(to)) => {
             PacketBuilder::ipv4(from.octets(), to.octets(), TIME_TO_LIVE)
@@ -40,10 +51,11 @@ pub(crate) fn repeat_byte(from: SocketAddr, to: SocketAddr, next: [u32; 2]) -> i
         }
         _ => return Err(io::ErrorKind::InvalidInput.into()),
     };
-    let ([to_receive, to_send], mut bytes) = (next, Vec::new());
-    let segment = ip.tcp(from.port(), to.port(), to_send.wrapping_sub(1), u16::MAX).ack(to_receive);
-    segment.write(&mut bytes, &[0]).expect("one byte fits in a packet");
-    send(to.ip().to_canonical(), &[bytes])
+    let segment = ip.tcp(from.port(), to.port(), sequence, window).ack(acknowledgement);
+    let (mut bytes, host) = (Vec::new(), SocketAddr::new(to.ip().to_canonical(), 0));
+    segment.write(&mut bytes, data).expect("it is short enough for a packet");
+    _ = raw_socket(host)?.send_to(&bytes, &host.into());
+    Ok(())
 }
 
 /// A tickle, with its IP header.
@@ -63,7 +75,12 @@ fn encode(segment: PacketBuilderStep<TcpHeader>) -> Vec<u8> {
 }
 
 fn send(to: IpAddr, packets: &[Vec<u8>]) -> io::Result<()> {
-    let (host, protocol) = (SocketAddr::new(to, 0), Protocol::from(libc::IPPROTO_RAW));
-    let socket = Socket::new(Domain::for_address(host), Type::RAW.nonblocking(), Some(protocol))?;
+    let host = SocketAddr::new(to, 0);
+    let socket = raw_socket(host)?;
     packets.iter().try_for_each(|packet| socket.send_to(packet, &host.into()).map(drop))
+}
+
+fn raw_socket(host: SocketAddr) -> io::Result<Socket> {
+    let protocol = Protocol::from(libc::IPPROTO_RAW);
+    Socket::new(Domain::for_address(host), Type::RAW.nonblocking(), Some(protocol))
 }

@@ -340,7 +340,10 @@ fn a_connection_that_was_probed_leaves_its_port_free() {
     let listener = listen().unwrap();
     let _station = station.run(|| connect([10, 0, 0, 1].into())).unwrap();
     let (accepted, _) = listener.accept().unwrap();
-    node.run(|| qgate_address::probe_with_data(&accepted)).unwrap();
+    // SAFETY: the struct holds only integers.
+    #[allow(unsafe_code)]
+    let info = unsafe { std::mem::zeroed() };
+    node.run(|| qgate_address::Position::of(&accepted, &info, 0)?.probe()).unwrap();
     drop((listener, accepted));
     // Another test's child may share the listener between its fork and its exec.
     eventually(|| listen().is_ok());

@@ -248,6 +248,7 @@ impl EventLoop {
         if let Some(stations) = self.stations.poll_pings(now) {
             self.peers.ping_all(&mut self.pings, now, &stations);
         }
+        self.stations.probe_paths(clock::instant());
         if now >= self.sweep_at {
             self.sweep(now);
         }

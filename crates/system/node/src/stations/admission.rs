@@ -9,7 +9,6 @@ use mio::Interest;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
-use qgate_config::{Grant, RuleMode};
 
 use super::port::StationIdentity;
 use super::{Connection, Port, PortPlan, SLOT_BITS, Stations};
@@ -141,6 +140,7 @@ impl Stations {
             self.reach.handle_heard(clock::instant());
         }
         self.connections.insert(connection);
+        self.watch_path(clock::instant(), slot);
         self.room.take();
         self.ports[port].connections += 1;
         self.note_change(port, station, true);
@@ -169,8 +169,7 @@ impl Stations {
     /// Closes one connection, of `port` if that is given. Hosts that get nothing through go first.
     fn evict(&mut self, port: Option<usize>, now: Instant) {
         let rivals = self.connections.iter().filter(|(_, c)| port.is_none_or(|it| c.port == it));
-        let is_shut_out =
-            |it: &StationIdentity| it.grant == Grant::Nothing && it.mode == RuleMode::Enforce;
+        let is_shut_out = StationIdentity::is_shut_out;
         let unknown = rivals.clone().find(|(_, c)| c.identity.as_ref().is_some_and(is_shut_out));
         let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.active_at));
         let slot = unknown.map(|(slot, _)| slot).or_else(|| eviction::most_expendable(rivals));

@@ -46,7 +46,8 @@ impl Stations {
     pub(crate) fn wake_at(&self) -> Instant {
         let answers_at = self.gathers_until.filter(|_| !self.gathering.is_empty());
         let paused_until = self.pausing.first().map(|&(at, _)| at);
-        answers_at.into_iter().chain(paused_until).fold(self.reach.wake_at(), Instant::min)
+        let probes_at = self.reach.wake_at().min(self.paths.wake_at());
+        answers_at.into_iter().chain(paused_until).fold(probes_at, Instant::min)
     }
 
     pub(super) fn reset_where(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use qgate_address::Parked;
-use qgate_backlog::STATION_SILENCE_MAX;
+use qgate_backlog::{PathWatch, STATION_SILENCE_MAX};
 use qgate_cell::{IdleConnection, Instant, Now, Ticket, Timing};
 use qgate_config::{Controller, Protocol};
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
@@ -16,6 +16,7 @@ use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
 
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, ReadError, count_rtu_frames};
+use super::freshness::Freshness;
 use super::port::HANDSHAKE_TIME_MAX;
 use super::port::StationIdentity;
 use super::presence::Presence;
@@ -55,6 +56,9 @@ pub(super) struct Connection {
     /// When a request last came.
     pub(super) active_at: Instant,
     presence: Presence,
+    /// The slot of the path to its station's machine, if that is watched.
+    pub(super) path: Option<usize>,
+    pub(super) freshness: Freshness,
     /// Requests that await their end.
     pub(super) outstanding: usize,
     /// It has a place in the queue of sockets to read.
@@ -169,6 +173,8 @@ impl Connection {
             opened_at: now - handshake,
             active_at: empty_at.instant,
             presence: Presence::new(empty_at.instant),
+            path: None,
+            freshness: Freshness::new(now, &info),
             identity: None,
             outstanding: 0,
             queued_to_read: false,
@@ -288,6 +294,35 @@ impl Connection {
         self.presence.is_in_doubt(now) && self.presence.is_lost(now, &self.stream)
     }
 
+    /// Puts it in doubt if a cut of `path` may have hit it, and says whether that is news.
+    pub(super) fn doubt(&mut self, now: Instant, path: &PathWatch) -> bool {
+        self.freshness.doubt(now, path, &self.stream)
+    }
+
+    /// Sends its path's probe, and says whether earlier answers have now put it in doubt.
+    pub(super) fn probe(&mut self, now: Instant, info: &libc::tcp_info) -> io::Result<bool> {
+        self.freshness.probe(now, &self.stream, info)
+    }
+
+    /// Works on ending that doubt, and says when to go on.
+    pub(super) fn prove(&mut self, now: Instant) -> io::Result<Option<Instant>> {
+        let is_drained = self.input == Input::Empty && self.partial.is_empty();
+        self.freshness.prove(now, &self.stream, is_drained)
+    }
+
+    /// Whether its station has closed it, and may have done so before a lost segment was repeated.
+    pub(super) fn was_left_behind(&self) -> bool {
+        self.hung_up && tcp_info(&self.stream).tcpi_rcv_ooopack > 0
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.input == Input::Ended
+    }
+
+    pub(super) fn socket(&self) -> &TcpStream {
+        &self.stream
+    }
+
     /// Has the connection end with a reset, which empties the station's side too.
     pub(super) fn reset_on_close(&self) {
         reset_on_close(&self.stream);
@@ -358,6 +393,7 @@ impl Connection {
         let is_idle = self.outstanding == 0
             && self.partial.is_empty()
             && self.unsent.is_empty()
+            && !self.freshness.is_in_doubt()
             && self.is_open()
             && unacknowledged_bytes(&self.stream) == 0;
         let parked = is_idle.then(|| qgate_address::park(&self.stream, &tcp_info(&self.stream)));
@@ -425,6 +461,7 @@ impl Connection {
         }
         self.active_at = now.instant;
         self.presence.handle_heard(receipt.last_byte);
+        self.freshness.handle_read(now.instant);
 
         let stream = &scratch[..self.partial.len() + receipt.len];
         if self.framing.is_none() {

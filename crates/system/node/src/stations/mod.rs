@@ -6,6 +6,8 @@ mod backlogs;
 mod connection;
 mod floating;
 mod framing;
+mod freshness;
+mod paths;
 mod port;
 mod presence;
 mod readers;
@@ -30,6 +32,7 @@ use slab::Slab;
 
 use self::connection::{Connection, ReadState};
 pub(crate) use self::floating::StationChange;
+use self::paths::Paths;
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
 pub(crate) use self::room::Room;
@@ -64,9 +67,11 @@ pub(crate) struct Stations {
     /// How many writes lay unread in connections that were closed, until the engine has been told.
     unread_writes: Vec<(ControllerId, u64)>,
     reach: NetworkContact,
+    paths: Paths,
     reader: ReadState,
     crowding_log: Throttle,
     reset_log: Throttle,
+    doubt_log: Throttle,
 }
 
 /// What the stations of one controller have done.
@@ -98,15 +103,17 @@ impl Stations {
             changes: VecDeque::new(),
             unread_writes: Vec::new(),
             reach: NetworkContact::new(clock::instant()),
+            paths: Paths::default(),
             reader: ReadState::default(),
             crowding_log: Throttle::default(),
             reset_log: Throttle::default(),
+            doubt_log: Throttle::default(),
         }
     }
 
     /// Starts loading a connection.
     pub(crate) fn prefetch(&self, id: u64) {
-        self.prefetch_slot((id % (1 << SLOT_BITS)) as usize);
+        self.prefetch_slot(slot_in(id));
     }
 
     /// Starts loading what a reply on that connection uses beyond it.
@@ -267,6 +274,7 @@ impl Stations {
     fn close(&mut self, slot: usize) {
         self.count_unread(slot);
         let connection = self.connections.remove(slot);
+        connection.path.inspect(|&path| self.paths.remove(path, connection.id));
         self.room.give_back();
         self.ports[connection.port].connections -= 1;
         self.busy -= usize::from(connection.outstanding > 0);
@@ -276,7 +284,12 @@ impl Stations {
 
     /// Where a connection is, unless it has been closed.
     fn slot_of(&self, id: u64) -> Option<usize> {
-        let slot = (id % (1 << SLOT_BITS)) as usize;
+        let slot = slot_in(id);
         self.connections.get(slot).filter(|connection| connection.id == id).map(|_| slot)
     }
+}
+
+/// The slot that the connection with this id has, or had.
+fn slot_in(id: u64) -> usize {
+    (id % (1 << SLOT_BITS)) as usize
 }

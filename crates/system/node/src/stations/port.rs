@@ -79,6 +79,13 @@ pub(super) struct StationIdentity {
     pub(super) mode: RuleMode,
 }
 
+impl StationIdentity {
+    /// Whether nothing that it sends gets through.
+    pub(super) fn is_shut_out(&self) -> bool {
+        self.grant == Grant::Nothing && self.mode == RuleMode::Enforce
+    }
+}
+
 /// What the engine is to do with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RequestKind {

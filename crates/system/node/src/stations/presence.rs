@@ -8,9 +8,11 @@
 use std::time::Duration;
 
 use mio::net::TcpStream;
-use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
+use qgate_backlog::{Echoes, KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::Instant;
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
+
+use super::freshness::{echoes, is_small, probe};
 
 /// Before the kernel's first probe, so that its answer can be told from what came earlier.
 const COUNT_AFTER: Duration = KEEPALIVE_INTERVAL.checked_div(2).unwrap();
@@ -30,9 +32,8 @@ pub(super) struct Presence {
 #[derive(Clone, Copy, PartialEq)]
 enum Hearing {
     Unknown,
-    /// When it was first in doubt, so many segments without data had come, and so many bytes had
-    /// been acknowledged.
-    Awaited(u32, u64),
+    /// With the counts of when it was first in doubt.
+    Awaited(Echoes),
     Shown,
 }
 
@@ -43,7 +44,8 @@ impl Presence {
 
     /// For a connection that another node last heard at that time. Its new socket has heard nothing.
     pub(super) fn resumed(heard_at: Instant) -> Self {
-        Self { hearing: Hearing::Awaited(0, 0), ..Self::new(heard_at) }
+        let hearing = Hearing::Awaited(Echoes { bare_segments: 0, bytes_acked: 0 });
+        Self { hearing, ..Self::new(heard_at) }
     }
 
     /// Notes new bytes from the station.
@@ -62,8 +64,7 @@ impl Presence {
     /// For how long the station at the other end of `socket` has not been shown to be in reach.
     pub(super) fn silence(&mut self, now: Instant, socket: &TcpStream) -> Duration {
         let info = tcp_info(socket);
-        let bare_segments = info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in);
-        let counts = Hearing::Awaited(bare_segments, info.tcpi_bytes_acked);
+        let counts = Hearing::Awaited(echoes(&info));
         let has_its_answer =
             info.tcpi_last_data_sent <= info.tcpi_last_data_recv && info.tcpi_unacked == 0;
         self.hearing = match self.hearing {
@@ -92,15 +93,14 @@ impl Presence {
     /// Whether the station at the other end of `socket` has been silent for too long.
     pub(super) fn is_lost(&mut self, now: Instant, socket: &TcpStream) -> bool {
         let silence = self.silence(now, socket);
-        let is_beyond_keepalive = || {
+        if self.has_missed && unacknowledged_bytes(socket) == 0 {
             let info = tcp_info(socket);
-            // Timestamps, selective acknowledgements and window scaling are all beyond a small stack.
-            let is_small = info.tcpi_options == 0;
-            is_small || Duration::from_millis(info.tcpi_last_data_recv.into()) < KEEPALIVE_INTERVAL
-        };
-        if self.has_missed && is_beyond_keepalive() && unacknowledged_bytes(socket) == 0 {
-            // This fails only without privileges. An idle uIP station is then reset.
-            _ = qgate_address::probe_with_data(socket);
+            let has_sent =
+                Duration::from_millis(info.tcpi_last_data_recv.into()) < KEEPALIVE_INTERVAL;
+            if is_small(&info) || has_sent {
+                // This fails only without privileges. An idle uIP station is then reset.
+                _ = probe(socket, &info);
+            }
         }
         silence >= STATION_SILENCE_MAX
     }

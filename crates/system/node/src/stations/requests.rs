@@ -93,12 +93,20 @@ impl Stations {
 
     fn read_connection(&mut self, engine: &mut Engine, slot: usize, now: Now, reading: Reading) {
         let connection = &mut self.connections[slot];
+        if connection.identity.is_none() {
+            connection.identity = Some(self.ports[connection.port].identify(connection.station));
+            self.watch_path(now.instant, slot);
+        }
+        let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
         engine.prefetch_cell(controller);
-        let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
+        let identity = connection.identity.take().expect("it was just worked out");
         connection.adapt_to(&port.plan.settings, port.timing());
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
+        let is_in_doubt = connection.freshness.is_in_doubt() || connection.was_left_behind();
+        let path = connection.path.map(|path| self.paths.watch(path));
+        let (clear_at, mut has_doubted) = (connection.freshness.clear_at(), false);
         let (mut admission, timing) = (std::mem::take(&mut connection.admission), port.timing());
         let reading = admission.begin_read(now.instant, &timing, reading);
         let (mut admitted, mut age, mut has_backlog) = (0, Duration::ZERO, false);
@@ -111,7 +119,17 @@ impl Stations {
             let Frame { transaction, unit, pdu } = frame;
             let (connection, number) = (reading.connection, earlier as u16);
             let ticket = Ticket { connection, number, transaction, unit, function: pdu[0] };
-            let arrival = at;
+            // The request may have arrived after `now` was read.
+            let now = clock::later(now, at);
+            let kind = port.judge(now.instant, station, &identity, frame);
+            let mut arrival = at;
+            if matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite))
+                && (is_in_doubt
+                    || path.is_some_and(|it| it.may_have_been_cut(now.instant, clear_at)))
+            {
+                // Its deadline may have passed in the station's TCP.
+                (arrival.instant, has_doubted) = (at.instant - timing.deadline, true);
+            }
             let request = Request {
                 ticket,
                 controller,
@@ -127,10 +145,8 @@ impl Stations {
                 epoch,
                 pdu,
             };
-            // The request may have arrived after `now` was read.
-            let now = clock::later(now, at);
             age = now.instant.since(came_at);
-            let refusal = match port.judge(now.instant, station, &identity, frame) {
+            let refusal = match kind {
                 Ok(RequestKind::Poll) if !admission.admit_poll(reading, &timing, at.instant) => {
                     shed_polls += 1;
                     return false;
@@ -184,6 +200,9 @@ impl Stations {
             if connection.outstanding == 0 {
                 connection.acknowledge();
             }
+        }
+        if has_doubted && let Some(count) = self.doubt_log.admit(now.instant) {
+            tracing::warn!(%station, count, "dropped a write that a cut may have held up");
         }
         for (ticket, pdu) in refusals {
             self.unsent_bytes += connection.push_reply(ticket, &pdu);
