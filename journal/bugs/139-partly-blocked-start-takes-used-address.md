@@ -14,17 +14,21 @@ The fix of bug 17 took any overheard packet for proof that a probe would reach e
 ## Fix
 The first case is fixed: a node needs an answer to a probe of its own. Overheard hosts serve as witnesses, and nodes
 answer each other's first probes.
-The second is open. The nodes answer each other, take the address, and then treat its owner as a rival that came later.
+The second is fixed from the moment that the host can be heard. For ten minutes after a node has seen an address without a holder, it goes on probing. If a host answers,
+the node announces the address in that host's name, under the epoch 0. That sends the stations back, and makes all three nodes give the address up.
+A node that starts while a peer holds the address has no such probation, so a restart doesn't hand a later rival the address.
+
+Two things are left, and no rule can mend either. While the link is blocked, the network is the same as one without that host, in which the cell must take its address.
+And a host that was hidden for longer than the probation looks just like one that was set up later. Yielding to that would send the cell's own stations to a wrong device, unlogged.
 
 ## Test
-`a_node_that_hears_and_is_not_heard_takes_no_address` and `nodes_with_no_witness_answer_each_other` in
-`speakers/tests.rs`. `blocked_uplink_takes_used_address` in `tools/faults/cases` is expected to fail.
+`a_node_that_hears_and_is_not_heard_takes_no_address`, `nodes_with_no_witness_answer_each_other` and `a_host_that_a_blocked_link_hid_gets_its_address_back_from_all_nodes` in
+`speakers/tests.rs`. `blocked_uplink_takes_used_address` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
+`hidden_host_loses_writes_meanwhile` shows what is left, and is expected to fail.
 
 ## Cost
-Up to two more ARP packets a second for each peer, until some node holds the address.
+Up to two more ARP packets a second for each peer, until some node holds the address. During the probation, one probe a second for each address, within the four routine checks a second that a node has.
+So a node with a hall's addresses takes up to a minute and a half to find the host. A rival that is set up in those ten minutes gets the address.
 
 ## Attempts
-No probe can find a host behind a blocked link, so the cure has to come afterwards. I sketched a probation, in which a
-new holder keeps probing and gives the address back to a host that answers. Only the holder would hear that answer, so
-each of its peers would take the address in turn. And a rival that really did come later would shut a cell in its first
-minute. It has not been built.
+A probation was first set aside because only the holder would hear the answer, and each of its peers would take the address in turn. The announcement under epoch 0 settles that.

@@ -168,8 +168,8 @@ impl Outbox<'_> {
     }
 
     /// Announces that another host has the address.
-    pub(crate) fn announce_for(&mut self, sender_mac: Mac) {
-        let (address, operation) = (self.address, Operation::Request { epoch: None });
+    pub(crate) fn announce_for(&mut self, sender_mac: Mac, epoch: Option<u64>) {
+        let (address, operation) = (self.address, Operation::Request { epoch });
         let arp = Arp { sender_mac, sender: address, target: address, operation };
         self.send(Mac::BROADCAST, Packet::Arp(arp));
     }

@@ -3,6 +3,9 @@
 //! A node holds an address while it claims it and hears no node with a higher epoch. While it
 //! claims it and doesn't hold it, it probes, and the holder answers. An unanswered probe counts
 //! only if the node heard other hosts after it, since a node that hears nothing knows nothing.
+//!
+//! A blocked link can hide the host that has the address. So a node that has found it free goes on
+//! probing for a while, and has the cell hand it back to a host that answers.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
@@ -10,7 +13,7 @@ use std::time::{Duration, Instant};
 use qgate_cell::{Claim, Readiness, Standing, Tenure};
 
 use crate::Trouble;
-use crate::arp::{Arp, Frame, Mac, Outbox};
+use crate::arp::{Arp, Frame, Mac, Operation, Outbox};
 use crate::hand_back::HandBack;
 use crate::holding::{Holding, NODE_ANSWER_TIME};
 use crate::isolation::Isolation;
@@ -24,6 +27,8 @@ const REMINDER_GAP: Duration = Duration::from_secs(10);
 /// On a new network a node sends this many probes, this far apart, before it uses an address.
 const FIRST_PROBES: u32 = 3;
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(60);
+/// How long the cell's first use of an address is on probation. A switch may take minutes to start.
+const PROBATION: Duration = Duration::from_secs(600);
 /// Epochs below this are those of stand-ins, and zero marks a probe that asks for no broadcast.
 const HOLDER_EPOCH_MIN: u64 = 4;
 /// A fallback holder takes a holder for granted until probes have gone unanswered.
@@ -56,6 +61,8 @@ pub(crate) struct Speaker {
     nodes: [Option<Mac>; 2],
     /// Some node has held it. A stranger that comes later doesn't get to keep it from the cell.
     is_the_cells: bool,
+    /// Set once it has seen the address without a holder. Until then, a stranger may have been first.
+    probation_until: Option<Instant>,
     /// An operator has released its cell, so it isn't held whatever is claimed.
     is_released: bool,
     hand_back: Option<HandBack>,
@@ -69,6 +76,7 @@ pub(crate) struct Speaker {
     probe_at: Instant,
     /// When it last probed or reminded the network.
     asked_at: Instant,
+    reminded_at: Instant,
     frames: Vec<Frame>,
 }
 
@@ -94,6 +102,7 @@ impl Speaker {
             stranger: None,
             nodes: [None; 2],
             is_the_cells: false,
+            probation_until: None,
             is_released: false,
             hand_back: None,
             listens_since: Some(now),
@@ -102,6 +111,7 @@ impl Speaker {
             is_probed: false,
             probe_at: now,
             asked_at: now,
+            reminded_at: now,
             frames: Vec::new(),
         }
     }
@@ -148,7 +158,8 @@ impl Speaker {
         // Cables are moved around a release, so the address is taken again only on new evidence.
         (self.is_the_cells, self.rival) = (false, None);
         self.isolation.iter_mut().for_each(|isolation| isolation.controller = None);
-        self.hand_back = self.stranger.filter(|_| is_released).map(|it| HandBack::new(now, it.id));
+        self.hand_back =
+            self.stranger.filter(|_| is_released).map(|it| HandBack::released(now, it.id));
         self.probe_afresh(now);
     }
 
@@ -197,6 +208,11 @@ impl Speaker {
     fn handle_use(&mut self, now: Instant, arp: Arp) {
         let (mac, ours) = (arp.sender_mac, self.holding.as_ref().map(|holding| holding.epoch));
         let is_known = self.nodes.contains(&Some(mac));
+        if arp.epoch() == Some(HandBack::EPOCH) {
+            (self.is_the_cells, self.rival) = (false, None);
+            self.stranger = Some(User::new(mac));
+            return;
+        }
         if arp.epoch().is_some() {
             if !is_known {
                 self.nodes = [Some(mac), self.nodes[0]];
@@ -212,7 +228,12 @@ impl Speaker {
             _ => {
                 let is_new = self.stranger.replace(User::new(mac)).is_none_or(|it| it.id != mac);
                 if is_new && self.is_released {
-                    self.hand_back = Some(HandBack::new(now, mac));
+                    self.hand_back = Some(HandBack::released(now, mac));
+                }
+                let is_answer = matches!(arp.operation, Operation::Reply { .. });
+                if is_answer && self.is_on_probation(now) {
+                    (self.is_the_cells, self.rival) = (false, None);
+                    self.hand_back = Some(HandBack::wrongly_taken(now, mac));
                 }
                 self.holding.iter_mut().for_each(|holding| holding.defend(now));
                 // A controller that has been moved back gets its address again.
@@ -257,6 +278,10 @@ impl Speaker {
                 self.probe_isolated();
             }
         }
+        // In a retrofit, the controller's answer on the isolated side shows that nobody else has it.
+        if self.is_probed && !self.is_the_cells && self.isolation.is_none() {
+            self.probation_until = Some(now + PROBATION);
+        }
         let epoch = self.epoch_to_hold();
         if self.holding.as_ref().map(|holding| holding.epoch) != epoch {
             match (self.holding.take(), epoch) {
@@ -286,7 +311,9 @@ impl Speaker {
         let is_isolated = self.isolation.as_ref().is_none_or(|it| it.controller.is_some());
         match self.port().filter(|_| !self.is_probing())? {
             _ if self.is_listening() => Some(self.probe_at),
-            _ if self.is_waiting() || !is_isolated => Some(self.asked_at + PROBE_GAP),
+            _ if self.is_waiting() || !is_isolated || self.is_on_probation(self.asked_at) => {
+                Some(self.asked_at + PROBE_GAP)
+            }
             _ => self.holding.as_ref().map(|_| self.asked_at + REMINDER_GAP),
         }
     }
@@ -294,14 +321,21 @@ impl Speaker {
     /// Probes for what it waits for, or else announces the address. Another host on its network was
     /// last heard at `heard_at`. A node that `may_be_cut_off` may have a successor, and announces nothing.
     pub(crate) fn check(&mut self, now: Instant, heard_at: Option<Instant>, may_be_cut_off: bool) {
+        // With many addresses the turns are far apart, and probes and reminders then alternate.
+        let has_probed = self.asked_at > self.reminded_at;
+        let may_remind =
+            self.holding.is_some() && has_probed && now >= self.reminded_at + REMINDER_GAP;
         (self.asked_at, self.probe_at) = (now, now + PROBE_GAP);
         self.probe_isolated();
         if self.is_waiting() {
             self.rival.take_if(|rival| rival.has_gone(now, heard_at));
             self.stranger.take_if(|stranger| stranger.has_gone(now, heard_at));
             self.probe(0);
+        } else if self.is_on_probation(now) && !may_remind {
+            self.probe(0);
         } else if let Some(holding) = self.holding.as_mut().filter(|_| !may_be_cut_off) {
             holding.remind(now);
+            self.reminded_at = now;
         }
     }
 
@@ -369,6 +403,10 @@ impl Speaker {
             Ok(_) if self.is_probed => Readiness::Ready,
             Ok(_) => Readiness::Waiting,
         }
+    }
+
+    fn is_on_probation(&self, now: Instant) -> bool {
+        self.is_the_cells && !self.site.is_assigned && self.probation_until > Some(now)
     }
 
     fn is_probing(&self) -> bool {

@@ -303,6 +303,49 @@ fn a_host_that_comes_later_is_reported_and_stops_no_failover() {
 }
 
 #[test]
+fn a_host_that_a_blocked_link_hid_gets_its_address_back_from_all_nodes() {
+    // The second holder started late, and so never saw the address free.
+    for holder in [0, 2] {
+        let mut network = Network::new();
+        network.paused[2] = true;
+        network.claim(0, Claim::Holder { epoch: 1 });
+        network.run(500);
+        network.paused[2] = false;
+        network.run(500);
+        network.claim(holder, Claim::Holder { epoch: 2 });
+        network.run(50_000);
+        assert_eq!(network.holders(), [holder]);
+
+        network.other_host = Some(FRONT);
+        network.run(1100);
+        assert_eq!((network.holders(), network.station_cache), (vec![], Some(OTHER_MAC)));
+        network.claim(1, Claim::Holder { epoch: 3 });
+        network.run(20_000);
+        assert_eq!((network.holders(), network.station_cache), (vec![], Some(OTHER_MAC)));
+        assert!((0..3).all(|it| network.state(it).trouble == Some(Trouble::Taken(OTHER_MAC))));
+
+        network.other_host = None;
+        network.run(5000);
+        assert_eq!(network.holders(), [1]);
+    }
+}
+
+#[test]
+fn a_host_that_answers_after_the_probation_does_not_get_the_address_even_from_a_restarted_node() {
+    let mut network = Network::new();
+    network.claim(0, Claim::Holder { epoch: 1 });
+    network.run(601_000);
+    network.other_host = Some(FRONT);
+    network.other_host_asks(ADDRESS, STATION);
+    network.nodes[1] = Speakers::new(network.now);
+    network.nodes[1].set_sites(network.now, [(ADDRESS.into(), site(1))].into());
+    for _ in 0..5000 {
+        network.run(1);
+        assert_eq!(network.holders(), [0]);
+    }
+}
+
+#[test]
 fn a_node_that_hears_nothing_is_no_fallback_holder() {
     let mut network = Network::new();
     network.claim(0, Claim::Holder { epoch: 7 });
