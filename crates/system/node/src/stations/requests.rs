@@ -1,8 +1,9 @@
 //! Reads the stations' requests, and hands the engine those that are admitted.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use qgate_cell::{Instant, Now, Request, Ticket};
+use qgate_cell::{ControllerId, Instant, Now, Request, Ticket};
 use qgate_chain::Topic;
 use qgate_config::OnDrop;
 use qgate_load::Reading;
@@ -112,40 +113,22 @@ impl Stations {
         let (mut admitted, mut age, mut has_backlog) = (0, Duration::ZERO, false);
         let (mut refusals, mut shed_writes, mut shed_polls) = (Vec::new(), 0, 0);
 
+        let source = (controller, epoch, station, identity.name.as_str());
         let take = |arrived: Arrived<'_>| {
-            let Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted } =
-                arrived;
             engine.prefetch_for_station(controller);
-            let Frame { transaction, unit, pdu } = frame;
-            let (connection, number) = (reading.connection, earlier as u16);
-            let ticket = Ticket { connection, number, transaction, unit, function: pdu[0] };
+            let mut request = request_of(&arrived, reading.connection, source);
+            let (ticket, at) = (request.ticket, arrived.at);
             // The request may have arrived after `now` was read.
             let now = clock::later(now, at);
-            let kind = port.judge(now.instant, station, &identity, frame);
-            let mut arrival = at;
+            let kind = port.judge(now.instant, station, &identity, arrived.frame);
             if matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite))
                 && (is_in_doubt
                     || path.is_some_and(|it| it.may_have_been_cut(now.instant, clear_at)))
             {
                 // Its deadline may have passed in the station's TCP.
-                (arrival.instant, has_doubted) = (at.instant - timing.deadline, true);
+                (request.arrival.instant, has_doubted) = (at.instant - timing.deadline, true);
             }
-            let request = Request {
-                ticket,
-                controller,
-                station,
-                station_name: &identity.name,
-                denied: false,
-                arrival,
-                came_at,
-                early_ms,
-                earlier,
-                first_transaction,
-                counted,
-                epoch,
-                pdu,
-            };
-            age = now.instant.since(came_at);
+            age = now.instant.since(arrived.came_at);
             let refusal = match kind {
                 Ok(RequestKind::Poll) if !admission.admit_poll(reading, &timing, at.instant) => {
                     shed_polls += 1;
@@ -214,6 +197,31 @@ impl Stations {
             Err(error) => port.count_unreadable(now.instant, station, error),
             Ok(()) => {}
         }
+    }
+}
+
+fn request_of<'a>(
+    arrived: &Arrived<'a>,
+    connection: u64,
+    (controller, epoch, station, station_name): (ControllerId, Option<u64>, SocketAddr, &'a str),
+) -> Request<'a> {
+    let Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted } = *arrived;
+    let Frame { transaction, unit, pdu } = frame;
+    let ticket = Ticket { connection, number: earlier as u16, transaction, unit, function: pdu[0] };
+    Request {
+        ticket,
+        controller,
+        station,
+        station_name,
+        denied: false,
+        arrival: at,
+        came_at,
+        early_ms,
+        earlier,
+        first_transaction,
+        counted,
+        epoch,
+        pdu,
     }
 }
 
