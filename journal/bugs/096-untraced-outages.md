@@ -11,13 +11,11 @@ faults that should cost nothing left gaps of 123 to 346 ms.
 Unknown. Bugs 70, 71, 72, 124 and 199 could each explain some, and none has been tied to one.
 
 ## Fix
-None yet. Fresh seeds of the simulator have left three more leads, which were seen at about commit 0eef889 and shift
-with each change:
-- Seed 201433 served writes again after 3.2 s, against a limit of 2.5. One controller got only reads for that time, so
-  the longer probe of bug 27 is suspected.
-- Seed 164982 held 2.5 MB for one cell at rest, against a limit of 2 MiB. The minute for which writes are now remembered
-  is suspected.
-- In seed 71010733 a frame that followed a poll was dropped as a duplicate, and its next try got a lost node's answer.
+None yet for the outages on real processes. Three seeds of the simulator that failed at commit 0eef889 were traced there:
+- Seed 201433 served writes again only after 3.2 s. Word of a stall went round the nodes and pushed its hold's end ahead, which is
+  [bug 199](199-hold-never-ends.md). With that fix alone, the seed passes at that commit. The probe was wrongly suspected.
+- Seed 164982 held 2.5 MB of writes in doubt, and led to [bug 262](262-copied-history-forgets-lost-writes.md).
+- Seed 71010733 is [bug 260](260-new-command-gets-lost-answer.md).
 
 ## Test
 None.

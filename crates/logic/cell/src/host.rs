@@ -87,6 +87,12 @@ impl Host {
         }
     }
 
+    /// Whether this process has been paused since that time. What it knows of its cells may then
+    /// be out of date, though it has yet to notice.
+    pub(crate) fn has_slept_since(&self, time: Instant) -> bool {
+        time <= self.woke_at
+    }
+
     /// Has `peer` told that a cell's writes with these sequences have had their replies.
     pub(crate) fn report(&mut self, peer: PeerId, cell: CellNumber, replied: Range<u64>) {
         self.reports.resize_with(self.base.links.len(), Vec::new);

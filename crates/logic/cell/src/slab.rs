@@ -50,8 +50,10 @@ pub(crate) struct Pending {
     /// The length of a write's PDU, with which its body ends.
     pub(crate) pdu_len: u16,
     pub(crate) ids: Ids,
-    /// How many requests came before it on its connection, if its id differed from the last.
-    pub(crate) counted_after: Option<u32>,
+    /// How many requests came before it on its connection.
+    pub(crate) earlier: u32,
+    /// Whether its id differed from that of the last of them.
+    pub(crate) is_counted: bool,
     /// The id that it has from an earlier process, which refused it.
     pub(crate) inherited: Option<Box<Origin>>,
     /// It may resend a write that was carried out, so its station isn't told that it was dropped.
@@ -133,7 +135,8 @@ impl Pending {
             time: WallTime(0),
             pdu_len: 0,
             ids: Ids::Opening,
-            counted_after: None,
+            earlier: 0,
+            is_counted: false,
             inherited: None,
             is_silent: false,
         }

@@ -103,6 +103,11 @@ impl Env {
                 may_overload: settings.cpu_cost > 0
                     || settings.load.gap <= Duration::from_millis(2),
                 transit_max: settings.transit_max,
+                timeout: settings.controller_timeout,
+                link_latency: settings.links.latency,
+                has_prompt_devices: !settings.one_connection
+                    && 2 * settings.wire_time + settings.service_time < Duration::from_millis(4),
+                lacks_ids: settings.lacks_ids,
                 controllers_per_cell: settings.controllers_per_cell,
                 deadline: settings.controller_deadline.unwrap_or(settings.timing.deadline),
                 cells: vec![Cell::default(); settings.cells],

@@ -117,22 +117,38 @@ impl Fault {
         if let Self::Kill(node, _) | Self::PowerCut(node, _) = self { Some(node) } else { None }
     }
 
-    /// Whether it can make one node fall silent to another.
-    pub(crate) fn can_silence_a_node(self) -> bool {
-        !matches!(
-            self,
+    /// Whether it can make one of these two nodes fall silent to the other.
+    pub(crate) fn can_part(self, one: NodeIndex, other: NodeIndex) -> bool {
+        match self {
+            Self::Pause(node, _)
+            | Self::Kill(node, _)
+            | Self::PowerCut(node, _)
+            | Self::Shutdown(node)
+            | Self::Wipe(node)
+            | Self::RollBack(node)
+            | Self::Corrupt(node)
+            | Self::Replace(node, _)
+            | Self::DeclareLost(node)
+            | Self::Isolate(node)
+            | Self::Unplug(node)
+            | Self::StallCable(node) => node == one || node == other,
+            Self::CutOneWay(a, b)
+            | Self::CutLink(a, b)
+            | Self::HoldLink(a, b)
+            | Self::ResetLink(a, b) => [(a, b), (b, a)].contains(&(one, other)),
+            Self::Degrade(_) => true,
             Self::StepWall(..)
-                | Self::Slew(..)
-                | Self::CutStations(_)
-                | Self::StallDisk(_)
-                | Self::StallPath(_)
-                | Self::StallSide(_)
-                | Self::StallController(_)
-                | Self::MuteController(_)
-                | Self::CutController(..)
-                | Self::HangUp(_)
-                | Self::Unlist(..)
-        )
+            | Self::Slew(..)
+            | Self::CutStations(_)
+            | Self::StallDisk(_)
+            | Self::StallPath(_)
+            | Self::StallSide(_)
+            | Self::StallController(_)
+            | Self::MuteController(_)
+            | Self::CutController(..)
+            | Self::HangUp(_)
+            | Self::Unlist(..) => false,
+        }
     }
 }
 

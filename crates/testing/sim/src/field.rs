@@ -82,8 +82,15 @@ impl Env {
         match action {
             FieldAction::Tcp { socket, event } => self.handle_tcp(socket, event),
             FieldAction::Scan(controller) => self.scan(controller),
-            FieldAction::Reply { socket, frame } => self.send_reply(socket, &frame),
+            FieldAction::Reply { socket, frame } => self.send_reply(self.way_back(socket), &frame),
         }
+    }
+
+    /// A gateway can't tell whose reply it has, and passes it to whoever is connected by then.
+    fn way_back(&self, socket: usize) -> usize {
+        let open = &self.field.controllers[self.field.sockets[socket].controller].connections;
+        let is_orphaned = self.settings.lacks_ids && !open.contains(&socket);
+        open.last().copied().filter(|_| is_orphaned).unwrap_or(socket)
     }
 
     /// Gives a request to its controller.
@@ -134,7 +141,8 @@ impl Env {
         let answer = answers.then(|| self.compose_answer(request.pdu));
         if let Some(pdu) = &answer {
             let mut frame = Vec::new();
-            Frame { pdu, ..request }.encode(&mut frame);
+            let transaction = if self.settings.lacks_ids { 0 } else { request.transaction };
+            Frame { pdu, transaction, ..request }.encode(&mut frame);
             self.at(done, Action::Field(FieldAction::Reply { socket, frame }));
         }
         trace!(self, "plc{controller} receives {:02x?} {write:?}", request.pdu);
@@ -149,6 +157,12 @@ impl Env {
         match request[0] {
             function @ (6 | 16) if self.chance(0.05) => [function | 0x80, 2].into(),
             6 | 16 => request[..request.len().min(5)].into(),
+            // A reply without an id is known by its size, which must therefore be true.
+            function @ (3 | 4) if self.settings.lacks_ids => {
+                let serial = self.history.deliveries.len().to_le_bytes();
+                let data = serial.into_iter().cycle().take(2 * usize::from(request[4]));
+                [function, 2 * request[4]].into_iter().chain(data).collect()
+            }
             function => {
                 let serial = self.history.deliveries.len().to_be_bytes();
                 [&[function, 8], &serial[..]].concat().into()

@@ -20,12 +20,22 @@ pub struct History {
     pub deadline: Duration,
     /// How long a node assumes that a packet may lie in the network.
     pub transit_max: Duration,
+    /// How long a node waits for a controller's answer.
+    pub timeout: Duration,
+    /// The longest that a packet takes between two nodes, when all is well.
+    pub link_latency: Duration,
+    /// Whether the controllers answer within 4 ms, and have a connection to spare for a ping.
+    pub has_prompt_devices: bool,
+    /// Whether nothing in a controller's reply says which request it answers.
+    pub lacks_ids: bool,
     /// Whether the stations flood the nodes, or the nodes' work takes time.
     pub may_overload: bool,
     /// How many controllers each cell has.
     pub controllers_per_cell: usize,
     /// Every fault, with the span in which it was in force.
     pub faults: Vec<(Fault, Range<Time>)>,
+    /// The spans in which an operator was moving the cell.
+    pub moves: Vec<Range<Time>>,
     /// Every request, in the order sent.
     pub requests: Vec<Request>,
     /// Everything that reached a controller, in the order carried out.
@@ -192,6 +202,22 @@ impl History {
     ) -> impl Iterator<Item = (Fault, &Range<Time>)> + Clone {
         let faults = self.faults.iter().map(|(fault, during)| (*fault, during));
         faults.filter(move |(_, during)| during.start <= span.end && span.start <= during.end)
+    }
+
+    /// Whether any fault was in force in a span, or a move was under way.
+    pub fn is_disturbed(&self, span: Range<Time>) -> bool {
+        self.moves.iter().any(|it| it.start <= span.end && span.start <= it.end)
+            || self.faults_in(span).next().is_some()
+    }
+
+    /// Whether one of two nodes may have fallen silent to the other in a span.
+    pub fn may_be_parted(&self, one: NodeIndex, other: NodeIndex, span: &Range<Time>) -> bool {
+        self.faults_in(span.clone()).any(|(fault, _)| fault.can_part(one, other))
+    }
+
+    /// The node that a request was sent to.
+    pub fn node_of(&self, request: &Request) -> NodeIndex {
+        self.processes[request.process].node
     }
 }
 

@@ -39,7 +39,7 @@ mod world;
 pub use clock::{Time, ms, us};
 pub use fault::{Fault, Moment};
 pub use history::History;
-pub use nemesis::{Failure, fuzz_seed, run_seed, scan_seed};
+pub use nemesis::{Failure, fuzz_seed, gateway_seed, healthy_seed, run_seed, scan_seed};
 pub use network::LinkQuality;
 pub use settings::{Load, Settings};
 pub use station::{Ids, Parting};

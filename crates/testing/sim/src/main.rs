@@ -7,7 +7,7 @@ use std::time::Instant;
 use clap::{Args, Parser};
 use qgate_sim::model::stream::Stream;
 use qgate_sim::model::{Protocol, Verdict};
-use qgate_sim::{Failure, History, fuzz_seed, run_seed, scan_seed};
+use qgate_sim::{Failure, History, fuzz_seed, gateway_seed, healthy_seed, run_seed, scan_seed};
 use rayon::prelude::*;
 
 /// Tests the cell's protocol under simulated faults.
@@ -38,13 +38,20 @@ enum Command {
 }
 
 #[derive(Args, Clone, Copy)]
+#[group(multiple = false)]
 struct Mode {
     /// Alter some packets, and fail only on a panic.
     #[arg(long)]
     fuzz: bool,
     /// Have the controllers queue each connection's requests.
-    #[arg(long, conflicts_with = "fuzz")]
+    #[arg(long)]
     scans: bool,
+    /// Put the controllers behind gateways whose replies carry no ids.
+    #[arg(long)]
+    no_ids: bool,
+    /// Cause no fault, and run for ten seconds.
+    #[arg(long)]
+    healthy: bool,
 }
 
 /// What a number of runs add up to.
@@ -93,6 +100,10 @@ impl Mode {
             fuzz_seed
         } else if self.scans {
             scan_seed
+        } else if self.no_ids {
+            gateway_seed
+        } else if self.healthy {
+            healthy_seed
         } else {
             run_seed
         };

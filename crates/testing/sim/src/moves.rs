@@ -77,6 +77,9 @@ impl World {
 
     pub(crate) fn operate(&mut self) {
         let is_done = self.has_moved();
+        if !is_done {
+            self.env.history.moves.push(self.env.now..self.env.now + ORDER_GAP);
+        }
         let mut operator = self.operator.take().expect("only a move schedules this");
         let gap = self.env.about(if is_done { STEP_TIME_MAX } else { ORDER_GAP });
         self.env.after(gap, Action::Operate);

@@ -26,18 +26,41 @@ pub enum Failure {
 
 /// Runs the plant and faults that `seed` stands for, and checks every promise.
 pub fn run_seed(seed: u64, trace: bool) -> Result<History, Failure> {
-    run_drawn(seed, trace, false)
+    run_drawn(seed, trace, |plant| plant)
 }
 
 /// Like [`run_seed`], but with controllers that queue the requests of each connection.
 pub fn scan_seed(seed: u64, trace: bool) -> Result<History, Failure> {
-    run_drawn(seed, trace, true)
+    run_drawn(seed, trace, |plant| Settings { scans: true, ..plant })
 }
 
-fn run_drawn(seed: u64, trace: bool, scans: bool) -> Result<History, Failure> {
+/// Like [`run_seed`], but with controllers whose replies carry no ids.
+pub fn gateway_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, |plant| {
+        // A change of leader costs such a line several timeouts, which must fit into a run.
+        let controller_timeout = plant.controller_timeout.min(ms(250));
+        Settings { lacks_ids: true, window: 1, controller_timeout, ..plant }
+    })
+}
+
+/// Runs the plant that `seed` stands for under its load for ten seconds, with no fault at all.
+pub fn healthy_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    let mut rng = Rng::with_seed(seed);
+    let mut settings = Settings { trace, ..Settings::draw(&mut rng) };
+    settings.load.gap = settings.load.gap.max(ms(8));
+    let run = || {
+        let mut world = World::new(settings, rng.u64(..));
+        world.set_loaded(true);
+        world.run_for(ms(10_000));
+        world.verdict()
+    };
+    guard(run)?.map_err(Failure::Violation)
+}
+
+fn run_drawn(seed: u64, trace: bool, adapt: fn(Settings) -> Settings) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);
     let cells_added_after = if seed % 8 == 7 { ms(seed % 11) } else { Duration::ZERO };
-    let settings = Settings { trace, scans, cells_added_after, ..Settings::draw(&mut rng) };
+    let settings = adapt(Settings { trace, cells_added_after, ..Settings::draw(&mut rng) });
     guard(|| Nemesis::run(settings, rng).verdict())?.map_err(Failure::Violation)
 }
 

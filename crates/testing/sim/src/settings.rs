@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use qgate_cell::{CellConfig, CellId, ControllerConfig, Timing};
-use qgate_config::Controller;
+use qgate_config::{Controller, MatchReplies};
 use qgate_modbus::{Span, Table};
 
 use crate::NODES;
@@ -55,6 +55,9 @@ pub struct Settings {
     pub window: usize,
     /// Whether controllers queue each connection's requests, and run one from each in a scan.
     pub scans: bool,
+    /// Whether controllers stand behind a serial gateway, whose replies carry no ids, and go to its
+    /// newest connection if their own has gone.
+    pub lacks_ids: bool,
     /// Whether controllers refuse a second connection.
     pub one_connection: bool,
     /// Whether a slow controller's polls may have connections of their own.
@@ -141,6 +144,7 @@ impl Default for Settings {
             floating_addresses: false,
             cells_added_after: Duration::ZERO,
             scans: false,
+            lacks_ids: false,
             fence: true,
             raw_clock: true,
             trace: false,
@@ -215,6 +219,7 @@ impl Settings {
             max_in_flight: self.window,
             max_connections: if self.one_connection { Some(1) } else { further },
             timeout: self.controller_timeout,
+            match_replies: if self.lacks_ids { MatchReplies::Order } else { MatchReplies::Id },
             probe: Span::new(Table::InputRegisters, 0, 1),
             ..Controller::default()
         }
@@ -238,7 +243,7 @@ impl Settings {
                 transit_max: self.transit_max,
                 timeout: self.controller_timeout,
                 max_in_flight: self.window,
-                polls_without_leader: !self.one_connection,
+                polls_without_leader: !self.one_connection && !self.lacks_ids,
             })
             .collect()
     }

@@ -40,9 +40,10 @@ impl<J: Journal> Engine<J> {
     /// Takes a write that the node has no time for if it may be a resend, and says whether it did.
     /// A resend that was refused would be taken for a new command when it came again.
     pub fn offer_refused(&mut self, now: Now, request: Request<'_>) -> bool {
+        self.set_time(now);
         let cell = self.cells.get_mut(request.controller.cell.number);
         let must_keep = cell.is_some_and(|Replica { consensus, gate, .. }| {
-            gate.ingress.must_keep(consensus, &gate.egress.controllers, &request)
+            gate.ingress.must_keep(&self.host, consensus, &gate.egress.controllers, &request)
         });
         if must_keep {
             self.handle_request(now, Access::Refused, &request);

@@ -211,7 +211,7 @@ impl Gate {
     /// Notes that the records from index `len` on are gone.
     pub(crate) fn handle_truncated(&mut self, host: &mut Host, log: &Log, len: u64) {
         self.egress.handle_truncated(host, log, len);
-        self.ingress.resends.handle_truncated(len);
+        self.ingress.resends.handle_truncated(log, len);
     }
 
     /// Notes that committed records may be lost.
@@ -236,6 +236,7 @@ impl Gate {
             self.reroute(host.instant(), new);
             self.retell(PEERS);
         }
+        self.ingress.keep_up(host, consensus);
         self.ingress.vouch(host, consensus);
     }
 

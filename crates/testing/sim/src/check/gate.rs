@@ -10,7 +10,7 @@ use crate::fault::Fault;
 
 /// How soon after the last fault every node must take writes again. A node that needs a peer's
 /// history asks once a second.
-const RECOVERY_MAX: Duration = ms(2_500);
+pub(super) const RECOVERY_MAX: Duration = ms(2_500);
 /// What an engine at rest may hold for each cell.
 const HEAP_BYTES_PER_CELL_MAX: u64 = 2 << 20;
 /// How much log may wait for a slow disk: the engine's 8 MiB, and what one turn adds.

@@ -13,11 +13,17 @@ use crate::NodeIndex;
 use crate::clock::Time;
 use crate::clock::{ms, us};
 use crate::fault::Fault;
-use crate::history::{Cell, Process, Request};
+use crate::history::{Cell, Delivery, Process, Request};
 use crate::settings::controller_name;
 
 /// A device may delay its acknowledgement for nearly this long, so a shorter stall proves nothing.
 const ACKNOWLEDGED_WITHIN: Duration = ms(520);
+/// The same for a device that usually answers within 4 ms, counted from the deadline.
+const PROMPTLY_WITHIN: Duration = ms(10);
+/// So many answers show a habit.
+const HABIT: usize = 4;
+/// How long a late packet may spoil what a node knows of its peer's clock.
+const CLOCK_MEMORY: Duration = ms(100);
 
 pub(super) fn one_chain(evidence: &Evidence<'_>) -> Finding {
     for (cell, records) in evidence.history.cells.iter().zip(&evidence.records) {
@@ -77,7 +83,8 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
                 let agrees = answer.pdu(write.pdu).is_none_or(|pdu| Some(pdu) == given);
                 ensure!(agrees, "record {index} keeps {answer:?}, but the answer was {given:?}");
                 let (stated, waited) = (us((*waited_us).into()), got.sent - sent.arrived);
-                let plausible = waited.mul_f64(0.98)..=evidence.history.deadline;
+                let most = waited.mul_f64(1.02) + error_of_wait(evidence, logged, sent, got.sent);
+                let plausible = waited.mul_f64(0.98)..=most.min(evidence.history.deadline);
                 ensure!(
                     plausible.contains(&stated),
                     "record {index} waited {waited:?}, not {stated:?}"
@@ -87,6 +94,25 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
         }
     }
     Ok(())
+}
+
+/// By how much a wait may be overstated. A deadline that travels to the leader is moved to the
+/// earliest time that it could be there, so a slow link between the two adds its delay.
+fn error_of_wait(
+    evidence: &Evidence<'_>,
+    logged: &Logged<'_>,
+    request: &Request,
+    sent: Time,
+) -> Duration {
+    let (history, node) = (evidence.history, evidence.history.node_of(request));
+    let span = request.arrived.saturating_sub(CLOCK_MEMORY)..sent;
+    // A busy leader reads a packet only in its next turn.
+    let unread = if history.may_overload { ms(10) } else { ms(1) };
+    match logged.appender.filter(|&leader| leader != node) {
+        Some(leader) if history.may_be_parted(node, leader, &span) => history.deadline,
+        Some(_) => 2 * history.link_latency + unread,
+        None => ms(1),
+    }
 }
 
 /// Whether what a reason names took place. A queue's length and the way that a write's time was
@@ -121,7 +147,10 @@ pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
         let sender = history.processes.iter().rposition(is_sender);
         let is_paused =
             |(fault, _)| matches!(fault, Fault::Pause(node, _) if Some(node) == logged.appender);
-        let needs_mark = got.arrived > got.sent + ACKNOWLEDGED_WITHIN
+        let is_noticed = got.arrived > got.sent + ACKNOWLEDGED_WITHIN
+            || got.arrived > request.arrived + history.deadline + PROMPTLY_WITHIN
+                && is_known_to_be_prompt(evidence, logged, got);
+        let needs_mark = is_noticed
             && !history.faults_in(got.sent..got.arrived).any(is_paused)
             && matches!(logged.outcomes.last(), Some(Outcome::Forwarded { .. }))
             && sender.is_some_and(|it| evidence.had_time_to_log(it, got.arrived));
@@ -133,6 +162,19 @@ pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
         );
     }
     Ok(())
+}
+
+/// Whether a write's sender had had time to see that its device answers promptly.
+fn is_known_to_be_prompt(evidence: &Evidence<'_>, logged: &Logged<'_>, got: &Delivery) -> bool {
+    let earlier = evidence.writes.range((got.cell, 0)..(got.cell, logged.id.index)).rev();
+    let earlier = earlier.map(|(_, it)| it).take_while(|it| it.appender == logged.appender);
+    let earlier = earlier.filter_map(|it| Some(it.delivery?.1));
+    let mut earlier = earlier.filter(|it| it.controller == got.controller);
+    let is_undisturbed = |it: &Delivery| {
+        let mut faults = evidence.history.faults_in(it.sent..got.sent);
+        faults.all(|(_, during)| during.end >= got.arrived && during.start > it.arrived + ms(4))
+    };
+    evidence.history.has_prompt_devices && earlier.nth(HABIT - 1).is_some_and(is_undisturbed)
 }
 
 pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {

@@ -4,9 +4,12 @@ mod evidence;
 mod gate;
 mod ledger;
 mod resends;
+mod service;
 mod stations;
 
 use std::fmt;
+
+use qgate_chain::Outcome;
 
 use self::evidence::Evidence;
 use crate::history::History;
@@ -42,6 +45,10 @@ pub enum Promise {
     ResendsRunOnce,
     /// Once the faults stop, the plant serves writes and its nodes agree.
     Progress,
+    /// A cell that is back in service stays so until the next fault.
+    StaysInService,
+    /// Without a fault, the lead hardly moves.
+    SteadyLeader,
     /// Each request gets exactly one reply, unless its node crashes.
     OneReply,
     /// Each logged write gets an outcome, and stays in doubt only if nobody knows better.
@@ -82,7 +89,7 @@ type Finding = Result<(), String>;
 
 impl Promise {
     /// Every promise, with those whose breach would explain the others first.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 23] = [
         Self::FlushedFirst,
         Self::OneChain,
         Self::NeverLate,
@@ -97,6 +104,8 @@ impl Promise {
         Self::OnlyResendsAbsorbed,
         Self::ResendsRunOnce,
         Self::Progress,
+        Self::StaysInService,
+        Self::SteadyLeader,
         Self::OneReply,
         Self::KnownOutcomes,
         Self::LateWritesMarked,
@@ -118,6 +127,8 @@ impl Promise {
             Self::ChainOrder => gate::chain_order,
             Self::NeedsQuorum => gate::needs_quorum,
             Self::Progress => gate::progress,
+            Self::StaysInService => service::stays_in_service,
+            Self::SteadyLeader => service::steady_leader,
             Self::BoundedMemory => gate::bounded_memory,
             Self::OneChain => ledger::one_chain,
             Self::LoggedOnce => ledger::logged_once,
@@ -146,6 +157,12 @@ pub fn all(history: &History) -> Result<(), Violation> {
 /// Checks the promises that more waiting could still fulfil.
 pub(crate) fn at_rest(history: &History) -> Result<(), Violation> {
     several(history, &[Promise::KnownOutcomes, Promise::Accounted])
+}
+
+/// How many writes are in doubt at the end.
+pub(crate) fn doubts(history: &History) -> usize {
+    let writes = Evidence::new(history).writes;
+    writes.values().filter(|it| it.outcomes.last() == Some(&Outcome::InDoubt)).count()
 }
 
 fn several(history: &History, promises: &[Promise]) -> Result<(), Violation> {

@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::Reply;
-use qgate_chain::{DropReason, Outcome};
+use qgate_chain::{DropReason, Outcome, Record};
 
 use super::{Evidence, Finding, ensure};
-use crate::clock::ms;
+use crate::clock::{Time, ms, us};
+use crate::fault::Fault;
 use crate::history::{History, Request};
 use crate::{NodeIndex, others};
 
@@ -17,6 +19,8 @@ const WINDOW: Duration = ms(60_000);
 /// A node's peers have heard of a reply after a heartbeat and a trip over the link. They have
 /// noticed a node's loss after the longest silence that they tolerate.
 const NOTICE: Duration = ms(40);
+/// A peer has noted a loss on its disk after this long.
+const NOTED_WITHIN: Duration = ms(500);
 
 /// What a resend has in common with its original.
 type Key<'a> = (IpAddr, usize, u16, &'a [u8]);
@@ -34,15 +38,20 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             );
         }
         if is_dropped_as_duplicate(evidence, number) {
-            // Without a lost node, only two frames that race each other to the leader are one command.
-            let is_twin = |it: &Request| {
-                let apart = it.arrived.abs_diff(request.arrived);
-                it.source != request.source
-                    && apart <= WINDOW.mul_f64(1.1)
-                    && (apart <= history.deadline || may_have_lost_a_node(evidence, it, request))
+            let is_twin = |(other, it): (usize, &Request)| {
+                let [first, second] =
+                    if it.arrived <= request.arrived { [other, number] } else { [number, other] };
+                other != number
+                    && key(it) == key(request)
+                    && it.arrived.abs_diff(request.arrived) <= WINDOW.mul_f64(1.1)
+                    && (is_race(history, first, second)
+                        || !was_reported(history, first)
+                        || lost_its_leader(evidence, first))
             };
-            let has_twin = history.requests.iter().any(|it| key(it) == key(request) && is_twin(it));
-            ensure!(has_twin, "request {number} is no duplicate");
+            ensure!(
+                history.requests.iter().enumerate().any(is_twin),
+                "request {number} is no duplicate"
+            );
         }
         if !evidence.is_absorbed(number) {
             continue;
@@ -55,10 +64,12 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             "which may not be resent"
         } else if request.arrived > first.arrived + WINDOW.mul_f64(1.1) {
             "which is too old"
-        } else if !may_have_lost_a_node(evidence, first, request) {
-            "though no node was lost"
-        } else if !follows_only_repeats(history, number) {
+        } else if !follows_only_repeats(evidence, number) {
             "though its connection had carried a new request"
+        } else if was_reported(history, original) && !lost_its_leader(evidence, original) {
+            "whose answer its node had reported"
+        } else if earlier_resends(evidence, number).any(|it| was_given(history, it)) {
+            "whose answer a resend had been given already"
         } else {
             continue;
         };
@@ -70,6 +81,8 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
 /// The brief's case: a node is lost before it can answer, and the station sends the write again.
 pub(super) fn resends_run_once(evidence: &Evidence<'_>) -> Finding {
     let (history, mut newest) = (evidence.history, HashMap::new());
+    // For each connection, how many frames at its start have been due an answer.
+    let mut due = HashMap::new();
     let has_run = |number| evidence.write_of(number).is_some_and(|it| it.delivery.is_some());
     for (number, request) in history.requests.iter().enumerate() {
         // A try that was neither run nor answered leaves the station where it was.
@@ -78,18 +91,21 @@ pub(super) fn resends_run_once(evidence: &Evidence<'_>) -> Finding {
         if !is_void {
             newest.insert(key(request), number);
         }
-        let Some(original) = earlier else { continue };
-        let sent = &history.requests[original];
-        let stopped = history.processes[sent.process].stopped_at;
-        let is_resend = may_be_resent(history, sent)
-            && sent.replies.is_empty()
-            && stopped.is_some_and(|stopped| stopped < request.arrived)
-            && request.arrived < sent.arrived.saturating_add(WINDOW.mul_f64(0.9))
-            && request.taken
-            && request.earlier == 0;
-        if !is_resend || !has_run(original) || !is_loss_known(history, sent, request) {
+        let is_due = |&original: &usize| {
+            let sent = &history.requests[original];
+            may_be_resent(history, sent)
+                && has_run(original)
+                && request.arrived < sent.arrived.saturating_add(WINDOW.mul_f64(0.9))
+                && request.taken
+                && sent.arrived < request.arrived
+                && lost_at(history, sent, request)
+                    .is_some_and(|at| is_loss_known(history, sent, request, at))
+        };
+        let leading = due.entry(request.connection()).or_insert(0);
+        let Some(original) = earlier.filter(is_due).filter(|_| request.earlier == *leading) else {
             continue;
-        }
+        };
+        *leading += 1;
         ensure!(
             !has_run(number),
             "request {number} resent request {original}, and was carried out too"
@@ -107,15 +123,39 @@ fn is_dropped_as_duplicate(evidence: &Evidence<'_>, number: usize) -> bool {
     outcomes.contains(&Outcome::Dropped(DropReason::Duplicate))
 }
 
-/// Whether one peer ran from before `first` until `again`, with links over which to hear of the
-/// first and to tell of it. Only the peers' memory holds how far a lost node had got.
-fn is_loss_known(history: &History, first: &Request, again: &Request) -> bool {
-    let span = first.arrived.saturating_sub(NOTICE)..again.arrived + history.deadline;
-    let faults = || history.faults_in(span.clone()).map(|(fault, _)| fault);
-    let has_links = faults().all(|fault| fault.stops().is_some() || !fault.can_silence_a_node());
-    let had_started = history.processes[first.process].started_at <= span.start;
-    let ran_on = |&peer: &NodeIndex| !faults().any(|fault| fault.stops() == Some(peer));
-    has_links && had_started && others(history.processes[first.process].node).iter().any(ran_on)
+/// When a write's node was lost with it unanswered, if the node was still away at its repeat.
+fn lost_at(history: &History, first: &Request, again: &Request) -> Option<Time> {
+    let (process, replied) = (&history.processes[first.process], first.replies.first());
+    let silences = history.faults_in(first.arrived..again.arrived).filter(|(fault, during)| {
+        matches!(*fault, Fault::Pause(node, _) | Fault::Isolate(node) | Fault::Unplug(node)
+            | Fault::StallCable(node) if node == process.node)
+            && during.end > again.arrived + history.deadline
+            && first.process != again.process
+    });
+    let losses = silences.map(|(_, during)| during.start).chain(process.stopped_at);
+    losses
+        .filter(|&at| at < again.arrived && replied.is_none_or(|(replied, _)| *replied > at))
+        .min()
+}
+
+/// Whether a write's loss had a witness. Only the peers know which replies a node has made, so one
+/// of them must hear it until its loss, run until it has noted that on its disk, and be in touch
+/// with the third node until the resend. What befalls the third node itself is no excuse.
+fn is_loss_known(history: &History, first: &Request, again: &Request, lost_at: Time) -> bool {
+    let (node, from) = (history.node_of(first), first.arrived.min(lost_at).saturating_sub(NOTICE));
+    let any =
+        |until, test: &dyn Fn(Fault) -> bool| history.faults_in(from..until).any(|it| test(it.0));
+    let until = again.arrived + history.deadline;
+    let is_witness = |[peer, third]: [NodeIndex; 2]| {
+        let is_on_third = |it: Fault| it.can_part(third, node) && !it.can_part(peer, node);
+        !any(lost_at.saturating_sub(us(1)), &|it| it.can_part(node, peer))
+            && !any(until.min(lost_at + NOTED_WITHIN), &|it| it.stops() == Some(peer))
+            && !any(until, &|it| {
+                it.can_part(peer, third) && it.stops().is_none() && !is_on_third(it)
+            })
+    };
+    let [one, other] = others(node);
+    is_witness([one, other]) || is_witness([other, one])
 }
 
 fn key(request: &Request) -> Key<'_> {
@@ -128,29 +168,73 @@ fn may_be_resent(history: &History, write: &Request) -> bool {
     opening.is_some_and(|it| it.ticket.transaction != write.ticket.transaction)
 }
 
-/// Whether a node stopped, fell silent or lost the lead between a write and its repeat.
-fn may_have_lost_a_node(evidence: &Evidence<'_>, first: &Request, again: &Request) -> bool {
-    let history = evidence.history;
-    let (from, until) = (first.arrived.min(again.arrived), first.arrived.max(again.arrived));
-    let answered = again.replies.first().map_or(until + history.deadline, |(at, _)| *at);
-    let span = from.saturating_sub(NOTICE)..answered.max(until);
-    history.faults_in(span).any(|(fault, _)| fault.can_silence_a_node())
+/// Whether two frames went through two nodes at the same moment. The leader can't tell how far a
+/// pipeline that follows them reaches, so that moment lasts a deadline beyond the first one's reply.
+fn is_race(history: &History, first: usize, second: usize) -> bool {
+    let [first, second] = [first, second].map(|it| &history.requests[it]);
+    let is_recent = |(at, _): &(Time, Reply)| second.arrived <= *at + history.deadline;
+    first.process != second.process && first.replies.first().is_none_or(is_recent)
 }
 
-/// What came between a repeat that was dropped and its next try doesn't count. A frame may also
-/// directly retry one of its own connection that got no prompt answer.
-fn follows_only_repeats(history: &History, number: usize) -> bool {
+/// From just before a request's arrival until its node's peers have heard of the reply.
+fn under_way(request: &Request) -> Range<Time> {
+    let replied = request.replies.first().map_or(Time::MAX, |(at, _)| *at);
+    request.arrived.saturating_sub(NOTICE)..replied.saturating_add(NOTICE)
+}
+
+/// Whether a write's node replied to it, and both its peers were sure to hear so. A peer that is
+/// down hears nothing, but takes nobody for lost either.
+fn was_reported(history: &History, number: usize) -> bool {
+    let write = &history.requests[number];
+    let (node, span) = (history.node_of(write), under_way(write));
+    let faults = || history.faults_in(span.clone()).map(|(fault, _)| fault);
+    let misleads = |peer| faults().any(|it| it.can_part(node, peer) && it.stops() != Some(peer));
+    !write.replies.is_empty() && !others(node).into_iter().any(misleads)
+}
+
+/// The requests that the chain has, before this one, as resends of the same write.
+fn earlier_resends(evidence: &Evidence<'_>, number: usize) -> impl Iterator<Item = usize> {
+    let original = |it| evidence.repeated_by(it).map(|logged| logged.id);
+    let own = original(number);
+    (0..evidence.places.len())
+        .filter(move |&it| original(it) == own && evidence.places[it] < evidence.places[number])
+}
+
+/// Whether a resend's answer went to an open connection, and its node's peers were sure of that.
+fn was_given(history: &History, resend: usize) -> bool {
+    history.requests[resend].answer().is_some() && was_reported(history, resend)
+}
+
+/// Whether a write's leader was lost and left it unanswered for over a deadline. It is lost if it
+/// is parted from the write's node or from both its peers, or if another takes its place.
+fn lost_its_leader(evidence: &Evidence<'_>, number: usize) -> bool {
+    let (history, write) = (evidence.history, &evidence.history.requests[number]);
+    let Some(logged) = evidence.write_of(number) else { return false };
+    let Some(leader) = logged.appender else { return false };
+    let (node, span, cell) = (history.node_of(write), under_way(write), history.cell_of(number));
+    let is_parted = |peer| history.may_be_parted(leader, peer, &span);
+    let mut later = (0..).zip(&evidence.records[cell]).skip(logged.id.index as usize);
+    let next_term = later.find(|(_, it)| matches!(it, Record::Term { .. }));
+    let replaced_at = next_term.and_then(|(index, _)| history.cells[cell].committed_at(index));
+    write.replies.first().is_none_or(|(at, _)| *at > write.arrived + history.deadline)
+        && (node != leader && is_parted(node)
+            || others(leader).into_iter().all(is_parted)
+            || replaced_at.is_some_and(|at| at < span.end))
+}
+
+/// What came between a repeat that was dropped and its next try doesn't count. After a leader's
+/// loss, a frame may also directly retry one of its own connection.
+fn follows_only_repeats(evidence: &Evidence<'_>, number: usize) -> bool {
+    let history = evidence.history;
     let connection = history.requests[number].connection();
     // A request that was held up can come after its own resend, and then counts as the repeat.
     let others = || history.requests.iter().filter(|it| it.connection() != connection);
     let (mut is_in_run, mut dropped, mut previous) = (true, Vec::new(), None);
-    for own in history.requests[..=number].iter().filter(|it| it.connection() == connection) {
-        let is_retry = previous.replace(own).is_some_and(|it: &Request| {
-            key(it) == key(own)
-                && it.counted > 0
-                && it.replies.first().is_none_or(|(at, reply)| {
-                    *at > it.arrived + history.deadline || !matches!(reply, Reply::Answer(_))
-                })
+    let so_far = history.requests[..=number].iter().enumerate();
+    for (place, own) in so_far.filter(|(_, it)| it.connection() == connection) {
+        let is_retry = previous.replace(place).is_some_and(|before| {
+            let it: &Request = &history.requests[before];
+            key(it) == key(own) && it.counted > 0 && lost_its_leader(evidence, before)
         });
         is_in_run = is_retry
             || dropped.contains(&key(own))

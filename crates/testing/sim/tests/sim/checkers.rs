@@ -3,12 +3,12 @@
 use std::sync::{Arc, LazyLock};
 
 use qgate_cell::Reply;
-use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, WriteRef};
+use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, WallTime, WriteRef};
 use qgate_sim::check::Promise;
 use qgate_sim::history::{Commit, Delivery, Entry, Request, Stop};
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
-use crate::{A, B, logged, passes, plant, write};
+use crate::{A, B, C, logged, passes, plant, write};
 
 /// Requests 0 and 1 are writes on one connection, and the first two deliveries.
 static CLEAN: LazyLock<History> = LazyLock::new(|| {
@@ -389,4 +389,144 @@ fn write_that_lay_through_a_cut_in_which_its_node_paused_briefly() {
         history.faults.push((Fault::Unplug(B), sent..sent + ms(310)));
         history.faults.push((Fault::Pause(B, Moment::Now), sent..sent + ms(10)));
     });
+}
+
+/// Has a fault be in force from request 1's arrival until after its repeat.
+fn befall(history: &mut History, fault: Fault) {
+    let from = history.requests[1].arrived + ms(1);
+    history.faults.push((fault, from..from + ms(300)));
+}
+
+/// Has request 1 get silence after 90 ms, and its station try it again on the same connection.
+fn retry_on_its_connection(history: &mut History) {
+    let first = &mut history.requests[1];
+    (first.replies, first.heard) = (vec![(first.arrived + ms(90), Reply::Silence)], false);
+    let ticket = first.ticket;
+    history.requests[2..].iter_mut().for_each(|it| it.ticket.connection += 1 << 32);
+    let again = resend(history);
+    (again.ticket, again.earlier) = (ticket, 2);
+    absorb(history);
+}
+
+#[test]
+fn retry_on_the_same_connection_is_absorbed_only_after_the_leaders_loss() {
+    for (node, is_lawful) in [(A, true), (C, false)] {
+        let mut history = CLEAN.clone();
+        befall(&mut history, Fault::Pause(node, Moment::Now));
+        retry_on_its_connection(&mut history);
+        assert_eq!(Promise::OnlyResendsAbsorbed.check(&history).is_ok(), is_lawful, "{node}");
+    }
+}
+
+#[test]
+fn repeat_of_a_write_that_its_node_had_reported_is_absorbed() {
+    // Another node is lost, or its own only long after the reply.
+    for (node, after) in [(C, ms(1)), (B, ms(80))] {
+        breaks(Promise::OnlyResendsAbsorbed, |history| {
+            let at = history.requests[1].arrived + after;
+            history.faults.push((Fault::Kill(node, Moment::Now), at..at + ms(10)));
+            resend(history);
+            absorb(history);
+        });
+    }
+}
+
+#[test]
+fn second_resend_gets_an_answer_that_the_first_has_had() {
+    breaks(Promise::OnlyResendsAbsorbed, |history| {
+        let replies = history.requests[1].replies.clone();
+        let given = resend_after_a_crash(history);
+        (given.process, given.replies) = (C, vec![(given.arrived + ms(2), replies[0].1.clone())]);
+        given.source.set_port(u16::MAX - 1);
+        given.ticket.connection -= 1;
+        absorb(history);
+        resend(history).arrived += ms(100);
+        absorb(history);
+    });
+}
+
+#[test]
+fn resend_is_carried_out_again_beside_a_fault_that_hid_nothing() {
+    let flaws: [fn(&mut History); 3] = [
+        // Its node was only paused.
+        |history| {
+            history.requests[1].replies.clear();
+            befall(history, Fault::Pause(B, Moment::Now));
+            resend(history).process = C;
+        },
+        // One peer saw it all, while the other was paused.
+        |history| {
+            befall(history, Fault::Pause(C, Moment::Now));
+            resend_after_a_crash(history);
+        },
+        // Its process had only just started.
+        |history| {
+            history.processes[B].started_at = history.requests[1].arrived - ms(10);
+            resend_after_a_crash(history);
+        },
+    ];
+    for flaw in flaws {
+        breaks(Promise::ResendsRunOnce, |history| {
+            flaw(history);
+            carry_out(history);
+        });
+    }
+}
+
+#[test]
+fn second_resend_of_a_pipeline_is_carried_out_again() {
+    breaks(Promise::ResendsRunOnce, |history| {
+        let mut second = history.requests[1].clone();
+        second.replies.clear();
+        second.ticket.transaction += 1_000;
+        second.source.set_port(u16::MAX - 1);
+        history.requests.push(second.clone());
+        carry_out(history);
+        let first = resend_after_a_crash(history).clone();
+        second.source.set_port(u16::MAX - 2);
+        (second.ticket.connection, second.arrived) = (first.ticket.connection, first.arrived);
+        history.requests.push(Request { earlier: 1, ..second });
+        carry_out(history);
+    });
+}
+
+#[test]
+fn wait_that_is_overstated() {
+    let answer = Answer::Unknown;
+    breaks(Promise::TrueOutcomes, |history| {
+        relabel(history, &[Outcome::Forwarded { waited_us: 20_000, answer }]);
+    });
+}
+
+#[test]
+fn prompt_devices_write_that_was_a_little_late_has_no_mark() {
+    breaks(Promise::LateWritesMarked, |history| {
+        let last = history.deliveries.iter_mut().rfind(|it| it.write.is_some()).unwrap();
+        last.arrived += ms(70);
+    });
+}
+
+#[test]
+fn lead_that_swings_with_no_fault() {
+    breaks(Promise::SteadyLeader, |history| {
+        for (term, leader) in (2..).zip(["b", "a", "b"]) {
+            append(history, Record::Term { term, time: WallTime(0), leader }.to_body());
+        }
+        let cell = &mut history.cells[0];
+        let mut last = *cell.commits.last().unwrap();
+        last.last.index = cell.chain().len() as u64;
+        cell.commits.push(last);
+    });
+}
+
+#[test]
+fn write_that_is_held_or_finds_no_quorum_on_a_cell_in_service() {
+    for reason in [DropReason::Held, DropReason::NoQuorum, DropReason::ControllerDown] {
+        breaks(Promise::StaysInService, |history| {
+            let (mut list, (index, _)) = (Vec::new(), logged(history, 1).unwrap());
+            Outcome::<&[u8]>::Dropped(reason).encode(index, &mut list);
+            append(history, Record::Outcomes(Outcomes::parse(&list).unwrap()).to_body());
+            *reply(history, 1) = Reply::Dropped(reason);
+        });
+    }
 }

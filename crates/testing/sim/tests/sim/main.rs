@@ -8,6 +8,7 @@ mod clocks;
 mod costs;
 mod failover;
 mod health;
+mod lapses;
 mod model;
 mod moves;
 mod outcomes;

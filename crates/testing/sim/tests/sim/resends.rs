@@ -14,7 +14,7 @@ fn plant_with(ids: &'static [Ids]) -> World {
 }
 
 /// A write through `B` that the controller has received, and that `B` has yet to answer.
-fn write_in_flight(world: &mut World) -> usize {
+pub(crate) fn write_in_flight(world: &mut World) -> usize {
     world.poll(B, 0);
     world.run_for(ms(20));
     let request = world.write(B, 0).unwrap();

@@ -1,6 +1,7 @@
 //! A fixed set of random runs.
 
-use qgate_sim::{Failure, History, fuzz_seed, run_seed, scan_seed};
+use qgate_chain::Record;
+use qgate_sim::{Failure, History, fuzz_seed, gateway_seed, healthy_seed, run_seed, scan_seed};
 use rayon::prelude::*;
 
 fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<String> {
@@ -16,6 +17,28 @@ fn random_faults_break_no_promise() {
 #[test]
 fn controllers_that_queue_requests_break_no_promise() {
     assert_eq!(failures(300, scan_seed), [""; 0], "`qgate-sim replay --scans SEED` shows a run");
+}
+
+#[test]
+fn controllers_without_ids_break_no_promise() {
+    assert_eq!(
+        failures(300, gateway_seed),
+        [""; 0],
+        "`qgate-sim replay --no-ids SEED` shows a run"
+    );
+}
+
+#[test]
+fn a_healthy_cell_under_an_even_load_changes_its_leader_at_most_once() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let history = healthy_seed(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        for cell in &history.cells {
+            let records = cell.chain().iter().map(|entry| Record::decode(&entry.body).unwrap());
+            // The first election may go to whichever node was up first.
+            let terms = records.filter(|it| matches!(it, Record::Term { .. })).count();
+            assert!(terms <= 2, "seed {seed} had {terms} terms");
+        }
+    });
 }
 
 #[test]

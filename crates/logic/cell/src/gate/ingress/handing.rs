@@ -104,8 +104,8 @@ impl Ingress {
             }
             self.resends.handle_owed(host.origin(sequence));
         }
-        while let Some((ticket, pdu)) = self.relay.next_duplicate() {
-            self.resends.handle_duplicate(host.instant(), ticket, pdu);
+        while let Some((ticket, pdu, earlier)) = self.relay.next_duplicate() {
+            self.resends.handle_duplicate(host.instant(), ticket, &pdu, earlier);
         }
         self.tell_changes(host);
     }
@@ -115,8 +115,8 @@ impl Ingress {
         let now = host.instant();
         while let Some((index, write)) = self.relay.next_orphan(host) {
             self.resends.list_own(now, log, index);
-            if let (Some(ticket), Some(earlier)) = (write.ticket, write.counted_after) {
-                self.resends.expect_retry(now, ticket, write.pdu(), earlier);
+            if let Some(ticket) = write.ticket.filter(|_| write.is_counted) {
+                self.resends.expect_retry(now, ticket, write.pdu(), write.earlier);
             }
         }
         self.tell_changes(host);

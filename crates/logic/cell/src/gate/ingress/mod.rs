@@ -24,7 +24,7 @@ use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
 use self::relay::Relay;
 use self::resends::{Knowledge, Resends, Screening};
 use super::egress::Controllers;
-use super::route::Route;
+use super::route::{Route, has_ended_peer};
 use super::untold::Untold;
 use crate::dispatch::{Asker, Requester};
 use crate::host::{Host, Input};
@@ -41,7 +41,8 @@ pub(crate) struct Ingress {
     order: ConnectionOrder,
     polls: u64,
     polls_unanswered: u64,
-    has_had_leader: bool,
+    /// Nothing can have been committed without it since it last had a leader.
+    is_up_to_date: bool,
     is_stranded: bool,
     pub(in crate::gate) relay: Relay,
     /// Of the unreported writes.
@@ -63,7 +64,7 @@ impl Ingress {
             order: ConnectionOrder::new(),
             polls: 0,
             polls_unanswered: 0,
-            has_had_leader: false,
+            is_up_to_date: false,
             is_stranded: false,
             relay: Relay::new(cell, now, first_sequence),
             untold: Untold::new(),
@@ -117,12 +118,14 @@ impl Ingress {
     /// Whether a write can't be refused until it's known not to be a resend.
     pub(crate) fn must_keep(
         &mut self,
+        host: &Host,
         consensus: &Consensus,
         controllers: &Controllers,
         write: &Request<'_>,
     ) -> bool {
         self.resends.must_screen(Access::Refused, write)
-            && (write.earlier == 0 && !self.is_informed(consensus)
+            && (write.earlier == 0
+                && (!self.is_informed(consensus) || host.has_slept_since(write.arrival.instant))
                 || self.resends.is_repeat(
                     consensus.log(),
                     &controllers[write.controller.slot].config,
@@ -247,11 +250,12 @@ impl Ingress {
         consensus: &Consensus,
         controllers: &Controllers,
     ) {
-        let has_ended = |peer| host.link(consensus.peer_id(peer)).liveness.has_ended();
-        let is_caught_up = self.has_had_leader && consensus.phase() == Phase::Active;
         let knowledge = if self.is_informed(consensus) {
             Knowledge::Informed
-        } else if is_caught_up && PEERS.into_iter().any(has_ended) {
+        } else if self.is_up_to_date
+            && consensus.phase() == Phase::Active
+            && has_ended_peer(host, consensus)
+        {
             Knowledge::Unchanged
         } else {
             Knowledge::Lacking
@@ -288,9 +292,15 @@ impl Ingress {
 
     /// Has all that is under way sent again, since the old route may have lost it.
     pub(in crate::gate) fn reroute(&mut self, now: Instant, route: Route) {
-        self.has_had_leader |= route.has_leader();
         self.order.reroute();
         self.relay.reroute(now, route);
+    }
+
+    /// Notes whether the other two nodes may have gone on without this one. They can't while it
+    /// follows their leader, or while one of them has ended.
+    pub(in crate::gate) fn keep_up(&mut self, host: &Host, consensus: &Consensus) {
+        self.is_up_to_date =
+            self.route().has_leader() || self.is_up_to_date && has_ended_peer(host, consensus);
     }
 
     /// Notes whether the node is without a quorum, as far as it can tell.

@@ -168,7 +168,7 @@ impl Relay {
         self.counters.dropped[reason as usize] += 1;
         let Some(ending) = Ending::of(sequence, write, None) else { return };
         if reason == DropReason::Duplicate {
-            self.duplicates.push((ending.ticket, write.pdu().into()));
+            self.duplicates.push_back((ending.ticket, write.pdu().into(), write.earlier));
         }
         self.refuse(host, ending, write.refusal(reason));
     }

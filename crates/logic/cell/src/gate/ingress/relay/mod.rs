@@ -9,6 +9,8 @@ mod endings;
 mod forbidden;
 mod refusals;
 
+use std::collections::VecDeque;
+
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
 use qgate_prefetch::{prefetch, prefetch_all};
@@ -61,8 +63,8 @@ pub(in crate::gate) struct Relay {
     /// The writes whose repeats are owed their answers, and until when.
     owed: Vec<(u64, Instant)>,
     untold_owed: Vec<u64>,
-    /// The frames that the leader has dropped as duplicates, and that may be tried again.
-    duplicates: Vec<(Ticket, Pdu)>,
+    /// The frames that the leader has dropped as duplicates, each with its connection's count of earlier ones.
+    duplicates: VecDeque<(Ticket, Pdu, u32)>,
     rerouted_at: Instant,
     peer_lost_at: Instant,
     /// The writes before this sequence have been looked at by [`Self::next_orphan`].
@@ -104,7 +106,7 @@ impl Relay {
             held: Vec::new(),
             owed: Vec::new(),
             untold_owed: Vec::new(),
-            duplicates: Vec::new(),
+            duplicates: VecDeque::new(),
             rerouted_at: now,
             peer_lost_at: now,
             orphans_until: 0,
@@ -148,8 +150,8 @@ impl Relay {
         !(self.held.is_empty() && self.untold_owed.is_empty() && self.duplicates.is_empty())
     }
 
-    pub(super) fn next_duplicate(&mut self) -> Option<(Ticket, Pdu)> {
-        self.duplicates.pop()
+    pub(super) fn next_duplicate(&mut self) -> Option<(Ticket, Pdu, u32)> {
+        self.duplicates.pop_front()
     }
 
     pub(super) fn next_sequence(&self) -> u64 {
@@ -448,7 +450,8 @@ pub(super) fn keep_write(
             ..COUNTED_MIN => Ids::Unproved,
             _ => Ids::Counting,
         },
-        counted_after: (request.counted > 0).then_some(request.earlier),
+        earlier: request.earlier,
+        is_counted: request.counted > 0,
         is_silent,
         inherited: None,
     })

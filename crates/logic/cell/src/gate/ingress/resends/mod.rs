@@ -250,6 +250,8 @@ impl Resends {
         for (index, entry) in (from..).zip(log.since(from)) {
             let loss = Origin::of_write(entry.body)
                 .map(|write| self.losses.iter().find(|it| it.reports.is_unreported(write)));
+            let at = WriteRef { index, tag: entry.hash.tag() };
+            self.unreported.get_mut(at).into_iter().for_each(|it| it.is_in_log = true);
             if let Some(None) = loss {
                 continue;
             }
@@ -257,8 +259,8 @@ impl Resends {
                 (Record::Write(write), Some(loss)) if is_resendable(&write) => {
                     let was_under_way = now <= loss.under_way_until;
                     let new = Unreported::new(entry.body, &write, was_under_way, loss.until);
-                    let new = Unreported { seen_from: Some(index), ..new };
-                    self.remember(WriteRef { index, tag: entry.hash.tag() }, new);
+                    let new = Unreported { seen_from: Some(index), is_in_log: true, ..new };
+                    self.remember(at, new);
                 }
                 (Record::Outcomes(list), _) => list.for_each(|(of, it)| self.settle(log, of, it)),
                 (Record::Resend { origin, of, .. }, _) => {
@@ -281,11 +283,11 @@ impl Resends {
         std::mem::take(&mut self.has_news[peer])
     }
 
-    pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
+    pub(in crate::gate) fn handle_truncated(&mut self, log: &Log, len: u64) {
         self.has_news = [true; 2];
         self.searched = self.searched.min(len);
         self.peers.iter_mut().for_each(|it| it.handle_truncated(len));
-        self.unreported.handle_truncated(len);
+        self.unreported.handle_truncated(log, len);
     }
 
     /// Forgets what can no longer be resent. A lost process that `is_running` again replies to

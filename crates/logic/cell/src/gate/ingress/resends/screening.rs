@@ -9,7 +9,7 @@ use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 use super::{Key, Resends};
 use crate::config::ControllerConfig;
 use crate::host::Host;
-use crate::request::{Access, OwnedRequest, Pdu, Request, Ticket};
+use crate::request::{Access, OwnedRequest, Request, Ticket};
 use crate::slab::Doubt;
 
 /// How many of a connection's frames are remembered for their next tries.
@@ -51,7 +51,7 @@ pub(in crate::gate) struct Waiting {
 pub(in crate::gate) enum Knowledge {
     /// Its leader has told it of them.
     Informed,
-    /// It has no leader, but has seen a peer's process end, so nothing can have run without it.
+    /// It had a leader until it saw a peer's process end, so nothing can have run without it.
     Unchanged,
     /// The other two may have gone on without it.
     Lacking,
@@ -106,7 +106,11 @@ impl Resends {
         if !self.may_be_resend(*access, request) {
             return Screening::New(Doubt::NONE);
         }
-        if !is_informed && now < *since + controller.timing().cutoff() {
+        // A node that was paused takes a moment to notice that its leader or its peers have gone.
+        let cutoff = controller.timing().cutoff();
+        let is_waking =
+            host.has_slept_since(arrival) && now < host.woke_at + time_to_notice_loss(host);
+        if !is_informed && now < *since + cutoff || is_waking && now >= arrival + cutoff {
             return Screening::Wait;
         }
         let may_be_new = self.follows_a_new_command(request, frame);
@@ -150,7 +154,7 @@ impl Resends {
                     Some(_) if is_early => Screening::Wait,
                     _ => Screening::New(Doubt {
                         unseen_from: is_informed.then_some(unseen_from),
-                        is_silent: twin.is_some() || knowledge == Knowledge::Lacking,
+                        is_silent: twin.is_some() || knowledge == Knowledge::Lacking || is_waking,
                     }),
                 }
             }
@@ -169,9 +173,26 @@ impl Resends {
         screening
     }
 
-    /// Notes that the leader has dropped a frame which may be a resend.
-    pub(in crate::gate) fn handle_duplicate(&mut self, now: Instant, ticket: Ticket, pdu: Pdu) {
-        self.tries(now, ticket).add(Try::of(ticket, &pdu));
+    /// Notes that the leader has dropped as a duplicate the frame that followed `earlier` requests.
+    ///
+    /// The leader can't see where in its connection a frame stood. One that followed a new request
+    /// is a new command all the same, and so is its next try.
+    pub(in crate::gate) fn handle_duplicate(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        pdu: &[u8],
+        earlier: u32,
+    ) {
+        let known = self.resending.get(&ticket.connection);
+        let follows_only_resends = earlier <= known.map_or(0, |it| it.next);
+        if follows_only_resends || known.is_some_and(|it| it.expects(ticket, pdu, earlier)) {
+            let tries = self.tries(now, ticket);
+            tries.add(Try::of(ticket, pdu));
+            if follows_only_resends {
+                tries.next = tries.next.max(earlier.saturating_add(1));
+            }
+        }
     }
 
     /// Looks out for a retry in the frame after this one, which followed `earlier` requests.
@@ -202,10 +223,7 @@ impl Resends {
     fn may_be_resend(&self, access: Access, request: &Request<'_>) -> bool {
         let is_expected = |tries: &Tries| {
             request.earlier == tries.next
-                || tries.unanswered.iter().any(|it| {
-                    it.is(request.ticket, request.pdu)
-                        && it.only_after.is_none_or(|it| it == request.earlier)
-                })
+                || tries.expects(request.ticket, request.pdu, request.earlier)
         };
         matches!(access, Access::Write | Access::Refused)
             && (request.earlier == 0
@@ -255,6 +273,12 @@ impl Resends {
 }
 
 impl Tries {
+    /// Whether the frame that follows `earlier` requests is another try of one of these.
+    fn expects(&self, ticket: Ticket, pdu: &[u8], earlier: u32) -> bool {
+        let is_try = |it: &Try| it.is(ticket, pdu) && it.only_after.is_none_or(|it| it == earlier);
+        self.unanswered.iter().any(is_try)
+    }
+
     /// Notes that a frame is a new command, as are those that came behind its first try.
     fn handle_new(&mut self, request: &Request<'_>) {
         let mut is_behind = false;

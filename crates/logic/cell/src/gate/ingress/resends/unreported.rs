@@ -31,6 +31,8 @@ pub(super) struct Unreported {
     /// It was under way at the loss, so its node's later report doesn't show that its station was
     /// still there. A write that came afterwards shows only that one link was cut.
     pub(super) was_under_way: bool,
+    /// This node has come upon its record in its own log.
+    pub(super) is_in_log: bool,
     pub(super) until: Instant,
     pub(super) last_resend: Option<Resent>,
     /// The index of its newest `Resend` record whose answer was withheld, or 0.
@@ -111,10 +113,18 @@ impl UnreportedWrites {
         }
     }
 
-    pub(super) fn handle_truncated(&mut self, len: u64) {
-        let gone = self.from(len).filter(|(_, it)| it.answer.is_none()).map(|(write, _)| write);
-        Vec::from_iter(gone).into_iter().for_each(|write| self.remove(write));
-        for it in self.by_index.values_mut() {
+    /// Forgets the writes that were cut from the log for good. Those that a peer has told of may yet
+    /// come, and copied history may hold any of them.
+    pub(super) fn handle_truncated(&mut self, log: &Log, len: u64) {
+        let is_gone = |&(write, it): &(WriteRef, &Unreported)| {
+            let has_copied_history = log.base() > len;
+            it.answer.is_none()
+                && if has_copied_history { log.has_final_outcome(write) } else { it.is_in_log }
+        };
+        let gone = Vec::from_iter(self.from(len).filter(is_gone).map(|(write, _)| write));
+        gone.into_iter().for_each(|write| self.remove(write));
+        for (write, it) in &mut self.by_index {
+            it.is_in_log &= write.index < len;
             it.is_told = [false; 2];
             it.last_resend.take_if(|resend| resend.index >= len);
         }
@@ -151,6 +161,7 @@ impl Unreported {
             answer: None,
             handing: Handing::Unknown,
             was_under_way,
+            is_in_log: false,
             until,
             last_resend: None,
             unheard: 0,

@@ -1,0 +1,84 @@
+//! What a node must still know of a lost write after it has missed something itself.
+
+use qgate_cell::Reply;
+use qgate_sim::{Fault, Moment, Settings, ms};
+
+use crate::resends::write_in_flight;
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, outcomes, passes, plant};
+
+#[test]
+fn node_that_lost_its_leader_before_a_peer_ended_refuses_no_resend() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::CutLink(A, C), FOR_GOOD);
+        world.inject(Fault::CutOneWay(C, B), FOR_GOOD);
+        world.run_for(ms(200));
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(5));
+        let again = world.resend_through(C, first).unwrap();
+        world.run_for(ms(100));
+        let history = passes(world);
+        assert_eq!(deliveries(&history, first), 1);
+        assert!(matches!(history.requests[again].replies[..], [(_, Reply::Silence)]));
+    });
+}
+
+#[test]
+fn node_that_has_copied_history_still_knows_a_write_in_doubt() {
+    (0..2).map(|seed| plant(Settings::default(), seed)).for_each(|mut world| {
+        world.poll(A, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::PowerCut(A, Moment::AfterWrite), ms(100));
+        let first = world.write(A, 0).unwrap();
+        world.set_loaded(true);
+        world.run_for(ms(3_000));
+        world.set_loaded(false);
+        // A comes back on an empty disk, is told of the write, copies history, and leads again.
+        world.inject(Fault::Wipe(A), ms(10));
+        world.run_for(ms(5_000));
+        assert_eq!(world.leader(0), Some(A));
+        world.resend_through(A, first);
+        world.run_for(ms(1_000));
+        let history = passes(world);
+        assert!(history.processes.last().unwrap().has_installed);
+        assert_eq!((outcomes(&history, first), deliveries(&history, first)), (vec!["in_doubt"], 1));
+    });
+}
+
+#[test]
+fn new_command_that_the_leader_dropped_beside_a_race_gets_no_answer_when_it_is_repeated() {
+    let mut world = plant(Settings::default(), 0);
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    world.inject(Fault::Pause(A, Moment::Now), ms(10));
+    let firsts = [(); 2].map(|()| world.write(B, 0).unwrap());
+    world.run_for(ms(2));
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(1));
+    // The first resend races its original. The second frame follows a poll, so it is a new command.
+    world.resend_through(C, firsts[0]);
+    world.follow(firsts[0], &[3, 0, 20, 0, 20]);
+    world.resend(firsts[1]);
+    world.run_for(ms(200));
+    assert!(forwards(&mut world, A));
+    let again = world.resend(firsts[1]).unwrap();
+    world.run_for(ms(100));
+    let history = passes(world);
+    assert_eq!(outcomes(&history, again), ["forwarded"]);
+}
+
+#[test]
+fn node_that_has_just_woken_refuses_no_resend() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Pause(A, Moment::Now), ms(2_400));
+        world.inject(Fault::CutOneWay(B, A), ms(2_500));
+        world.inject(Fault::CutOneWay(C, A), ms(2_500));
+        world.run_for(ms(2_000));
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::PowerCut(B, Moment::Now), FOR_GOOD);
+        let again = world.resend_through(A, first).unwrap();
+        world.run_for(ms(600));
+        let history = passes(world);
+        assert!(matches!(history.requests[again].replies[..], [(_, Reply::Silence)]));
+    });
+}
