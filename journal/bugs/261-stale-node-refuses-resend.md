@@ -9,10 +9,11 @@ That node had either lost its leader some time before, or had just woken from a 
 
 ## Cause
 A node without a leader trusted its log if it had ever had a leader, and had seen a peer's process end. But the other two may have gone on without it before that end.
-And a node that wakes still believes in the leader that it had, until it has had time to notice that nobody answers.
+And a node that wakes still believes in the leader that it had, until it has had time to notice that nobody answers. A leader even
+went on believing in itself after that.
 
 ## Fix
-A node trusts its log only if it had a leader right up to the peer's end. After a pause, a possible resend whose time has run out waits until the node can have
+A node trusts its log only if it had a leader right up to the peer's end, and a leader only while it hears a peer. After a pause, a possible resend whose time has run out waits until the node can have
 noticed a loss, and one that is dropped sooner gets silence.
 
 ## Test

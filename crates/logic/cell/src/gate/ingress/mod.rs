@@ -24,7 +24,7 @@ use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
 use self::relay::Relay;
 use self::resends::{Knowledge, Resends, Screening};
 use super::egress::Controllers;
-use super::route::{Route, has_ended_peer};
+use super::route::{Route, has_ended_peer, has_lost_both_peers};
 use super::untold::Untold;
 use crate::dispatch::{Asker, Requester};
 use crate::host::{Host, Input};
@@ -125,7 +125,8 @@ impl Ingress {
     ) -> bool {
         self.resends.must_screen(Access::Refused, write)
             && (write.earlier == 0
-                && (!self.is_informed(consensus) || host.has_slept_since(write.arrival.instant))
+                && (!self.is_informed(host, consensus)
+                    || host.has_slept_since(write.arrival.instant))
                 || self.resends.is_repeat(
                     consensus.log(),
                     &controllers[write.controller.slot].config,
@@ -250,7 +251,7 @@ impl Ingress {
         consensus: &Consensus,
         controllers: &Controllers,
     ) {
-        let knowledge = if self.is_informed(consensus) {
+        let knowledge = if self.is_informed(host, consensus) {
             Knowledge::Informed
         } else if self.is_up_to_date
             && consensus.phase() == Phase::Active
@@ -354,12 +355,13 @@ impl Ingress {
     }
 
     /// A leader that has this node's status has told it of all unreported writes.
-    fn is_informed(&self, consensus: &Consensus) -> bool {
+    fn is_informed(&self, host: &Host, consensus: &Consensus) -> bool {
         match self.route() {
             Route::Leader { peer: Some(peer), .. } => {
                 consensus.member(peer).is_some_and(|status| status.has_yours)
             }
-            route => route.has_leader(),
+            // A leader that hears nobody may have a successor.
+            route => route.has_leader() && !has_lost_both_peers(host, consensus),
         }
     }
 
