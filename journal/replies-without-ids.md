@@ -7,36 +7,34 @@ connection, even another node's. If one such reply is taken for the next request
 one behind for as long as the line is busy.
 
 ## The rule
-`device/src/device/debts.rs` keeps, for each unit, the requests whose replies may still come.
+A line that may be out of step serves nobody until it is shown to be in step. `device/src/device/debts.rs` keeps, for each unit and in order,
+the requests whose replies may still come. A unit answers in order, but may take any time, or not hear a request at all.
 
-1. A reply goes to a request only if no owed reply could look like it. A unit answers in order, so that
-   answer also clears its debts.
-2. A reply that could be either goes to nobody. The line then sends nothing until the unit has been silent
-   for `timeout_ms`, which clears them too. If the reply was an old one, the request's own comes meanwhile.
-3. A new leader takes each unit to owe replies of any shape. After that silence, the request whose reply
-   it withheld stays owed, so that a stall of that request is noticed.
+1. A reply goes to a request only if no owed reply could look like it. That answer also clears the unit's debts.
+2. Any other reply goes to nobody. It is struck off as the oldest that it could be, with all before that, so the list never lacks
+   a reply that is still to come. The line waits for a silent `timeout_ms`, since the request's own reply may be on its way.
+3. A probe follows, as unlike the list as can be. If every size is in the list, each answer shortens it until one is missing.
+   This is the alternating bit protocol, with a reply's size for the bit. An exception has no size, so it calls for another function.
+   A unit that has answered no probe gets its own poll in another size.
 
-Debts never lapse. The one guess is about a unit that a new leader hasn't asked in its first three timeouts,
-which is taken to owe nothing. Otherwise the first write to each unit would go unanswered after every
-failover, however much later it came.
+Two things rest on less than proof.
 
-The probe is only a short cut. One follows a unit's first lost request, in a size that differs, and usually
-clears the debt in one round trip. If the device ignores it, or answers no reads, a station's request does the
-same job and loses its answer. So no device is shut out for want of a probe.
+- **A takeover.** A new leader takes each unit to owe replies of any shape. It waits for a silence, distrusts the first answer after that,
+  and starts again if a late reply turns up. A unit that it hasn't asked in its first three timeouts is taken to owe nothing. Otherwise the
+  first write to each unit would go unanswered after every failover, however much later it came.
+- **A unit that can prove nothing.** If all its replies look alike, a lost request and an endless run of stalls give the same bytes at the same times.
+  Three silences in a row end the debt. While a probe might still help, it takes six, and one more for each request that is owed.
 
 ## Options
-- **Only probes until the unit has answered and then been silent.** This costs a timeout after every lost
-  request, even when the probe's answer is unmistakable, and needs exceptions for dead units and for devices without reads.
-- **A handshake of two or three sizes in place of the silence.** It would make a failover cost milliseconds. But a
+- **One silence as proof.** That was the first rule. A second stall looks just like it.
+- **A handshake in place of the silence at a takeover.** It would make a failover cost milliseconds. But a
   predecessor that is in the middle of the same handshake is owed just those replies.
-- **Count the replies that are owed.** A request that a busy unit never heard leaves the count too high, and a
-  doubled reply makes it too low.
+- **Only count the replies that are owed.** A request that a busy unit never heard leaves the count too high for good.
 - **Have a leader that hands over say that nothing is owed.** This would spare planned moves the silence. It needs a message, and hasn't been built.
 
 ## Evidence
 The line's model has a gateway with two units that stall, refuse, drop replies and change leaders at random.
-The earlier rule failed it within 128 seeds, and this one passed 20,000.
+With stalls in a row, on every sixth request, the rule of one silence failed it within 128 seeds. A draft of this one failed 7 of 10,000.
+The last changes mended six of those, and seed 887 still fails: it has a takeover amid a run of stalls.
 
-## What remains
-The model leaves out two stalls in a row, because nothing tells them from one stall and a request that went unheard.
-[devices.md](../docs/devices.md#replies-without-ids) lists that and the other cases.
+[devices.md](../docs/devices.md#replies-without-ids) lists what remains.

@@ -15,7 +15,7 @@ from ..modbus import read, receive, usual_answer
 from ..plant import DEVICE, Plant, cell, controller
 
 BUG = 19
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 TIMEOUT = 0.5
 REGISTERS = range(100, 160)
 

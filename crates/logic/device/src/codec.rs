@@ -172,9 +172,13 @@ pub(crate) fn parse_rtu<'a>(
         |pdu| Parsed::Reply { frame: frame(pdu), length: rtu::OVERHEAD + pdu.len(), padding: 0 };
     let is_open = Length::of_reply(&input[1..]) == Length::Open;
     if input.starts_with(sent) {
-        if expects_echo || !may_confirm_itself(request.pdu) {
+        // A frame with a zero behind it passes its CRC, so a longer reply can begin like this.
+        let is_longer = matches!(Length::of_reply(&input[1..]), Length::Known(length)
+            if length > request.pdu.len() && reply_length_fits(request.pdu, length) != Some(false));
+        let may_be_reply = is_longer && rtu::Frame::parse_reply(input).is_ok();
+        if expects_echo || !may_confirm_itself(request.pdu) && !may_be_reply {
             return Ok(Parsed::Echo(sent.len()));
-        } else if !is_open {
+        } else if !is_open && !may_be_reply {
             return Ok(reply(&input[1..=request.pdu.len()]));
         }
     }

@@ -45,6 +45,8 @@ pub(crate) struct Flight<Q: RequestSource> {
     pub(crate) is_echoed: bool,
     /// A reply with the wrong size or address, which is its own unless a better one comes in time.
     pub(crate) odd_reply: Option<Vec<u8>>,
+    /// That reply may be a copy of the one before, so time alone doesn't make it its own.
+    pub(crate) needs_proof: bool,
     pub(crate) circumstance: Circumstance,
 }
 

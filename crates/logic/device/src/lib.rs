@@ -13,7 +13,7 @@
 //! | `connection` | The requests in flight on one socket, their replies and their timers |
 //! | `stream` | How far a socket's bytes have got, and the fence's deadline for them |
 //! | `codec` | How a request is sent, and where a reply ends |
-//! | `device` | What the line learns about its controller: `adapter`, `debts`, `probe`, `reuse`, `shapes`, `speed` and `units` |
+//! | `device` | What the line learns about its controller: `adapter`, `debts`, `probe`, `reuse`, `shapes`, `speed`, `strays` and `units` |
 //! | `health` | Counters, and the diagnosis that names a setting |
 
 #![forbid(unsafe_code)]

@@ -7,7 +7,7 @@ use qgate_modbus::function::RESTART_COMMUNICATIONS;
 use super::Channel;
 use crate::codec::Codec;
 use crate::connection::DeviceConnection;
-use crate::device::{Device, probe_unlike};
+use crate::device::Device;
 use crate::flight::Job;
 use crate::source::{RequestSource, Sendable};
 use crate::step::Step;
@@ -39,7 +39,7 @@ impl<Q: RequestSource> Channel<Q> {
         let is_stale = step.instant() >= keep_alive_at(connection, step.device);
         if room > 0 && self.batch.is_empty() && is_stale && may_probe(step) {
             let unit = step.device.probe_unit(None).unwrap_or(1);
-            self.batch.push(Job::Probe(unit, step.settings().probe_pdu()));
+            self.batch.push(Job::Probe(unit, step.device.probe_pdu(unit)));
         }
     }
 
@@ -157,7 +157,7 @@ fn accept<Q: RequestSource>(
 
 pub(super) fn probe<Q: RequestSource>(step: &Step<'_, Q>) -> Option<Job<Q>> {
     let unit = step.device.probe_unit(step.backlog().last_unit)?;
-    may_probe(step).then(|| Job::Probe(unit, step.settings().probe_pdu()))
+    may_probe(step).then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 
 /// The probe that would bring a unit without ids back into step, if one is due.
@@ -167,8 +167,7 @@ fn probe_for_debts<Q: RequestSource>(step: &mut Step<'_, Q>) -> Option<Job<Q>> {
     }
     let wanted = step.backlog().last_unit.filter(|&unit| !step.device.is_broadcast(unit));
     let unit = step.device.debts.take_probe(wanted)?;
-    let lost = Vec::from_iter(step.device.debts.requests(unit).map(|(_, pdu)| pdu));
-    Some(Job::Probe(unit, probe_unlike(step.settings(), &lost)))
+    Some(Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 
 /// The echo of a write looks just like its confirmation, and an adapter echoes even a read that is ignored.

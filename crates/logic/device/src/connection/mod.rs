@@ -16,6 +16,7 @@ use qgate_modbus::function::LISTEN_ONLY;
 use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 use qgate_prefetch::prefetch_end;
 
+use self::order::Verdict;
 use self::timers::Overdue;
 use crate::codec::Codec;
 use crate::device::{BROADCASTS_MAX, Device};
@@ -72,6 +73,9 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     /// The unit and the end in the stream of the last write that was given up, until a later
     /// request is answered.
     unanswered_write: Option<(u8, u64)>,
+    /// A write whose only reply may be a copy of the one before. A probe is to show whether
+    /// another is coming.
+    doubted: Option<Box<Flight<Q>>>,
 }
 
 /// What a closed connection leaves behind.
@@ -110,6 +114,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             stray_transaction: None,
             abandoned: VecDeque::new(),
             unanswered_write: None,
+            doubted: None,
         }
     }
 
@@ -208,6 +213,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     /// its TCP stack had acknowledged.
     pub(crate) fn close(mut self, step: &mut Step<'_, Q>, peer_reset: bool) -> Closed {
         self.date_requests(step.sockets);
+        if let Some(unit) = self.doubted.as_ref().map(|it| it.job.unit()) {
+            self.end_doubt(step, unit, Verdict::Unknown);
+        }
         // Bytes that are unsent now may leave before the reset, unless something stops them.
         let is_shut =
             !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now.instant));
@@ -284,6 +292,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
             odd_reply: None,
+            needs_proof: false,
             circumstance,
             job,
         };

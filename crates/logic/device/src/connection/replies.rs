@@ -8,6 +8,7 @@ use qgate_cell::Instant;
 use qgate_modbus::{Exception, Frame, Length, may_confirm_itself};
 
 use super::DeviceConnection;
+use super::order::Verdict;
 use crate::codec::{self, Codec, Garbled, Parsed};
 use crate::device::Adapter;
 use crate::flight::Flight;
@@ -270,8 +271,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.stray_bytes += bytes.len();
         device.health.bad_answers += u64::from(self.padding == 0);
         self.padding = self.padding.saturating_sub(bytes.len());
-        device.debts.note_stray(bytes, step.now.instant, device.settings.timeout);
-        device.adapter.note_stray(bytes);
+        if let Some((unit, reply)) = device.note_stray(bytes, step.now.instant) {
+            self.end_doubt(step, unit, Verdict::Better(&reply));
+        }
         bytes.len()
     }
 }

@@ -73,7 +73,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         if self.codec != Codec::Ids && now >= step.device.debts.due_at() {
             self.is_readable = true;
             self.receive(step)?;
-            step.device.debts.advance(now, step.device.settings.timeout);
+            let Device { debts, settings, .. } = &mut *step.device;
+            debts.advance(now, settings.timeout, settings.answers_reads);
         }
         if !self.is_idle() {
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
@@ -261,7 +262,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.silences += 1;
         let flight = &self.flights[0];
         let is_hung = self.silences >= SILENCES_MAX && !self.has_answered_late;
-        if self.answers == 1 && (step.device.is_single_use() || is_hung) {
+        // Without ids, the first silence ends the connection.
+        let has_stopped = self.codec != Codec::Ids
+            && self.answers == 1
+            && step.device.units.last_heard == Some(flight.job.unit())
+            && step.device.reuse.note_stop();
+        if self.answers == 1 && (step.device.is_single_use() || is_hung || has_stopped) {
             return Err(Trouble::SingleUse);
         }
         let (now, unit, timeout) = (step.instant(), flight.job.unit(), step.settings().timeout);

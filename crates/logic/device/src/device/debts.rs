@@ -4,23 +4,32 @@
 //! to a request only if no owed reply could look like it. A unit answers in order, so such an answer
 //! also shows that it owes nothing more.
 //!
-//! A reply that could be either goes to nobody, and the line then sends nothing until it has been
-//! silent for a whole timeout. If that reply was an owed one, the request's own comes meanwhile.
+//! Any other reply goes to nobody. It is struck off as the oldest that it could be, with all before
+//! that, so the list never lacks a reply that is still to come. Silence proves nothing, since a
+//! stall can be of any length. It ends a debt only where no request can be found that would.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use qgate_cell::Instant;
-use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
+
+use super::Lead;
 
 /// For how many timeouts after a takeover a unit that we have never asked may owe a reply.
 const TAKEOVER_TIMEOUTS: u32 = 3;
-/// Beyond this many different requests, any reply of the unit is taken to be owed.
-const REQUESTS_MAX: usize = 16;
+/// Beyond this many requests, any reply of the unit is taken to be owed.
+const REQUESTS_MAX: usize = 64;
+/// A unit that can prove nothing is taken to owe nothing after this many silences in a row. One
+/// that still might gets twice as many, and one for each request that a probe is queued behind.
+const SILENCES_MIN: usize = 3;
+/// More probes in a row than this make no progress, or little.
+const HURRIED_MAX: u8 = 6;
 
 #[derive(Default)]
 pub(crate) struct Debts {
     by_unit: BTreeMap<u8, Owed>,
+    /// What has led each unit to answer a probe of another size.
+    proofs: BTreeMap<u8, Lead>,
     takeover: Option<Takeover>,
     silence: Option<Silence>,
     probe_due: Option<u8>,
@@ -28,11 +37,36 @@ pub(crate) struct Debts {
 
 #[derive(Default)]
 struct Owed {
-    requests: Vec<Vec<u8>>,
-    /// There may be further requests, such as an earlier leader's.
-    has_unknown: bool,
+    /// Oldest first.
+    requests: VecDeque<Vec<u8>>,
+    unknown: Unknown,
     /// The replies to `requests` may bear any unit's id, until another unit has been heard.
     is_unsigned: bool,
+    /// How often in a row a withheld reply was all that came.
+    silences: usize,
+    /// How many of those end the debt. It's worked out at the first.
+    silences_needed: usize,
+    /// Each request has had a reply, and only a better one might follow.
+    is_faint: bool,
+    /// How many probes have followed a withheld one at once, since the last silence.
+    hurried: u8,
+    /// A probe other than the usual one has gone unanswered since then.
+    has_ignored_probe: bool,
+    /// That of the last withheld reply.
+    lead: Lead,
+}
+
+/// Whether there may be further requests before the known ones, such as an earlier leader's.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Unknown {
+    #[default]
+    No,
+    /// Any reply may be theirs.
+    Likely,
+    /// A silence has passed. If that was a stall, they may have a probe like ours among them.
+    Unlikely,
+    /// One probe has been answered since then, so the next can only be ours.
+    Tested,
 }
 
 struct Takeover {
@@ -42,41 +76,34 @@ struct Takeover {
     met: BTreeSet<u8>,
 }
 
+/// A reply that has gone to nobody.
+pub(crate) struct Withheld {
+    /// Who may have owed it.
+    pub(crate) debtor: u8,
+    pub(crate) lead: Lead,
+    /// Whether the request was a probe. Another would only keep the stations' requests waiting.
+    pub(crate) was_probe: bool,
+    /// Whether it bore the id of the unit that was asked.
+    pub(crate) is_signed: bool,
+    /// Whether it had the wrong size, as from a unit whose replies all look alike.
+    pub(crate) is_odd: bool,
+    /// The id that it bore, if it was an RTU frame.
+    pub(crate) rtu_unit: Option<u8>,
+}
+
+/// After a withheld reply, the request's own may be on its way, and a serial line has no room for more.
 struct Silence {
-    debtor: u8,
-    /// The request whose reply was withheld.
-    request: Vec<u8>,
-    /// The id that its replies bear, if they are RTU frames.
-    rtu_unit: Option<u8>,
-    /// The latest stray bytes, in which a reply may have begun.
-    heard: Vec<u8>,
+    withheld: Withheld,
     ends_at: Instant,
     /// Bytes that make no whole reply can't prolong it past this. They may be a gateway's heartbeat.
     ends_by: Instant,
+    /// A second reply has come.
+    was_broken: bool,
 }
 
 impl Silence {
     fn restart(&mut self, now: Instant, timeout: Duration) {
         (self.ends_at, self.ends_by) = (now + timeout, now + 2 * timeout);
-        self.heard.clear();
-    }
-
-    fn note_stray(&mut self, bytes: &[u8], now: Instant, timeout: Duration) {
-        self.heard.drain(..self.heard.len().saturating_sub(FRAME_LEN_MAX));
-        self.heard.extend_from_slice(bytes);
-        let starts_with_reply = |bytes: &[u8]| match self.rtu_unit {
-            Some(unit) => {
-                bytes[0] == unit && matches!(rtu::Frame::parse_padded_reply(bytes, 0), Ok(Some(_)))
-            }
-            None => matches!(Frame::parse(bytes), Ok(Some(_))),
-        };
-        // A damaged RTU reply still has its unit's id, and a Modbus TCP header has zeros.
-        let may_be_damaged = bytes.contains(&self.rtu_unit.unwrap_or(0));
-        if (0..self.heard.len()).any(|at| starts_with_reply(&self.heard[at..])) {
-            self.restart(now, timeout);
-        } else if may_be_damaged {
-            self.ends_at = self.ends_by.min(now + timeout);
-        }
     }
 }
 
@@ -89,7 +116,7 @@ impl Debts {
     /// Notes that a request goes to `unit`, or that a reply bears its id.
     pub(crate) fn meet(&mut self, unit: u8) {
         if self.takeover.as_mut().is_some_and(|it| it.met.insert(unit)) {
-            self.by_unit.entry(unit).or_default().has_unknown = true;
+            self.by_unit.entry(unit).or_default().unknown = Unknown::Likely;
         }
     }
 
@@ -105,21 +132,52 @@ impl Debts {
             false => Some(unit),
             true => last_heard.filter(|&other| is_unsigned && !self.is_owing(other)),
         };
+        self.enter(unit, pdu);
         let owed = self.by_unit.entry(unit).or_default();
-        owed.is_unsigned |= is_unsigned;
+        (owed.is_unsigned, owed.is_faint) = (owed.is_unsigned || is_unsigned, false);
+    }
+
+    pub(super) fn note_ignored_probe(&mut self, unit: u8) {
+        self.by_unit.entry(unit).and_modify(|owed| owed.has_ignored_probe = true);
+    }
+
+    pub(super) fn has_ignored_probe(&self, unit: u8) -> bool {
+        self.by_unit.get(&unit).is_some_and(|it| it.has_ignored_probe)
+    }
+
+    /// Notes that the one request which `unit` owes has been given an odd reply.
+    pub(crate) fn note_faint(&mut self, unit: u8) {
+        self.by_unit.entry(unit).and_modify(|owed| owed.is_faint = true);
+    }
+
+    /// Notes a request that has had a reply which may have been another's.
+    pub(crate) fn enter(&mut self, unit: u8, pdu: &[u8]) {
+        let owed = self.by_unit.entry(unit).or_default();
         if owed.requests.len() == REQUESTS_MAX {
-            owed.has_unknown = true;
-        } else if !owed.requests.iter().any(|known| known == pdu) {
-            owed.requests.push(pdu.to_vec());
+            owed.requests.clear();
+            owed.unknown = Unknown::Likely;
         }
+        owed.requests.push_back(pdu.to_vec());
     }
 
     pub(crate) fn is_owing(&self, unit: u8) -> bool {
         self.by_unit.contains_key(&unit)
     }
 
+    /// Whether a stray reply could tell anything.
+    pub(super) fn awaits_any(&self) -> bool {
+        !self.by_unit.is_empty() || self.silence.is_some() || self.takeover.is_some()
+    }
+
+    /// Whether one with this id could.
+    pub(super) fn awaits(&self, signed: u8) -> bool {
+        self.takeover.is_some()
+            || self.by_unit.iter().any(|(&unit, owed)| unit == signed || owed.is_unsigned)
+            || self.silence.as_ref().is_some_and(|it| it.withheld.rtu_unit == Some(signed))
+    }
+
     pub(crate) fn has_unknown(&self, unit: u8) -> bool {
-        self.by_unit.get(&unit).is_some_and(|it| it.has_unknown)
+        self.by_unit.get(&unit).is_some_and(|it| it.unknown == Unknown::Likely)
     }
 
     /// The known requests whose replies might bear this unit's id, each with its own unit.
@@ -138,11 +196,64 @@ impl Debts {
     ) -> Option<u8> {
         let owes = |unit: &u8| {
             self.by_unit.get(unit).is_some_and(|owed| {
-                owed.has_unknown || owed.requests.iter().any(|pdu| fits(*unit, pdu))
+                owed.unknown == Unknown::Likely || owed.requests.iter().any(|pdu| fits(*unit, pdu))
             })
         };
         let is_another_s = || self.requests(asked).any(|(unit, pdu)| fits(unit, pdu));
         [signed, asked].into_iter().find(owes).or_else(|| is_another_s().then_some(asked))
+    }
+
+    /// Strikes off a reply that went to nobody, if only one of these units, or of those that don't
+    /// sign, can have sent it. Returns that unit.
+    pub(super) fn strike_off(
+        &mut self,
+        senders: [u8; 2],
+        fits: impl Fn(u8, &[u8]) -> bool,
+    ) -> Option<u8> {
+        let suspects =
+            self.by_unit.iter().filter(|(unit, owed)| senders.contains(unit) || owed.is_unsigned);
+        let mut found = suspects.filter_map(|(&unit, owed)| match owed.unknown {
+            Unknown::Likely => Some((unit, None)),
+            _ => Some((unit, Some(owed.requests.iter().position(|pdu| fits(unit, pdu))?))),
+        });
+        match (found.next(), found.next()) {
+            (Some((unit, Some(place))), None) => {
+                let owed = self.by_unit.get_mut(&unit)?;
+                owed.requests.drain(..=place);
+                if owed.requests.is_empty() && owed.unknown == Unknown::No {
+                    self.by_unit.remove(&unit);
+                }
+                Some(unit)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether `unit` has only had a silence to show that it owes nothing to unknown requests.
+    pub(crate) fn is_unsure(&self, unit: u8) -> bool {
+        let unknown = self.by_unit.get(&unit).map(|it| it.unknown);
+        matches!(unknown, Some(Unknown::Unlikely | Unknown::Tested))
+    }
+
+    /// Notes a late reply of such a unit, which shows that the silence was a stall.
+    pub(super) fn renew_unknown(&mut self, unit: u8) {
+        self.by_unit.entry(unit).and_modify(|owed| owed.unknown = Unknown::Likely);
+    }
+
+    /// Says whether an unmistakable answer leaves room for doubt. It does so once.
+    pub(crate) fn take_doubt(&mut self, unit: u8) -> bool {
+        let doubted = self.by_unit.get_mut(&unit).filter(|it| it.unknown == Unknown::Unlikely);
+        doubted.map(|it| it.unknown = Unknown::Tested).is_some()
+    }
+
+    /// Notes that `unit` has answered a `probe`, which may be the `usual` one in another size.
+    pub(crate) fn note_proof(&mut self, unit: u8, probe: &[u8], usual: [u8; 5]) {
+        match self.lead(unit) {
+            _ if probe == usual => {}
+            _ if probe[..3] == usual[..3] => _ = self.proofs.insert(unit, Lead::None),
+            lead @ Lead::Read(_) => _ = self.proofs.insert(unit, lead),
+            Lead::None | Lead::Exception => {}
+        }
     }
 
     /// Notes that `unit` owes nothing. A gateway that serves one request at a time then doesn't either.
@@ -152,28 +263,58 @@ impl Debts {
         self.probe_due.take_if(|due| *due == unit);
     }
 
-    /// Clears `debtor` once none of its replies has come for a `timeout`. A reply to `request` has
-    /// just been withheld, which bore the id `rtu_unit` if it was an RTU frame.
-    pub(crate) fn await_silence(
-        &mut self,
-        debtor: u8,
-        request: &[u8],
-        rtu_unit: Option<u8>,
-        now: Instant,
-        timeout: Duration,
-    ) {
-        let (request, heard) = (request.to_vec(), Vec::new());
-        let silence = Silence { debtor, request, rtu_unit, heard, ends_at: now, ends_by: now };
+    /// Has another probe follow at once, if that is likely to help. Says whether it will.
+    pub(crate) fn hurry(&mut self, unit: u8) -> bool {
+        let is_worth =
+            |it: &&mut Owed| it.hurried < HURRIED_MAX && !it.is_faint && !it.has_ignored_probe;
+        let Some(owed) = self.by_unit.get_mut(&unit).filter(is_worth) else { return false };
+        owed.hurried += 1;
+        self.probe_due = Some(unit);
+        true
+    }
+
+    /// Sends nothing until none of the debtor's replies has come for a `timeout`.
+    pub(crate) fn await_silence(&mut self, withheld: Withheld, now: Instant, timeout: Duration) {
+        if !withheld.was_probe || withheld.lead == Lead::Exception {
+            self.by_unit.entry(withheld.debtor).and_modify(|owed| owed.lead = withheld.lead);
+        }
+        let silence = Silence { withheld, ends_at: now, ends_by: now, was_broken: false };
         self.silence.insert(silence).restart(now, timeout);
     }
 
     /// Notes bytes that went to no request, after which another reply may take a `timeout`.
-    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant, timeout: Duration) {
-        if let Some(silence) = &mut self.silence {
-            silence.note_stray(bytes, now, timeout);
+    pub(super) fn note_stray(&mut self, bytes: &[u8], now: Instant, timeout: Duration) {
+        // A damaged RTU reply still has its unit's id, and a Modbus TCP header has zeros.
+        if let Some(it) = &mut self.silence
+            && bytes.contains(&it.withheld.rtu_unit.unwrap_or(0))
+        {
+            it.ends_at = it.ends_by.min(now + timeout);
         }
+    }
+
+    /// Notes a stray reply that an earlier leader may have been owed, and that others may follow.
+    pub(super) fn note_foreign_reply(&mut self, now: Instant, timeout: Duration) {
         if let Some(Takeover { ends_at: Some(ends_at), .. }) = &mut self.takeover {
             *ends_at = (now + timeout).max(*ends_at);
+        }
+    }
+
+    /// Notes that they made a whole reply with the id `signed`, which `debtor` owed.
+    pub(super) fn note_stray_reply(
+        &mut self,
+        signed: u8,
+        debtor: Option<u8>,
+        now: Instant,
+        timeout: Duration,
+    ) {
+        if let Some(owed) = debtor.and_then(|unit| self.by_unit.get_mut(&unit)) {
+            owed.silences = 0;
+        }
+        let silence =
+            self.silence.as_mut().filter(|it| it.withheld.rtu_unit.is_none_or(|it| it == signed));
+        if let Some(silence) = silence {
+            silence.restart(now, timeout);
+            silence.was_broken |= debtor.is_some();
         }
     }
 
@@ -192,17 +333,39 @@ impl Debts {
     }
 
     /// Call this only when a connection has been read up to `now`.
-    pub(crate) fn advance(&mut self, now: Instant, timeout: Duration) {
+    pub(crate) fn advance(&mut self, now: Instant, timeout: Duration, has_probes: bool) {
         self.takeover
             .take_if(|it| now >= *it.ends_at.get_or_insert(now + timeout * TAKEOVER_TIMEOUTS));
-        if let Some(silence) = self.silence.take_if(|it| now >= it.ends_at) {
-            let was_unknown = self.has_unknown(silence.debtor);
-            self.clear(silence.debtor);
-            // A reply is often owed at a takeover, so there a single stall could pass for silence.
-            if was_unknown {
-                self.note_lost(silence.debtor, &silence.request, false, None);
+        let Some(silence) = self.silence.take_if(|it| now >= it.ends_at) else { return };
+        let Withheld { debtor: unit, was_probe, is_signed, is_odd, .. } = silence.withheld;
+        // A dead unit never proves anything, and mustn't keep the others in doubt.
+        self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
+        let Some(owed) = self.by_unit.get_mut(&unit) else { return };
+        (owed.hurried, owed.has_ignored_probe) = (0, false);
+        if owed.unknown == Unknown::Likely {
+            (owed.unknown, owed.silences) = (Unknown::Unlikely, 0);
+        } else {
+            if owed.silences == 0 {
+                owed.silences_needed = match has_probes && !is_odd {
+                    _ if owed.is_faint => 1,
+                    true => 2 * SILENCES_MIN + owed.requests.len(),
+                    false => SILENCES_MIN,
+                };
+            }
+            owed.silences += usize::from(!silence.was_broken);
+            if owed.silences >= owed.silences_needed {
+                return self.clear(unit);
+            } else if was_probe {
+                return;
             }
         }
+        self.probe_due = Some(unit);
+    }
+
+    /// What to go by in choosing a probe for `unit`.
+    pub(super) fn lead(&self, unit: u8) -> Lead {
+        let proof = self.proofs.get(&unit).copied();
+        proof.or(self.by_unit.get(&unit).map(|it| it.lead)).unwrap_or_default()
     }
 
     /// The unit to probe, so that a station's request needn't lose its answer. `wanted` has been asked for.

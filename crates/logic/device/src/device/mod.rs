@@ -6,18 +6,21 @@ mod probe;
 mod reuse;
 mod shapes;
 mod speed;
+mod strays;
 mod units;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_modbus::rtu;
+use qgate_modbus::{Frame, rtu};
 
 pub(crate) use self::adapter::Adapter;
-pub(crate) use self::debts::Debts;
-pub(crate) use self::probe::{Probe, probe_unlike};
+pub(crate) use self::debts::{Debts, Withheld};
+use self::probe::probe_unlike;
+pub(crate) use self::probe::{Lead, Probe};
 pub(crate) use self::reuse::Reuse;
 pub(crate) use self::shapes::{Fit, Shapes};
 pub(crate) use self::speed::Speed;
+use self::strays::Strays;
 pub(crate) use self::units::Units;
 use crate::codec::Codec;
 use crate::flight::Job;
@@ -52,10 +55,11 @@ pub(crate) struct Device {
     pub(crate) has_unread_broadcast: bool,
     /// The unit that was told to only listen and has not answered since, and when that was.
     pub(crate) listener: Option<(u8, Instant)>,
-    /// These three matter only without ids.
+    /// These four matter only without ids.
     pub(crate) debts: Debts,
     pub(crate) shapes: Shapes,
     pub(crate) adapter: Adapter,
+    pub(crate) strays: Strays,
 }
 
 impl Device {
@@ -119,7 +123,70 @@ impl Device {
     pub(crate) fn note_lost<Q: RequestSource>(&mut self, job: &Job<Q>) {
         let is_unsigned = self.codec() != Codec::Rtu || job.unit() > *rtu::UNITS.end();
         self.debts.note_lost(job.unit(), job.pdu(), is_unsigned, self.units.last_heard);
+        if job.is_probe() && job.pdu() != self.settings.probe_pdu() {
+            self.debts.note_ignored_probe(job.unit());
+        }
         self.shapes.forget_replies();
+    }
+
+    /// Notes a reply that went to nobody, and bore the first of `senders`. Returns the unit that
+    /// owed it, if that is certain.
+    pub(crate) fn strike_off(&mut self, senders: [u8; 2], reply: &[u8]) -> Option<u8> {
+        let may_be_echo = self.debts.requests(senders[0]).any(|(_, request)| request == reply);
+        if self.adapter.echoes && may_be_echo {
+            return None;
+        }
+        let (dialect, shapes) = (self.settings.dialect(), &self.shapes);
+        self.debts.strike_off(senders, |unit, pdu| shapes.fit(dialect, unit, pdu, reply) > Fit::Odd)
+    }
+
+    /// Notes bytes that went to no request. Returns the first owed reply in them, with its unit.
+    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Option<(u8, Vec<u8>)> {
+        let (timeout, is_rtu) = (self.settings.timeout, self.codec() == Codec::Rtu);
+        self.adapter.note_stray(bytes);
+        self.debts.note_stray(bytes, now, timeout);
+        if !self.debts.awaits_any() {
+            self.strays = Strays::default();
+            return None;
+        }
+        self.strays.push(bytes);
+        let mut first = None;
+        while let Some((signed, reply)) = self.strays.pop(is_rtu, |it| self.debts.awaits(it)) {
+            let is_unsure = self.debts.is_unsure(signed);
+            let debtor = if is_unsure { None } else { self.strike_off([signed; 2], &reply) };
+            match debtor {
+                Some(_) => self.reuse.note_late_answer(),
+                None => self.note_unexplained(signed, &reply, now),
+            }
+            self.debts.note_stray_reply(signed, debtor, now, timeout);
+            first = first.or(debtor.map(|unit| (unit, reply)));
+        }
+        first
+    }
+
+    /// Notes a stray reply that may be an earlier leader's, unless it's a copy.
+    fn note_unexplained(&mut self, unit: u8, pdu: &[u8], now: Instant) {
+        if self.shapes.is_repeat(Frame { transaction: 0, unit, pdu }) {
+            return;
+        }
+        self.debts.note_foreign_reply(now, self.settings.timeout);
+        let fits = |(unit, request)| {
+            self.shapes.fit(self.settings.dialect(), unit, request, pdu) > Fit::Odd
+        };
+        // Any other may be the odd reply of the request in flight.
+        let is_late = now < self.debts.silent_until() || self.debts.requests(unit).any(fits);
+        if is_late && self.debts.is_unsure(unit) {
+            self.debts.renew_unknown(unit);
+        }
+    }
+
+    /// The line's own read for `unit`, which is unlike all that it owes unless such reads have failed.
+    pub(crate) fn probe_pdu(&self, unit: u8) -> [u8; 5] {
+        let lost = Vec::from_iter(self.debts.requests(unit).map(|(its, pdu)| (its == unit, pdu)));
+        match lost.is_empty() || self.debts.has_ignored_probe(unit) {
+            true => self.settings.probe_pdu(),
+            false => probe_unlike(&self.settings, &lost, self.debts.lead(unit)),
+        }
     }
 
     /// The unit to probe. Each failure moves on to the next of those that might answer.

@@ -6,11 +6,12 @@
 //! gone. It takes one read after another for each that the old connection may hold. No length of
 //! silence shows anything, so a demand for reads never lapses.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_modbus::function::READ_HOLDING_REGISTERS;
+use qgate_modbus::function::{READ_COILS, READ_HOLDING_REGISTERS, READ_INPUT_REGISTERS};
 use qgate_modbus::{Access, Exception};
 
 use crate::timing::ACK_DELAY_USUAL;
@@ -141,21 +142,67 @@ impl Probe {
     }
 }
 
-/// The probe, in a size whose reply is unlike that of any `lost` request if there is one.
-pub(crate) fn probe_unlike(controller: &Controller, lost: &[&[u8]]) -> [u8; 5] {
-    let usual @ [function, high, low, _, count] = controller.probe_pdu();
+/// The read whose reply is the least like those of the `lost` requests, which are oldest first.
+/// Each comes with whether it went to the same unit.
+pub(super) fn probe_unlike(controller: &Controller, lost: &[(bool, &[u8])], lead: Lead) -> [u8; 5] {
+    let usual = controller.probe_pdu();
+    let base @ [function, high, low, _, count] = match lead {
+        Lead::Read(read) if !controller.dialect().may_read_records(&read) => read,
+        _ => usual,
+    };
     // Bits come in whole bytes.
     let step = if function < READ_HOLDING_REGISTERS { 8 } else { 1 };
-    let size = |count: u8| u16::from(count.div_ceil(step));
-    let differs = |&count: &u8| {
-        // Devices with 32-bit registers make a count look like its double.
-        lost.iter().filter(|lost| lost[0] == function).all(|lost| {
-            let (fewer, more) = (size(count.min(lost[4])), size(count.max(lost[4])));
-            more != fewer && (more != 2 * fewer || step > 1)
-        })
+    let size = |count: u16| count.div_ceil(step);
+    let first_alike = |read: &[u8; 5]| {
+        let is_alike = |lost: &[u8]| {
+            let [lost_function, _, _, high, low, ..] = *lost else { return false };
+            let (own, other) = (size(read[4].into()), size(u16::from_be_bytes([high, low])));
+            // Devices with 32-bit registers make a count look like its double.
+            let is_double = step == 1 && own.max(other) == 2 * own.min(other);
+            lost_function == read[0] && (lead == Lead::Exception || own == other || is_double)
+        };
+        // No answer of this unit strikes off another's request.
+        match lost.iter().any(|&(is_own, pdu)| !is_own && is_alike(pdu)) {
+            true => None,
+            false => Some(lost.iter().position(|&(_, pdu)| is_alike(pdu)).unwrap_or(usize::MAX)),
+        }
     };
-    let others = if step > 1 { [1, 9, 17] } else { [1, 3, 5] };
-    let counts = [count].into_iter().chain(others).filter(differs);
-    let mut reads = counts.map(|count| [function, high, low, 0, count]);
-    reads.find(|pdu| controller.classify(pdu) == Ok(Access::Read)).unwrap_or(usual)
+    let sized = |count| [function, high, low, 0, count];
+    let reads = match lead {
+        // Functions 1 and 2 read bits, and 3 and 4 read registers.
+        Lead::Exception => vec![base, [((function - 1) ^ 1) + 1, high, low, 0, count]],
+        _ => {
+            let counts = if step > 1 { [1, 9, 17] } else { [1, 3, 5] };
+            // Two sizes are enough for one unit, and the device may have no room for a third.
+            let sizes = if lost.iter().all(|&(is_own, _)| is_own) { 2 } else { 3 };
+            let others = counts.map(sized).into_iter().filter(|&it| lead != Lead::Read(it));
+            (base == usual).then_some(usual).into_iter().chain(others.take(sizes)).collect()
+        }
+    };
+    let reads = reads.into_iter().filter(|pdu| controller.classify(pdu) == Ok(Access::Read));
+    reads.min_by_key(|read| Reverse(first_alike(read))).unwrap_or(usual)
+}
+
+/// What a unit's replies say about the reads that it would answer unmistakably.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Lead {
+    /// Nothing, so it gets the usual probe in some size.
+    #[default]
+    None,
+    /// It answers this poll, and so perhaps one that differs only in size.
+    Read([u8; 5]),
+    /// It has sent an exception. That has no size, so only another function can differ from it.
+    Exception,
+}
+
+impl Lead {
+    pub(crate) fn of(request: &[u8], reply: &[u8]) -> Self {
+        match *request {
+            _ if Exception::of_reply(reply).is_some() => Self::Exception,
+            [function @ READ_COILS..=READ_INPUT_REGISTERS, high, low, many, count] => {
+                Self::Read([function, high, low, many, count])
+            }
+            _ => Self::None,
+        }
+    }
 }

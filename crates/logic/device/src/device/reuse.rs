@@ -6,7 +6,7 @@
 
 use qgate_cell::Instant;
 
-use crate::timing::RETEST_AFTER;
+use crate::timing::{RETEST_AFTER, SILENCES_MAX};
 
 /// The pause between trials doubles this many times.
 const DOUBLINGS_MAX: u32 = 6;
@@ -16,6 +16,8 @@ pub(crate) struct Reuse {
     /// How often in a row a connection was good for only a moment.
     failures: u32,
     trial_at: Instant,
+    /// How many connections in a row have timed out on their second request.
+    stopped: u32,
 }
 
 impl Reuse {
@@ -42,6 +44,18 @@ impl Reuse {
     }
 
     pub(crate) fn note_second_answer(&mut self) {
-        self.failures = 0;
+        (self.failures, self.stopped) = (0, 0);
+    }
+
+    /// Notes that a request which had timed out was read after all.
+    pub(super) fn note_late_answer(&mut self) {
+        self.stopped = 0;
+    }
+
+    /// Notes that a connection ends with the timeout of its second request, and says whether that
+    /// has become a habit.
+    pub(crate) fn note_stop(&mut self) -> bool {
+        self.stopped = self.stopped.saturating_add(1);
+        self.stopped >= SILENCES_MAX
     }
 }

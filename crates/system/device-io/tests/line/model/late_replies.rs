@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::thread;
+use std::time::Duration;
 
 use fastrand::Rng;
 use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
@@ -18,7 +19,7 @@ use crate::rig::{Fate, MS, Order};
 const FRAMINGS: [Protocol; 2] = [RtuOverTcp, Tcp];
 
 /// A bus whose units answer in 5 ms, except for one request after each `set` of the cell.
-fn stalling(protocol: Protocol, buffers: bool) -> (Bus, Rc<Cell<std::time::Duration>>) {
+fn stalling(protocol: Protocol, buffers: bool) -> (Bus, Rc<Cell<Duration>>) {
     let pause = Rc::new(Cell::new(5 * MS));
     let next = pause.clone();
     let serve = move |it: &Received| (next.replace(5 * MS), Some(answer_to(&it.pdu)));
@@ -75,6 +76,86 @@ fn one_stall_shifts_no_answer_however_long_it_lasts() {
     }
 }
 
+/// How a unit treats the line's own reads of register 0.
+#[derive(Clone, Copy, Debug)]
+enum Probes {
+    Answered,
+    Refused,
+    Ignored,
+}
+
+/// A bus on which the next requests of stations take as long as the list says, last first.
+fn stalling_often(protocol: Protocol, probes: Probes) -> (Bus, Rc<RefCell<Vec<Duration>>>) {
+    let pauses = Rc::new(RefCell::new(Vec::new()));
+    let next = pauses.clone();
+    let serve = move |it: &Received| match probes {
+        _ if it.pdu[1..3] != PROBE[1..3] => {
+            (next.borrow_mut().pop().unwrap_or(5 * MS), Some(answer_to(&it.pdu)))
+        }
+        Probes::Answered => (5 * MS, Some(answer_to(&it.pdu))),
+        Probes::Refused => (5 * MS, Some(vec![it.pdu[0] | 0x80, 2])),
+        Probes::Ignored => (5 * MS, None),
+    };
+    (Bus::new(protocol, true, serve), pauses)
+}
+
+#[test]
+fn stalls_in_a_row_shift_no_answer() {
+    for protocol in FRAMINGS {
+        for probes in [Probes::Answered, Probes::Refused, Probes::Ignored] {
+            for (first, later, count) in (3..9).flat_map(|it| [(it, 3, 1), (it, 5, 2), (it, 3, 6)])
+            {
+                let (bus, pauses) = stalling_often(protocol, probes);
+                let mut rig = bus.leader(|_| {}).in_step();
+                let halves = [vec![later; count], vec![first]].concat();
+                pauses.replace(halves.iter().map(|&it| TIMEOUT / 2 * it + 20 * MS).collect());
+                let fates = Vec::from_iter((0..30).map(|_| rig.read(1)));
+                let is_right = |it: &Fate| matches!(it, Fate::Answered | Fate::Silence);
+                assert!(fates.iter().all(is_right), "{probes:?}, {halves:?}: {fates:?}");
+                assert_eq!(fates.last(), Some(&Fate::Answered), "{probes:?}, {halves:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn two_stalls_in_a_row_confirm_no_rejected_write_on_a_line_without_reads() {
+    let bus = Bus::new(RtuOverTcp, true, |request| match request.pdu.get(7) {
+        None => (MS, None),
+        Some(1 | 2) => (TIMEOUT * 3 / 2, Some(answer_to(&request.pdu))),
+        Some(_) => (5 * MS, Some(vec![0x90, 3])),
+    });
+    let mut rig = bus.leader(|it| it.answers_reads = false).in_step();
+    let fates = Vec::from_iter((1..9).map(|it| rig.write_pdu(&[16, 0, 40, 0, 1, 2, 0, it])));
+    assert!(!fates[2..].contains(&Fate::Answered), "{fates:?}");
+    assert_eq!(fates[7], Fate::AnsweredWith(vec![0x90, 3]));
+}
+
+#[test]
+fn a_line_without_reads_gets_over_a_write_that_went_unheard() {
+    let bus = Bus::new(RtuOverTcp, true, |request| {
+        (5 * MS, request.pdu.get(7).filter(|&&it| it > 0).map(|_| answer_to(&request.pdu)))
+    });
+    let mut rig = bus.leader(|it| it.answers_reads = false).in_step();
+    let fates = Vec::from_iter((0..6).map(|it| rig.write_pdu(&[16, 0, 40, 0, 1, 2, 0, it])));
+    assert_eq!(fates[4..], [Fate::Answered, Fate::Answered]);
+}
+
+#[test]
+fn a_stalled_probe_of_an_earlier_leader_does_not_pass_for_its_successor_s() {
+    for protocol in FRAMINGS {
+        let pauses = RefCell::new(vec![TIMEOUT * 3 / 2; 2]);
+        let bus = Bus::new(protocol, true, move |it| {
+            (pauses.borrow_mut().pop().unwrap_or(5 * MS), Some(answer_to(&it.pdu)))
+        });
+        let mut old = bus.leader(|_| {}).in_step();
+        old.queue_poll(1, 1);
+        old.run_for(TIMEOUT + 50 * MS);
+        drop(old);
+        assert_own_answers(&mut bus.leader(|_| {}), 1);
+    }
+}
+
 #[test]
 fn a_late_exception_does_not_pass_for_the_answer_to_the_probe() {
     for protocol in FRAMINGS {
@@ -109,6 +190,21 @@ fn a_poll_of_an_absent_unit_costs_two_timeouts_even_if_only_the_usual_probe_is_a
     assert_eq!(rig.write(1), Fate::Answered);
     let (_, write) = (rig.queue_poll(9, 1), rig.queue_write(1, 2 * TIMEOUT + 30 * MS));
     assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
+fn writes_resume_after_an_unheard_poll_and_write_even_if_only_the_usual_probe_is_answered() {
+    for protocol in FRAMINGS {
+        let bus = Bus::new(protocol, true, |it| {
+            (5 * MS, (it.pdu.ends_with(&[0, 7]) || it.pdu == PROBE).then(|| answer_to(&it.pdu)))
+        });
+        let mut rig = bus.leader(|_| {}).in_step();
+        assert_eq!(
+            (rig.read(1), rig.write_pdu(&[6, 0, 1, 0, 1])),
+            (Fate::Silence, Fate::Delivered)
+        );
+        assert_eq!(rig.write(1), Fate::Answered);
+    }
 }
 
 #[test]
@@ -237,13 +333,23 @@ fn a_new_leader_does_not_repeat_its_predecessor_s_ids() {
 /// Set `CHAOS_SEEDS` for a longer run.
 #[test]
 fn stalls_refusals_and_takeovers_give_nobody_another_s_answer() {
+    run_seeds(8);
+}
+
+#[test]
+fn nor_do_they_if_the_stalls_come_in_a_row() {
+    run_seeds(0);
+}
+
+fn run_seeds(calm: u32) {
     let seeds = std::env::var("CHAOS_SEEDS").map_or(128, |seeds| seeds.parse().unwrap());
     for seeds in Vec::from_iter(0..seeds).chunks(16) {
-        thread::scope(|scope| seeds.iter().for_each(|&seed| _ = scope.spawn(move || run(seed))));
+        thread::scope(|it| seeds.iter().for_each(|&seed| _ = it.spawn(move || run(seed, calm))));
     }
 }
 
-fn run(seed: u64) {
+/// After each stall, a unit serves `calm` requests without one.
+fn run(seed: u64, calm: u32) {
     const TIMEOUT_MS: u32 = 20;
     let mut rng = Rng::with_seed(seed);
     let (protocol, buffers, reuses) = (FRAMINGS[rng.usize(..2)], rng.bool(), rng.u8(..4) > 0);
@@ -253,13 +359,12 @@ fn run(seed: u64) {
         [_, low] if low.is_multiple_of(5) => vec![pdu[0] | 0x80, low],
         _ => answer_to(pdu),
     };
-    // Nothing tells two stalls in a row from one stall and a request that went unheard.
     let (calm_for, chance) = (UNITS.map(|_| Cell::new(0_u32)), RefCell::new(rng.fork()));
     let bus = Bus::new(protocol, buffers, move |request| {
         let (calm_for, mut rng) = (&calm_for[usize::from(request.unit - 1)], chance.borrow_mut());
         let stalls = calm_for.replace(calm_for.get().saturating_sub(1)) == 0 && rng.u8(..6) == 0;
         if stalls {
-            calm_for.set(8);
+            calm_for.set(calm);
         }
         let takes = rng.u32(1..if stalls { 3 * TIMEOUT_MS } else { 4 }) * MS;
         (takes, (!stalls || rng.u8(..4) > 0).then(|| reply(&request.pdu)))

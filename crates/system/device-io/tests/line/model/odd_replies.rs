@@ -98,6 +98,29 @@ fn a_second_copy_of_one_write_s_reply_does_not_confirm_the_next() {
 }
 
 #[test]
+fn nor_does_it_however_long_the_true_reply_takes() {
+    for (answers_reads, tenths) in [(true, 7), (true, 13), (true, 30), (false, 7)] {
+        let last = RefCell::new(Vec::new());
+        let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+            if request.pdu.ends_with(&[255]) {
+                peer.send(&last.borrow());
+                sleep(TIMEOUT * tenths / 10).await;
+                return peer.answer_with(&request, &[0x86, 3]);
+            }
+            last.replace(peer.frame(&request, &answer_to(&request.pdu)));
+            peer.answer(&request);
+        });
+        let mut rig = Rig::new(gateway.address, |it| {
+            (it.protocol, it.answers_reads) = (RtuOverTcp, answers_reads)
+        });
+        assert_eq!(rig.write_pdu(&[6, 0, 40, 0, 100]), Fate::Answered);
+        let expected =
+            if tenths < 15 { Fate::AnsweredWith(vec![0x86, 3]) } else { Fate::Delivered };
+        assert_eq!(rig.write_pdu(&[6, 0, 40, 0, 255]), expected, "after {tenths} tenths");
+    }
+}
+
+#[test]
 fn a_device_that_confirms_a_clamped_value_is_heard_at_once() {
     let gateway = Device::speaking(RtuOverTcp, async |peer, mut request| {
         request.pdu[4] = request.pdu[4].min(100);
@@ -216,6 +239,58 @@ fn a_stray_byte_behind_a_reply_without_a_layout_is_left_off() {
     for last in 0..=255 {
         assert_eq!(rig.write_pdu(&[65, 0x12, 0x34, 0, last, 9]), Fate::Answered, "{last}");
     }
+}
+
+#[test]
+fn padding_does_not_prolong_a_takeover() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
+        peer.send(&[peer.frame(&request, &answer_to(&request.pdu)), vec![0]].concat());
+    });
+    let mut rig = rig_for(&gateway);
+    rig.queue.has_predecessor = true;
+    for _ in 0..16 {
+        assert_eq!(rig.read(1), Fate::Answered);
+        rig.run_for(TIMEOUT / 4);
+    }
+    let write = rig.queue_write(2, 50 * MS);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
+fn a_reply_that_begins_with_its_request_s_bytes_is_no_echo() {
+    // The status is the first byte of the request's CRC.
+    const STATUS: [u8; 2] = [7, 0x41];
+    for (echoes, piece) in [(false, 1), (false, 99), (true, 1), (true, 99)] {
+        let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
+            let echo = if echoes { peer.frame(&request, &request.pdu) } else { Vec::new() };
+            let reply = if request.pdu == [7] { STATUS.to_vec() } else { answer_to(&request.pdu) };
+            for bytes in [echo, peer.frame(&request, &reply)].concat().chunks(piece) {
+                peer.send(bytes);
+                sleep(MS).await;
+            }
+        });
+        let mut rig = rig_for(&gateway);
+        assert_eq!(rig.write_pdu(&[7]), Fate::AnsweredWith(STATUS.to_vec()));
+        assert_eq!(rig.write(1), Fate::Answered);
+    }
+}
+
+#[test]
+fn a_device_without_ids_that_reads_one_request_on_each_connection_is_served() {
+    let gateway = Device::on_connection(async |mut peer| {
+        peer.protocol = RtuOverTcp;
+        if let Some(request) = peer.request().await {
+            peer.answer(&request);
+        }
+        while peer.request().await.is_some() {}
+    });
+    let mut rig = rig_for(&gateway);
+    let fates = Vec::from_iter((0..40).map(|it| {
+        rig.run_for(TIMEOUT / 4);
+        if it % 2 == 0 { rig.read(1) } else { rig.write(1) }
+    }));
+    assert!(fates[3..].iter().all(|it| *it == Fate::Answered), "{fates:?}");
+    rig.assert_advice("reuse_connections = false");
 }
 
 #[test]
