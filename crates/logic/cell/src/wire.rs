@@ -73,6 +73,15 @@ pub(crate) enum Message<'a> {
     Cleared { sequence: u64, may_go: bool },
     /// A repeat of this write of the sender's is [owed](Handing::Owed) the answer.
     Owed { sequence: u64 },
+    /// The sender's devices. It comes before the first status, and again after each reload.
+    Listing(Listing),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    /// Rises with each change that `qgate init` makes to the plant.
+    pub(crate) revision: u64,
+    pub(crate) addresses: Vec<[u8; 6]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

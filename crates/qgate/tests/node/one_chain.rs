@@ -328,7 +328,7 @@ fn says(output: &std::process::Output, words: &str) -> bool {
 }
 
 #[track_caller]
-fn assert_refused(mut command: impl std::borrow::BorrowMut<Command>, cause: &str) {
+pub(crate) fn assert_refused(mut command: impl std::borrow::BorrowMut<Command>, cause: &str) {
     let output = command.borrow_mut().output().unwrap();
     assert!(!output.status.success() && says(&output, cause), "{output:?}");
 }

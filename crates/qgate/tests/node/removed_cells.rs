@@ -4,11 +4,13 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
+use qgate_admin::{CellSnapshot, Client};
+use qgate_cell::Phase;
 use qgate_config::Cell;
 
 use crate::births::marks;
-use crate::one_chain::{add_node, assert_succeeds, change, qgate};
-use crate::rig::{QGATE, Rig, Running, eventually, write};
+use crate::one_chain::{add_node, assert_refused, assert_succeeds, change, qgate};
+use crate::rig::{QGATE, Rig, Running, Station, eventually, write};
 
 /// Two cells of one controller, on the same three nodes.
 fn two_cells() -> Rig {
@@ -64,7 +66,7 @@ fn new_disks_get_the_chain_of_a_removed_cell() {
         rig.cluster.nodes[node].start().unwrap();
         rig.await_snapshot(node, |it| {
             let mut cells = it.cells.iter().chain(&it.removed_cells);
-            it.cells.len() == 1 && cells.all(|it| it.status.phase == qgate_cell::Phase::Active)
+            it.cells.len() == 1 && cells.all(|it| it.status.phase == Phase::Active)
         });
     }
     let name = cell.name.clone();
@@ -222,4 +224,64 @@ fn a_release_ends_in_the_chain_while_its_cell_is_removed() {
     change(&rig, &[]);
     await_last_word(&rig, &name, "released");
     rig.await_snapshot(0, |it| it.cell(&name).is_some_and(|it| it.released));
+}
+
+#[test]
+fn a_node_with_an_old_bundle_writes_to_no_device_that_both_its_peers_have_given_up() {
+    for removes_cell in [true, false] {
+        let mut rig = match removes_cell {
+            true => two_cells(),
+            false => Rig::start(),
+        };
+        let (first, old) = (rig.plant.clone(), rig.plant_file().with_file_name("old bundles"));
+        assert_succeeds(qgate("bundle", &rig.plant_file()).arg("--to").arg(&old));
+        let (cell, node) = (first.cells.last().unwrap(), &first.nodes[0].name);
+        if removes_cell {
+            rig.plant.cells.pop();
+        } else {
+            rig.plant.cells[0].controllers.pop();
+        }
+        change(&rig, &[]);
+        rig.cluster.nodes[0].kill();
+        let mut run = qgate("run", &old.join(node).join("plant.toml"));
+        run.args(["--node", node, "--data"]).arg(old.join("new disk"));
+        let _running = Running(run.stderr(Stdio::null()).spawn().unwrap());
+
+        // Its peers take turns to stop, until one of them hands it the lead.
+        let mut peers = [1, 2].into_iter().cycle();
+        let status = |rig: &Rig| {
+            let is_up = |it: &CellSnapshot| it.status.phase == Phase::Active && it.status.writable;
+            (0..3)
+                .for_each(|n| rig.await_snapshot(n, |it| it.chain(&cell.name).is_some_and(is_up)));
+            let report = Client::new(&first).unwrap().report(node).unwrap();
+            report.snapshot.cell(&cell.name).unwrap().status.clone()
+        };
+        eventually(|| {
+            if status(&rig).leader.as_ref() == Some(node) {
+                return Ok(());
+            }
+            let peer = &mut rig.cluster.nodes[peers.next().unwrap()];
+            peer.stop().and_then(|()| peer.start()).unwrap();
+            Err("it doesn't lead".into())
+        });
+        let mut station = Station::connect(rig.address(0, cell.controllers.last().unwrap().port));
+        station.send(&write(9));
+        rig.await_snapshot(0, |it| {
+            let counters = it.cell(&cell.name).unwrap().status.counters;
+            counters.forwarded + counters.dropped.iter().sum::<u64>() > 0
+        });
+        assert_eq!(rig.devices[1].values(), [0; 0]);
+        rig.station(0, 0).set(1);
+    }
+}
+
+#[test]
+fn a_removed_cell_does_not_come_back_in_other_letters() {
+    let mut rig = two_cells();
+    let cell = remove_second_cell(&mut rig);
+    rig.plant.cells.push(Cell { name: cell.name.to_uppercase(), ..cell });
+    rig.save();
+    assert_refused(qgate("init", &rig.plant_file()), "only in case");
+    rig.signal_reload();
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.reload_error.is_some()));
 }

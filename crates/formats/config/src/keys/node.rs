@@ -102,6 +102,11 @@ impl PublicKeys {
         self.by_node.get(node).map_or(&[], Vec::as_slice)
     }
 
+    /// Rises with each change to the key folder's roster. It's 0 if there is none.
+    pub fn revision(&self) -> u64 {
+        self.roster.revision
+    }
+
     /// The nodes that have held a cell's chain, as far as the key folder's roster knows.
     pub fn placement(&self, cell: &str) -> Option<&Placement> {
         self.roster.placement(cell)

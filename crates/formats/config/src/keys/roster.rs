@@ -26,7 +26,7 @@ pub struct Roster {
     format: u16,
     plant: String,
     /// Rises with each change to the key folder's roster.
-    revision: u64,
+    pub(super) revision: u64,
     /// The cells that are known to have a chain, so that empty disks mean a loss.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) started: BTreeSet<String>,
@@ -104,6 +104,11 @@ pub enum RosterError {
     Clash(String),
     #[error("cell {0} has run, so it can't be forgotten; `qgate move` takes it to other nodes")]
     HasRun(String),
+    #[error(
+        "cell {name} differs only in case from {known}, which the plant has had; spell it as before, \
+         so that it keeps its one chain"
+    )]
+    OtherCase { name: String, known: String },
     #[error("the roster has no cell named {0:?}")]
     UnknownCell(String),
     #[error(transparent)]
@@ -299,8 +304,13 @@ impl Roster {
         let listed: HashSet<_> = plant.nodes.iter().map(|node| &node.name).collect();
         let mut moves = Vec::new();
         for cell in &mut plant.cells {
-            if self.placement(&cell.name).is_none() && !self.has_run(&cell.name) {
-                self.new.entry(cell.name.clone()).or_default();
+            if self.placement(&cell.name).is_none() {
+                let alike = self.cells.keys().find(|known| known.eq_ignore_ascii_case(&cell.name));
+                if let Some(known) = alike.filter(|_| concerns(node, &cell.nodes)).cloned() {
+                    return Err(RosterError::OtherCase { name: cell.name.clone(), known });
+                } else if !self.has_run(&cell.name) {
+                    self.new.entry(cell.name.clone()).or_default();
+                }
             }
             let first = || Placement::new(cell.nodes.clone(), 0);
             let nodes = self.cells.entry(cell.name.clone()).or_insert_with(first).nodes.clone();

@@ -22,6 +22,12 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Says how new the files are that gave a cell its present controllers. The node keeps away
+    /// from a device that it alone lists, if a peer's files are newer.
+    pub fn set_revision(&mut self, now: Now, cell: CellId, revision: u64) {
+        self.control(now, cell, |replica, host| replica.set_revision(host, revision));
+    }
+
     /// Says what is on record of a cell outside its log. Unless it's new, it starts no chain on
     /// empty disks until an operator [accepts the loss](Self::accept_loss).
     pub fn set_past(&mut self, now: Now, cell: CellId, past: Past) {

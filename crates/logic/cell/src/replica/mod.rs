@@ -348,6 +348,10 @@ impl Replica {
                 self.consensus
                     .handle_members(host, Members { nodes: nodes.map(Into::into), since });
             }
+            Message::Listing(listing) => {
+                self.disturb(host);
+                self.gate.controllers_mut().handle_listing(peer, listing);
+            }
             _ => return self.gate.handle_message(host, &mut self.consensus, peer, message),
         }
         self.follow_consensus(host);
@@ -365,6 +369,17 @@ impl Replica {
         if self.load.own > 0 {
             host.link_mut(self.consensus.peer_id(peer))
                 .post(self.key, &Message::Load(self.load.own));
+        }
+    }
+
+    /// Notes how new the files are that gave the cell its controllers, and tells the peers.
+    pub(crate) fn set_revision(&mut self, host: &mut Host, revision: u64) {
+        self.gate.controllers_mut().set_revision(revision);
+        for peer in PEERS.into_iter().filter(|&peer| self.told[peer].is_some()) {
+            if let Some(listing) = self.gate.controllers().listing() {
+                let link = host.link_mut(self.consensus.peer_id(peer));
+                link.post(self.key, &Message::Listing(listing));
+            }
         }
     }
 
@@ -407,7 +422,11 @@ impl Replica {
         if std::mem::take(&mut self.owes_status[peer])
             && let Some(status) = self.untold_status(host, peer)
         {
-            self.told[peer] = Some(status);
+            if self.told[peer].replace(status).is_none()
+                && let Some(listing) = self.gate.controllers().listing()
+            {
+                wire::put_message(out, self.key, &Message::Listing(listing));
+            }
             let members = self.consensus.members();
             // A peer whose disk is old must not recover from a node that has been replaced.
             if members.since > 0 {

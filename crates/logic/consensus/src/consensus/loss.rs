@@ -34,13 +34,21 @@ impl Consensus {
 
     /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
     pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
+        let mut names = self.partial_disks(host);
+        // A consent covers the disks that the operator was shown, and no other.
+        let is_given_up = |name: &&str| self.given_up.iter().flatten().any(|it| it == name);
+        if names.len() < 2 || self.is_new() || names.iter().all(is_given_up) {
+            names.clear();
+        }
+        names
+    }
+
+    /// The nodes that are known not to have whole disks, in order of name.
+    fn partial_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
         let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
         let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole));
         let nodes = peers.chain([(&*host.identity.name, self.is_whole())]);
         let mut names = Vec::from_iter(nodes.filter(|it| !it.1).map(|it| it.0));
-        if names.len() < 2 || self.is_new() || self.accepts_loss {
-            names.clear();
-        }
         names.sort_unstable();
         names
     }
@@ -52,7 +60,7 @@ impl Consensus {
 
     /// Whether this node is going on after a loss that an operator accepted.
     pub fn accepts_loss(&self) -> bool {
-        self.accepts_loss
+        self.given_up.is_some()
     }
 
     /// Whether a status that has yet to be handled says that committed records may be lost.
@@ -150,7 +158,9 @@ impl Consensus {
     pub(super) fn advance_loss(&mut self, host: &mut Host) {
         // A consent covers the loss that the operator was shown, and no later one.
         let is_whole = |peer| self.known(peer).is_some_and(|status| status.is_whole);
-        self.accepts_loss &= !(self.phase() == Phase::Active && PEERS.into_iter().any(is_whole));
+        if self.phase() == Phase::Active && PEERS.into_iter().any(is_whole) {
+            self.given_up = None;
+        }
         if self.storage.ballot().flags.owes_loss_note && self.is_loss_noted(host) {
             self.storage.change_ballot(host, |ballot| ballot.flags.owes_loss_note = false);
         }
@@ -164,7 +174,8 @@ impl Consensus {
     }
 
     fn consent_to_loss(&mut self, host: &mut Host, text: String) {
-        self.accepts_loss = true;
+        let shown = self.partial_disks(host).into_iter().map(String::from);
+        self.given_up = Some(shown.collect());
         self.owe_loss_note(host);
         // Whoever answers the next round has heard of the loss before the cell goes on.
         if let State::Recovering(step @ Recovery::Asking { .. }) = &mut self.state {

@@ -59,8 +59,8 @@ pub struct Consensus {
     /// Elections in a row that this node stood in and that ran out of time.
     timeouts: u32,
     recovered_at: Instant,
-    /// An operator has agreed to go on without records that may be lost.
-    accepts_loss: bool,
+    /// The nodes without whose records an operator has agreed to go on.
+    given_up: Option<Vec<String>>,
     /// The latest [era](loss) that a peer has been heard in, or that the boot memo knows of.
     era_heard: u64,
     /// What is on record outside the log, if the log's user keeps such a record.
@@ -152,7 +152,7 @@ impl Consensus {
             leaders: VecDeque::new(),
             timeouts: 0,
             recovered_at: host.instant(),
-            accepts_loss: false,
+            given_up: None,
             era_heard: restored.noted_era,
             past: None,
             is_leaving: false,
@@ -221,7 +221,7 @@ impl Consensus {
             },
             third_is_lost: self.flushed_recovery_id(third(peer)) == PeerRecoveryId::Revoked,
             is_whole: self.is_whole(),
-            accepts_loss: self.accepts_loss,
+            accepts_loss: self.accepts_loss(),
             past: self.past(),
             loss_note: self.loss_note(),
             report: self.peers[peer].report,

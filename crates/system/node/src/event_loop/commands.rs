@@ -88,6 +88,7 @@ impl EventLoop {
             {
                 self.engine.set_members(now, id, Members { nodes, since }, rank);
             }
+            self.engine.set_revision(now, id, setup.keys.revision());
             self.engine.set_past(now, id, setup.past_of(&cell.name));
             self.engine.set_released(now, id, *is_released);
             for text in rule_notes {

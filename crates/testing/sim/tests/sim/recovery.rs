@@ -210,6 +210,28 @@ fn two_empty_disks_wait_for_an_operator() {
 }
 
 #[test]
+fn consent_to_the_loss_of_two_disks_does_not_cover_the_third() {
+    on_one_cell(|mut world| {
+        world.set_loaded(true);
+        world.run_for(ms(3_000));
+        world.set_loaded(false);
+        world.run_for(ms(100));
+        world.back_up(A);
+        world.inject(Fault::Wipe(A), ms(500));
+        [B, C].into_iter().for_each(|node| world.restore_from_archive(node, ms(10)));
+        world.run_for(ms(200));
+        assert_eq!(world.status(B, 0).unwrap().incomplete_disks, ["b", "c"]);
+        world.accept_loss();
+        world.run_for(ms(1_000));
+        assert_eq!(world.status(B, 0).unwrap().incomplete_disks, ["a", "b", "c"]);
+
+        world.inject(Fault::RollBack(A), ms(10));
+        assert!(world.run_until(ms(1_000), |world| world.is_writable()));
+        Promise::OneChain.check(&world.finish()).unwrap();
+    });
+}
+
+#[test]
 fn chain_shows_a_loss_though_the_node_that_accepted_it_died_first() {
     on_one_cell(|mut world| {
         world.inject(Fault::Kill(A, Moment::Now), ms(300));

@@ -1,6 +1,7 @@
 //! A cell's controllers: their queues and holds, and which of them this node should connect to.
 
 mod identity;
+mod listings;
 
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use qgate_consensus::{
 use qgate_prefetch::prefetch;
 
 use self::identity::FormerName;
+use self::listings::Listings;
 use super::holds::{Holds, is_unanswered};
 use super::queue::{Queue, QueuedWrite};
 use super::reach::Reach;
@@ -27,6 +29,7 @@ pub(crate) struct Controllers {
     cell: CellKey,
     slots: Vec<Controller>,
     former_names: Vec<FormerName>,
+    listings: Box<Listings>,
     /// That of the present list's [`Layout`](qgate_chain::Layout).
     digest: u64,
     /// Those of the earlier lists in which every name meant the device that it means now.
@@ -84,6 +87,7 @@ impl Controllers {
             cell,
             slots: Vec::new(),
             former_names: Vec::new(),
+            listings: Box::default(),
             digest: 0,
             digests_alike: Vec::new(),
             uncommitted: InlineFifo::default(),
@@ -215,7 +219,8 @@ impl Controllers {
                     && (it.is_wanted || it.queue.has_polls());
                 fails_over || finishes || polls || is_on_trial
             };
-            let is_wanted = is_needed && it.place.is_some() && !is_barred;
+            let is_listed = || it.place.is_some() && !self.listings.is_outvoted(it.config.id);
+            let is_wanted = is_needed && !is_barred && is_listed();
             if !is_wanted {
                 it.reach.disconnect();
             }
