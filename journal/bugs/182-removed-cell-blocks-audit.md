@@ -12,11 +12,13 @@ Readers waited for a quorum of every cell in the roster, and such a cell never g
 ## Fix
 If all of its listed nodes answer, a removed cell is read from its longest copy. [When an answer is whole](../whole-answers.md#removed-cells) has the rule.
 
+That fix also silenced the witness if every copy was erased. It now raises an alarm if it has seen the cell signed and the nodes are still listed. A new file ends that alarm, like any other.
+
 ## Test
-The two tests of `tests/audit/wholeness.rs` that use `stranded`.
+The tests of `tests/audit/wholeness.rs` that use `stranded`. The one on empty copies expected no alarm, and passed, before the second fix.
 
 ## Cost
-A search that covers such a cell asks the nodes twice, 200 ms apart. If every copy of a removed cell is erased, the witness only says so, and `verify --witness` is the alarm.
+A search that covers such a cell asks the nodes twice, 200 ms apart.
 
 ## Attempts
 Leaving such a cell out would have been simpler, but one node may hold all of its records.

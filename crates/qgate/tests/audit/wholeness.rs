@@ -356,14 +356,24 @@ fn a_removed_cell_without_a_quorum_is_read_from_its_longest_copy() {
 }
 
 #[test]
-fn a_removed_cell_with_empty_copies_is_a_gap_if_it_ran_and_never_a_failure() {
+fn a_removed_cell_with_empty_copies_is_an_alarm_if_witnessed_and_a_gap_if_it_ran() {
     for has_run in [false, true] {
         let folders = stranded(&traffic(100), [0; 3], has_run);
-        assert_eq!(witnessed(&folders), (0, false, true));
+        assert_eq!(witnessed(&folders), (1, false, false));
+        fs::remove_file(folders.site.path("witness")).unwrap();
+        assert_eq!(witnessed(&folders), (0, false, false));
         let (round, _) = run_once(&folders);
         assert_eq!(round.lines, u64::from(has_run));
         assert!(round.failures.iter().all(|it| !it.to_string().contains("paint")), "{round:?}");
     }
+}
+
+#[test]
+fn a_removed_cell_whose_nodes_have_left_is_no_alarm() {
+    let site = Arc::into_inner(stranded(&traffic(100), [0; 3], true)).unwrap().site;
+    let text = fs::read_to_string(site.path("plant")).unwrap();
+    fs::write(site.path("plant"), &text[text.find("[[cell]]").unwrap()..]).unwrap();
+    assert_eq!(witnessed(&Folders { nodes: FolderNodes::of(&site), site }), (0, false, true));
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub struct Round {
     pub silent: Vec<(String, String)>,
     /// The cells whose present chains it couldn't see, and why.
     pub unseen: Vec<(String, &'static str)>,
-    /// The removed cells of which it has heads, and no node has records.
+    /// The removed cells of which it has heads, and whose nodes have left the plant file.
     pub gone: Vec<String>,
     /// How many new heads were kept.
     pub kept: usize,
@@ -104,8 +104,14 @@ impl Witness {
         let (keys, cells) = (PublicKeys::load(plant)?, remote.cells());
         let mut standings = remote.standings(&Vec::from_iter(cells.iter().map(String::as_str)));
         let mut round = Round::default();
-        let gone = standings.extract_if(.., |_, standing| standing.is_gone).map(|(cell, _)| cell);
-        round.gone = gone.filter(|cell| self.newest.contains_key(cell)).collect();
+        for (cell, standing) in standings.extract_if(.., |_, standing| standing.is_gone) {
+            let signed = reach(self.known(&cell).map(|head| head.len));
+            if signed > 0 && !standing.has_left {
+                round.alarms.push(Alarm::Shrunk { cell, signed, len: 0 });
+            } else if self.newest.contains_key(&cell) {
+                round.gone.push(cell);
+            }
+        }
         let questions = self.questions(&standings);
         let answers = questions.par_iter().map(|(&node, question)| {
             let answer = remote.nodes().ask(node, "heads", question);

@@ -79,6 +79,8 @@ pub(crate) struct Standing {
     pub(crate) is_removed: bool,
     /// It has, and no node has any of its records.
     pub(crate) is_gone: bool,
+    /// That is because its nodes have left the plant file too.
+    pub(crate) has_left: bool,
 }
 
 /// A node that may have a cell's chain.
@@ -211,6 +213,7 @@ impl Homes {
             doubt,
             is_removed,
             is_gone: has_left || is_stranded && longest == 0,
+            has_left,
         }
     }
 }
