@@ -84,7 +84,7 @@ Two things had to be added. A rewritten third node could veto a true copy, so it
 and ignored if it differs there. And a node's newest head replaces its others in the block while it's still ahead of the sealed history, which would
 leave hours of a quiet cell unsigned. So the source seals before it serves its last segment.
 
-With the third node down, a forger can still pass off up to 30 busy seconds at the end, as with `verify`. A leader's live records are trusted, as in Raft.
+With the third node down, a forger who has the source's key can still pass off up to 30 busy seconds at the end, as with `verify`. A leader's live records are trusted, as in Raft.
 In 80 wipes, rollbacks, kills and partitions of 2.5 s, at 16,000 writes a second in one cell and with archivers running, the checker found nothing, and we saw no copy refused.
 
 ## Signatures are asked for, not sent
@@ -97,4 +97,4 @@ once, and a wiped node asks by itself. The request names no hash, so a peer can'
 Two nodes commit a record, and one of them dies before it signs. The third, which lagged, must take the record on the survivor's word, or one dead node stops the cell.
 A forger with the survivor's key can present just the same files, and can send the records as a live leader instead. So no rule at the receiver can refuse the one and take the other.
 
-What is left is a check at the source, which stops a swap of files under an unchanged program: a node signs only what its log has held, so a head of its own beyond the log makes it recover.
+What is left is [a check at the source](own-signatures.md), which stops anyone who lacks that key.

@@ -20,6 +20,7 @@ and the best of them is read in the end. Whatever is still lacking is a `Gap`, a
 `/audit/log` is the same search, held to one node's copy.
 
 A release or a loss is noted when the cell next has a quorum, which may be after the time that was asked about. So a search reads on past its end, until a later write has been forwarded.
+A release may be noted later still, so the chain's summary lists the released periods.
 
 ## Removed cells
 A removed cell takes no more writes, and may never have a quorum again. If it has none though all of its listed nodes answer, there is nothing to wait for.
@@ -28,7 +29,7 @@ A removed cell takes no more writes, and may never have a quorum again. If it ha
 | --- | --- | --- |
 | Records that one knows to be committed | Read the longest copy | Checks it as any other |
 | Further records, which none can confirm | The same, with `Gap::Removed` | The same |
-| Nothing, or fewer than two are listed | `Gap::Removed`, unless the nodes are listed and the cell is not known to have run | Says that the cell is gone |
+| Nothing, or fewer than two are listed | `Gap::Removed`, unless the nodes are listed and the cell is not known to have run | An alarm if it has seen the cell signed and the nodes are listed. Otherwise it says that the cell is gone. |
 
 `init` notes in the roster when a removed cell's nodes have left the file, and a search that starts later has no gap.
 While a listed node is silent the cell has no quorum in the usual sense, and its short copies raise no alarm.
@@ -40,4 +41,4 @@ While a listed node is silent the cell has no quorum in the usual sense, and its
 
 ## What is still open
 A range of indexes can be proved, and a range of times can't. A refused write may enter the chain later, under its old time.
-A release that only one node knew of is noted when that node returns, and a search of its first hours misses it if the other two have forwarded writes meanwhile.
+A release that only one node knew of is noted only when that node returns.

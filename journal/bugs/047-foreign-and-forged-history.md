@@ -15,15 +15,17 @@ and its peer takes the newest records of a copy on the source's word.
 A node exits if a history has heads and the plant's keys signed none of them for this cell. A node whose own head lies beyond its log counts as damaged.
 It then needs both peers to recover, and halts if they are full members without those records.
 
-This is a partial fix. A forger who signs nothing, and so needs no key, or who rebuilds the log and the memo, can still add up to 30 busy seconds at the end while the third node is down or recovering.
+That still let a forger with no key add records at the end of a history or a log. A node now [signs all that it stores](../own-signatures.md), and neither signs nor passes on anything else.
 
 ## Test
-The store's `a_history_that_was_signed_for_another_cell_is_refused` and `a_history_that_the_node_signed_beside_another_log_is_not_trusted`.
-What is left is shown by `peer_signs_invented_end` in `tools/faults/cases`, as a known issue.
+The store's `a_history_that_was_signed_for_another_cell_is_refused`, `a_history_that_the_node_signed_beside_another_log_is_not_trusted` and all of `tests/store/vouching.rs`.
+`peer_signs_invented_end` in `tools/faults/cases` shows the fault on commit 373e9f8, and passes now.
 
 ## Cost
-One signature is checked for each cell at start-up. One foreign history keeps the whole node from starting.
+One signature for each flush and for each addition to a history. One foreign history, or a log that the node didn't sign, keeps the whole node from starting.
 
 ## Attempts
 I looked for a rule by which the receiver refuses the forged end, and [there is none](../sealing-and-catch-up.md#the-end-that-only-one-node-has-signed) that lets a cell
-survive one dead node. Taking such records without signing them fails too, because every later head covers them.
+survive one dead node. Taking such records without signing them fails too, because every later head covers them. So whoever has a node's key can still do this.
+
+The first version took a signed checkpoint with an altered batch for an earlier release's log, if the change hid its only record of format 4. A test found that.

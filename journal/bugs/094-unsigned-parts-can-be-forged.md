@@ -12,18 +12,22 @@ Heads are signed about once a second, after their records. So an honest copy of 
 look just like the forger's. `verify` allows such an end up to 30 busy seconds. An export's tags come from a file outside the chain, and its old values from records outside its range.
 
 ## Fix
-None. A second copy or a witness exposes an invented end once the true chain has passed it. [Bug 47](047-foreign-and-forged-history.md) is the same gap between two nodes.
+A node [signs all that it stores](../own-signatures.md), so `verify` fails a folder whose end not even its own node has signed. What still passes without two signatures is marked by `log`:
+
+- The note on unsigned records now also covers a signed write whose outcome is unsigned, and a write that such an outcome takes out of the answer. `--follow` gives it once, in whichever round it first applies.
+- Only the heads of the nodes that the chain names count. A node that had left could be the second signer. Both verifiers fail a copy whose records name such a node in order to look signed.
+- Each line of an export says whether its old values or tags are unsigned, and a note does too. An unsigned old value no longer hides a write from `--changes`.
 
 ## Test
-`lone_copy_takes_invented_end` and `export_takes_edited_old_value` in `tools/faults/cases` are expected to fail. No case edits a tag.
+`tests/audit/unsigned.rs`. `lone_copy_takes_invented_end` and `export_takes_edited_old_value` in `tools/faults/cases` show the faults on commit 373e9f8, and pass now.
+The second case used to demand that the value isn't shown, and now that it isn't shown unmarked.
 
 ## Cost
-None.
+`--changes` on an export shows the first write to each address even if it is a repeat. A search of an archive skims its last segment for the cell's nodes.
 
 ## Attempts
-No fix was attempted. These could still be tried:
+An edited export still passes, and so does an end that was invented with the node's key or in an archive. These ways to fail them were weighed and dropped:
 
-- `verify` could exit with 2 for any unsigned end that no second copy shares. Most checks of one running node would then need a second folder.
-- Each node could sign before it acknowledges, so that every committed record has two signatures. That puts signing on each write's path, and would close bug 47 too.
-- An export could carry the records that its old values come from, with the hashes between. That grows with the age of the oldest value.
-- The exporting node could sign the tags and old values. That stops later edits, but not a dishonest exporter.
+- `verify` could exit with 2 for any unsigned end. A copy whose newest records aren't signed yet is promised to pass.
+- An export could carry the records that its old values come from. To show that no later write replaced them, it would need the whole chain since.
+- The exporting node could sign the tags and old values. An export from a folder has no key, so an editor would just remove that signature.

@@ -10,15 +10,16 @@ The manual said to copy the three data folders and verify the copies. With the n
 A copy of a running node's folder takes its log and its history at different moments. The manual didn't say to stop the node.
 
 ## Fix
-The manual now has the operator stop, copy and start one node at a time, so that the cell goes on serving. The program is unchanged.
+The manual has the operator stop, copy and start one node at a time. And `verify` no longer calls such a copy tampered with. It says `NOT PROVED` and exits with 2 if
+the log was open, every file is whole, and the only flaw is that the log, the tail or the growing segment is older than the rest. A file that is cut short or missing, a rewrite,
+and a cut that a witness exposes still give 1.
 
 ## Test
-The new steps were run on three real nodes under writes, with the same pauses inside each copy, and the copies verified. No test in the repository follows these steps.
-What is left is shown by `live_copy_looks_tampered` in `tools/faults/cases`, as a known issue.
+`tests/audit/live_copies.rs`. `live_copy_looks_tampered` in `tools/faults/cases` shows the fault on commit 373e9f8, and passes now.
 
 ## Cost
-The cell has no spare while a node is being copied.
+Someone who sets a killed node's log or tail back to an earlier state gets 2 instead of 1. By setting both back they always got 0.
 
 ## Attempts
-`verify` can't be made to pass such copies or to call them unchecked: a log that ends before a signed head is exactly what a cut leaves.
-No order of copying helps either, since heads move ahead of the log while records move from the log into the history.
+Such a copy can't be made to pass, since it does lack records that it shows signed. No order of copying helps, since heads move ahead of the log while records move from the log into the history.
+A copy that loses a whole file, because the node renamed or made it meanwhile, still gives 1.

@@ -1,6 +1,6 @@
 """An export's value from before its range is edited.
 
-The right result is that `qgate verify` fails the file, or that a search doesn't show that value.
+The right result is that `qgate verify` fails the file, or that a search marks that value as unsigned.
 """
 
 import json
@@ -12,7 +12,7 @@ from ..modbus import Device, write
 from ..plant import CELL, DEVICE, FILE, Plant
 
 BUG = 94
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
@@ -28,5 +28,7 @@ def run(trigger: bool) -> None:
     if plant.qgate("verify", FILE, "export").returncode:
         verdict(False, "`verify` fails the file")
     shown = plant.succeed("log", "export", "--format", "jsonl", "--changes")
-    old = [json.loads(line).get("old_values") for line in shown.splitlines()]
-    verdict([900] in old, f"`verify` passes the file, whose old values are {old}")
+    lines = [json.loads(line) for line in shown.splitlines()]
+    require(lines, "the export shows no change")
+    old = [it["old_values"] for it in lines if "old_values" not in it.get("unsigned", [])]
+    verdict([900] in old, f"`verify` passes the file, whose unmarked old values are {old}")

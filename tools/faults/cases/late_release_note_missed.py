@@ -11,7 +11,7 @@ from ..modbus import Device, write
 from ..plant import CELL, DEVICE, FILE, Plant
 
 BUG = 186
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def pause() -> str:

@@ -10,7 +10,7 @@ from ..modbus import Device, write
 from ..plant import DEVICE, FILE, Plant
 
 BUG = 126
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

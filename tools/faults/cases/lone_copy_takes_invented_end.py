@@ -8,7 +8,7 @@ from ..forgery import INVENTED, forge, stopped_cell, values
 from ..plant import FILE
 
 BUG = 94
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -12,7 +12,7 @@ from ..modbus import write
 from ..plant import FILE
 
 BUG = 47
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

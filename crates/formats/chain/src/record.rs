@@ -323,6 +323,8 @@ impl<'a> Record<'a> {
     /// The lowest record format that has this record.
     pub fn version(&self) -> u16 {
         match *self {
+            // It tells a chain that no earlier release has ever kept.
+            Self::Genesis { version: 4.., .. } => 4,
             Self::Genesis { .. }
             | Self::Term { .. }
             | Self::Write(Write { version: WriteVersion::V1 { .. }, .. })

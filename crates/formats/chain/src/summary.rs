@@ -12,6 +12,7 @@ use crate::fields::Origin;
 use crate::link::{Hash, WriteRef};
 use crate::outcome::Outcomes;
 use crate::record::Record;
+use crate::releases::Releases;
 use crate::unread::{Unread, UnreadWrites};
 use crate::write::Write;
 
@@ -54,6 +55,9 @@ pub struct Summary {
     /// Of the writes since the first layout. Format 4 only.
     #[serde(skip)]
     unread: Box<UnreadWrites>,
+    /// Present from the chain's first record of format 4 on.
+    #[serde(skip)]
+    releases: Option<Box<Releases>>,
 }
 
 impl Summary {
@@ -84,6 +88,11 @@ impl Summary {
                 needed.dedup();
                 needed.push(Layout { digest, deadline_us, since: self.len });
                 self.layouts = needed.into();
+                self.releases.get_or_insert_default();
+            }
+            Record::Genesis { .. } if record.version() > 3 => self.releases = Some(Box::default()),
+            Record::Note { .. } => {
+                self.releases.iter_mut().for_each(|it| it.apply(record, self.len))
             }
             _ => {}
         }
@@ -132,7 +141,7 @@ impl Summary {
     pub fn version(&self) -> u16 {
         match self.assignments {
             None => 1,
-            Some(_) if !self.layouts.is_empty() => 4,
+            Some(_) if self.releases.is_some() => 4,
             Some(_) if self.exemptions.is_empty() => 2,
             Some(_) => 3,
         }
@@ -158,6 +167,11 @@ impl Summary {
         &self.exemptions
     }
 
+    /// What the notes since the first record of format 4 say of releases.
+    pub fn releases(&self) -> Option<&Releases> {
+        self.releases.as_deref()
+    }
+
     /// The layout of the open write at `index`, or of the next write. Formats before 4 had none.
     pub fn layout_at(&self, index: u64) -> Option<Layout> {
         self.layouts.iter().rfind(|layout| layout.since < index).copied()
@@ -179,8 +193,8 @@ impl Summary {
         if version > 2 {
             put(&self.exemptions, out);
         }
-        if version > 3 {
-            put(&(&self.layouts, &self.unread), out);
+        if let Some(releases) = &self.releases {
+            put(&(&self.layouts, &self.unread, releases), out);
         }
     }
 
@@ -201,7 +215,9 @@ impl Summary {
             (summary.exemptions, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if version > 3 {
-            ((summary.layouts, summary.unread), rest) = postcard::take_from_bytes(rest).ok()?;
+            let ((layouts, unread, releases), after) = postcard::take_from_bytes(rest).ok()?;
+            (summary.layouts, summary.unread) = (layouts, unread);
+            (summary.releases, rest) = (Some(releases), after);
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)

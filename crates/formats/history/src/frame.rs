@@ -26,6 +26,8 @@ pub(crate) enum Kind {
     Padding = b'P',
     Released = b'R',
     Start = b'S',
+    /// The head that a node signed as it added the records that come next.
+    Voucher = b'V',
     Synced = b'Y',
 }
 

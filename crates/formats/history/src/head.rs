@@ -46,7 +46,11 @@ impl SignedHead {
 
     /// Appends the head as it's stored in a heads file.
     pub fn put(&self, out: &mut Vec<u8>) {
-        frame::put(out, Kind::Head, |out| {
+        self.put_as(Kind::Head, out);
+    }
+
+    pub(crate) fn put_as(&self, kind: Kind, out: &mut Vec<u8>) {
+        frame::put(out, kind, |out| {
             out.extend(self.len.to_be_bytes());
             out.extend(self.hash.0);
             out.extend(self.signature.as_flattened());
@@ -74,7 +78,11 @@ impl SignedHead {
     }
 
     pub(crate) fn take(frames: &mut Fields<'_>) -> Option<Self> {
-        let mut fields = frames.frame(Kind::Head)?;
+        Self::take_as(Kind::Head, frames)
+    }
+
+    pub(crate) fn take_as(kind: Kind, frames: &mut Fields<'_>) -> Option<Self> {
+        let mut fields = frames.frame(kind)?;
         Some(Self {
             len: fields.u64()?,
             hash: Hash(fields.array()?),

@@ -49,6 +49,10 @@ pub const BLOCK_RECORDS: u64 = 1 << 12;
 /// The records in each sealed segment.
 pub const SEGMENT_RECORDS: u64 = 1 << 20;
 
+/// A node that logs records of this format signs all that it stores, so a chain that has one is
+/// believed only under a signature. Earlier programs left their newest records unsigned.
+pub const VOUCHED_FORMAT: u16 = 4;
+
 /// The first index of the segment that holds record `index`.
 pub const fn segment_of(index: u64) -> u64 {
     index - index % SEGMENT_RECORDS

@@ -33,6 +33,7 @@ pub struct Snapshot {
     parts: Option<Parts>,
     recent: Records,
     damage: Option<Damage>,
+    has_whole_tail: bool,
 }
 
 impl Snapshot {
@@ -51,7 +52,9 @@ impl Snapshot {
             Some(_) => vec![FileName::Tail],
             None => folder.list()?,
         };
-        if let Some(parsed) = folder.read(FileName::Tail)?.as_deref().and_then(Tail::parse) {
+        let file = folder.read(FileName::Tail)?.unwrap_or_default();
+        if let Some(parsed) = Tail::parse(&file) {
+            snapshot.has_whole_tail = parsed.sound == file.len();
             snapshot.blocks_end = parsed.tail.start.len();
             snapshot.tail = Some(parsed.tail);
             (snapshot.recent, snapshot.damage) = (parsed.records, parsed.damage);
@@ -91,6 +94,19 @@ impl Snapshot {
     /// Whether it's a node's own history, and so has a summary where its whole blocks end.
     pub fn has_tail(&self) -> bool {
         self.tail.is_some()
+    }
+
+    /// Whether it has a tail that ends with a whole frame.
+    pub fn has_whole_tail(&self) -> bool {
+        self.has_whole_tail
+    }
+
+    /// Whether the growing segment's file ends just before the block at `index`, as it once did.
+    pub fn growing_segment_ends_at(&self, index: u64) -> bool {
+        let first = segment_of(self.blocks_end);
+        let number = index.checked_sub(first).map(|records| records / crate::BLOCK_RECORDS);
+        let offset = self.tail.as_ref().zip(number).and_then(|(it, n)| it.index.offset_of(n));
+        offset.is_some_and(|offset| self.blob(first).is_ok_and(|blob| blob.size() == offset))
     }
 
     /// Opens the sealed segments in an archive that should hold exactly `records`.
@@ -203,6 +219,16 @@ impl Snapshot {
     /// Each node's newest head, which may be ahead of the records.
     pub fn newest_heads(&self) -> &[SignedHead] {
         self.tail.as_ref().map_or(&[], |tail| &tail.heads)
+    }
+
+    /// The head that its node signed as it added the last records, with the signature unchecked.
+    pub fn voucher(&self) -> Option<&SignedHead> {
+        self.tail.as_ref()?.voucher(self.recent.range().end, self.recent.head())
+    }
+
+    /// The newest format of its records, as far as its tail shows.
+    pub fn version(&self) -> u16 {
+        self.recent.version().max(self.tail.as_ref().map_or(1, |tail| tail.start.version()))
     }
 
     /// Checks every byte and link of the segment that starts at `first`, calling `pause` after each

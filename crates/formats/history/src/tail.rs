@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::Summary;
+use qgate_chain::{Hash, Summary};
 use qgate_durable::Salvaged;
 
 use crate::block::Block;
@@ -38,6 +38,9 @@ pub(crate) struct Tail {
     pub(crate) heads: Vec<SignedHead>,
     /// Each node's last head in earlier blocks, until there are enough to move to the heads files.
     pub(crate) older_heads: BTreeMap<Slot, SignedHead>,
+    /// By length: the node's own heads at the end of the whole blocks and of each piece. Each is
+    /// written before its records, so that no torn write leaves records without one.
+    pub(crate) vouchers: BTreeMap<u64, SignedHead>,
 }
 
 /// A tail file, as far as it could be read.
@@ -65,6 +68,8 @@ impl Tail {
             parsed.sound = file.len() - frames.0.len();
             if let Some(head) = SignedHead::take(&mut frames) {
                 parsed.tail.note_head(&head);
+            } else if let Some(voucher) = SignedHead::take_as(Kind::Voucher, &mut frames) {
+                parsed.tail.vouchers.insert(voucher.len, voucher);
             } else if frames.frame(Kind::Synced).is_some() {
                 (parsed.synced, parsed.has_unmarked_flush) = (file.len() - frames.0.len(), false);
             } else if frames.frame(Kind::Padding).is_some() {
@@ -96,7 +101,9 @@ impl Tail {
     /// A whole file, to be synced before anyone can read it.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         let mut file = MAGIC.to_vec();
-        self.put(&mut file);
+        self.put_checkpoint(&mut file);
+        self.put_vouchers(&mut file);
+        self.put_rest(&mut file);
         file.extend(frame::padding(file.len() as u64));
         file.extend(synced_mark(file.len() as u64));
         file
@@ -104,11 +111,36 @@ impl Tail {
 
     /// Appends a checkpoint, and all that follows it.
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        self.put_vouchers(out);
+        self.put_checkpoint(out);
+        self.put_rest(out);
+    }
+
+    /// The voucher for exactly these records, with its signature unchecked.
+    pub(crate) fn voucher(&self, len: u64, hash: Hash) -> Option<&SignedHead> {
+        self.vouchers.get(&len).filter(|voucher| voucher.hash == hash)
+    }
+
+    /// About how much of the file a new one would need.
+    pub(crate) fn live_bytes(&self) -> usize {
+        const VOUCHER_BYTES: usize = 128;
+        let pieces: usize = self.pieces.iter().map(|piece| piece.as_bytes().len()).sum();
+        pieces + self.vouchers.len() * VOUCHER_BYTES
+    }
+
+    fn put_vouchers(&self, out: &mut Vec<u8>) {
+        self.vouchers.values().for_each(|voucher| voucher.put_as(Kind::Voucher, out));
+    }
+
+    fn put_checkpoint(&self, out: &mut Vec<u8>) {
         frame::put(out, Kind::Checkpoint, |out| {
             out.push(self.start.version() as u8);
             self.start.encode(out);
             self.index.put(out);
         });
+    }
+
+    fn put_rest(&self, out: &mut Vec<u8>) {
         self.pieces.iter().for_each(|piece| out.extend(piece.as_bytes()));
         self.all_heads().for_each(|head| head.put(out));
     }
@@ -126,6 +158,8 @@ impl Tail {
             loop {
                 if let Some(head) = SignedHead::take(&mut frames) {
                     tail.note_head(&head);
+                } else if let Some(voucher) = SignedHead::take_as(Kind::Voucher, &mut frames) {
+                    tail.vouchers.insert(voucher.len, voucher);
                 } else if let Some(checkpoint) = frames.frame(Kind::Checkpoint) {
                     (last, rest) = (checkpoint, frames);
                 } else if SKIPPED.iter().all(|&kind| frames.frame(kind).is_none()) {
@@ -134,6 +168,7 @@ impl Tail {
             }
         };
         tail.start = Summary::decode(version.into(), &mut summary)?;
+        tail.vouchers = tail.vouchers.split_off(&tail.start.len());
         tail.index = Index::take(index.unwrap_or(Fields(summary)))?;
         (tail.index.records() == tail.start.len() % SEGMENT_RECORDS).then_some((tail, rest))
     }

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io;
 use std::path::Path;
 use std::time::Duration;
+use std::{fmt, io};
 
 use qgate_chain::{Hash, Record, Summary};
 
 use crate::block::{Block, BlockBuilder, Checked};
 use crate::error::{Damage, Error, Flaw, at};
-use crate::frame;
+use crate::frame::{self, Kind};
 use crate::head::SignedHead;
 use crate::heads_file::HeadsFile;
 use crate::records::Records;
@@ -40,6 +40,16 @@ pub struct History {
     unsynced: BTreeMap<FileName, File>,
     folder_unsynced: bool,
     has_failed: bool,
+    signer: Option<Signer>,
+}
+
+/// Signs a length and a hash with the node's key.
+struct Signer(Box<dyn Fn(u64, Hash) -> SignedHead + Send>);
+
+impl fmt::Debug for Signer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Signer")
+    }
 }
 
 impl History {
@@ -89,6 +99,44 @@ impl History {
     /// Each node's newest head.
     pub fn newest_heads(&self) -> &[SignedHead] {
         &self.tail.heads
+    }
+
+    /// From now on, has `sign` vouch for all that is added. So only records that the cell has
+    /// committed may be, and they vouch for all before them. Stored vouchers count if `is_genuine`.
+    pub fn vouch_with(
+        &mut self,
+        sign: impl Fn(u64, Hash) -> SignedHead + Send + 'static,
+        is_genuine: impl Fn(&SignedHead) -> bool,
+    ) {
+        self.signer = Some(Signer(Box::new(sign)));
+        if self.voucher().is_some_and(|voucher| !is_genuine(voucher)) {
+            self.tail.vouchers.remove(&self.summary.len());
+        }
+    }
+
+    /// Whether a node's key shows that a node put all these records here.
+    pub fn is_vouched(&self) -> bool {
+        self.summary.is_empty() || self.voucher().is_some()
+    }
+
+    /// Vouches for the records that it holds, which the caller has other evidence for.
+    pub fn vouch(&mut self) -> Result<(), Error> {
+        if self.is_vouched() { Ok(()) } else { self.change(Self::add_voucher) }
+    }
+
+    fn voucher(&self) -> Option<&SignedHead> {
+        self.tail.voucher(self.summary.len(), self.summary.head())
+    }
+
+    fn add_voucher(&mut self) -> Result<(), Error> {
+        let (len, hash) = (self.summary.len(), self.summary.head());
+        let Some(voucher) = self.signer.as_ref().map(|sign| sign.0(len, hash)) else {
+            return Ok(());
+        };
+        let mut frame = Vec::new();
+        voucher.put_as(Kind::Voucher, &mut frame);
+        self.tail.vouchers.insert(len, voucher);
+        self.append_to_tail(&frame)
     }
 
     /// Adds the committed records that come next, however many.
@@ -167,6 +215,7 @@ impl History {
         self.folder.mark_released(start.len())?;
         self.summary = start.clone();
         (self.tail, self.tail_bytes) = (Tail { start, ..Tail::default() }, None);
+        self.vouch()?;
         self.sync()?;
         self.folder.remove_segment(unsealed)
     }
@@ -220,7 +269,7 @@ impl History {
     }
 
     fn flush(&mut self) -> Result<(), Error> {
-        let live: usize = self.tail.pieces.iter().map(|piece| piece.as_bytes().len()).sum();
+        let live = self.tail.live_bytes();
         self.tail_bytes.take_if(|len| *len > live as u64 + SUPERSEDED_BYTES_MAX);
         let mut appended = self.unsynced.remove(&FileName::Tail);
         for (name, file) in std::mem::take(&mut self.unsynced) {
@@ -265,6 +314,7 @@ impl History {
             unsynced,
             folder_unsynced: false,
             has_failed: false,
+            signer: None,
         }
     }
 
@@ -293,6 +343,7 @@ impl History {
         if ends_block {
             return self.add_whole(&block);
         }
+        self.add_voucher()?;
         self.append_to_tail(block.as_bytes())?;
         self.tail.pieces.push(block);
         Ok(())
@@ -312,8 +363,9 @@ impl History {
         self.tail.index.add(&self.tail.start, block, &mut bytes);
         self.write(name, offset, &bytes)?;
         self.tail.start.clone_from(&self.summary);
-        self.tail.pieces = Vec::new();
+        (self.tail.pieces, self.tail.vouchers) = Default::default();
         self.needs_checkpoint = true;
+        self.add_voucher()?;
         if self.tail.index.is_full() {
             self.tail.index = Default::default();
             // Bounds the open files and the dirty pages of a long catch-up.

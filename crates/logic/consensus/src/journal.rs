@@ -106,6 +106,16 @@ impl Ballot {
         Self { recovered_in: Some(boot), ..Self::default() }
     }
 
+    /// Whether an operator has accepted a loss that the chain may not show yet.
+    pub fn owes_loss_note(&self) -> bool {
+        self.flags.owes_loss_note
+    }
+
+    /// That of a node which has just heard of an accepted loss, for tests of a store.
+    pub fn after_loss() -> Self {
+        Self { flags: BallotFlags { is_whole: false, owes_loss_note: true }, ..Self::default() }
+    }
+
     /// Whether the node takes part at once if it starts under `boot`.
     pub fn has_recovered_in(&self, boot: u64) -> bool {
         self.recovered_in == Some(boot)

@@ -248,7 +248,7 @@ fn archive_with(heads: impl Fn(&Site, &Bodies) -> Vec<SignedHead>) -> Site {
 }
 
 /// Copies all of folder `a` to one part of an archive, whether it is signed or not.
-fn shelved(site: Site) -> Site {
+pub(crate) fn shelved(site: Site) -> Site {
     let snapshot = Snapshot::open(&site.path("a/history/paint")).unwrap();
     let whole = (snapshot.blocks_end() > 0).then(|| snapshot.segment(0).unwrap().block(0).unwrap());
     let blocks = whole.into_iter().chain(snapshot.recent().map(Block::encode)).collect();

@@ -65,7 +65,9 @@ fn an_export_carries_old_values_and_tags() {
     fs::write(site.path("tags.csv"), tags).unwrap();
     let export = site.qgate(&format!("export plant a {RECENT} --tags tags.csv")).expect(0, "").out;
     fs::write(site.path("export"), &export).unwrap();
-    assert_eq!(changes(&site, "export"), expected);
+    // The first write repeats a value for which the export has no signature.
+    let repeat = json!([expected[0][0].as_u64().unwrap() - 2, [1]]);
+    assert_eq!(changes(&site, "export"), json!([repeat, expected[0], expected[1]]));
     site.qgate("log export --changes --tag setpoint").expect(0, "setpoint 0.3 → 0.7 °C");
     site.qgate("export --check export").expect(0, "No signature covers an export's tags");
     assert!(!export.contains("secret"));

@@ -17,6 +17,8 @@ pub enum Error {
     Foreign { dir: PathBuf, found: Owner, wanted: Owner },
     #[error("{} isn't the history of cell {cell} of this plant, since none of the plant's keys signed it as that; move it away, and restore the cell from its own archive", dir.display())]
     ForeignHistory { dir: PathBuf, cell: String },
+    #[error("{} wasn't written with any key of this node, so it may hold invented records; if its key is missing from the key folder put that back, and otherwise keep the data folder as evidence and give the node an empty one", .0.display())]
+    UnsignedLog(PathBuf),
     #[error("{} is not a qgate data folder; name the folder given to `qgate run --data`", .0.display())]
     NotAFolder(PathBuf),
     #[error("{}: {cause}; use the version of qgate that wrote it", dir.display())]

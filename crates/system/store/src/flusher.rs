@@ -10,11 +10,12 @@ use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
 use crate::flush_queue::{Flush, Wake};
 use crate::flushed_log::FlushedBatch;
-use crate::format::{Alignment, LogPosition};
+use crate::format::{Alignment, BatchSigner, LogPosition};
 use crate::log_file::LogFile;
 use crate::memo::Memo;
 use crate::notice::Notice;
 use crate::shared::Shared;
+use crate::vouching;
 
 /// Bounds what is unsealed, and with it the memory in use and the time that a restart takes.
 const BACKLOG_BYTES_MAX: u64 = 64 << 20;
@@ -32,6 +33,7 @@ pub(crate) struct Flusher {
     pub(crate) scratch: Vec<u8>,
     pub(crate) spares: Receiver<LogFile>,
     pub(crate) position: LogPosition,
+    pub(crate) signer: BatchSigner,
     pub(crate) flushed: Sender<FlushedBatch>,
     pub(crate) sealer: Thread,
 }
@@ -57,7 +59,12 @@ impl Flusher {
         if !flush.payload.is_empty() {
             self.wait_for_sealer();
             // The sealer gets a copy without spare room, since it may hold thousands.
-            let payload = flush.payload.clone();
+            let payload = match self.shared.network.get() {
+                Some(keys) => self.signer.payload(self.position, &flush.payload, |digest| {
+                    vouching::sign_digest(&**keys, digest)
+                }),
+                None => flush.payload.clone(),
+            };
             flush.payload.clear();
             flush.payload.shrink_to(KEPT_BYTES);
             took = self.shared.failure().is_none().then(|| self.write(payload)).transpose()?;

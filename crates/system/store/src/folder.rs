@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_durable::{self as durable, if_present};
@@ -20,6 +21,8 @@ use qgate_durable::{self as durable, if_present};
 use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
 use crate::format::{Alignment, Checkpoint, CheckpointError, LogDamage, LogPosition, Owner};
+use crate::services::Network;
+use crate::vouching;
 
 /// The place of a data folder.
 #[derive(Clone, Debug)]
@@ -72,6 +75,16 @@ impl DataFolder {
             durable::remove_drafts(dir, Duration::ZERO).context("tidy", dir)?;
         }
         replace(&self.0.join("owner"), format!("plant {plant}\nnode {node}\n").as_bytes())
+    }
+
+    /// Replaces the checkpoint, durably. A node signs it with its `keys`.
+    pub(crate) fn save(
+        &self,
+        state: &Checkpoint,
+        keys: Option<&Arc<dyn Network>>,
+    ) -> Result<(), Error> {
+        let sign = |digest| keys.map(|keys| vouching::sign_digest(&**keys, digest));
+        replace(&self.checkpoint(), &state.encode_signed(sign))
     }
 
     /// Where the checkpoint says that the log goes on.

@@ -35,6 +35,7 @@ mod store;
 mod stored_cell;
 mod tail;
 mod turns;
+mod vouching;
 mod writer;
 
 pub use error::Error;

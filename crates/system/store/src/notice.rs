@@ -12,6 +12,7 @@ use crate::error::Error;
 
 /// Something that the event loop must pass on to its engine.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "few wait at a time")]
 pub enum Notice {
     /// What [`LogWriter::flush`](crate::LogWriter::flush) was given is on disk, and the boot memo says so. One of the
     /// batches that shared a flush also tells how long the disk took.

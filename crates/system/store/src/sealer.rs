@@ -16,7 +16,6 @@ use qgate_history::UNSIGNED_SECONDS_MAX;
 
 use crate::error::Error;
 use crate::file_pool::FilePool;
-use crate::folder;
 use crate::format::{CellLog, Checkpoint, LogDamage, LogPosition};
 use crate::parallel::{self, THREADS_MAX};
 use crate::shared::Shared;
@@ -171,7 +170,7 @@ impl Sealer {
     }
 
     fn save(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
-        folder::replace(&self.shared.folder.checkpoint(), &checkpoint.encode())?;
+        self.shared.folder.save(checkpoint, self.shared.network.get())?;
         (self.checkpointed, self.bytes_left) = (checkpoint.position, checkpoint.size());
         self.spares.recycle(self.checkpointed.file, self.look().0.file)
     }
@@ -190,7 +189,7 @@ impl Sealer {
     fn finish(self) -> Result<(), Error> {
         let mut checkpoint = self.seal_all(THREADS_MAX)?;
         (checkpoint.position, checkpoint.has_files) = (checkpoint.position.next_file(), false);
-        folder::replace(&self.shared.folder.checkpoint(), &checkpoint.encode())?;
+        self.shared.folder.save(&checkpoint, self.shared.network.get())?;
         self.spares.remove_all()
     }
 

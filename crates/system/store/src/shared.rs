@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     pub(crate) scrubs: Mutex<Scrubs>,
     /// The cells that this process has opened.
     pub(crate) cells: Mutex<BTreeMap<CellId, Arc<StoredCell>>>,
-    /// Set once the services have started. Histories that are opened later are checked against its keys.
+    /// A node's keys, with which it signs what it stores, and checks the histories that it opens.
     pub(crate) network: OnceLock<Arc<dyn Network>>,
     flushed: Mutex<FlushedLog>,
     pub(crate) notifier: Arc<Notifier>,

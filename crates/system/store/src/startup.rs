@@ -1,6 +1,7 @@
 //! Turns whatever the folder holds into the checkpoint of a new run.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use qgate_cell::CellId;
 
@@ -9,6 +10,8 @@ use crate::folder::{self, DataFolder, Reading};
 use crate::format::{Alignment, Checkpoint, LogDamage, LogPosition, Owner};
 use crate::lineage::Lineage;
 use crate::memo::{MemoCheck, MemoPlace};
+use crate::services::Network;
+use crate::vouching;
 
 pub(crate) struct Start {
     /// Durable, with no batch after it.
@@ -26,6 +29,7 @@ pub(crate) fn start(
     owner: Owner,
     memo_dir: PathBuf,
     writers: usize,
+    keys: Option<&Arc<dyn Network>>,
 ) -> Result<Start, Error> {
     // After a crash of the process, what can be read may not be durable yet.
     for name in folder::names_in(&folder.log())? {
@@ -38,6 +42,10 @@ pub(crate) fn start(
     }
     let mut place = MemoPlace::open(memo_dir, owner.clone(), writers)?;
     let memo = place.current();
+    // Without its checkpoint, nothing of the log is used.
+    if let Some(keys) = keys.filter(|_| state.owner == owner) {
+        vouching::check_log(keys, folder, &state, memo.was_signed(state.position))?;
+    }
     let lineage = Lineage::read(folder, state.position.run)?;
     // The log may have lost all that it knew of a cell, which must not pass for a new one.
     let histories = folder::names_in(&folder.histories())?;
@@ -70,9 +78,9 @@ pub(crate) fn start(
     (state.owner, state.position, state.alignment) = (owner, next, Alignment::Sector);
     let is_upgrade = state.is_older;
     (state.has_files, state.is_older) = (false, false);
-    folder::replace(&folder.checkpoint(), &state.encode())?;
+    folder.save(&state, keys)?;
     let boot = vouched.unwrap_or_else(random);
-    place.begin(boot, next);
+    place.begin(boot, next, keys.is_some());
     let members = state.cells.iter().filter(|(_, log)| log.ballot.has_recovered_in(boot));
     members.for_each(|(&cell, _)| place.promise(cell));
     Ok(Start { state, memo: place, boot, report, is_upgrade })

@@ -14,13 +14,14 @@ use crate::error::{Context, Error};
 use crate::file_pool::FilePool;
 use crate::flushed_log::FlushedLog;
 use crate::flusher::Flusher;
-use crate::folder::{self, DataFolder};
-use crate::format::Owner;
+use crate::folder::DataFolder;
+use crate::format::{BatchSigner, Owner};
 use crate::live_tail::{LiveTail, TailCopier};
 use crate::memo::MemoNotes;
 use crate::old_losses;
 use crate::parallel;
 use crate::sealer::{self, Sealer};
+use crate::services::Network;
 use crate::shared::Shared;
 use crate::startup::{self, Start};
 use crate::stats::{DiskUsage, Stats};
@@ -71,7 +72,18 @@ impl Store {
     /// Takes the folder, recovers its log, and starts the flush thread and the sealer.
     ///
     /// A damaged log is no error: it's kept as evidence, and [`Self::restore`] reports it.
-    pub fn open(Options { dir, plant, node, memo_dir, writers }: Options) -> Result<Self, Error> {
+    /// Without a node's keys it signs nothing and checks no signature, which suits only tools.
+    pub fn open(options: Options) -> Result<Self, Error> {
+        Self::open_as(options, None)
+    }
+
+    /// The same for a node, which signs all that it stores, and believes nothing else of its disk.
+    pub fn open_with_keys(options: Options, keys: impl Network) -> Result<Self, Error> {
+        Self::open_as(options, Some(Arc::new(keys)))
+    }
+
+    fn open_as(options: Options, keys: Option<Arc<dyn Network>>) -> Result<Self, Error> {
+        let Options { dir, plant, node, memo_dir, writers } = options;
         let folder = DataFolder(std::path::absolute(&dir).context("find", &dir)?);
         let lock = folder.lock()?;
         let memo_dir = memo_dir
@@ -80,7 +92,7 @@ impl Store {
             })
             .unwrap_or_else(|| MEMO_DIR_DEFAULT.into());
         let Start { mut state, memo, boot, report, is_upgrade } =
-            startup::start(&folder, Owner { plant, node }, memo_dir, writers)?;
+            startup::start(&folder, Owner { plant, node }, memo_dir, writers, keys.as_ref())?;
 
         let position = state.position;
         let (mut spares, files) = FilePool::new(folder.clone(), position.file);
@@ -89,12 +101,13 @@ impl Store {
         spares.fill_up_to(position.file + 1)?;
         let file = files.recv().expect("the first file is ready");
         state.has_files = true;
-        folder::replace(&folder.checkpoint(), &state.encode())?;
+        folder.save(&state, keys.as_ref())?;
 
         let notes = Mutex::new(memo.current().notes());
         let (flushed, flushes) = channel();
         let shared =
             Arc::new(Shared::new(folder, lock, memo, FlushedLog { state, batches: flushes }));
+        keys.into_iter().for_each(|keys| _ = shared.network.set(keys));
         DiskUsage::sample(&shared)?;
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
         let sealer = Sealer::new(Arc::clone(&shared), spares, position, Arc::clone(&sealer_order));
@@ -106,6 +119,7 @@ impl Store {
             scratch: Vec::new(),
             spares: files,
             position,
+            signer: BatchSigner::default(),
             flushed,
             sealer: sealer.thread().clone(),
         };

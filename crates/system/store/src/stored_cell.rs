@@ -18,6 +18,7 @@ use crate::schedule::Demand;
 use crate::services::Network;
 use crate::shared::Shared;
 use crate::turns::Place;
+use crate::vouching;
 
 pub(crate) struct StoredCell {
     pub(crate) cell: CellId,
@@ -62,6 +63,8 @@ impl StoredCell {
         let damage = damage.or(history.mend_released()?);
         if let Some(network) = shared.network.get() {
             check_signers(&**network, name, &path, &history)?;
+            let node = shared.flushed().state.owner.node.clone();
+            vouching::hand_keys(network, name, &node, &mut history);
         }
         let stored = Self {
             cell: CellId::of(name),
@@ -84,10 +87,11 @@ impl StoredCell {
     /// Joins the history and the log, for the engine.
     pub(crate) fn restore(&self, shared: &Shared) -> Result<Restored, Error> {
         let mut history = self.history.lock();
+        let is_believed = self.believe(shared, &mut history)?;
         history.sync()?;
         self.is_guarded.store(true, Ordering::Release);
         let is_contradicted = self.contradicts_log(shared, &history);
-        let (committed, logged, signed, restored) = {
+        let (committed, logged, signed, is_news, restored) = {
             let mut flushed = shared.flushed();
             let Checkpoint { owner, cells, .. } = &mut flushed.state;
             let log = cells.entry(self.cell).or_default();
@@ -99,8 +103,15 @@ impl StoredCell {
             };
             let signed = history.newest_heads().iter().filter(is_proof).map(|head| head.len).max();
             let signed = signed.filter(|_| !log.damaged);
-            log.damaged |= signed.is_some() || is_contradicted;
-            (log.committed, log.records.end(), signed, log.restore(history.summary().clone()))
+            let is_news = !is_believed && !log.damaged;
+            log.damaged |= signed.is_some() || is_contradicted || !is_believed;
+            (
+                log.committed,
+                log.records.end(),
+                signed,
+                is_news,
+                log.restore(history.summary().clone()),
+            )
         };
         *self.lost_heads.lock() =
             history.heads_beyond(restored.base.len() + restored.records.len() as u64);
@@ -109,6 +120,12 @@ impl StoredCell {
         }
         if let Some(signed) = signed {
             self.report(format!("the log ends after {logged} records, but {signed} were signed"));
+        }
+        if is_news {
+            let len = restored.base.len();
+            self.report(format!(
+                "no node has signed the last of the history's {len} records; run `qgate verify`"
+            ));
         }
         self.announced.store(restored.base.len(), Ordering::Relaxed);
         if restored.committed < committed || is_contradicted {
@@ -124,6 +141,22 @@ impl StoredCell {
             });
         }
         Ok(restored)
+    }
+
+    /// Whether anything shows that a node put all the records into `history`, which it then vouches for.
+    fn believe(&self, shared: &Shared, history: &mut History) -> Result<bool, Error> {
+        let Some(network) = shared.network.get().filter(|_| !history.is_vouched()) else {
+            return Ok(true);
+        };
+        let (node, log) = {
+            let state = &shared.flushed().state;
+            (state.owner.node.clone(), state.cells.get(&self.cell).cloned().unwrap_or_default())
+        };
+        if vouching::has_other_evidence(&**network, (&self.name, &node), &self.path, history, &log)
+        {
+            history.vouch()?;
+        }
+        Ok(history.is_vouched())
     }
 
     /// Whether the log holds other committed records than those of `history` that supersede them.
@@ -192,10 +225,11 @@ impl StoredCell {
     /// Moves all the committed records from the log's state into the history, durably.
     pub(crate) fn seal(&self, shared: &Shared) -> Result<(), Error> {
         let mut history = self.history.lock();
-        let (committed, records) = {
+        let (committed, accepts_loss, records) = {
             let mut flushed = shared.flushed();
             let log = flushed.state.cells.entry(self.cell).or_default();
-            (log.committed, Arc::clone(self.sealing.lock().insert(log.take_committed().into())))
+            let records = Arc::clone(self.sealing.lock().insert(log.take_committed().into()));
+            (log.committed, log.ballot.owes_loss_note(), records)
         };
         let (start, head) = (history.summary().len(), history.summary().head());
         if start < committed {
@@ -204,6 +238,9 @@ impl StoredCell {
                 return Err(Error::Unsealable { cell: self.name.clone(), index: start });
             }
             history.append_linked(records.range(start..committed))?;
+        } else if accepts_loss {
+            // An operator has said to go on from what is left, and the chain will show that.
+            history.vouch()?;
         }
         history.sync()?;
         *self.sealing.lock() = None;
@@ -226,6 +263,13 @@ impl StoredCell {
     /// How many records this disk holds as committed.
     pub(crate) fn committed(&self, shared: &Shared) -> u64 {
         shared.flushed().state.cells.get(&self.cell).map_or(0, |log| log.committed)
+    }
+
+    /// How many records this node may sign. A history that nothing vouches for counts only once the
+    /// cell has committed a record on top of it, for which a peer must have it too.
+    pub(crate) fn signable(&self, shared: &Shared) -> u64 {
+        let (history, committed) = (self.history.lock(), self.committed(shared));
+        if history.is_vouched() || committed > history.summary().len() { committed } else { 0 }
     }
 
     /// The hash of the first `len` records, if this disk holds them as committed and can read it.

@@ -7,7 +7,7 @@ use qgate_cell::CellId;
 
 use crate::error::Error;
 use crate::folder::{DataFolder, Reading};
-use crate::format::{Checkpoint, LogDamage, Owner, RecordBuffer};
+use crate::format::{Checkpoint, LogDamage, Owner, RecordBuffer, Signatures};
 
 /// What the log of a data folder holds beyond the cells' histories.
 #[derive(Clone, Debug)]
@@ -16,6 +16,10 @@ pub struct Tail {
     pub owner: Owner,
     /// Set if the log is not intact. The cells then end where the damage begins.
     pub damage: Option<LogDamage>,
+    /// A node had it open, or died with it, and none of its files is missing or cut short.
+    pub is_open_and_whole: bool,
+    /// Those that cover the log, unchecked.
+    pub signatures: Signatures,
     /// The committed records of every cell that the log knows. Its history reaches the first.
     pub cells: BTreeMap<CellId, RecordBuffer>,
 }
@@ -43,7 +47,17 @@ pub fn read_tail(dir: &Path) -> Result<Tail, Error> {
             None => !was_overtaken || readings > OVERTAKEN_MAX,
         };
         if is_settled {
-            return Ok(Tail { owner: owner.unwrap_or_default(), damage, cells: committed(state) });
+            let (owner, signatures) = (owner.unwrap_or_default(), state.signatures);
+            let is_open_and_whole = damage.is_none()
+                && !folder.file_numbers()?.is_empty()
+                && folder.find_missing_file(start, &state)?.is_none();
+            return Ok(Tail {
+                owner,
+                damage,
+                is_open_and_whole,
+                signatures,
+                cells: committed(state),
+            });
         }
     }
 }

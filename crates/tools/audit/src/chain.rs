@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use qgate_chain::{Hash, Outcome, Record, WallTime};
+use qgate_chain::{Hash, Outcome, Record, Summary, WallTime};
 use qgate_history::{
     BLOCK_RECORDS, Block, Damage, Flaw, Records, SEGMENT_RECORDS, Scope, Segment, SignedHead,
     Snapshot, block_of, segment_of,
@@ -343,6 +343,48 @@ impl Chain {
             summary.apply(&linked.record(), linked.hash);
         }
         Ok(summary.open().next().map_or(summary.len(), |write| write.index))
+    }
+
+    /// The newest summary that is stored, which is an empty one in an export.
+    pub(crate) fn last_summary(&self) -> Result<Summary, Error> {
+        let len = match self.snapshot.range().end {
+            _ if self.snapshot.has_tail() => self.snapshot.blocks_end(),
+            0 => return Ok(Summary::default()),
+            end => segment_of(end - 1),
+        };
+        self.snapshot.summary_at(len).map_err(|error| self.locate(error))
+    }
+
+    /// The runs from record `first` on that are worth reading for a record that `is_wanted`.
+    pub(crate) fn runs_with(
+        &self,
+        first: u64,
+        is_wanted: impl Fn(&Record<'_>) -> bool + Copy,
+    ) -> impl Iterator<Item = Result<Arc<Records>, Error>> {
+        self.runs(first..u64::MAX).filter_map(move |run| {
+            self.may_have(run, is_wanted)
+                .and_then(|has| has.then(|| self.run(run)).transpose())
+                .transpose()
+        })
+    }
+
+    /// The cell's nodes, if its records name them.
+    pub(crate) fn members(&self) -> Result<Option<[String; 3]>, Error> {
+        let summary = self.last_summary()?;
+        let mut members = summary.members().map(|members| members.nodes.clone());
+        for run in self.runs_with(summary.len(), |it| matches!(it, Record::Members { .. })) {
+            for linked in run?.iter() {
+                if let Record::Members { nodes, .. } = linked.record() {
+                    members = Some(nodes.map(String::from));
+                }
+            }
+        }
+        Ok(members)
+    }
+
+    /// The newest format of its records, if it is a node's own copy.
+    pub(crate) fn version(&self) -> u16 {
+        self.recent.iter().map(|run| run.version()).fold(self.snapshot.version(), u16::max)
     }
 
     /// Says which copy of which chain has this damage.

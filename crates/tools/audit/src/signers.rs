@@ -8,6 +8,7 @@ use ed25519_dalek::VerifyingKey;
 use qgate_chain::Hash;
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{BusySeconds, Flaw, SignedHead, UNSIGNED_SECONDS_MAX};
+use qgate_store::format::{LOG_NAME, Signatures};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
@@ -79,9 +80,18 @@ impl Signers {
 
     /// The same, even if it had left the cell by then.
     pub(crate) fn is_genuine(&self, head: &SignedHead) -> bool {
+        self.is_genuine_for(&self.cell, head)
+    }
+
+    /// Whether `node` has signed all of a write-ahead log.
+    pub(crate) fn signed_log(&self, node: &str, signatures: &Signatures) -> bool {
+        signatures.are_by(node, |head| self.is_genuine_for(LOG_NAME, head))
+    }
+
+    fn is_genuine_for(&self, cell: &str, head: &SignedHead) -> bool {
         let keys = self.keys.get(&head.node).into_iter().flatten().rev();
         keys.filter_map(|key| VerifyingKey::from_bytes(&key.0).ok())
-            .any(|key| head.is_signed_by(&key, &self.plant, &self.cell))
+            .any(|key| head.is_signed_by(&key, &self.plant, cell))
     }
 
     /// Proves as many of the first `len` records as it can: returns the nearest heads of two nodes,
@@ -130,13 +140,17 @@ pub(crate) fn reach(lens: impl IntoIterator<Item = u64>) -> u64 {
     lens.into_iter().nth_back(SIGNERS_MIN - 1).unwrap_or(0)
 }
 
-/// The longest stored head under each node's name that lies within the chain, with its signature
+/// The longest stored head under each member's name that lies within the chain, with its signature
 /// unchecked. A reader without keys goes by these, and `verify` makes sure that it may.
 pub(crate) fn claimed_heads(chain: &Chain) -> Result<Vec<SignedHead>, Error> {
     let (mut longest, len) = (BTreeMap::new(), chain.range().end);
     for first in chain.segments(len.saturating_sub(qgate_history::SEGMENT_RECORDS)..len) {
         let heads = chain.heads(first)?.into_iter().filter(|head| head.len <= len);
         longest.extend(heads.map(|head| (head.node.clone(), head)));
+    }
+    // A node that has left goes on signing for a moment, and keeps its key.
+    if let Some(members) = chain.members()? {
+        longest.retain(|node, _| members.contains(node));
     }
     Ok(longest.into_values().collect())
 }

@@ -32,7 +32,7 @@ pub struct Source {
 enum Contents {
     Node {
         histories: PathBuf,
-        log: Tail,
+        log: Box<Tail>,
     },
     /// The folder of this process's own node, whose log is in memory and is always up to date.
     OwnNode(Store),
@@ -53,7 +53,7 @@ impl Source {
             }
             Some(path) if is_node_folder(path) => {
                 // The log comes first: whatever leaves it meanwhile is then in the histories.
-                let log = qgate_store::read_tail(path)?;
+                let log = Box::new(qgate_store::read_tail(path)?);
                 (cells_in(path)?, Contents::Node { histories: histories(path), log })
             }
             _ => (archived_cells(location)?, Contents::Archive),
@@ -215,7 +215,7 @@ impl Source {
         }
     }
 
-    fn log(&self) -> Option<&Tail> {
+    pub(crate) fn log(&self) -> Option<&Tail> {
         match &self.contents {
             Contents::Node { log, .. } => Some(log),
             _ => None,

@@ -81,13 +81,15 @@ impl Supervisor {
         let floating = setup.plant.cells_of(&setup.name).filter(floats).count();
         let count = options.loops.unwrap_or(qgate_config::default_loops(cells, floating, cores));
         let is_restored = roster::is_restored(&options.data)?;
-        let store = Store::open(qgate_store::Options {
+        let shared = SharedSetup::new(setup.clone());
+        let folder = qgate_store::Options {
             dir: options.data.clone(),
             plant: setup.keys.plant_id().to_string(),
             node: setup.name.clone(),
             memo_dir: None,
             writers: count.into(),
-        })?;
+        };
+        let store = Store::open_with_keys(folder, shared.clone())?;
         // What a restored folder shows must outlast a start that fails from here on.
         if is_restored {
             setup.save_in(&options.data)?;
@@ -106,7 +108,6 @@ impl Supervisor {
             what: "peers".into(),
             cause,
         })?;
-        let shared = SharedSetup::new(setup.clone());
         let history = HistoryServices::start(&store, shared.clone());
         // Several loops mean that the node has cores for its load, whatever else runs beside it.
         let cores_used = if count == 1 { CoreWatch::start()? } else { CoreWatch::default() };

@@ -1,17 +1,20 @@
 //! The state of all cells at one position of the log, and the replay of what follows it.
 //!
 //! ```text
-//! "qgatelog" | format version u16 | postcard fields | CRC-32 of all that
+//! "qgatelog" | format version u16 | postcard fields | signature | CRC-32 of all that
 //! ```
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use qgate_cell::CellId;
+use qgate_chain::Hash;
+use qgate_history::SignedHead;
 use serde::{Deserialize, Serialize};
 
 use super::batch::{Alignment, LogPosition};
-use super::entry::LogEntries;
+use super::entry::{LogEntries, LogEntry};
+use super::signatures::{Signatures, checkpoint_digest};
 use super::state::CellLog;
 
 /// The version of the data folder's layout, its checkpoint and its batches.
@@ -42,6 +45,9 @@ pub struct Checkpoint {
     /// It was read from a file of an earlier format.
     #[serde(skip)]
     pub is_older: bool,
+    /// Those of the file that it was read from, and of the batches that were replayed onto it.
+    #[serde(skip)]
+    pub signatures: Signatures,
 }
 
 /// The node that a data folder belongs to.
@@ -87,8 +93,13 @@ pub enum LogDamage {
 }
 
 impl Checkpoint {
-    /// The bytes of the checkpoint's file.
+    /// The bytes of the checkpoint's file, without a signature.
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_signed(|_| None)
+    }
+
+    /// The same, with the signature that `sign` gives their digest.
+    pub fn encode_signed(&self, sign: impl FnOnce(Hash) -> Option<SignedHead>) -> Vec<u8> {
         assert_eq!(
             self.alignment,
             Alignment::Sector,
@@ -98,6 +109,8 @@ impl Checkpoint {
         let kept = Vec::from_iter(self.cells.values().map(|log| &log.kept));
         let mut bytes = postcard::to_extend(&(self, kept), head).expect("a vector takes anything");
         bytes.push(self.has_files.into());
+        let head = sign(checkpoint_digest(&bytes));
+        bytes.extend(head.iter().flat_map(|head| head.signature.as_flattened()));
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -120,7 +133,12 @@ impl Checkpoint {
         if version > 3 {
             let (kept, rest): (Vec<_>, _) =
                 postcard::take_from_bytes(rest).map_err(|_| CheckpointError::Damaged)?;
-            state.has_files = rest == [1];
+            let (&has_files, signature) = rest.split_first().ok_or(CheckpointError::Damaged)?;
+            state.has_files = has_files == 1;
+            if let (&[r, s], []) = signature.as_chunks() {
+                let signed = &bytes[..bytes.len() - signature.len() - size_of::<u32>()];
+                state.signatures = Signatures::of_checkpoint(signed, [r, s]);
+            }
             state.cells.values_mut().zip(kept).for_each(|(log, kept)| log.kept = kept);
         }
         Ok(Self { alignment, is_older: version < FORMAT_VERSION, ..state })
@@ -158,6 +176,7 @@ impl Checkpoint {
     /// Applies the whole batches at the front of `bytes`, which start at [`Self::position`].
     pub fn advance(&mut self, mut bytes: &[u8]) -> Result<(), LogDamage> {
         while let Some(payload) = self.position.unframe(bytes) {
+            self.signatures.add_batch(self.position, payload);
             self.apply(payload)?;
             self.position.pass(payload, self.alignment);
             bytes = bytes.get(self.alignment.framed_len(payload)..).unwrap_or_default();
@@ -169,7 +188,9 @@ impl Checkpoint {
     pub fn apply(&mut self, payload: &[u8]) -> Result<(), LogDamage> {
         for entry in LogEntries(payload) {
             let (cell, entry) = entry.map_err(|_| self.damage())?;
-            self.cells.entry(cell).or_default().apply(entry);
+            if !matches!(entry, LogEntry::Signature { .. }) {
+                self.cells.entry(cell).or_default().apply(entry);
+            }
         }
         Ok(())
     }

@@ -30,6 +30,12 @@ pub enum LogEntry<'a> {
         #[serde(borrow)]
         value: Option<&'a [u8]>,
     },
+    /// Opens a batch, and is no cell's. See [`Signatures`](super::Signatures).
+    Signature {
+        #[serde(with = "whole_hash")]
+        prev: Hash,
+        signature: [[u8; 32]; 2],
+    },
 }
 
 /// Takes apart the bytes that [`LogEntry::encode`] made.

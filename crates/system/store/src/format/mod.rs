@@ -8,6 +8,7 @@ mod batch;
 mod checkpoint;
 mod entry;
 mod records;
+mod signatures;
 mod state;
 
 pub use batch::{Alignment, LogPosition};
@@ -15,4 +16,5 @@ pub use checkpoint::{Checkpoint, CheckpointError, FORMAT_VERSION, LogDamage, Own
 pub use entry::{LogEntries, LogEntry};
 pub use qgate_durable::SECTOR_BYTES;
 pub use records::RecordBuffer;
+pub use signatures::{BatchSigner, LOG_NAME, Signatures};
 pub use state::CellLog;

@@ -46,6 +46,7 @@ impl CellLog {
             LogEntry::Ballot(ballot) => (self.ballot, self.damaged) = (ballot, false),
             LogEntry::Keep { key, value: Some(value) } => _ = self.kept.insert(key, value.into()),
             LogEntry::Keep { key, value: None } => _ = self.kept.remove(&key),
+            LogEntry::Signature { .. } => {}
         }
     }
 

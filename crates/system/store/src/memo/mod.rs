@@ -63,6 +63,8 @@ const RUN: usize = 2;
 /// How many batches of that run were reported as flushed.
 const BATCHES: usize = 3;
 const NEXT_RUN: usize = 4;
+/// The last run of a program that signs its log. Earlier releases leave this word alone.
+const SIGNED_RUN: usize = 5;
 const HEADER_WORDS: usize = 8;
 /// A ring follows the count of its notes, which has a cache line of its own.
 const COUNT_WORDS: usize = 8;
@@ -85,8 +87,9 @@ impl MemoPlace {
     }
 
     /// Vouches for this process's run, which begins at `start`.
-    pub(crate) fn begin(&mut self, boot: u64, start: LogPosition) {
+    pub(crate) fn begin(&mut self, boot: u64, start: LogPosition, is_signed: bool) {
         self.start = start;
+        self.current().store(SIGNED_RUN, if is_signed { start.run } else { 0 });
         self.current().vouch(boot, start);
     }
 
@@ -108,6 +111,7 @@ impl MemoPlace {
             // Another process may have left this file, and its notes would pass for the newest.
             new.forget_notes();
             let mut current = self.current.lock();
+            new.store(SIGNED_RUN, current.load(SIGNED_RUN));
             new.vouch(current.load(BOOT), end);
             std::mem::replace(&mut *current, new).is_replaced.store(true, Release);
         }
@@ -145,6 +149,11 @@ impl Memo {
             _ if end.run == self.load(RUN) => MemoCheck::Behind,
             _ => MemoCheck::Unknown,
         }
+    }
+
+    /// Whether the log that ends at `end` is known to have been written with signatures.
+    pub(crate) fn was_signed(&self, end: LogPosition) -> bool {
+        end.run != 0 && end.run == self.load(SIGNED_RUN)
     }
 
     /// Extends the memo's word to a run that is about to take over from a vouched one, so that a

@@ -33,7 +33,7 @@ pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
         let mut requests: HashMap<String, Vec<SignRequest>> = HashMap::new();
         for stored in context.cells() {
             stored.retire_lost_heads(&context.shared)?;
-            let len = stored.committed(&context.shared);
+            let len = stored.signable(&context.shared);
             if signed_by(&stored, &node) < len
                 && let Some(hash) = stored.hash_at(&context.shared, len)
             {

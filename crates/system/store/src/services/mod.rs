@@ -69,8 +69,8 @@ struct ServiceState {
 const NICENESS: i32 = 10;
 
 impl Services {
-    /// Starts signing and scrubbing the cells that have been restored, and any that follow. From
-    /// here on, [`Store::restore`] refuses a history that the plant's keys didn't sign.
+    /// Starts signing and scrubbing the cells that have been restored, and any that follow. The
+    /// store must have been [opened with keys](Store::open_with_keys).
     pub fn start(store: &Store, network: impl Network) -> Self {
         let context = Arc::new(ServiceState {
             shared: store.shared(),
@@ -79,7 +79,6 @@ impl Services {
             stopping: Mutex::new(false),
             stop: Condvar::new(),
         });
-        context.shared.network.get_or_init(|| Arc::clone(&context.network));
         context.spawn("sign", heads::run);
         context.spawn("scrub", scrub::run);
         // A channel, so that no event loop waits for a lock that one of these threads holds.

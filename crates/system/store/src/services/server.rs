@@ -32,7 +32,7 @@ fn sign(context: &ServiceState, peer: &str, requests: &[SignRequest]) -> Vec<(Ce
     let mut heads = Vec::new();
     for request in requests {
         let Some(stored) = context.cell_shared_with(peer, request.cell) else { continue };
-        let len = stored.committed(&context.shared).min(request.len);
+        let len = stored.signable(&context.shared).min(request.len);
         if len > request.known
             && let Some(hash) = stored.hash_at(&context.shared, len)
         {
@@ -93,5 +93,7 @@ fn describe(snapshot: &Snapshot, from: u64) -> Result<SegmentHeader, qgate_histo
     let range = snapshot.range();
     let first = segment_of(from.clamp(range.start, range.end));
     let start = if first == 0 { Summary::default() } else { snapshot.summary_at(first)? };
-    Ok(SegmentHeader { start, heads: snapshot.heads(first)?, history_len: range.end })
+    let mut heads = snapshot.heads(first)?;
+    heads.extend(snapshot.voucher().filter(|voucher| voucher.segment() == first).cloned());
+    Ok(SegmentHeader { start, heads, history_len: range.end })
 }

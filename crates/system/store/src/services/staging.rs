@@ -23,6 +23,8 @@ pub(super) struct Staging {
     skip: Option<Summary>,
     /// The end of what this node had, or of what a node other than the source has signed.
     vouched: ChainEnd,
+    /// How far any node of the cell has signed what has come.
+    signed_len: u64,
     /// The end of all that has come.
     end: ChainEnd,
     held: VecDeque<Held>,
@@ -57,7 +59,7 @@ impl Staging {
     pub(super) fn new(source: &str, own: &Summary) -> Self {
         let (skip, held, heads, unsynced_bytes) = Default::default();
         let (source, end) = (source.to_owned(), ChainEnd::of(own));
-        Self { source, skip, vouched: end, end, held, heads, unsynced_bytes }
+        Self { source, skip, vouched: end, signed_len: end.len, end, held, heads, unsynced_bytes }
     }
 
     /// The index of the next record to ask for.
@@ -126,6 +128,7 @@ impl Staging {
                 len - 1
             )));
         }
+        self.signed_len = self.signed_len.max(len);
         if *node != self.source && len > self.vouched.len {
             self.vouched = ChainEnd { len, hash };
         }
@@ -133,8 +136,8 @@ impl Staging {
         Ok(())
     }
 
-    /// Takes the source's word for the rest, if `verify` would too: the newest records of a chain
-    /// have only the one signature if the third node failed just after committing them.
+    /// Takes the source's signature for the rest, if `verify` would too: the newest records of a
+    /// chain have only that one if the third node failed just after committing them.
     pub(super) fn accept_newest(&mut self) -> Result<(), PeerError> {
         if self.skip.as_ref().is_some_and(|start| start.len() > self.vouched.len) {
             return Err(self.unvouched());
@@ -147,6 +150,10 @@ impl Staging {
             if busy.count() > UNSIGNED_SECONDS_MAX {
                 return Err(self.unvouched());
             }
+        }
+        if self.signed_len < self.end.len {
+            let why = format!("no node has signed it from record {} on", self.signed_len);
+            return Err(PeerError::Unproven(why));
         }
         self.vouched = self.end;
         Ok(())

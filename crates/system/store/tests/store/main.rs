@@ -11,3 +11,4 @@ mod services;
 mod signatures;
 mod startup;
 mod trio;
+mod vouching;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_chain::{Hash, Summary};
 use qgate_history::{FileName, Folder, History, SignedHead, Snapshot};
-use qgate_store::{Network, Notice, Services, Stream};
+use qgate_store::{Error, Network, Notice, Services, Store, Stream};
 
 use crate::rig::{Chain, Machine, Node, PLANT, flip};
 
@@ -49,8 +49,8 @@ impl Network for Port {
         Ok(Box::new(near))
     }
 
-    fn sign(&self, _: &str, len: u64, hash: Hash) -> SignedHead {
-        sign(&self.node, len, hash)
+    fn sign(&self, cell: &str, len: u64, hash: Hash) -> SignedHead {
+        SignedHead::sign(&key(&self.node), PLANT.as_bytes(), cell, &self.node, len, hash)
     }
 
     fn is_genuine(&self, cell: &str, head: &SignedHead) -> bool {
@@ -79,7 +79,7 @@ impl Member {
 
     /// Starts a node on whatever `machine` holds.
     pub(crate) fn on(switch: &Switch, machine: Machine) -> Self {
-        let node = machine.start();
+        let node = Node::on(open_with_keys(&machine).unwrap());
         node.restore(CELL);
         let services = Arc::new(Services::start(
             &node.store,
@@ -126,6 +126,12 @@ impl Member {
             _ => None,
         })
     }
+}
+
+/// Opens the folder as its node would, with no peer in reach.
+pub(crate) fn open_with_keys(machine: &Machine) -> Result<Store, Error> {
+    let port = Port { node: machine.name.clone(), switch: Switch::default() };
+    Store::open_with_keys(machine.options(), port)
 }
 
 fn key(node: &str) -> SigningKey {

@@ -55,15 +55,22 @@ impl Command<'_> {
         values.collect()
     }
 
-    /// What it does to the addresses that were `asked` about, or to all.
-    pub(super) fn words(self, tags: &[TagValue<'_>], asked: Option<Span>) -> String {
+    /// What it does to the addresses that were `asked` about, or to all. Those that keep their old
+    /// values are left out, unless it `shows_repeats`.
+    pub(super) fn words(
+        self,
+        tags: &[TagValue<'_>],
+        asked: Option<Span>,
+        shows_repeats: bool,
+    ) -> String {
         let span = self.effect.span;
         if let Some((and, or)) = self.effect.masks() {
             return format!("{span} masked with AND {and:#06x}, OR {or:#06x}");
         }
         let is_shown = |&address: &u16| {
             asked.is_none_or(|asked| asked.contains(address))
-                && (self.old_values.is_none()
+                && (shows_repeats
+                    || self.old_values.is_none()
                     || self.old_value(address) != self.effect.value_at(address))
         };
         let mut parts = Vec::new();

@@ -101,9 +101,21 @@ impl fmt::Display for Note {
                 "the controllers changed during this time, so a name may stand for two devices, or a \
                  device have two names. The event `layout` says when"
             ),
-            Gap::Unsigned { from } if self.cells.len() == 1 => {
-                write!(f, "in this copy, two nodes haven't signed the records from {from} on yet")
-            }
+            Gap::Unsigned { from } if self.cells.len() == 1 => write!(
+                f,
+                "in this copy, two nodes haven't signed the records from {from} on yet, or what \
+                 became of their writes"
+            ),
+            Gap::UnsignedOldValues => write!(
+                f,
+                "the old values from before the export's first record are unsigned, and rest on \
+                 the exporter's word. A write that has one is shown even if it changes nothing"
+            ),
+            Gap::UnsignedTags => write!(
+                f,
+                "the export's tags are unsigned, and rest on the exporter's word. To use a list \
+                 that you trust, add --tags"
+            ),
             Gap::Unsigned { .. } => {
                 write!(f, "in these copies, two nodes haven't signed the newest records yet")
             }

@@ -47,6 +47,8 @@ pub(super) struct Printer<'a, 'b> {
     notes: Vec<Note>,
     /// The lasting gaps of this round of following, and those of the one before.
     lasting: [HashSet<(String, Discriminant<Gap>)>; 2],
+    /// The gaps that are noted only once.
+    said: HashSet<(String, Discriminant<Gap>)>,
     /// To be said if nothing matches.
     hint: Option<Note>,
     lines: u64,
@@ -113,6 +115,10 @@ impl<'a, 'b> Printer<'a, 'b> {
             gap: Gap::Future { from },
             cells: request.cells.keys().cloned().collect(),
         });
+        let unsigned_tags = labels.tags.are_unsigned().then(|| Note {
+            gap: Gap::UnsignedTags,
+            cells: request.cells.keys().cloned().collect(),
+        });
         Self {
             style,
             query,
@@ -122,7 +128,8 @@ impl<'a, 'b> Printer<'a, 'b> {
             room: Room::new(budget),
             newest: newest.map(|lines| usize::try_from(lines).unwrap_or(usize::MAX)),
             cursor: query.cursor.as_ref().map(|_| Cursor::default()),
-            notes: Vec::new(),
+            notes: Vec::from_iter(unsigned_tags),
+            said: HashSet::new(),
             lasting: Default::default(),
             hint: future.or(numbering),
             lines: 0,
@@ -170,7 +177,10 @@ impl<'a, 'b> Printer<'a, 'b> {
                 return Ok(());
             }
         }
-        if matches!(gap, Gap::Unsigned { .. }) && self.query.follow && self.has_heading {
+        // Nearly every round would say these again.
+        if matches!(gap, Gap::Unsigned { .. } | Gap::UnsignedOldValues)
+            && !self.said.insert((cell.to_owned(), discriminant(&gap)))
+        {
             return Ok(());
         }
         if !self.notes.iter_mut().any(|note| note.absorb(cell, gap)) {

@@ -56,6 +56,11 @@ pub(crate) struct WriteLine<'a> {
     late: Option<Late>,
     #[serde(skip_serializing_if = "Option::is_none")]
     signed: Option<bool>,
+    /// The fields that rest on the word of whoever made an export.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unsigned: Vec<&'static str>,
+    #[serde(skip)]
+    has_unsigned_old_values: bool,
     #[serde(skip)]
     effect: Option<qgate_modbus::Write<'a>>,
 }
@@ -81,6 +86,12 @@ impl<'a> WriteLine<'a> {
             Vec::with_capacity(effect.map_or(0, |effect| effect.span.count() as usize));
         values.extend(effect.iter().flat_map(|effect| effect.values()));
         let (and_mask, or_mask) = effect.and_then(|effect| effect.masks()).unzip();
+        let (tags, has_unsigned_old_values) =
+            (tags.unwrap_or_default(), entry.has_unsigned_old_values);
+        let unsigned = [
+            has_unsigned_old_values.then_some("old_values"),
+            (labels.tags.are_unsigned() && !tags.is_empty()).then_some("tags"),
+        ];
         Self {
             cell: &entry.cell,
             index: entry.index,
@@ -100,7 +111,7 @@ impl<'a> WriteLine<'a> {
             and_mask,
             or_mask,
             old_values,
-            tags: tags.unwrap_or_default(),
+            tags,
             station_name: Some(write.station_name).filter(|name| !name.is_empty()),
             early_ms: Some(write.version.early_ms()).filter(|&early| early > 0),
             denied: write.version.is_denied().then_some(true),
@@ -110,6 +121,8 @@ impl<'a> WriteLine<'a> {
             exception: resolution.exception(write.pdu).map(|exception| exception.0),
             late: resolution.late,
             signed: entry.signed,
+            unsigned: unsigned.into_iter().flatten().collect(),
+            has_unsigned_old_values,
             effect,
         }
     }
@@ -132,7 +145,8 @@ impl<'a> WriteLine<'a> {
         let outcome = [self.outcome, &detail, if self.late.is_some() { ", LATE" } else { "" }];
         let mut command = match self.effect {
             Some(effect) => {
-                Command { effect, old_values: self.old_values }.words(&self.tags, asked)
+                let command = Command { effect, old_values: self.old_values };
+                command.words(&self.tags, asked, self.has_unsigned_old_values)
             }
             None => format!("function {}, PDU {}", self.function, self.pdu),
         };
@@ -176,7 +190,9 @@ impl<'a> WriteLine<'a> {
         let retry = self.retry_of.map(|first| format!("retry of {first}"));
         let early = self.early_ms.map(|early| format!("arrived up to {early} ms earlier"));
         let denied = self.denied.map(|_| "against the rules".to_owned());
-        [denied, retry, late, early].into_iter().flatten()
+        let unsigned = Some(self.unsigned.join(", ")).filter(|fields| !fields.is_empty());
+        let unsigned = unsigned.map(|fields| format!("unsigned: {fields}"));
+        [denied, retry, late, early, unsigned].into_iter().flatten()
     }
 }
 

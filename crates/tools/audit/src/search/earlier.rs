@@ -47,8 +47,12 @@ impl Earlier {
 
     /// The value of an address, unless no write to it has been found.
     pub(super) fn get(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
-        let stated = || self.stated.as_ref()?.get(write, table, address);
-        self.values.get(write, table, address).or_else(stated)
+        self.values.get(write, table, address)
+    }
+
+    /// What an export says of an address that none of its earlier records has a write to.
+    pub(super) fn stated(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
+        self.stated.as_ref()?.get(write, table, address)
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
@@ -178,7 +182,10 @@ impl ValuesBefore {
         if self.earlier.has_overflowed() {
             (self.earlier, self.given) = Default::default();
         }
-        let value = |address| self.earlier.get(write, span.table, address).flatten();
+        let value = |address| {
+            let found = self.earlier.get(write, span.table, address);
+            found.or_else(|| self.earlier.stated(write, span.table, address)).flatten()
+        };
         let values = Vec::from_iter((span.start..=span.last).map(value));
         if values.iter().all(Option::is_none) {
             return Ok(None);

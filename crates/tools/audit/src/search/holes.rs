@@ -4,8 +4,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use jiff::Timestamp;
-use qgate_chain::{Outcome, Record, Topic, WallTime};
+use qgate_chain::{Outcome, Record, Releases, Topic, WallTime, release_start_in};
 
 use super::item::Gap;
 use crate::chain::Chain;
@@ -19,6 +18,19 @@ pub(super) fn hole_in(record: &Record<'_>) -> Option<Gap> {
     }
 }
 
+/// Whether a note from index `first` on, wherever it lies, says that the cell was released in `times`.
+///
+/// Summaries have such notes only from format 4 on. The functions below find the earlier ones.
+pub(super) fn is_released_in(chain: &Chain, times: &Range<WallTime>, first: u64) -> bool {
+    // Damage is an error only for a search that covers it.
+    let summary = chain.last_summary().unwrap_or_default();
+    let mut releases = summary.releases().cloned().unwrap_or_default();
+    for run in chain.runs_with(summary.len().max(first), Releases::heeds).flatten() {
+        run.iter().for_each(|linked| releases.apply(&linked.record(), linked.index));
+    }
+    releases.overlap(times.start, times.end, first)
+}
+
 /// Whether the cell was released at `start`. Such a cell logs little but hourly reminders, so one of
 /// those is in `runs`, which are the last before that time, newest first.
 pub(super) fn is_released_at(
@@ -29,7 +41,7 @@ pub(super) fn is_released_at(
 ) -> bool {
     // Damage out here is an error only for a search that covers it.
     let last_word = |&index: &u64| {
-        let may_have = chain.may_have(index, |record| hole_in(record) == Some(Gap::Released));
+        let may_have = chain.may_have(index, Releases::heeds);
         let run = chain.run(may_have.ok()?.then_some(index)?).ok()?;
         let read = run.iter().filter(|linked| linked.index >= records.start);
         let notes = read.filter_map(|linked| match linked.record() {
@@ -66,7 +78,8 @@ pub(super) fn noted_after(
                     }
                 }
                 Record::Note { topic, text, .. } if is_later => {
-                    let reaches_back = topic == Topic::LossAccepted || names_time_before(text, end);
+                    let reaches_back = topic == Topic::LossAccepted
+                        || release_start_in(text).is_some_and(|start| start < end);
                     gaps.extend(hole_in(&record).filter(|gap| reaches_back && !gaps.contains(gap)));
                 }
                 _ => {}
@@ -74,10 +87,4 @@ pub(super) fn noted_after(
         }
     }
     gaps
-}
-
-/// A note on a release says when that began.
-fn names_time_before(text: &str, end: WallTime) -> bool {
-    let mut times = text.split([' ', ',']).filter_map(|word| word.parse::<Timestamp>().ok());
-    times.any(|time| time.as_microsecond() < end.0)
 }

@@ -18,10 +18,11 @@ use super::request::{Bounds, Kinds, Request};
 use super::room::Budget;
 use super::scan::Scan;
 use super::slices::{Reading, Slices};
+use super::unsigned::first_unsigned;
 use super::{Items, Searcher};
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::signers::{Signers, claimed_heads, reach};
+use crate::signers::Signers;
 use crate::source::{FLUSH_WAIT, Source};
 
 /// Searches the chains in one place.
@@ -94,9 +95,7 @@ impl<'a> Local<'a> {
             let mut pages = Pages::new(chain, request.clone(), signers, batch_len);
             (pages.controllers, pages.budget) = (controllers, budget);
             if !is_on_node && source.export().is_none() {
-                // Heads that can't be read vouch for nothing.
-                let heads = claimed_heads(&pages.resolver.chain).unwrap_or_default();
-                pages.signed_len = Some(reach(heads.iter().map(|head| head.len)));
+                pages.first_unsigned = Some(first_unsigned(&pages.resolver.chain));
             }
             scan(&source, pages, &request, &request.cells[&cell])
         }

@@ -24,6 +24,7 @@ mod shapes;
 mod slices;
 mod standing;
 mod tally;
+mod unsigned;
 mod values;
 
 pub(crate) use changes::is_repeat;

@@ -32,8 +32,8 @@ pub(super) struct Pages {
     signers: Option<Signers>,
     /// The names that the cell's controllers have now, if those are known.
     pub(super) controllers: Option<Vec<String>>,
-    /// How far the stored heads reach, if the entries won't say for themselves whether they are signed.
-    pub(super) signed_len: Option<u64>,
+    /// Where lines may begin to rest on unsigned records, if the entries won't say so themselves.
+    pub(super) first_unsigned: Option<u64>,
     /// Bounds the old values that it keeps.
     pub(super) budget: Budget,
     /// How many pages are made at once.
@@ -72,7 +72,7 @@ impl Pages {
             request,
             signers,
             controllers: None,
-            signed_len: None,
+            first_unsigned: None,
             budget: Budget::default(),
             batch_len,
             lead_in: Vec::new(),
@@ -111,7 +111,8 @@ impl Pages {
         };
         let chain = &self.resolver.chain;
         let mut gaps = holes::noted_after(chain, &self.lead_out, records, times.end);
-        let is_released = holes::is_released_at(chain, &self.lead_in, records, times.start);
+        let is_released = holes::is_released_in(chain, times, records.start)
+            || holes::is_released_at(chain, &self.lead_in, records, times.start);
         gaps.extend(is_released.then_some(Gap::Released));
         chain.forget_runs();
         gaps
@@ -137,6 +138,8 @@ impl Pages {
             });
         }
         let (mut entries, mut gaps) = self.select(&run, records);
+        // Those that an unsigned outcome takes out of the answer count too.
+        let mut last_match = entries.last().map(|entry| entry.index);
         let mut resolved = None;
         if kinds.has_writes() && (filter.changes || !entries.is_empty()) {
             let resolved = resolved.insert(self.resolver.resolve(run.clone())?);
@@ -157,14 +160,14 @@ impl Pages {
             });
             entries.extend(amendments);
             entries.sort_by_key(|entry| entry.index);
+            last_match = last_match.max(entries.last().map(|entry| entry.index));
         }
         if let (Some(signers), false) = (&self.signers, entries.is_empty()) {
             let heads = signers.prove(&self.resolver.chain, run.range().end)?;
             let signed_len = heads.first().map_or(0, |shorter| shorter.len);
             entries.iter_mut().for_each(|entry| entry.signed = Some(entry.index < signed_len));
         }
-        if let Some(from) = self.signed_len.filter(|&len| entries.iter().any(|it| it.index >= len))
-        {
+        if let Some(from) = self.first_unsigned.filter(|&from| last_match >= Some(from)) {
             gaps.push(Gap::Unsigned { from });
         }
         if filter.changes || !filter.admits_fate(Fate::Dropped) {

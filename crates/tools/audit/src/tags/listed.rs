@@ -71,8 +71,13 @@ impl Tags {
         self.iter().filter(|tag| tag.is_in(cell)).filter_map(listed).collect()
     }
 
+    /// Whether they rest on the word of whoever made an export.
+    pub(crate) fn are_unsigned(&self) -> bool {
+        self.are_unsigned
+    }
+
     pub(crate) fn of_listed(mut listed: Vec<ListedTag>) -> Self {
-        let mut tags = Self::default();
+        let mut tags = Self { are_unsigned: !listed.is_empty(), ..Self::default() };
         listed.sort_by_key(|tag| tag.address);
         for tag in listed {
             let ListedTag { name, cell, controller, unit, except_units, units, .. } = tag;

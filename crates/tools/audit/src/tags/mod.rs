@@ -41,6 +41,8 @@ pub struct Tags {
     blanks: BTreeMap<(String, String), Vec<Blank>>,
     /// The rows that gave no tag, and why.
     skipped: Vec<String>,
+    /// They came with an export, which anyone may have edited.
+    are_unsigned: bool,
 }
 
 /// One named value in a controller.
@@ -80,7 +82,7 @@ impl Tags {
             let key = key(blank.cell.as_deref().unwrap_or_default(), &blank.controller);
             blanks.entry(key).or_default().push(blank);
         }
-        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped) })
+        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped), are_unsigned: false })
     }
 
     /// The rows that gave no tag, and why.

@@ -57,6 +57,8 @@ pub struct Verdict {
     pub has_any_signers: bool,
     /// The first thing that is wrong with it.
     pub finding: Option<Finding>,
+    /// Its files are sound, but are of different moments, and don't meet at this record.
+    pub parts_at: Option<u64>,
 }
 
 /// A record which says that the chain went on from a copy that may have lacked committed records.
@@ -100,6 +102,10 @@ pub enum Problem {
     Cut { node: String, len: u64 },
     #[error("from here on, the records lack the signatures of two nodes")]
     Unsigned,
+    #[error("from here on, no node has signed the records, so none of them wrote these")]
+    Unvouched,
+    #[error("{0} has left the cell, and only its head makes the records from here on look signed")]
+    Departed(String),
 }
 
 impl Report {
@@ -108,8 +114,16 @@ impl Report {
         self.damaged_logs.is_empty() && self.copies.iter().all(|copy| copy.finding.is_none())
     }
 
-    /// Whether the nodes' folders hold all that a witness has seen of their cells.
+    /// Whether the nodes' folders hold all that they show signed, or a witness has seen.
     pub fn is_proved(&self) -> bool {
+        !self.has_parted_copy() && self.reaches_witness()
+    }
+
+    fn has_parted_copy(&self) -> bool {
+        self.copies.iter().any(|copy| copy.parts_at.is_some())
+    }
+
+    fn reaches_witness(&self) -> bool {
         !self.shortfalls.iter().any(|shortfall| shortfall.is_of_folders)
     }
 }
@@ -133,6 +147,12 @@ impl fmt::Display for Report {
             writeln!(f, "{}: witnessed, but in none of these places", abridged(&self.unchecked))?;
         }
         match bad.len() + self.damaged_logs.len() {
+            0 if self.has_parted_copy() => {
+                write!(
+                    f,
+                    "NOT PROVED. Check the folders in place, or copy each while its node is stopped."
+                )
+            }
             0 if !self.is_proved() => write!(f, "NOT PROVED. Add the other nodes' folders."),
             0 => write!(f, "Intact."),
             findings => write!(f, "NOT INTACT. Findings: {findings}."),
@@ -153,6 +173,13 @@ impl fmt::Display for Verdict {
         let cell = printable(cell);
         if let Some(finding) = finding {
             return write!(f, "{cell} in {place}: NOT INTACT at {finding}");
+        }
+        if let Some(index) = self.parts_at {
+            return write!(
+                f,
+                "{cell} in {place}: NOT PROVED from record {index} on: its files are of different \
+                 moments, so they were copied while the node ran, or some were set back"
+            );
         }
         if records.is_empty() {
             return write!(f, "{cell} in {place}: intact, with no records");

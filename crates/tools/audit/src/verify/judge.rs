@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qgate_history::SignedHead;
+use qgate_history::{Flaw, SignedHead, VOUCHED_FORMAT};
 
 use super::finding::{Finding, Problem, Verdict};
 use super::stretch::Stretch;
@@ -31,18 +31,29 @@ impl Judge<'_> {
         });
         let stored = copy.chain.damage().cloned().map(Finding::from);
         let mut finding = None;
+        let mut ends = [whole.finding.clone(), stored, self.cut(copy, copy.reached)];
+        let parts_at = ends.iter_mut().filter_map(|end| end.take_if(|it| is_parting(copy, it)));
+        let parts_at = parts_at.map(|parting| parting.records.start).min();
+        let [broken, stored, cut] = ends;
         let candidates =
-            [self.fork(number), whole.finding.clone(), rewritten, stored, self.cut(copy)];
+            [self.fork(number), broken, rewritten, stored, cut, self.cut_behind_witness(copy)];
         candidates.into_iter().flatten().for_each(|candidate| candidate.keep_in(&mut finding));
-        if finding.is_none() {
+        let parts_at = parts_at.filter(|_| finding.is_none());
+        // Otherwise the heads may lie beyond what could be read.
+        if finding.is_none() && parts_at.is_none() {
             finding = self.unsigned(copy, signed_len.max(records.start))?;
         }
-        let mut heads_gap = None;
-        if finding.is_none() && copy.source.export().is_none() {
+        if finding.is_none() && parts_at.is_none() {
+            finding =
+                self.unvouched(copy, whole.signed.values().copied().fold(signed_len, u64::max));
+        }
+        let (mut heads_gap, is_sound) =
+            (None, |finding: &Option<_>| finding.is_none() && parts_at.is_none());
+        if is_sound(&finding) && copy.source.export().is_none() {
             finding = kept_heads::damage(&copy.chain)?.map(Finding::from);
             heads_gap = kept_heads::gap(&copy.chain, signed_len)?;
         }
-        let signed = if finding.is_none() { records.start..signed_len } else { 0..0 };
+        let signed = if is_sound(&finding) { records.start..signed_len } else { 0..0 };
         Ok(Verdict {
             cell: copy.chain.cell().to_owned(),
             place: copy.chain.place().to_owned(),
@@ -54,6 +65,7 @@ impl Judge<'_> {
             heads_gap,
             has_any_signers: self.cell.signers.is_open,
             finding,
+            parts_at,
         })
     }
 
@@ -95,20 +107,30 @@ impl Judge<'_> {
         Some(Problem::Differs(self.cell.copies[other].chain.place().to_owned()).at(index))
     }
 
-    /// A copy may lag, but not behind the heads in its own folder. And if no copy reaches what a
-    /// witness saw one of their owners sign, those records are gone. No signature covers an owner's
-    /// name, so a folder that claims to be no node of the cell answers for every node.
-    fn cut(&self, copy: &Copy<'_>) -> Option<Finding> {
+    /// If no copy reaches what a witness saw one of their owners sign, those records are gone. No
+    /// signature covers an owner's name, so a folder that claims to be no node of the cell answers
+    /// for every node.
+    fn cut_behind_witness(&self, copy: &Copy<'_>) -> Option<Finding> {
+        copy.source.owner()?;
         let owners = self.cell.copies.iter().filter_map(|copy| copy.source.owner());
         let is_stranger = |node| !self.cell.signers.keys.contains_key(node);
         let lost = |head: &&SignedHead| {
             owners.clone().any(|owner| owner.node == head.node || is_stranger(&owner.node))
         };
-        let witnessed = self.cell.unreached().filter(lost);
-        let heads = copy.reached.iter().chain(witnessed.filter(|_| copy.source.owner().is_some()));
+        self.cut(copy, self.cell.unreached().filter(lost))
+    }
+
+    /// A copy may lag, but not behind `heads`.
+    fn cut<'a>(
+        &self,
+        copy: &Copy<'_>,
+        heads: impl IntoIterator<Item = &'a SignedHead>,
+    ) -> Option<Finding> {
         let len = copy.chain.range().end;
-        let head =
-            heads.filter(|head| head.len > len).find(|head| self.cell.signers.signed(head))?;
+        let head = heads
+            .into_iter()
+            .filter(|head| head.len > len)
+            .find(|head| self.cell.signers.signed(head))?;
         Some(Problem::Cut { node: head.node.clone(), len: head.len }.at(len))
     }
 
@@ -116,9 +138,24 @@ impl Judge<'_> {
     fn false_claim(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
         let mut heads = claimed_heads(&copy.chain)?;
         heads.retain(|head| head.len > first);
-        let false_one = heads.iter().find(|head| !self.cell.signers.is_genuine(head));
-        let deciding = false_one.filter(|_| heads.len() >= SIGNERS_MIN);
-        Ok(deciding.map(|head| Problem::Forged(head.node.clone()).at(first)))
+        let false_one = heads.iter().find(|head| !self.cell.signers.signed(head));
+        let problem = |head: &SignedHead| match self.cell.signers.is_genuine(head) {
+            true => Problem::Departed(head.node.clone()),
+            false => Problem::Forged(head.node.clone()),
+        };
+        Ok(false_one.filter(|_| heads.len() >= SIGNERS_MIN).map(|head| problem(head).at(first)))
+    }
+
+    /// A node signs all that it stores, long before its peers do. `signed_len` is what any head covers.
+    fn unvouched(&self, Copy { chain, source, .. }: &Copy<'_>, signed_len: u64) -> Option<Finding> {
+        let (log, signers) = (source.log()?, &self.cell.signers);
+        let voucher = chain.snapshot().voucher().filter(|voucher| signers.is_genuine(voucher));
+        let (first, len) = (voucher.map_or(0, |it| it.len).max(signed_len), chain.range().end);
+        let ends_in_log = len > chain.snapshot().range().end;
+        let is_vouched = first >= len
+            || chain.version() < VOUCHED_FORMAT
+            || ends_in_log && signers.signed_log(&log.owner.node, &log.signatures);
+        (!is_vouched).then(|| Problem::Unvouched.at(first.max(chain.range().start)))
     }
 
     /// A finding, unless the records from `first` on are few enough to be just the newest.
@@ -130,4 +167,19 @@ impl Judge<'_> {
             _ => Some(Problem::Unsigned.at(first)),
         })
     }
+}
+
+/// Whether a copy of a running node's folder could show this. Such a copy takes each file whole, but
+/// at a moment of its own, so the log, the tail or the growing segment may be older than the others.
+fn is_parting(Copy { chain, source, .. }: &Copy<'_>, finding: &Finding) -> bool {
+    let (snapshot, at) = (chain.snapshot(), finding.records.start);
+    source.log().is_some_and(|log| log.is_open_and_whole)
+        && snapshot.has_whole_tail()
+        && match finding.problem {
+            Problem::Cut { .. } => true,
+            Problem::Stored(Flaw::Missing) => {
+                at == snapshot.range().end || snapshot.growing_segment_ends_at(at)
+            }
+            _ => false,
+        }
 }

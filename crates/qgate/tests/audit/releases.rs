@@ -1,0 +1,59 @@
+//! Releases whose notes lie far from the time that they speak of.
+
+use qgate_audit::log::Utc;
+use qgate_chain::{FORMAT_VERSION, Record, Topic};
+use qgate_history::SEGMENT_RECORDS;
+
+use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, settle};
+use crate::site::{Bodies, Site, traffic};
+
+fn begun() -> Bodies {
+    let mut bodies = traffic(0);
+    bodies[0] = Record::Genesis { version: FORMAT_VERSION, cell: "paint" }.to_body();
+    bodies
+}
+
+fn note(topic: Topic, second: i64, since: i64) -> Vec<u8> {
+    let text = &format!("released since {}, so", Utc(after(since * SECOND)));
+    Record::Note { origin: ORIGIN, time: after(second * SECOND), topic, node: "a", text }.to_body()
+}
+
+/// Has the nodes that missed the release forward writes in `second`, until there are `len` records.
+fn forward(bodies: &mut Bodies, second: i64, len: usize) {
+    while bodies.len() < len {
+        settle(bodies, command("oven", second * SECOND, &[6, 0, 1, 0, 1]), CONFIRMED);
+    }
+}
+
+fn is_noted(site: &Site, place: &str, second: i64) -> bool {
+    let [from, to] = [second, second + 1].map(|second| Utc(after(second * SECOND)));
+    let output = site.qgate(&format!("log {place} --from {from} --to {to}")).expect(0, "");
+    output.err.contains("was released")
+}
+
+#[test]
+fn a_release_is_noted_however_much_was_forwarded_before_or_after_its_note() {
+    let mut bodies = begun();
+    forward(&mut bodies, 0, 10);
+    forward(&mut bodies, 20, 5 * 4096);
+    bodies.push(note(Topic::Released, 30, 10));
+    forward(&mut bodies, 40, SEGMENT_RECORDS as usize + 4096);
+    bodies.push(note(Topic::Resumed, 60, 10));
+    forward(&mut bodies, 70, SEGMENT_RECORDS as usize + 5 * 4096);
+    let site = Site::honest(&["a"], &bodies);
+    std::fs::create_dir(site.path("shelf")).unwrap();
+    site.qgate("archive plant a --to shelf").expect(0, "");
+    for place in ["a", "shelf"] {
+        let noted = [5, 15, 50, 65].map(|second| is_noted(&site, place, second));
+        assert_eq!(noted, [false, true, true, false], "{place}");
+    }
+}
+
+#[test]
+fn a_release_without_an_end_is_noted_until_its_reminder_is_due() {
+    let mut bodies = begun();
+    bodies.push(note(Topic::Released, 10, 10));
+    forward(&mut bodies, 20, 5 * 4096);
+    let site = Site::honest(&["a"], &bodies);
+    assert_eq!([3000, 4000].map(|second| is_noted(&site, "a", second)), [true, false]);
+}

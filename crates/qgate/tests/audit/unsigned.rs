@@ -1,0 +1,112 @@
+//! Whatever passes the checks without two nodes' signatures is marked wherever `log` shows it.
+
+use std::fs;
+
+use qgate_chain::{FORMAT_VERSION, Outcome, Record, WallTime};
+use qgate_history::History;
+use serde_json::json;
+
+use crate::records::{CONFIRMED, ORIGIN, SECOND, command, outcome, pad, settle};
+use crate::site::{Bodies, NODES, Site, traffic};
+
+const SET_40: &[u8] = &[6, 0, 40, 0, 3];
+const UNSIGNED: &str = "haven't signed";
+
+#[test]
+fn an_end_that_not_even_its_own_node_has_signed_is_not_intact() {
+    let mut bodies = traffic(10);
+    bodies[0] = Record::Genesis { version: FORMAT_VERSION, cell: "paint" }.to_body();
+    let (site, signed) = (Site::honest(&["a"], &bodies), bodies.len());
+    settle(&mut bodies, command("oven", SECOND, SET_40), CONFIRMED);
+    let voucher = site.sign(&["a"], &bodies).remove(0);
+    let (mut history, _) = History::open(&site.path("a/history/paint")).unwrap();
+    history.append(&bodies[signed..]).unwrap();
+    history.sync().unwrap();
+    let output = site.qgate("verify plant a").expect(1, "no node has signed");
+    assert_eq!(output.located("a"), (signed, signed));
+
+    let mut false_one = voucher.clone();
+    false_one.signature[1][0] ^= 1;
+    for (voucher, code) in [(false_one, 1), (voucher, 0)] {
+        history.vouch_with(move |_, _| voucher.clone(), |_| false);
+        history.vouch().unwrap();
+        history.sync().unwrap();
+        site.qgate("verify plant a").expect(code, "");
+    }
+    site.qgate("log a").expect(0, UNSIGNED);
+}
+
+#[test]
+fn a_signed_write_is_marked_if_its_outcome_is_not() {
+    for gap in [10, 3 * 4096] {
+        let (mut bodies, site) = (traffic(0), Site::new());
+        let write = settle(&mut bodies, command("oven", SECOND, SET_40), Outcome::InDoubt);
+        pad(&mut bodies, gap);
+        let heads = site.sign(&NODES, &bodies);
+        site.fill("a", &bodies, &heads);
+        assert!(!site.qgate("log a").expect(0, "in_doubt").err.contains(UNSIGNED));
+
+        bodies.push(outcome(write, CONFIRMED));
+        site.fill("a", &bodies, &heads);
+        site.qgate("verify plant a").expect(0, "Intact");
+        site.qgate("log a").expect(0, "forwarded").expect(0, UNSIGNED);
+        site.qgate("log a --outcome in_doubt").expect(0, UNSIGNED);
+    }
+}
+
+/// The cell has moved from `d` to `c`. Only `a` and `d` have signed its last write, after which a
+/// record names `nodes`.
+fn signed_by_a_former_node(nodes: [&str; 3]) -> Site {
+    let (mut bodies, mut site): (Bodies, _) = (traffic(10), Site::new());
+    site.add_nodes(&["d"]);
+    let roster = fs::read_to_string(site.path("keys/roster")).unwrap();
+    let former = format!("\n[cells.paint.former]\nd = {}\n", bodies.len());
+    fs::write(site.path("keys/roster"), roster + &former).unwrap();
+    bodies.push(Record::Members { origin: ORIGIN, time: WallTime(0), nodes: NODES }.to_body());
+    let mut heads = site.sign(&NODES, &bodies);
+    settle(&mut bodies, command("oven", SECOND, SET_40), CONFIRMED);
+    bodies.push(Record::Members { origin: ORIGIN, time: WallTime(0), nodes }.to_body());
+    heads.extend(site.sign(&["a", "d"], &bodies));
+    site.fill("a", &bodies, &heads);
+    crate::forgeries::shelved(site)
+}
+
+#[test]
+fn a_node_that_has_left_the_cell_does_not_make_a_write_look_signed() {
+    let [site, disguised] = [NODES, ["a", "b", "d"]].map(signed_by_a_former_node);
+    for place in ["a", "shelf"] {
+        site.qgate(&format!("verify plant {place}")).expect(0, "Intact");
+        site.qgate(&format!("log {place}")).expect(0, UNSIGNED);
+        disguised.qgate(&format!("verify plant {place}")).expect(1, "d has left the cell");
+    }
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_lets_no_former_node_make_a_write_look_signed() {
+    let check = |nodes| signed_by_a_former_node(nodes).python("shelf/paint --keys keys");
+    check(NODES).expect(0, "Intact");
+    check(["a", "b", "d"]).expect(1, "former node's head");
+}
+
+#[test]
+fn an_exports_old_values_and_tags_are_marked_and_hide_no_write() {
+    let mut bodies = traffic(0);
+    let mut set = |value| settle(&mut bodies, command("oven", 0, &[6, 0, 40, 0, value]), CONFIRMED);
+    let [_, first, _] = [100, 200, 250].map(&mut set);
+    let site = Site::honest(&["a"], &bodies);
+    fs::write(site.path("tags.csv"), "name,controller,address\nheat,oven,40\n").unwrap();
+    let words = format!("export plant a --cell paint --start {first} --tags tags.csv");
+    let export = site.qgate(&words).expect(0, "\"earlier_values\":[100]").out;
+    fs::write(site.path("export"), export.replace("[100]", "[200]")).unwrap();
+
+    let marks = |words: &str| {
+        let lines = site.qgate(&format!("log export --changes --format jsonl{words}")).json();
+        json!(Vec::from_iter(lines.iter().map(|line| &line["unsigned"])))
+    };
+    assert_eq!(marks(""), json!([["old_values", "tags"], ["tags"]]));
+    assert_eq!(marks(" --tags tags.csv"), json!([["old_values"], null]));
+    site.qgate("log export --changes").expect(0, "heat 200 → 200 (unsigned: old_values, tags)");
+    let csv = site.qgate("log export --changes --format csv");
+    csv.expect(0, "first record are unsigned").expect(0, "tags are unsigned");
+}
