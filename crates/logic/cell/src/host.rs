@@ -97,21 +97,30 @@ impl Host {
     pub(crate) fn report(&mut self, peer: PeerId, cell: CellNumber, replied: Range<u64>) {
         self.reports.resize_with(self.base.links.len(), Vec::new);
         let (reports, Range { start, end }) = (&mut self.reports[peer.0], replied);
-        let from = reports.partition_point(|&(of, (first, _))| (of, first) < (cell, start));
-        // It replaces those that it covers, so little gathers for a peer that is away.
-        let covered = reports[from..].iter().take_while(|it| it.0 == cell && it.1.1 <= end).count();
-        reports.drain(from..from + covered);
-        reports.insert(from, (cell, (start, end)));
+        // It joins those that it touches, so little gathers for a peer that is away.
+        let from = reports.partition_point(|&(of, (_, until))| (of, until) < (cell, start));
+        let until = reports.partition_point(|&(of, (first, _))| (of, first) <= (cell, end));
+        let touched = reports.drain(from..until).map(|(_, range)| range);
+        let joined = touched.fold((start, end), |all, it| (all.0.min(it.0), all.1.max(it.1)));
+        reports.insert(from, (cell, joined));
     }
 
-    /// Writes all that there is to report to `peer`, as one item.
-    pub(crate) fn write_reports(&mut self, peer: PeerId, out: &mut Vec<u8>) {
-        if let Some(reports) = self.reports.get_mut(peer.0).filter(|it| !it.is_empty()) {
-            let [list, _] = &mut self.buffers;
-            list.clear();
-            reports.drain(..).for_each(|report| wire::put(list, &report));
-            wire::put(out, &Item::<()>::Reported(list));
+    /// Writes what there is to report to `peer` as one item, until `out` has grown to about `limit`.
+    /// Says whether that was all.
+    pub(crate) fn write_reports(&mut self, peer: PeerId, out: &mut Vec<u8>, limit: usize) -> bool {
+        let Some(reports) = self.reports.get_mut(peer.0).filter(|it| !it.is_empty()) else {
+            return true;
+        };
+        let [list, _] = &mut self.buffers;
+        list.clear();
+        let mut written = 0;
+        while written < reports.len() && out.len() + list.len() < limit {
+            wire::put(list, &reports[written]);
+            written += 1;
         }
+        reports.drain(..written);
+        wire::put(out, &Item::<()>::Reported(list));
+        reports.is_empty()
     }
 
     /// Numbers this process's requests in the order of their coming.

@@ -80,7 +80,7 @@ impl<J: Journal> Engine<J> {
         // A cell may overshoot its share, but by far less than the other half.
         let limit = out.len() + PACKET_BYTES_MAX / 2;
         if host.link_mut(peer).start_packet(now.instant, out) {
-            host.write_reports(peer, out);
+            let has_reported = host.write_reports(peer, out, limit);
             while out.len() < limit
                 && let Some(cell) = host.link_mut(peer).listed.pop_front()
             {
@@ -91,7 +91,7 @@ impl<J: Journal> Engine<J> {
                     replica.schedule_output(host);
                 }
             }
-            if !host.link(peer).listed.is_empty() {
+            if !has_reported || !host.link(peer).listed.is_empty() {
                 host.link_mut(peer).hurry();
             }
         }

@@ -306,3 +306,31 @@ fn a_node_that_soon_leads_again_does_not_wait_on_the_connection_that_its_success
         passes(world);
     });
 }
+
+#[test]
+fn node_that_returns_with_an_abandoned_chain_neither_takes_nor_gets_the_address() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        // While C is down, the address comes to A with a record that C's chain will never reach.
+        world.inject(Fault::Kill(C, Moment::Now), ms(2_000));
+        world.run_for(ms(100));
+        (0..40).for_each(|_| assert!(is_served(&mut world)));
+        for node in [A, B] {
+            world.inject(Fault::Shutdown(node), ms(10));
+            world.run_for(ms(500));
+        }
+        assert_eq!(world.floating_holder(0), Some(A));
+        world.inject(Fault::PowerCut(A, Moment::Now), FOR_GOOD);
+        world.inject(Fault::Wipe(B), ms(10));
+        world.run_for(ms(2_000));
+        world.declare_lost_with_loss(A);
+        world.run_for(ms(300));
+        world.heal();
+        world.run_for(ms(2_000));
+        assert_eq!(world.status(A, 0).unwrap().phase, qgate_cell::Phase::Halted);
+        assert!(is_served(&mut world));
+
+        world.inject(Fault::Shutdown(world.floating_holder(0).unwrap()), ms(10));
+        world.run_for(ms(2_000));
+        assert!(is_served(&mut world));
+    });
+}

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use qgate_cell::Reply;
 use qgate_chain::DropReason;
-use qgate_sim::{History, Load, Parting, Settings, Time, World, ms, us};
+use qgate_sim::{Fault, History, Load, Parting, Settings, Time, World, ms, us};
 
-use crate::{FOR_GOOD, hall, passes, plant};
+use crate::{A, C, FOR_GOOD, hall, passes, plant};
 
 /// These nodes are slow, which keeps the runs short.
 const CPU_COST: u32 = 8;
@@ -99,4 +99,25 @@ fn a_controller_that_is_offered_too_much_works_flat_out_and_keeps_its_connection
     );
     let logged_in_vain = logged_in_vain.count() as f64;
     assert!(logged_in_vain < answered / 10.0, "{logged_in_vain} beside {answered}");
+}
+
+/// The simulator's links refuse a packet that is too long, as a node's do.
+#[test]
+fn replies_that_pass_an_unanswered_write_are_no_burden_when_a_peer_returns() {
+    let usual = Settings::default();
+    let settings = Settings { controller_timeout: ms(30_000), service_time: us(20), ..usual };
+    let mut world = plant(settings, 0);
+    world.inject(Fault::ResetLink(A, C), FOR_GOOD);
+    world.inject(Fault::MuteController(0), FOR_GOOD);
+    world.run_for(ms(100));
+    world.write(A, 0).unwrap();
+    for _ in 0..40_000 {
+        world.write(A, 1).unwrap();
+        world.run_for(us(400));
+    }
+    world.heal();
+    world.run_for(ms(1_000));
+    let request = world.write(C, 1).unwrap();
+    world.run_for(ms(50));
+    assert!(world.history().requests[request].heard);
 }

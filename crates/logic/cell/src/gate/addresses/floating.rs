@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::Summary;
-use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerIndex, RETRY_GAP};
+use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerIndex, Phase, RETRY_GAP};
 
 use super::{Assignment, CellPeers, claim};
 use crate::address::{AddressStatus, Claim, IdleConnection, Readiness, Standing, Tenure};
@@ -223,7 +223,9 @@ impl Floating {
         self.note_holder(host, latest.map(|it| it.node.as_str()));
         let holder = consensus.log().applied().holder(self.address);
         let new_claim = match holder {
-            Some(it) if it.node == host.identity.name => Claim::Holder { epoch: it.since },
+            Some(it) if it.node == host.identity.name && !is_halted(consensus) => {
+                Claim::Holder { epoch: it.since }
+            }
             // Without a quorum nothing can be committed, but polls should go on.
             Some(_) if route == Route::Direct => Claim::Fallback { rank: consensus.rank() },
             _ => Claim::None,
@@ -329,7 +331,7 @@ impl Floating {
             }
             Departure::Done => true,
         };
-        let rank = peers.consensus.rank();
+        let (rank, has_left) = (peers.consensus.rank(), has_left || is_halted(peers.consensus));
         let candidacy =
             Candidacy { readiness: self.standing.readiness, rank, has_left, is_cut_off };
         if self.own.candidacy.replace(candidacy) != Some(candidacy) {
@@ -411,6 +413,11 @@ impl Member {
             self.stations.pop_first();
         }
     }
+}
+
+/// The chain of such a node isn't the cell's, so it can't learn who holds the address.
+fn is_halted(consensus: &Consensus) -> bool {
+    consensus.phase() == Phase::Halted
 }
 
 impl Candidacy {

@@ -14,6 +14,7 @@
 //! A write that was never answered may also lie unread in the device. The next one therefore waits
 //! until the device has answered a read.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qgate_chain::{Answer, Outcome, WriteRef};
@@ -29,7 +30,8 @@ const PROVED_MAX: usize = 64;
 
 #[derive(Default)]
 pub(in crate::gate) struct Holds {
-    holds: Vec<Hold>,
+    /// A new leader inherits a whole backlog, so nothing that is done for each write may scan them.
+    holds: BTreeMap<WriteRef, Hold>,
     /// The latest writes whose senders have proved that they can't arrive, with their unit ids.
     proved: Vec<(WriteRef, u8)>,
     /// The newest write that may lie unread in the device, with its unit id.
@@ -123,11 +125,11 @@ impl Holds {
 
     /// Whether a write that this process sent may still lie in a stalled path.
     pub(super) fn has_own(&self) -> bool {
-        self.holds.iter().any(Hold::is_own)
+        self.holds.values().any(Hold::is_own)
     }
 
     pub(super) fn holds_back(&self, write: WriteRef) -> bool {
-        self.holds.iter().any(|hold| hold.write.index < write.index)
+        self.holds.keys().next().is_some_and(|first| first.index < write.index)
     }
 
     /// Whether there is a hold that is more than the wait for an answer.
@@ -140,7 +142,7 @@ impl Holds {
         cutoff: Duration,
         is_in_flight: impl Fn(WriteRef) -> bool,
     ) -> bool {
-        self.holds.iter().any(|hold| !is_in_flight(hold.write) || now >= hold.expires + cutoff)
+        self.holds.values().any(|hold| !is_in_flight(hold.write) || now >= hold.expires + cutoff)
     }
 
     /// Whether another node may still send a write, or its bytes be on a healthy wire.
@@ -149,7 +151,7 @@ impl Holds {
     }
 
     pub(in crate::gate) fn contested_until(&self, config: &ControllerConfig) -> Instant {
-        let ends = self.holds.iter().map(|hold| hold.expires + config.timing().wire_margin());
+        let ends = self.holds.values().map(|hold| hold.expires + config.timing().wire_margin());
         ends.max().unwrap_or_default()
     }
 
@@ -157,7 +159,7 @@ impl Holds {
         if hold.cause == Cause::StalledAtPeer && self.is_proved(hold.write) {
             return;
         }
-        match self.holds.iter_mut().find(|known| known.write == hold.write) {
+        match self.holds.get_mut(&hold.write) {
             // Each peer that passes the word on adds its trip and more drift, so the tightest bounds stay.
             Some(known) if [known.cause, hold.cause] == [Cause::StalledAtPeer; 2] => {
                 let (expires, over_at) =
@@ -166,7 +168,7 @@ impl Holds {
             }
             Some(known) if hold.is_stalled() && known.cause != Cause::StalledHere => *known = hold,
             Some(_) => return,
-            None => self.holds.push(hold),
+            None => _ = self.holds.insert(hold.write, hold),
         }
         self.has_asked_to_reconnect = false;
     }
@@ -190,10 +192,9 @@ impl Holds {
     /// Takes the outcome of the log's write at `index`, which may be another controller's.
     pub(super) fn resolve(&mut self, index: u64, outcome: &Outcome<&[u8]>) {
         // The node that calls a write in doubt may not have heard that its path had stalled.
-        let ends = |hold: &mut Hold| {
-            hold.write.index == index && (outcome.is_final() || !hold.is_stalled())
-        };
-        let ended: Vec<_> = self.holds.extract_if(.., ends).collect();
+        let ends = |_: &_, hold: &mut Hold| outcome.is_final() || !hold.is_stalled();
+        let at_index = WriteRef { index, tag: 0 }..=WriteRef { index, tag: !0 };
+        let ended = Vec::from_iter(self.holds.extract_if(at_index, ends).map(|(_, hold)| hold));
         if is_unanswered(outcome) {
             ended.iter().for_each(|hold| self.require_probe(hold));
         }
@@ -202,7 +203,10 @@ impl Holds {
     /// Notes that the device has answered the write at `index`. Its sender had resolved all
     /// earlier ones.
     pub(super) fn handle_answered(&mut self, index: u64) {
-        self.holds.retain(|hold| hold.cause != Cause::StalledAtPeer || hold.write.index > index);
+        let up_to_it = ..=WriteRef { index, tag: !0 };
+        self.holds
+            .extract_if(up_to_it, |_, hold| hold.cause == Cause::StalledAtPeer)
+            .for_each(drop);
         self.proved.retain(|(write, _)| write.index > index);
         if self.unanswered.take_if(|(write, _)| write.index <= index).is_some() {
             self.is_probe_due = false;
@@ -210,7 +214,7 @@ impl Holds {
     }
 
     pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
-        self.holds.retain(|hold| hold.write.index < len || hold.is_stalled());
+        self.holds.retain(|_, hold| hold.write.index < len || hold.is_stalled());
     }
 
     /// Ends the holds of this process's own connections, which are proved dead, and returns them.
@@ -223,7 +227,7 @@ impl Holds {
     pub(super) fn end_shared(&mut self, began_at: Instant, from: u64, of_peers: bool) -> Vec<Hold> {
         // Until its last write has expired, an old leader may connect again and send it.
         let counts_for_all =
-            of_peers && self.holds.iter().all(|hold| hold.is_own() || hold.expires <= began_at);
+            of_peers && self.holds.values().all(|hold| hold.is_own() || hold.expires <= began_at);
         self.end_where(|hold| hold.write.index >= from && (counts_for_all || hold.is_own()))
     }
 
@@ -233,14 +237,14 @@ impl Holds {
             self.proved.insert(self.proved.partition_point(|it| it.0 > write), (write, unit));
             self.proved.truncate(PROVED_MAX);
         }
-        let is_held = self.holds.iter().any(|hold| hold.write == write);
+        let is_held = self.holds.contains_key(&write);
         if is_held { self.end_where(|hold| hold.write == write) } else { Vec::new() }
     }
 
     /// Ends the holds that time has settled, and returns them.
     pub(super) fn advance(&mut self, host: &mut Host, config: &ControllerConfig) -> Vec<Hold> {
         let margin = config.timing().wire_margin();
-        self.holds.iter_mut().for_each(|hold| hold.follow_lease(host));
+        self.holds.values_mut().for_each(|hold| hold.follow_lease(host));
         self.end_where(|hold| {
             host.has_come(hold.expires)
                 && host.has_come(hold.expires + margin)
@@ -255,7 +259,7 @@ impl Holds {
         {
             return Some(Dispatch::Probe { unit });
         }
-        let mut of_peers = self.holds.iter().filter(|hold| hold.cause != Cause::StalledHere);
+        let mut of_peers = self.holds.values().filter(|hold| hold.cause != Cause::StalledHere);
         let would_count = of_peers.clone().next().is_some() && of_peers.all(|it| it.expires <= now);
         (would_count && !std::mem::replace(&mut self.has_asked_to_reconnect, true))
             .then_some(Dispatch::Reconnect)
@@ -263,20 +267,21 @@ impl Holds {
 
     /// The writes that peers must know of, each with its unit id.
     pub(super) fn to_tell(&self, now: Instant) -> impl Iterator<Item = (WriteRef, u8, Transit)> {
-        let stalled = self.holds.iter().filter(|hold| hold.is_stalled()).filter_map(move |hold| {
-            let transit = match micros(hold.over_at.since(now)) {
-                0 => Transit::Unsuspected,
-                remaining_us => Transit::Stalled { remaining_us },
-            };
-            Some((hold.write, hold.unit?, transit))
-        });
+        let stalled =
+            self.holds.values().filter(|hold| hold.is_stalled()).filter_map(move |hold| {
+                let transit = match micros(hold.over_at.since(now)) {
+                    0 => Transit::Unsuspected,
+                    remaining_us => Transit::Stalled { remaining_us },
+                };
+                Some((hold.write, hold.unit?, transit))
+            });
         let proved = self.proved.iter().map(|&(write, unit)| (write, unit, Transit::Over));
         let unanswered = self.unanswered.map(|(write, unit)| (write, unit, Transit::Unsuspected));
         stalled.chain(proved).chain(unanswered)
     }
 
     pub(super) fn shrink(&mut self) {
-        self.holds.shrink_to_fit();
+        self.proved.shrink_to_fit();
     }
 
     fn is_proved(&self, write: WriteRef) -> bool {
@@ -284,7 +289,8 @@ impl Holds {
     }
 
     fn end_where(&mut self, mut ends: impl FnMut(&Hold) -> bool) -> Vec<Hold> {
-        let ended: Vec<_> = self.holds.extract_if(.., |hold| ends(hold)).collect();
+        let ended = self.holds.extract_if(.., |_, hold| ends(hold));
+        let ended = Vec::from_iter(ended.map(|(_, hold)| hold));
         ended.iter().for_each(|hold| self.require_probe(hold));
         ended
     }
@@ -327,6 +333,6 @@ mod tests {
             let cause = Cause::StalledAtPeer;
             holds.add(Hold { write, unit: Some(1), expires: at, over_at: at, cause });
         }
-        assert_eq!(holds.holds[0].over_at, Instant(100));
+        assert_eq!(holds.holds[&write].over_at, Instant(100));
     }
 }
