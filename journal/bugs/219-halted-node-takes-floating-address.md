@@ -22,4 +22,4 @@ finder's script passes.
 None. The returning node can still draw the address until it has reached its peers and halted, and writes through it are dropped meanwhile.
 
 ## Attempts
-Putting the era into the claim would close that moment too, but an era and an index don't fit the 64 bits that a claim has in its ARP packet.
+Putting the era into the claim would close that moment too, but an era and an index don't fit the few bytes that a claim has in its ARP packet.

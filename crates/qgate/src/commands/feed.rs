@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use qgate_audit::Error;
@@ -18,6 +18,8 @@ use super::log::remote;
 use crate::metrics_file::MetricsFile;
 
 const TASK: &str = "feed";
+/// How long `--once` waits for the outcomes of the writes that were logged before it began.
+const OUTCOME_TIME_MAX: Duration = Duration::from_secs(30);
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
 /// Pass every write and event of the plant on to a SIEM, with any gap or repeat marked
@@ -72,6 +74,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.skip_history {
         feed.skip_history(&mut view.searcher)?;
     }
+    let ends = if args.once { feed.ends(&mut view.searcher)? } else { Vec::new() };
+    let began = Instant::now();
     let (mut reported, mut unusable) = (Vec::new(), None);
     loop {
         let labels = Labels { plant: Some(&view.plant), tags: view.tags.clone() };
@@ -81,6 +85,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             Err(error) => return Err(error.into()),
         };
         failures.extend(unusable.take());
+        if let Some(cell) = feed.lagging(&ends).filter(|_| failures.is_empty()) {
+            let problem = "a write has no outcome yet, and holds back the lines after it";
+            ensure!(began.elapsed() < OUTCOME_TIME_MAX, "{cell}: {problem}");
+            thread::sleep(ROUND_PAUSE / 10);
+            continue;
+        }
         if failures.is_empty() {
             args.metrics.note_success(TASK);
         }

@@ -87,6 +87,21 @@ fn the_newest_segment_of_a_removed_cell_is_archived_however_young() {
 }
 
 #[test]
+fn a_record_from_the_future_keeps_its_segment_only_until_later_ones_are_old() {
+    let (mut bodies, now) = (traffic(600_000), jiff::Timestamp::now().as_microsecond());
+    let note = |sequence, time| {
+        let (origin, time) = (Origin { incarnation: 7, sequence }, WallTime(time));
+        Record::Note { origin, time, topic: Topic::Started, node: "a", text: "" }.to_body()
+    };
+    bodies.truncate(SEGMENT_RECORDS as usize - 1);
+    bodies.extend([note(1, now + 365 * 86_400 * SECOND), note(2, now - 3 * 86_400 * SECOND)]);
+    let site = Site::honest(&["a"], &bodies);
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.qgate("archive plant a --to shelf --keep-days 4").expect(0, "too recent");
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
+}
+
+#[test]
 fn a_copy_of_an_archive_opens_as_a_history() {
     let site = sealed();
     fs::create_dir(site.path("shelf")).unwrap();

@@ -30,7 +30,7 @@ mod trial;
 mod trouble;
 mod ways;
 
-pub use repair::{Parked, Position, adopt, park, silence};
+pub use repair::{Parked, Position, adopt, bind_beside_listeners, park, silence};
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;
 pub use tickle::tickle;

@@ -33,6 +33,14 @@ pub fn silence(socket: impl AsFd) -> io::Result<()> {
     set(socket, TCP_REPAIR, &[1])
 }
 
+/// Binds a socket that will only connect, even if something listens on that port of all addresses.
+/// The kernel looks for no conflict while a socket is being repaired. This needs `CAP_NET_ADMIN`.
+pub fn bind_beside_listeners(socket: &Socket, address: SocketAddr) -> io::Result<()> {
+    silence(socket)?;
+    socket.bind(&address.into())?;
+    end_repair(socket)
+}
+
 /// Describes a connection whose queues are empty and which the kernel knows as `info`. The caller
 /// adds what it has carried.
 pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, IdleConnection)> {

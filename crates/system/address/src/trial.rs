@@ -13,6 +13,7 @@ use std::{io, thread};
 use qgate_cell::SOURCE_PORTS;
 use socket2::{Domain, Socket, Type};
 
+use crate::repair::bind_beside_listeners;
 use crate::tickle::{reset, tickle};
 
 /// No leader uses this port, so a trial can't end a leader's connection.
@@ -50,7 +51,7 @@ fn connect(from: SocketAddrV4, to: SocketAddrV4) -> io::Result<Socket> {
         socket.set_ip_transparent_v4(true)?;
         socket.set_reuse_address(true)?;
         socket.set_linger(Some(Duration::ZERO))?;
-        socket.bind(&from.into())?;
+        bind_beside_listeners(&socket, from.into())?;
         io::Result::Ok(socket)
     };
     let mut failure = io::ErrorKind::TimedOut.into();

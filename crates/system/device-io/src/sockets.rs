@@ -117,12 +117,13 @@ impl TcpSockets {
         }
         if let Some(source) = dial.source {
             // Loopback has all its addresses. On Linux the option serves IPv6 too.
-            if dial.is_shared && !qgate_netlink::stays_on_loopback(source.ip()) {
-                socket
-                    .set_ip_transparent_v4(true)
-                    .map_err(|it| DialError::SourceUnavailable(source, it))?;
-            }
-            socket.bind(&source.into()).map_err(|it| DialError::SourceUnavailable(source, it))?;
+            let bound = if dial.is_shared && !qgate_netlink::stays_on_loopback(source.ip()) {
+                let is_foreign = socket.set_ip_transparent_v4(true);
+                is_foreign.and_then(|()| qgate_address::bind_beside_listeners(&socket, source))
+            } else {
+                socket.bind(&source.into())
+            };
+            bound.map_err(|it| DialError::SourceUnavailable(source, it))?;
         }
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => {

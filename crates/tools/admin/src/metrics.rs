@@ -27,6 +27,9 @@ pub(crate) fn render(snapshot: &Snapshot, plant: &Plant) -> String {
             of_controller(&mut scope.with("controller", &controller.name), controller);
         }
     }
+    for cell in &snapshot.removed_cells {
+        of_history(&mut node.with("cell", &cell.name), cell);
+    }
     let families: Vec<_> = families.into_values().collect();
     TextEncoder.encode_to_string(&families).expect("each family has a name and a metric")
 }
@@ -56,13 +59,19 @@ fn of_node<'a>(m: &mut Scope<'_, 'a>, node: &'a Snapshot) {
     }
 }
 
+/// What matters for a removed cell too.
+fn of_history(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
+    let is_halted = cell.status.phase == Phase::Halted;
+    m.flag("cell_halted", "Whether it saw a contradicting chain.", is_halted);
+    m.flag("cell_damaged", "Whether its history has unrepaired damage.", !cell.damage.is_empty());
+}
+
 fn of_replica<'a>(m: &mut Scope<'_, 'a>, node: &str, cell: &'a CellSnapshot) {
     let status = &cell.status;
     m.flag("cell_writable", "Whether a write sent to this node could commit.", status.writable);
     m.flag("cell_leader", "Whether this node leads.", status.leader.as_deref() == Some(node));
     m.flag("cell_recovering", "Whether it is catching up.", status.phase == Phase::Recovering);
-    m.flag("cell_halted", "Whether it saw a contradicting chain.", status.phase == Phase::Halted);
-    m.flag("cell_damaged", "Whether its history has unrepaired damage.", !cell.damage.is_empty());
+    of_history(m, cell);
     m.flag("cell_released", "Whether an operator has released it.", cell.released);
     m.flag("cell_peer_lost", "Whether a peer is declared lost.", status.lost.is_some());
     m.flag(

@@ -185,7 +185,7 @@ impl<'a> Archiver<'a> {
         let (mut kept, mut archived_len) = (None, chain.range().start);
         for first in chain.segments(0..archivable_len(&chain)?) {
             let end = first + SEGMENT_RECORDS;
-            let latest = chain.scopes(first)?.iter().map(|(_, scope)| scope.latest).max();
+            let latest = latest_time(&chain, first)?;
             kept = kept.or(match release_before {
                 None => Some(Kept::NotAsked),
                 Some(before) => latest.filter(|t| t.0 >= before.as_microsecond()).map(Kept::Recent),
@@ -225,6 +225,22 @@ impl<'a> Archiver<'a> {
         });
         Ok(Archived { copied, recent, released, kept })
     }
+}
+
+/// A time by which all of a segment had been logged. One in the future came from a wrong clock, so
+/// the next block that has none speaks for it.
+fn latest_time(chain: &Chain, first: u64) -> Result<Option<WallTime>, Error> {
+    let (now, mut latest, mut unexplained) = (Timestamp::now().as_microsecond(), None, None);
+    for segment in chain.segments(first..chain.range().end) {
+        for (_, scope) in chain.scopes(segment)? {
+            if segment > first && unexplained.is_none() {
+                return Ok(latest);
+            }
+            unexplained = Some(scope.latest).filter(|time| time.0 > now);
+            latest = latest.max(Some(scope.latest).filter(|time| time.0 <= now));
+        }
+    }
+    Ok(latest.max(unexplained))
 }
 
 /// Checks that the archive reaches the node's first record, and that one's chain begins the other's.

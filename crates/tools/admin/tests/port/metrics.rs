@@ -19,6 +19,20 @@ fn metric_names(text: &str) -> BTreeSet<&str> {
 }
 
 #[test]
+fn a_removed_cell_has_metrics_of_its_history_and_none_of_its_service() {
+    let rig = Rig::start();
+    rig.edit(0, |node| {
+        let mut view = node.cells[0].clone();
+        (view.name, view.damage) = ("gone".into(), vec!["a block has changed".into()]);
+        node.removed_cells.push(view);
+    });
+    let (_, text) = rig.page("/metrics");
+    let lines = Vec::from_iter(text.lines().filter(|line| line.contains("\"gone\"")));
+    let damaged = r#"qgate_cell_damaged{node="a",cell="gone"} 1"#;
+    assert_eq!(lines, [damaged, r#"qgate_cell_halted{node="a",cell="gone"} 0"#]);
+}
+
+#[test]
 fn metrics_carry_the_nodes_counts() {
     let rig = Rig::start();
     rig.edit(0, |node| {

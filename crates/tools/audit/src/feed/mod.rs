@@ -98,6 +98,25 @@ impl Feed {
         self.deliver(batch).map(drop)
     }
 
+    /// Where each chain ends at present, for [`Self::lagging`]. A round reports any cell that it can't read.
+    pub fn ends(&self, searcher: &mut dyn Searcher) -> Result<Vec<Position>, Error> {
+        let request = Request { last: Some(0), settled: false, ..self.request(searcher) };
+        let ends = searcher.search(&request)?.filter_map(|item| match item {
+            Ok(Item::Position(end)) => Some(end),
+            _ => None,
+        });
+        Ok(ends.collect())
+    }
+
+    /// A cell that hasn't been delivered up to its end, as when a write still waits for its outcome.
+    pub fn lagging<'a>(&self, ends: &'a [Position]) -> Option<&'a str> {
+        let lags = |end: &&Position| {
+            let cursor = self.state.cursor(&end.cell);
+            cursor.delivered < end.len && !cursor.is_abandoned
+        };
+        ends.iter().find(lags).map(|end| &*end.cell)
+    }
+
     /// Delivers all that has been committed since the last round. A write waits for its outcome.
     pub fn round(
         &mut self,
