@@ -13,7 +13,7 @@ from ..plant import NODES
 from ..stalls import Stallable
 
 BUG = 150
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 OLD, NEW = "10.8.0.100", "10.8.0.101"
 
 
@@ -30,4 +30,13 @@ def run(trigger: bool) -> None:
     cell.resume()
     within(3, lambda: 100 in cell.device.values())
     values = cell.device.values()
+    cell.plant.signal(cell.leader, SIGHUP)
+
+    def has_changed() -> bool:
+        return (
+            cell.plant.takes(write(300), cell.follower)
+            and cell.device.receipts[-1].sender[0] == NEW
+        )
+
+    require(not trigger or within(30, has_changed), "the cell kept its old address")
     verdict(100 in values[values.index(200) :], f"the controller received {values}")

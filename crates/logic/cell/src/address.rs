@@ -16,6 +16,8 @@ pub const SOURCE_PORTS: std::ops::Range<u16> = 16_384..32_768;
 pub struct AddressConfig {
     /// The address from which the leader talks to the controllers.
     pub source: Option<IpAddr>,
+    /// The one that it replaces, while the chain still has that and the node may speak for it.
+    pub former_source: Option<IpAddr>,
     /// The controllers that get their writes from the leader's own address all the same.
     pub exempt: Vec<String>,
     /// Each floating address, with the name of its controller.

@@ -140,6 +140,13 @@ pub enum Event {
     },
     /// The cell's phase, leader or members changed; see [`Engine::cell_status`](crate::Engine::cell_status).
     Changed(CellId),
+    /// The chain has another source address, or none. A reload must keep it as the former one.
+    Source {
+        /// Whose it is.
+        cell: CellId,
+        /// The address.
+        address: Option<IpAddr>,
+    },
     /// This node's claim to an address has changed.
     Claim {
         /// The address.

@@ -1,8 +1,10 @@
 //! The part of the plant file that concerns one node's addresses.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 
-use qgate_config::{Address, Plant};
+use qgate_cell::CellId;
+use qgate_config::{Address, Cell, Plant};
 
 /// What an address is for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,10 +31,10 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// The plan as far as its names are known now.
-    pub(crate) fn of(plant: &Plant, node: &str) -> Self {
+    /// The plan as far as its names are known now. The cells' chains have the source addresses `in_use`.
+    pub(crate) fn of(plant: &Plant, node: &str, in_use: &BTreeMap<CellId, IpAddr>) -> Self {
         let ip = |address: &Address| Some(qgate_names::known(address).ok()?.ip().to_canonical());
-        let mut plan = Self::default();
+        let (mut plan, listed) = (Self::default(), listed_addresses(plant));
         for cell in plant.cells_of(node) {
             for controller in &cell.controllers {
                 let device = ip(&controller.address);
@@ -55,7 +57,10 @@ impl Plan {
             if let Some(source) = cell.source_address {
                 let controllers =
                     cell.controllers.iter().filter_map(|it| ip(&it.address)).collect();
-                plan.addresses.push((source.to_canonical(), Purpose::Source { controllers }));
+                let purpose = Purpose::Source { controllers };
+                let former = in_use.get(&CellId::of(&cell.name)).filter(|it| !listed.contains(it));
+                plan.addresses.extend(former.map(|&address| (address, purpose.clone())));
+                plan.addresses.push((source.to_canonical(), purpose));
             }
         }
         if !plan.addresses.is_empty() {
@@ -64,4 +69,14 @@ impl Plan {
         }
         plan
     }
+}
+
+/// Every source and floating address in `plant`.
+pub(crate) fn listed_addresses(plant: &Plant) -> BTreeSet<IpAddr> {
+    plant.cells.iter().flat_map(addresses_of).collect()
+}
+
+pub(crate) fn addresses_of(cell: &Cell) -> impl Iterator<Item = IpAddr> {
+    let floating = cell.controllers.iter().filter_map(|it| it.floating_address);
+    floating.chain(cell.source_address).map(|address| address.to_canonical())
 }

@@ -10,10 +10,11 @@ use std::{io, thread};
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use qgate_cell::{Claim, Readiness};
+use qgate_cell::{CellId, Claim, Readiness};
 use qgate_config::{Cell, Plant};
 
 use crate::knocks::Knocks;
+use crate::plan::{addresses_of, listed_addresses};
 use crate::responder::{Order, Responder};
 use crate::survey::Surveyor;
 use crate::{State, Trouble, Ways};
@@ -46,6 +47,9 @@ struct Shared {
     waker: Waker,
     board: Arc<Board>,
     claimants: AtomicU64,
+    /// These two have locks of their own, since an event loop mustn't wait for a survey.
+    sources_in_use: Mutex<BTreeMap<CellId, IpAddr>>,
+    listed: Mutex<BTreeSet<IpAddr>>,
 }
 
 /// Where the responder posts the states.
@@ -66,7 +70,9 @@ impl Addresses {
         let waker = Waker::new(poll.registry(), Token(0))?;
         let responder = Responder::new(poll, inbox, board.clone())?;
         let (surveyor, claimants) = (Surveyor::new()?.into(), AtomicU64::new(0));
-        let shared = Arc::new(Shared { surveyor, orders, waker, board, claimants });
+        let (sources_in_use, listed) = Default::default();
+        let shared =
+            Arc::new(Shared { surveyor, orders, waker, board, claimants, sources_in_use, listed });
         let weak = Arc::downgrade(&shared);
         thread::Builder::new().name("arp".to_owned()).spawn(|| responder.run())?;
         thread::Builder::new().name("addresses".to_owned()).spawn(move || keep_up(&weak))?;
@@ -95,6 +101,22 @@ impl Addresses {
         self.shared.set_node(Some((plant.clone(), node.to_owned())));
     }
 
+    /// Notes the source address that a cell's chain has. If the plant file replaces it, and gives it
+    /// no other use, it stays among this node's until the next call.
+    pub fn set_source_in_use(&self, cell: CellId, address: Option<IpAddr>) {
+        let mut sources = self.shared.sources_in_use.lock();
+        match address {
+            Some(address) => sources.insert(cell, address),
+            None => sources.remove(&cell),
+        };
+    }
+
+    /// That address, if the plant file no longer has it.
+    pub fn former_source(&self, cell: CellId) -> Option<IpAddr> {
+        let address = self.shared.sources_in_use.lock().get(&cell).copied();
+        address.filter(|it| !self.shared.listed.lock().contains(it))
+    }
+
     /// Has these floating addresses answer no ping, as their controllers wouldn't. This blocks.
     pub fn set_silent(&self, addresses: BTreeSet<IpAddr>) {
         let mut surveyor = self.shared.surveyor.lock();
@@ -121,11 +143,8 @@ impl Addresses {
     /// Holds no address of these cells, whatever is claimed, and takes up those of all others again.
     /// The kernel's settings stay, so a station that still comes here is refused at once.
     pub fn release<'a>(&self, cells: impl Iterator<Item = &'a Cell>) {
-        let addresses = cells.flat_map(|cell| {
-            cell.controllers.iter().filter_map(|it| it.floating_address).chain(cell.source_address)
-        });
-        self.shared
-            .order(Order::Release(addresses.map(|address| address.to_canonical()).collect()));
+        let addresses = |cell| addresses_of(cell).chain(self.former_source(CellId::of(&cell.name)));
+        self.shared.order(Order::Release(cells.flat_map(addresses).collect()));
     }
 
     /// How this node's own sockets may reach its addresses, now and from now on.
@@ -183,9 +202,21 @@ pub fn check(plant: &Plant, node: &str) -> io::Result<Vec<(IpAddr, State)>> {
 impl Shared {
     fn set_node(&self, node: Option<(Plant, String)>) {
         let mut surveyor = self.surveyor.lock();
+        *self.listed.lock() = node.iter().flat_map(|(plant, _)| listed_addresses(plant)).collect();
+        self.pass_on_sources(&mut surveyor);
         surveyor.set_node(node);
         self.board.ways.set_planned(surveyor.plan.addresses.iter().map(|&(address, _)| address));
         self.order(Order::Sites(surveyor.survey()));
+    }
+
+    /// Says whether any has changed.
+    fn pass_on_sources(&self, surveyor: &mut Surveyor) -> bool {
+        let sources = self.sources_in_use.lock();
+        let is_news = *sources != surveyor.sources_in_use;
+        if is_news {
+            surveyor.sources_in_use = sources.clone();
+        }
+        is_news
     }
 
     fn order(&self, order: Order) {
@@ -255,7 +286,8 @@ fn keep_up(shared: &Weak<Shared>) {
         let mut surveyor = shared.surveyor.lock();
         let is_due = surveyed_at.elapsed() >= SURVEY_GAP;
         let has_new_name = std::mem::replace(&mut names, qgate_names::changes()) != names;
-        let has_new_plan = (is_due || has_new_name) && surveyor.follow_names();
+        let has_new_source = shared.pass_on_sources(&mut surveyor);
+        let has_new_plan = (is_due || has_new_name || has_new_source) && surveyor.follow_names();
         let is_in_use = surveyor.has_addresses() || surveyor.has_controllers();
         let has_news =
             is_in_use && (surveyor.set_joined(shared.board.joined()) || surveyor.is_outdated());

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 
+use qgate_cell::CellId;
 use qgate_config::Plant;
 use qgate_netlink::address::{AddressAttribute, AddressMessage};
 use qgate_netlink::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
@@ -52,6 +53,8 @@ pub(crate) struct Surveyor {
     kernel: Kernel,
     /// The plant file and this node's name, from which the plan follows.
     node: Option<(Plant, String)>,
+    /// The source address that each cell's chain has, which may no longer be in the plant file.
+    pub(crate) sources_in_use: BTreeMap<CellId, IpAddr>,
     pub(crate) plan: Plan,
     /// What this process has put in the kernel.
     settings: BTreeSet<Setting>,
@@ -84,6 +87,7 @@ impl Surveyor {
             kernel: Kernel::open()?,
             rules,
             node: None,
+            sources_in_use: BTreeMap::new(),
             plan,
             settings,
             interfaces,
@@ -108,7 +112,8 @@ impl Surveyor {
 
     /// Works the plan out again, and says whether it has changed.
     pub(crate) fn follow_names(&mut self) -> bool {
-        let plan = self.node.as_ref().map(|(plant, node)| Plan::of(plant, node));
+        let plan =
+            self.node.as_ref().map(|(plant, node)| Plan::of(plant, node, &self.sources_in_use));
         std::mem::replace(&mut self.plan, plan.unwrap_or_default()) != self.plan
     }
 

@@ -14,6 +14,7 @@ use crate::stations::Stations;
 pub(crate) struct CellAddresses {
     pub(crate) holder: Addresses,
     watch: Watch,
+    configs: BTreeMap<CellId, AddressConfig>,
     /// Each address's cell, and what that was last told.
     told: BTreeMap<IpAddr, (CellId, Standing)>,
 }
@@ -23,6 +24,7 @@ impl CellAddresses {
         Self {
             watch: holder.watch(wake),
             holder: holder.for_another_claimant(),
+            configs: BTreeMap::new(),
             told: BTreeMap::new(),
         }
     }
@@ -34,19 +36,40 @@ impl CellAddresses {
         now: Now,
         cells: impl Iterator<Item = &'a Cell>,
     ) {
-        let former = std::mem::take(&mut self.told);
-        for cell in cells {
-            let (id, config) = (CellId::of(&cell.name), config_of(cell));
+        self.configs = cells.map(|cell| (CellId::of(&cell.name), config_of(cell))).collect();
+        self.configure(engine, now);
+    }
+
+    /// Notes the source address that a cell's chain now has.
+    pub(crate) fn follow_chain(
+        &mut self,
+        engine: &mut Engine,
+        now: Now,
+        cell: CellId,
+        address: Option<IpAddr>,
+    ) {
+        self.holder.set_source_in_use(cell, address);
+        let is_outdated = |it: &AddressConfig| it.former_source != former(&self.holder, cell, it);
+        if self.configs.get(&cell).is_some_and(is_outdated) {
+            self.configure(engine, now);
+        }
+    }
+
+    fn configure(&mut self, engine: &mut Engine, now: Now) {
+        let earlier = std::mem::take(&mut self.told);
+        for (&id, config) in &mut self.configs {
+            config.former_source = former(&self.holder, id, config);
             let floating = config.floating.iter().map(|(address, _)| *address);
-            let addresses = Vec::from_iter(floating.chain(config.source));
-            engine.set_addresses(now, id, config);
+            let addresses =
+                Vec::from_iter(floating.chain(config.source).chain(config.former_source));
+            engine.set_addresses(now, id, config.clone());
             for address in addresses {
                 let standing = self.watch.state(address).standing;
                 engine.handle_standing(now, id, address, standing);
                 self.told.insert(address, (id, standing));
             }
         }
-        for (address, (cell, _)) in former {
+        for (address, (cell, _)) in earlier {
             if self.told.get(&address).is_none_or(|(new, _)| *new != cell) {
                 self.holder.claim(address, Claim::None, Vec::new());
             }
@@ -93,6 +116,11 @@ impl CellAddresses {
     }
 }
 
+/// The address that a cell's new one replaces, until its chain has given that up.
+fn former(holder: &Addresses, cell: CellId, config: &AddressConfig) -> Option<IpAddr> {
+    config.source.and(holder.former_source(cell))
+}
+
 fn config_of(cell: &Cell) -> AddressConfig {
     let floating = cell.controllers.iter().filter_map(|controller| {
         Some((controller.floating_address?.to_canonical(), controller.name.clone()))
@@ -100,5 +128,5 @@ fn config_of(cell: &Cell) -> AddressConfig {
     let source = cell.source_address.map(|address| address.to_canonical());
     let exempt = cell.controllers.iter().filter(|it| !it.use_source_address);
     let exempt = exempt.map(|controller| controller.name.clone()).collect();
-    AddressConfig { source, exempt, floating: floating.collect() }
+    AddressConfig { source, former_source: None, exempt, floating: floating.collect() }
 }

@@ -19,8 +19,8 @@ impl<J: Journal> Engine<J> {
 
     /// Reports a change in how one of a cell's addresses stands on this node.
     pub fn handle_standing(&mut self, now: Now, cell: CellId, address: IpAddr, standing: Standing) {
-        self.control(now, cell, |replica, _| {
-            replica.gate.addresses.handle_standing(address, standing)
+        self.control(now, cell, |replica, host| {
+            replica.gate.addresses.handle_standing(host, address, standing)
         });
     }
 

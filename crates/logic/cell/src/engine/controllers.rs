@@ -125,6 +125,9 @@ impl<J: Journal> Engine<J> {
     ) {
         self.control(now, cell.id, |Replica { consensus, gate, .. }, host| {
             gate.egress.handle_handshake(host, consensus, slot, began_at, proof);
+            if proof == Supersedes::AllConnections {
+                gate.addresses.handle_handshake(&gate.egress.controllers, slot);
+            }
         });
     }
 

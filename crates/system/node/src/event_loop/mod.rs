@@ -283,6 +283,9 @@ impl EventLoop {
                 Event::Claim { address, claim, stations } => {
                     self.addresses.claim(address, claim, stations);
                 }
+                Event::Source { cell, address } => {
+                    self.addresses.follow_chain(&mut self.engine, clock::now(), cell, address);
+                }
                 Event::Serve { controller, epoch } => {
                     if self.engine.is_handing_over(controller) {
                         for connection in self.stations.park(controller) {

@@ -20,6 +20,7 @@ impl Process {
             Event::Claim { address, claim, stations } => {
                 env.claim(self.caller.process, address, claim, stations);
             }
+            Event::Source { .. } => {}
             Event::Serve { controller, epoch } => {
                 let controller = self.lines.iter().position(|line| line.id == controller);
                 let controller = controller.expect("it was configured");

@@ -3,6 +3,7 @@
 //! The chain is the authority for both kinds. The leader decides, and appends a
 //! [`Record::Address`]. Every node then makes its claims from the committed records.
 
+mod change;
 mod exemptions;
 mod floating;
 mod source;
@@ -46,7 +47,7 @@ impl Addresses {
         controllers: &Controllers,
         config: AddressConfig,
     ) {
-        self.source.configure(config.source);
+        self.source.configure(host, &config);
         let exempt = config.exempt.iter().filter_map(|name| controllers.slot_of(name));
         self.source.exemptions.wanted = exempt.collect();
         let mut former = std::mem::take(&mut self.floating);
@@ -64,9 +65,14 @@ impl Addresses {
         self.floating.iter_mut().for_each(|it| it.note_holder(host, None));
     }
 
-    pub(crate) fn handle_standing(&mut self, address: IpAddr, standing: Standing) {
-        self.source.handle_standing(address, standing);
+    pub(crate) fn handle_standing(&mut self, host: &mut Host, address: IpAddr, standing: Standing) {
+        self.source.handle_standing(host, address, standing);
         self.floating_mut(address).into_iter().for_each(|it| it.standing = standing);
+    }
+
+    /// Notes that a controller has taken a connection from the source address.
+    pub(crate) fn handle_handshake(&mut self, controllers: &Controllers, slot: usize) {
+        self.source.handle_handshake(controllers, slot);
     }
 
     /// Notes that a controller's line has connected, or has failed to.
@@ -128,6 +134,7 @@ impl Addresses {
         ingress: &mut Ingress,
         controllers: &Controllers,
     ) {
+        let is_told = self.source.follow_chain(host, (self.cell.id, consensus), controllers);
         let decides = consensus.is_open_in(consensus.term());
         if decides {
             let mut due = Vec::new();
@@ -136,7 +143,7 @@ impl Addresses {
                 let sibling = earlier.last().and_then(Floating::holder);
                 due.extend(rest[0].decide(host, consensus, controllers, sibling));
             }
-            due.extend(self.source.decide(consensus));
+            due.extend(self.source.decide(consensus).filter(|_| is_told));
             for Assignment { address, holder } in due {
                 let (origin, time) = (host.origin(ingress.relay.take_sequence()), host.now.wall);
                 let record = Record::Address { origin, time, address, holder: &holder };

@@ -8,16 +8,18 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Hash, Holder, Summary};
-use qgate_consensus::{Consensus, Instant, PEERS, RIVAL_PATIENCE};
+use qgate_consensus::{CellId, Consensus, Instant, PATIENCE, PEERS, RIVAL_PATIENCE};
 
+use super::change::{Change, Stage};
 use super::exemptions::{self, Exemptions};
 use super::{Assignment, claim};
 use crate::address::{
-    AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
+    AddressConfig, AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
 };
 use crate::gate::Controllers;
 use crate::gate::route::{Route, has_lost_both_peers};
 use crate::host::Host;
+use crate::request::Event;
 
 /// No node can have such a name.
 const LEADER: &str = "(leader)";
@@ -25,7 +27,14 @@ const NOBODY: &str = "(nobody)";
 
 #[derive(Default)]
 pub(in crate::gate) struct Source {
+    /// The plant file's address, and the one that it replaces, each with its standing.
+    wanted: Option<(IpAddr, Standing)>,
+    former: Option<(IpAddr, Standing)>,
+    /// The one of those that this node goes by.
     address: Option<IpAddr>,
+    /// The chain's, as the node was last told.
+    in_chain: Option<IpAddr>,
+    change: Change,
     pub(super) exemptions: Exemptions,
     standing: Standing,
     claim: Claim,
@@ -35,7 +44,7 @@ pub(in crate::gate) struct Source {
     /// The same for its latest lead, even if that is over.
     led_from: Instant,
     /// What the lines were last told to go by.
-    told: (Option<u64>, Standing, Claim, bool),
+    told: (Option<u64>, Standing, Claim, bool, bool),
     /// Since when this leader has heard another node claim the address with a later epoch.
     outranked_since: Option<Instant>,
 }
@@ -50,16 +59,78 @@ impl Source {
         }
     }
 
-    pub(super) fn configure(&mut self, address: Option<IpAddr>) {
-        if address != self.address {
-            *self = Self { address, ..Self::default() };
-        }
+    pub(super) fn configure(&mut self, host: &mut Host, config: &AddressConfig) {
+        let known = [self.wanted, self.former];
+        [self.wanted, self.former] = [config.source, config.former_source].map(|address| {
+            let known = known.into_iter().flatten().find(|it| Some(it.0) == address);
+            known.or(Some((address?, Standing::default())))
+        });
+        self.choose_address(host);
     }
 
-    pub(super) fn handle_standing(&mut self, address: IpAddr, standing: Standing) {
-        if self.address == Some(address) {
-            self.standing = standing;
+    pub(super) fn handle_standing(&mut self, host: &mut Host, address: IpAddr, standing: Standing) {
+        let both = [&mut self.wanted, &mut self.former].into_iter().flatten();
+        both.filter(|it| it.0 == address).for_each(|it| it.1 = standing);
+        self.choose_address(host);
+    }
+
+    /// Goes by the former address for as long as there is one that this node could hold.
+    fn choose_address(&mut self, host: &mut Host) {
+        let former = self.former.filter(|it| it.1.readiness != Readiness::Unable);
+        let (address, standing) = former.or(self.wanted).unzip();
+        if address != self.address {
+            // The node itself withdraws the claim to one that is no longer listed.
+            let mut listed = [self.wanted, self.former].into_iter().flatten();
+            if let Some((old, _)) = listed.find(|it| Some(it.0) == self.address) {
+                claim(host, old, Claim::None, Vec::new());
+            }
+            let Self { wanted, former, in_chain, .. } = *self;
+            let exemptions = std::mem::take(&mut self.exemptions);
+            *self = Self { wanted, former, address, in_chain, exemptions, ..Self::default() };
         }
+        self.standing = standing.unwrap_or_default();
+    }
+
+    /// Notes that a controller has taken a connection from the address.
+    pub(super) fn handle_handshake(&mut self, controllers: &Controllers, slot: usize) {
+        self.change.handle_handshake(controllers, slot);
+    }
+
+    /// Follows a change of address, and tells the node which one the chain has. Says whether it knew.
+    pub(super) fn follow_chain(
+        &mut self,
+        host: &mut Host,
+        (cell, consensus): (CellId, &Consensus),
+        controllers: &Controllers,
+    ) -> bool {
+        let tip = consensus.tip();
+        let address = in_use(consensus.log().applied()).or(tip.and_then(in_use));
+        let address = address.map(|holder| holder.address);
+        let is_told = std::mem::replace(&mut self.in_chain, address) == address;
+        if !is_told {
+            host.events.push_back(Event::Source { cell, address });
+        }
+        if !is_told && tip.is_some() && address != self.address {
+            host.advance_soon();
+        }
+        match tip {
+            None => self.change.follow(),
+            Some(_) if !self.is_former() => self.change.stage = Stage::None,
+            Some(tip) if in_use(tip).is_none() => self.change.stage = Stage::Closed,
+            Some(tip) => {
+                self.change.advance(tip, controllers);
+                // The end of a write is mere traffic, and wouldn't bring the cell back here.
+                let is_closing = self.change.stops_writes();
+                let again_at =
+                    host.instant() + if is_closing { host.timing.beat() / 5 } else { PATIENCE };
+                host.advance_at(again_at);
+            }
+        }
+        is_told
+    }
+
+    fn is_former(&self) -> bool {
+        self.former.is_some_and(|it| Some(it.0) == self.address)
     }
 
     pub(super) fn is_lacking(&self) -> bool {
@@ -82,7 +153,8 @@ impl Source {
     pub(super) fn decide(&self, consensus: &Consensus) -> Option<Assignment> {
         let (address, holder) = match in_use(consensus.tip()?) {
             Some(used) if Some(used.address) != self.address => (used.address, NOBODY),
-            None if !self.is_lacking() => (self.address?, LEADER),
+            Some(used) if self.change.stage == Stage::Closed => (used.address, NOBODY),
+            None if !self.is_lacking() && !self.is_former() => (self.address?, LEADER),
             _ => return None,
         };
         Some(Assignment { address, holder: holder.to_owned() })
@@ -142,7 +214,8 @@ impl Source {
             _ => None,
         };
         let since = committed.map(|holder| holder.since);
-        let state = (since, self.standing, self.claim, self.is_being_taken());
+        let state =
+            (since, self.standing, self.claim, self.is_being_taken(), self.change.stops_writes());
         let has_exemption_changed = self.exemptions.advance(host, consensus, controllers);
         std::mem::replace(&mut self.told, state) != state || has_exemption_changed
     }
@@ -167,7 +240,7 @@ impl Source {
             return self.exemptions.write_source(exemption);
         }
         let Some(&Holder { address, .. }) = in_use(chain) else { return WriteSource::Pending };
-        if self.address != Some(address) || !self.is_held() {
+        if self.address != Some(address) || !self.is_held() || self.change.stops_writes() {
             return WriteSource::Pending;
         }
         // Every leader must choose the same port, whatever its plant file lists beside this controller.
@@ -188,6 +261,11 @@ impl Source {
                 "gets no connection to {name}, though the nodes' own addresses do, so its requests \
                  wait. Let the address through any firewall or list of allowed hosts, or set \
                  use_source_address = false for that controller"
+            )),
+            None if let Stage::AwaitsProof(slot) = self.change.stage => Some(format!(
+                "stays in use until {} takes a connection from it, which ends an unanswered write. \
+                 If it never will, reload once without a source_address",
+                controllers[slot].config.name
             )),
             None => self.is_anothers(host).then(|| {
                 "is held by a node of another plant. Give this cell a free address".to_owned()

@@ -2,7 +2,24 @@
 
 use qgate_consensus::Consensus;
 
-use super::Egress;
+use super::{Controller, Egress};
+
+impl Controller {
+    /// Whether a write to it may still be in transit.
+    pub(in crate::gate) fn is_held(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
+    /// Whether one is held, or has ended without an answer.
+    pub(in crate::gate) fn has_unanswered_write(&self) -> bool {
+        self.holds.has_trouble()
+    }
+
+    /// Whether its line has a write of this process.
+    pub(in crate::gate) fn is_sending(&self) -> bool {
+        self.permits_out > 0
+    }
+}
 
 impl Egress {
     /// Asks a controller's new line for the reads that an earlier one may not have seen answered.
