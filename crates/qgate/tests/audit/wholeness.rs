@@ -391,12 +391,17 @@ fn a_search_of_the_time_after_a_cell_was_retired_does_not_miss_it() {
         Roster::update(&plant(&site), admit).unwrap()
     };
     let text = fs::read_to_string(site.path("plant")).unwrap();
-    let text = text[text.find("[[cell]]").unwrap()..].replace("127.0.0.9", "127.0.0.8");
-    fs::write(site.path("plant"), text).unwrap();
+    let text = text.replace("127.0.0.9", "127.0.0.8");
+    let without_nodes = &text[text.find("[[cell]]").unwrap()..];
+    fs::write(site.path("plant"), without_nodes).unwrap();
     let (before, later) = (WallTime(0), WallTime(i64::MAX / 2));
     init();
+    assert!(!init());
     assert!(misses_paint(&site, later), "its nodes may still run it");
-    init();
+    for text in [&text, without_nodes] {
+        fs::write(site.path("plant"), text).unwrap();
+        init();
+    }
     assert_eq!([before, later].map(|from| misses_paint(&site, from)), [true, false]);
     assert!(!init());
 }

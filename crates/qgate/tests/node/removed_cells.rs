@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use qgate_admin::{CellSnapshot, Client};
 use qgate_cell::Phase;
 use qgate_config::Cell;
+use qgate_config::keys::Roster;
 
 use crate::births::marks;
 use crate::one_chain::{add_node, assert_refused, assert_succeeds, change, qgate};
@@ -273,6 +274,31 @@ fn a_node_with_an_old_bundle_writes_to_no_device_that_both_its_peers_have_given_
         assert_eq!(rig.devices[1].values(), [0; 0]);
         rig.station(0, 0).set(1);
     }
+}
+
+#[test]
+fn a_cell_that_leaves_with_its_nodes_is_never_taken_for_retired() {
+    let mut rig = Rig::prepare_for("--cells 2 --controllers 1");
+    rig.plant.cells[1].nodes = [0, 1, 2].map(|place| add_node(&mut rig.plant, place));
+    fs::remove_dir_all(&rig.plant.keys).unwrap();
+    let (nodes, name) = (rig.plant.nodes.clone(), rig.plant.cells[1].name.clone());
+    let is_retired_by = |rig: &Rig| {
+        rig.save();
+        assert_succeeds(qgate("init", &rig.plant_file()));
+        let bundles = rig.plant_file().with_file_name("bundles");
+        assert_succeeds(qgate("bundle", &rig.plant_file()).arg("--to").arg(bundles));
+        Roster::load(&rig.plant.keys).unwrap().unwrap().retired_at(&name).is_some()
+    };
+    assert!(!is_retired_by(&rig));
+    rig.plant.cells.pop();
+    rig.plant.nodes.truncate(3);
+    assert!(!is_retired_by(&rig) && !is_retired_by(&rig));
+
+    // Now its nodes get a file without it.
+    rig.plant.nodes = nodes;
+    assert!(!is_retired_by(&rig));
+    rig.plant.nodes.truncate(3);
+    assert!(is_retired_by(&rig) && is_retired_by(&rig));
 }
 
 #[test]

@@ -40,6 +40,9 @@ pub struct Roster {
     /// When the plant file no longer had two nodes of a removed cell, in seconds of Unix time.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     retired: BTreeMap<String, u64>,
+    /// The cells that left the plant file together with their nodes, which may still run them.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    abandoned: BTreeSet<String>,
     /// Every address that each node's peer port has had.
     nodes: BTreeMap<String, Vec<Address>>,
     /// Every cell that the plant has had, since a removed cell's chain stays on its disks.
@@ -285,14 +288,17 @@ impl Roster {
 
     fn note_retired(&mut self, plant: &Plant) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 1;
-        let is_retired = |cell: &Cell| {
-            // Nodes that leave in the same edit as their cell are never told to stop it.
-            self.devices.iter().all(|device| device.cell != cell.name || device.removed)
-                && cell.nodes.iter().filter_map(|node| plant.node(node)).count() < 2
+        let has_left = |cell: &Cell| cell.nodes.iter().filter_map(|it| plant.node(it)).count() < 2;
+        // Nodes that leave in the same edit as their cell are never told to stop it.
+        let is_untold = |cell: &Cell| {
+            self.abandoned.contains(&cell.name)
+                || self.devices.iter().any(|device| device.cell == cell.name && !device.removed)
         };
-        let retired = self.removed_cells(plant).into_iter().filter(is_retired);
+        let (abandoned, retired): (Vec<_>, Vec<_>) =
+            self.removed_cells(plant).into_iter().filter(has_left).partition(is_untold);
+        self.abandoned = abandoned.into_iter().map(|cell| cell.name).collect();
         let dated = |cell: Cell| (cell.name.clone(), self.retired_at(&cell.name).unwrap_or(now));
-        self.retired = retired.map(dated).collect();
+        self.retired = retired.into_iter().map(dated).collect();
     }
 
     /// The part of [`admit`](Self::admit) that puts cells on their nodes.
@@ -383,6 +389,7 @@ impl Roster {
         if shared.revision > self.revision {
             (self.revision, self.nodes, self.devices) =
                 (shared.revision, shared.nodes, shared.devices);
+            (self.retired, self.abandoned) = (shared.retired, shared.abandoned);
         }
         self
     }
