@@ -16,6 +16,9 @@
 //! If both peers are full members, one of them has every committed record. The node's own log then
 //! counts for nothing until its hashes have been compared with theirs, since it may be a chain that
 //! the cell has abandoned.
+//!
+//! A copy can take long, and a new round needs both peers. So while the peer with the best log is
+//! away, the node copies up to the same end from the other, if that one's log was a part of it.
 
 use qgate_chain::Topic;
 
@@ -42,8 +45,19 @@ pub(super) enum Recovery {
         target: LogEnd,
         /// Both peers answered as full members.
         is_authority: bool,
+        spare: Spare,
     },
     Flushing,
+}
+
+/// Whether the peer with the lesser log can stand in for the source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Spare {
+    None,
+    /// It can, for as long as it stays in this term and session.
+    Ready(u64),
+    /// It has become the source.
+    InUse,
 }
 
 impl Recovery {
@@ -53,6 +67,14 @@ impl Recovery {
             Self::Copying { source, source_term, .. } => Some((source, source_term)),
             _ => None,
         }
+    }
+
+    /// The same copy from the other peer, if that is allowed.
+    fn with_spare(mut self) -> Option<Self> {
+        let Self::Copying { source, source_term, spare, .. } = &mut self else { return None };
+        let Spare::Ready(term) = *spare else { return None };
+        (*source, *source_term, *spare) = (third(*source), term, Spare::InUse);
+        Some(self)
     }
 
     pub(super) fn role(self) -> Role {
@@ -95,10 +117,15 @@ impl Consensus {
 
     /// Starts the second round again if what a peer said in it may no longer hold.
     pub(super) fn recheck_recovery(&mut self, peer: PeerIndex) {
-        if let State::Recovering(step) = &mut self.state
-            && step.source().map_or(matches!(step, Recovery::Asking { .. }), |(of, _)| of == peer)
-        {
-            *step = Recovery::Joining;
+        let State::Recovering(step) = &mut self.state else { return };
+        match step {
+            Recovery::Copying { source, spare, .. } if *source != peer => {
+                *spare = if *spare == Spare::InUse { Spare::InUse } else { Spare::None };
+            }
+            Recovery::Asking { .. } | Recovery::Copying { .. } => {
+                *step = step.with_spare().unwrap_or(Recovery::Joining);
+            }
+            Recovery::Joining | Recovery::Flushing => {}
         }
     }
 
@@ -196,7 +223,15 @@ impl Consensus {
                 });
                 Some(Recovery::Flushing)
             }
-            Recovery::Copying { source, source_term, .. } => {
+            Recovery::Copying { source, source_term, spare, .. } => {
+                let is_present = |peer| has_joined(peer) && self.is_alive(host, peer);
+                if is_present(third(source)) {
+                    if spare == Spare::InUse {
+                        return Some(Recovery::Joining);
+                    } else if let Some(next) = step.with_spare().filter(|_| !is_present(source)) {
+                        return Some(next);
+                    }
+                }
                 let is_same = |status: &Status| status.term == source_term;
                 let goes_on = has_joined(source) && self.known(source).is_some_and(is_same);
                 (!goes_on).then_some(Recovery::Joining)
@@ -229,9 +264,12 @@ impl Consensus {
             full_members += usize::from(report.is_active);
         }
         let term = answers.iter().map(|&(_, term, _)| term).max()?;
-        let (target, source_term, source) = answers.into_iter().max()?;
+        let (target, source_term, source) = *answers.iter().max()?;
         let is_authority = full_members == PEERS.len();
-        Some(Recovery::Copying { source, source_term, term, target, is_authority })
+        // A log that ends in an earlier term could displace records that this node has promised.
+        let spare = answers.iter().find(|it| it.2 != source && it.0.term == target.term);
+        let spare = spare.filter(|_| is_authority).map_or(Spare::None, |it| Spare::Ready(it.1));
+        Some(Recovery::Copying { source, source_term, term, target, is_authority, spare })
     }
 
     /// Whether a peer's hashes have shown that this log is the cell's, as far as `target`.

@@ -1,5 +1,7 @@
 //! A cell that moves to other nodes.
 
+use std::time::Duration;
+
 use qgate_cell::Phase;
 use qgate_chain::Record;
 use qgate_sim::{Fault, History, Moment, NODES, Settings, World, ms, us};
@@ -97,6 +99,45 @@ fn no_sound_node_is_replaced_while_a_disk_that_stays_has_hung() {
         assert_eq!((committed.len, moves(world.history())), (committed.committed, 0));
         assert_eq!(moves(&passes(world)), 1);
     });
+}
+
+/// Has `victim` fail for good, that long after the node that replaces C has started, unless that one
+/// has caught up by then. Says whether the cell then takes writes again.
+fn outlasts_a_failure_in_a_move(seed: u64, delay: Duration, victim: usize) -> Option<bool> {
+    let mut world = plant(Settings::default(), seed);
+    world.set_loaded(true);
+    world.run_for(ms(3_000));
+    world.set_loaded(false);
+    world.begin_move(C);
+    let is_joining =
+        |world: &World| world.status(C, 0).is_some_and(|it| it.phase == Phase::Recovering);
+    assert!(world.run_until(ms(3_000), is_joining));
+    world.run_for(delay);
+    if !is_joining(&world) {
+        return None;
+    }
+    let fail = if seed.is_multiple_of(2) { Fault::Kill } else { Fault::PowerCut };
+    world.inject(fail(victim, Moment::Now), FOR_GOOD);
+    world.run_for(ms(3_000));
+    let goes_on = forwards(&mut world, C);
+    passes(world);
+    Some(goes_on)
+}
+
+#[test]
+fn new_node_finishes_its_copy_from_whichever_node_is_left() {
+    for victim in [A, B] {
+        let runs = (0..6).filter_map(|seed| outlasts_a_failure_in_a_move(seed, ms(15), victim));
+        let runs = Vec::from_iter(runs);
+        assert!(runs.len() > 1 && !runs.contains(&false), "{runs:?}");
+    }
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "writes have stopped")]
+fn cell_outlasts_a_failure_before_its_new_node_has_heard_both_others() {
+    assert!(outlasts_a_failure_in_a_move(0, ms(0), A).unwrap(), "writes have stopped");
 }
 
 /// Moves the cell off A and C, which then come back from copies that are older than that, just as
