@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::{env, fs};
 
-use qgate_chain::{Outcome, Write};
+use qgate_chain::{Answer, Outcome, Write};
 use qgate_history::{Folder, SEGMENT_RECORDS};
 use serde_json::{Value, json};
 
@@ -128,4 +128,34 @@ fn a_broadcast_ends_an_old_value_though_another_unit_was_set_since() {
     }
     let site = Site::honest(&["a"], &bodies);
     assert_eq!(changes(&site, &format!("a {RECENT}")), json!([[12 * 4096, [null]]]));
+}
+
+#[test]
+fn an_old_value_ends_with_an_odd_answer_a_logged_read_or_a_command_of_unknown_effect() {
+    let answered =
+        |pdu: &'static [u8]| Outcome::Forwarded { waited_us: 5, answer: Answer::Pdu(pdu) };
+    let (set, vendors): (&[u8], &[u8]) = (&[6, 0, 40, 0, 200], &[65, 1]);
+    let cases: [(&str, u8, &[u8], _, _); 7] = [
+        ("oven", 1, set, answered(&[6, 0, 40, 0, 100]), true),
+        ("oven", 1, &[16, 0, 39, 0, 2, 4, 0, 1, 0, 200], answered(&[16, 0, 39, 0, 1]), true),
+        ("oven", 1, &[3, 0, 40, 0, 1], answered(&[3, 2, 0, 200]), true),
+        ("oven", 1, vendors, answered(vendors), true),
+        ("oven", 1, vendors, DROPPED, false),
+        ("oven", 2, vendors, answered(vendors), false),
+        ("belt", 1, vendors, answered(vendors), false),
+    ];
+    for (controller, unit, pdu, end, is_shown) in cases {
+        // With a gap, the search reads the earlier writes backwards.
+        for gap in [0, 4 * 4096] {
+            let mut bodies = traffic(0);
+            settle(&mut bodies, command("oven", 0, set), CONFIRMED);
+            settle(&mut bodies, Write { unit, ..command(controller, SECOND, pdu) }, end);
+            let len = bodies.len() + gap;
+            pad(&mut bodies, len);
+            let last = settle(&mut bodies, command("oven", 9 * SECOND, set), CONFIRMED);
+            let site = Site::honest(&["a"], &bodies);
+            let shown = if is_shown { json!([[last, [null]]]) } else { json!([]) };
+            assert_eq!(changes(&site, &format!("a {RECENT}")), shown, "{pdu:?} and a gap of {gap}");
+        }
+    }
 }

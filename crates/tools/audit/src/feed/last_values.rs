@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use qgate_modbus::Span;
 
 use crate::search::{Entry, Filter, Values, ends_old_values, is_repeat, span_of};
 
@@ -25,7 +26,11 @@ impl LastValues {
             (*values, *addresses) = Default::default();
         }
         let Some(write) = entry.write() else { return false };
-        let Some(span) = span_of(&write) else { return false };
+        let Some(span) = span_of(&write) else {
+            *addresses += Span::read_by(write.pdu).map_or(0, |span| span.count() as usize);
+            values.add_later(&write, &entry.resolution);
+            return false;
+        };
         let old = (span.start..=span.last).map(|address| values.get(&write, span.table, address));
         let old = Vec::from_iter(old);
         values.add_later(&write, &entry.resolution);

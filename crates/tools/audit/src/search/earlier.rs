@@ -120,10 +120,7 @@ impl Earlier {
         run: u64,
     ) -> Result<Option<Resolved>, Error> {
         let is_needed = |record: &Record<'_>| match record {
-            Record::Write(write) => {
-                filter.needs_values_of(write)
-                    && span_of(write).is_some_and(|span| !self.values.outdates(write, span))
-            }
+            Record::Write(write) => filter.needs_values_of(write) && !self.values.outdates(write),
             _ => ends_old_values(record),
         };
         if !resolver.chain.may_have(run, is_needed)? {

@@ -22,6 +22,9 @@ const UNIT_BYTES: usize = size_of::<Unit>() + 160;
 #[derive(Default)]
 pub(crate) struct Values {
     controllers: HashMap<String, HashMap<(Table, u16), Group>>,
+    /// By controller, the unit ids that have had a command of unknown effect. It counts as having
+    /// set every address to an unknown value.
+    unsettled: HashMap<String, Vec<u8>>,
     room: Room,
     /// Set once it has had no room for some address, after which nothing that it says can be used.
     has_overflowed: bool,
@@ -54,6 +57,18 @@ impl Values {
 
     /// The value of an address, unless none was set.
     pub(crate) fn get(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
+        self.get_named(write, table, address).or_else(|| self.is_unsettled(write).then_some(None))
+    }
+
+    fn is_unsettled(&self, write: &Write<'_>) -> bool {
+        self.unsettled_beside(write).iter().any(|&unit| may_be_one_unit(unit, write.unit))
+    }
+
+    fn unsettled_beside(&self, write: &Write<'_>) -> &[u8] {
+        self.unsettled.get(write.controller).map_or(&[], Vec::as_slice)
+    }
+
+    fn get_named(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
         let group = self.controllers.get(write.controller)?.get(&(table, address / GROUP_LEN))?;
         let place = usize::from(address % GROUP_LEN);
         let unit = group.unit(write.unit).filter(|unit| unit.is_certain >> place & 1 == 1);
@@ -62,15 +77,17 @@ impl Values {
 
     /// Whether every address in `span` was set.
     pub(crate) fn covers(&self, write: &Write<'_>, span: Span) -> bool {
-        self.has_all(write, span, |group| group.set_for(write.unit))
+        self.is_unsettled(write) || self.has_all(write, span, |group| group.set_for(write.unit))
     }
 
-    /// Whether an earlier `write` to `span` would tell nothing more, of any unit that it may reach.
-    pub(super) fn outdates(&self, write: &Write<'_>, span: Span) -> bool {
-        self.has_all(write, span, |group| match is_wildcard(write.unit) {
+    /// Whether an earlier `write` would tell nothing more, of any unit that it may reach.
+    pub(super) fn outdates(&self, write: &Write<'_>) -> bool {
+        let mask = |group: &Group| match is_wildcard(write.unit) {
             true => group.set_by_wildcard,
             false => group.set_for(write.unit),
-        })
+        };
+        self.unsettled_beside(write).iter().any(|&unit| unit == write.unit || is_wildcard(unit))
+            || Span::changed_by(write.pdu).is_some_and(|span| self.has_all(write, span, mask))
     }
 
     fn has_all(&self, write: &Write<'_>, span: Span, mask: impl Fn(&Group) -> u64) -> bool {
@@ -87,8 +104,22 @@ impl Values {
         if resolution.outcome.is_none() && self.holds_already(write) {
             return;
         }
-        if let Some((span, value_at)) = effect(write, resolution) {
-            self.update(write, span, true, value_at);
+        if had_no_effect(write, resolution) {
+            return;
+        }
+        if let Some(span) = Span::changed_by(write.pdu) {
+            return self.update(write, span, true, left_by(write, resolution));
+        }
+        self.unsettle(write);
+        let groups = self.controllers.get_mut(write.controller).into_iter().flatten();
+        let units = groups.flat_map(|(_, group)| &mut group.units);
+        let reached = units.filter(|(id, _)| may_be_one_unit(*id, write.unit));
+        reached.for_each(|(_, unit)| unit.is_certain = 0);
+    }
+
+    fn unsettle(&mut self, write: &Write<'_>) {
+        if !self.unsettled_beside(write).contains(&write.unit) {
+            self.unsettled.entry(write.controller.to_owned()).or_default().push(write.unit);
         }
     }
 
@@ -106,8 +137,11 @@ impl Values {
 
     /// Takes in a write that came before all so far.
     pub(super) fn add_earlier(&mut self, write: &Write<'_>, resolution: &Resolution) {
-        if let Some((span, value_at)) = effect(write, resolution) {
-            self.fill(write, span, value_at);
+        match Span::changed_by(write.pdu) {
+            _ if had_no_effect(write, resolution) => {}
+            Some(span) if self.is_unsettled(write) => self.fill(write, span, |_| None),
+            Some(span) => self.fill(write, span, left_by(write, resolution)),
+            None => self.unsettle(write),
         }
     }
 
@@ -215,11 +249,7 @@ fn parts(span: Span) -> impl Iterator<Item = (u16, Span)> {
     })
 }
 
-/// The addresses that a write may have changed, and what it left there.
-fn effect<'a>(
-    write: &Write<'a>,
-    resolution: &Resolution,
-) -> Option<(Span, impl Fn(u16) -> Value + use<'a>)> {
+fn had_no_effect(write: &Write<'_>, resolution: &Resolution) -> bool {
     // After any other exception, the write may have been carried out in whole or in part.
     const REJECTIONS: [Exception; 5] = [
         Exception::ILLEGAL_FUNCTION,
@@ -228,10 +258,19 @@ fn effect<'a>(
         Exception::BUSY,
         Exception::GATEWAY_NO_PATH,
     ];
-    let exception = resolution.exception(write.pdu);
-    let had_no_effect = matches!(resolution.outcome, Some(Outcome::Dropped(_)))
-        || exception.is_some_and(|it| REJECTIONS.contains(&it));
-    let is_certain = resolution.answer(write.pdu).is_some() && exception.is_none();
-    let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| !had_no_effect)?;
-    Some((effect.span, move |address| effect.value_at(address).filter(|_| is_certain)))
+    matches!(resolution.outcome, Some(Outcome::Dropped(_)))
+        || resolution.exception(write.pdu).is_some_and(|it| REJECTIONS.contains(&it))
+}
+
+/// What a write left at each address. Only the answer that the specification gives proves that:
+/// a device that clamps a value, or takes fewer than it was sent, may say so in its answer.
+fn left_by<'a>(write: &Write<'a>, resolution: &Resolution) -> impl Fn(u16) -> Value + use<'a> {
+    let is_usual = |answer: &[u8]| match write.pdu {
+        [5 | 6, ..] => answer == write.pdu,
+        [15 | 16, ..] => Some(answer) == write.pdu.get(..5),
+        _ => answer.first() == write.pdu.first(),
+    };
+    let is_certain = resolution.answer(write.pdu).is_some_and(is_usual);
+    let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| is_certain);
+    move |address| effect?.value_at(address)
 }

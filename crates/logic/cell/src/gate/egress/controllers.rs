@@ -373,20 +373,19 @@ impl Controllers {
                 move |(write, unit, transit)| UnansweredWrite { device, write, unit, transit };
             holds.to_tell(now).map(tell)
         });
-        // A peer that has restarted knows of these only that they are open.
-        let is_sealed = |write: &WriteRef| write.index < log.sealed_len();
-        let open = log.applied().open().take_while(is_sealed).filter_map(|write| {
-            let (_, record) = log.write_at(write.index)?;
-            let slot = self.slot_of_logged(write.index, record.controller)?;
-            let device = self.slots[slot].config.id;
-            Some(UnansweredWrite {
-                device,
-                write,
-                unit: record.unit,
-                transit: Transit::Unsuspected,
-            })
-        });
-        known.chain(open)
+        // A peer that has restarted knows of these only that they are open. It keeps just the newest
+        // for each controller, and a backlog may have thousands.
+        let mut newest = vec![None; self.slots.len()];
+        for write in log.applied().open().take_while(|write| write.index < log.sealed_len()) {
+            if let Some((_, record)) = log.write_at(write.index)
+                && let Some(slot) = self.slot_of_logged(write.index, record.controller)
+            {
+                let (device, unit) = (self.slots[slot].config.id, record.unit);
+                let transit = Transit::Unsuspected;
+                newest[slot] = Some(UnansweredWrite { device, write, unit, transit });
+            }
+        }
+        known.chain(newest.into_iter().flatten())
     }
 }
 
