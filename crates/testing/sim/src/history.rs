@@ -204,9 +204,10 @@ impl History {
         faults.filter(move |(_, during)| during.start <= span.end && span.start <= during.end)
     }
 
-    /// Whether any fault was in force in a span, or a move was under way.
+    /// Whether any fault was in force in a span, or an operator was moving a cell or accepting a loss.
     pub fn is_disturbed(&self, span: Range<Time>) -> bool {
-        self.moves.iter().any(|it| it.start <= span.end && span.start <= it.end)
+        let losses = self.cells.iter().flat_map(|cell| &cell.losses_accepted).map(|(_, it)| it);
+        self.moves.iter().chain(losses).any(|it| it.start <= span.end && span.start <= it.end)
             || self.faults_in(span).next().is_some()
     }
 

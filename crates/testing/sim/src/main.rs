@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
+use qgate_sim::model::lease::Lease;
 use qgate_sim::model::stream::Stream;
 use qgate_sim::model::{Protocol, Verdict};
 use qgate_sim::{Failure, History, fuzz_seed, gateway_seed, healthy_seed, run_seed, scan_seed};
@@ -35,6 +36,8 @@ enum Command {
     Model(Protocol),
     /// Searches every course of a model of the stream that cells share.
     Stream(Stream),
+    /// Searches every course of a model of the lease.
+    Lease(Lease),
 }
 
 #[derive(Args, Clone, Copy)]
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         }
         Command::Replay { seed, mode } => mode.run(seed, true),
         Command::Model(protocol) => return search(|threads| protocol.search(threads)),
+        Command::Lease(lease) => return search(|threads| lease.search(threads)),
         Command::Stream(stream) => return search(|threads| stream.search(threads)),
     };
     let Tally { simulated_seconds, requests, forwarded, restarts, failures } = tally;

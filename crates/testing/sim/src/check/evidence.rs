@@ -111,6 +111,15 @@ impl<'a> Evidence<'a> {
         })
     }
 
+    /// Each leader that lost a cell's lead, with the time at which its successor first committed.
+    pub(super) fn changes_of_leader(&self, cell: usize) -> impl Iterator<Item = (&'a str, Time)> {
+        let mut current = None;
+        (0..).zip(&self.records[cell]).filter_map(move |(index, record)| {
+            let Record::Term { leader, .. } = *record else { return None };
+            current.replace(leader).zip(self.history.cells[cell].committed_at(index))
+        })
+    }
+
     /// Whether a request's node read it, and didn't crash before it could deal with it.
     pub(super) fn is_owed(&self, request: &Request) -> bool {
         let due = request.arrived.saturating_add(WAIT_MAX);

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Outcome, Record};
+use qgate_chain::{DropReason, Outcome};
 
 use super::gate::RECOVERY_MAX;
 use super::{Evidence, Finding, ensure};
@@ -12,22 +12,20 @@ use crate::clock::ms;
 /// A node that has handed the lead over and got it back keeps it for 2 s, less the clocks' drift
 /// and the time that an election takes.
 const HANDOVER_GAP: Duration = ms(1_900);
-/// The elections that a fault has caused are over this long after its end.
+/// The elections that a fault has caused are over this long after its end, and a node that is
+/// stopped by plan hands over this long before it exits.
 const ELECTED_WITHIN: Duration = ms(400);
 
 pub(super) fn steady_leader(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
-    for (cell, records) in history.cells.iter().zip(&evidence.records) {
-        let (mut current, mut deposed) = (None, HashMap::new());
-        for (index, record) in (0..).zip(records) {
-            let Record::Term { leader, .. } = *record else { continue };
-            let (Some(old), Some(at)) = (current.replace(leader), cell.committed_at(index)) else {
-                continue;
-            };
+    for cell in 0..history.cells.len() {
+        let mut deposed = HashMap::new();
+        for (old, at) in evidence.changes_of_leader(cell) {
             let Some(before) = deposed.insert(old, at) else { continue };
             ensure!(
                 at >= before + HANDOVER_GAP
-                    || history.is_disturbed(before.saturating_sub(ELECTED_WITHIN)..at),
+                    || history
+                        .is_disturbed(before.saturating_sub(ELECTED_WITHIN)..at + ELECTED_WITHIN),
                 "{old} lost the lead at {before:?} and at {at:?}, with no fault"
             );
         }

@@ -1,12 +1,14 @@
 //! What the stations were told.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::Reply;
 
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
+use crate::fault::Fault;
 use crate::history::{Delivery, Request};
 
 /// How long a fault may go on costing polls, while TCP backs off and the line dials again.
@@ -29,6 +31,7 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
         let Some((at, reply)) = request.replies.first() else { continue };
         let own = evidence.write_of(number).and_then(|logged| logged.delivery);
         match reply {
+            Reply::Answer(_) if !request.is_write && may_be_one_behind(evidence, number, *at) => {}
             Reply::Answer(pdu) => {
                 let first = evidence.repeated_by(number).and_then(|logged| logged.delivery);
                 let source = own.or(first).or(polls.get(&**pdu).copied());
@@ -54,6 +57,28 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
+/// Whether a line without ids met one of the cases in which, by the manual, no node can tell whose
+/// reply it has. Its device stalled for two timeouts in a row, or an earlier leader's poll came to
+/// it from a pause or a stalled path after the successor had begun.
+fn may_be_one_behind(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
+    let (history, plc) = (evidence.history, evidence.history.requests[number].controller);
+    let has_new_leader = |during: &Range<Time>| {
+        evidence.changes_of_leader(history.cell_of(number)).any(|(_, at)| during.contains(&at))
+    };
+    let confuses = |(fault, during): (Fault, &Range<Time>)| match fault {
+        Fault::StallController(it) | Fault::StallSide(it) => {
+            it == plc && during.end - during.start > 2 * history.timeout
+        }
+        Fault::Pause(..) | Fault::StallPath(_) | Fault::StallCable(_) => {
+            during.end <= at
+                && during.end - during.start > history.timeout
+                && has_new_leader(during)
+        }
+        _ => false,
+    };
+    history.lacks_ids && history.faults_in(at.saturating_sub(AFTERMATH)..at).any(confuses)
+}
+
 /// A poll gives way to a fault, to an overloaded node or controller, and to a later write of its
 /// connection that may have changed its registers before it was read.
 fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
@@ -66,7 +91,13 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     };
     let (waited, served) = (at - poll.arrived, history.deliveries.iter().filter(is_meanwhile));
     let is_crowded_out = waited > history.deadline && waited < BUSY_GAP * served.count() as u32;
+    // A line without ids serves nobody while an earlier leader's reply may yet come.
+    let mut changes = evidence.changes_of_leader(history.cell_of(number));
+    let is_handed_over = history.lacks_ids
+        && changes
+            .any(|(_, changed)| changed <= at && poll.arrived < changed + 5 * history.timeout);
     history.may_overload
+        || is_handed_over
         || is_crowded_out
         || history.faults_in(poll.sent.saturating_sub(AFTERMATH)..at).next().is_some()
         || history.requests[number..].iter().take_while(|it| it.sent <= at).any(has_passed)

@@ -1,11 +1,13 @@
-//! An exhaustive check of election, recovery and the hold, at a small bound.
+//! An exhaustive check of election, recovery, replaced machines and the hold, at a small bound.
 //!
 //! The model keeps the engine's rules for safety, and leaves out all that only decides *when*
 //! something happens: any member may stand at any time, and any step may wait for ever. A node
 //! reads a peer's state in one step and acts on it in a later one, which stands for a message
 //! that is late. Every record is a write to one controller.
 
+pub mod lease;
 mod node;
+mod replaced;
 mod state;
 mod step;
 pub mod stream;
@@ -36,6 +38,9 @@ pub struct Protocol {
     /// Whether one node may be declared lost, rightly or not.
     #[arg(long)]
     pub declaration: bool,
+    /// Whether one machine may be replaced while the old one runs on.
+    #[arg(long, conflicts_with_all = ["sending", "declaration"])]
+    pub replacement: bool,
     /// Whether committed writes are sent, which brings in the hold.
     #[arg(long)]
     pub sending: bool,
@@ -57,6 +62,8 @@ pub enum Flaw {
     RolledBackSurvivor,
     /// A vote stands even if its candidate restarts with a shorter log.
     UncheckedVote,
+    /// A node recovers from a machine that the third node knows to be replaced.
+    UndisputedTwin,
 }
 
 /// P3.
@@ -70,6 +77,14 @@ impl Protocol {
     /// Visits every state, or stops at the first breach.
     pub fn search(self, threads: usize) -> Verdict<Step> {
         Verdict::of(self, threads)
+    }
+
+    /// Takes just these steps, and returns the promise that they break if all are possible.
+    pub fn breach_after(self, steps: &[Step]) -> Option<&'static str> {
+        let take = |state, &step| self.next_state(&state, step);
+        let end = steps.iter().try_fold(State::initial(), take)?;
+        let promises = self.properties().into_iter().filter(|it| it.name != FAILOVER);
+        promises.filter(|it| !(it.condition)(&self, &end)).map(|it| it.name).next()
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -95,7 +110,8 @@ impl Model for Protocol {
         NODES.into_iter().for_each(|index| next.ask(index));
         if next.crashes == self.crashes {
             // Nothing unflushed can be lost any more, so states that differ only in that are one.
-            next.nodes.iter_mut().for_each(Node::flush);
+            let twin = next.twin.iter_mut().map(|(_, twin)| twin);
+            next.nodes.iter_mut().chain(twin).for_each(Node::flush);
         }
         (next != *state).then_some(next)
     }

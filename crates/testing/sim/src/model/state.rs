@@ -9,6 +9,8 @@ pub(super) type Node = super::node::Node<Role, Stored>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     pub(super) nodes: [Node; 3],
+    /// A further machine that goes by one node's name, and is not in its place just now.
+    pub(super) twin: Option<(u8, Node)>,
     /// Every record ever appended, by its id.
     pub(super) records: [Record; RECORDS_MAX],
     pub(super) appended: u8,
@@ -59,6 +61,9 @@ pub(super) struct Recovery {
     pub(super) highest_term: u8,
     /// The best log reported, with its holder's term and node.
     pub(super) best: (Position, u8, u8),
+    /// The id that a replaced peer has claimed, and the one that the other peer holds for it.
+    pub(super) claimed: Option<RecoveryId>,
+    pub(super) vouched: Option<RecoveryId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -75,6 +80,8 @@ pub(super) enum RecoveryId {
     #[default]
     Current,
     Earlier,
+    /// The other machine of that name goes by it.
+    OfTwin,
     Revoked,
 }
 
@@ -137,6 +144,10 @@ impl State {
 }
 
 impl Node {
+    pub(super) fn is_joining(&self) -> bool {
+        matches!(self.role, Role::Recovering(step) if !step.asking)
+    }
+
     pub(super) fn is_active(&self) -> bool {
         !matches!(self.role, Role::Recovering(_))
     }

@@ -41,6 +41,10 @@ pub enum Step {
     Recover(NodeIndex),
     /// Takes an operator's word that the peer is lost (`declare_lost`).
     Declare(NodeIndex, NodeIndex),
+    /// Has a new machine take its name, while it runs on.
+    Replace(NodeIndex),
+    /// The two machines of one name change places.
+    ChangePlaces,
     /// Stops, and starts again.
     Crash {
         /// The node.
@@ -68,9 +72,11 @@ pub enum Loss {
 /// Every step, whether or not it's possible.
 pub(super) static ALL: LazyLock<Vec<Step>> = LazyLock::new(|| {
     use Step::{Append, Copy, Declare, Hear, HearAck, HearReport, Recover, Retry, Send, Win};
-    let mut steps = Vec::new();
+    let mut steps = vec![Step::ChangePlaces];
     for index in NODES {
-        steps.extend([Step::Stand, Append, Send, Retry, Recover].map(|step| step(index)));
+        steps.extend(
+            [Step::Stand, Step::Replace, Append, Send, Retry, Recover].map(|step| step(index)),
+        );
         for peer in others(index) {
             let paired = [Hear, Step::Vote, Win, Copy, HearAck, HearReport, Declare];
             steps.extend(paired.map(|step| step(index, peer)));
@@ -89,7 +95,7 @@ pub(super) static ALL: LazyLock<Vec<Step>> = LazyLock::new(|| {
     steps
 });
 
-fn only_if(condition: bool) -> Option<()> {
+pub(super) fn only_if(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
@@ -102,14 +108,16 @@ impl State {
             Step::Vote(index, peer) => self.vote(index, peer),
             Step::Win(index, peer) => self.win(index, peer, rules),
             Step::Append(index) => self.append(index, rules),
-            Step::Copy(index, peer) => self.copy(index, peer),
+            Step::Copy(index, peer) => self.copy(index, peer, rules),
             Step::HearAck(index, peer) => self.hear_ack(index, peer),
             Step::Commit { index, flushed } => self.commit(index, flushed),
             Step::Send(index) => self.send(index, rules),
             Step::Retry(index) => self.retry(index),
             Step::HearReport(index, peer) => self.hear_report(index, peer, rules),
-            Step::Recover(index) => self.recover(index),
+            Step::Recover(index) => self.recover(index, rules),
             Step::Declare(index, peer) => self.declare(index, peer, rules),
+            Step::Replace(index) => self.replace(index, rules),
+            Step::ChangePlaces => self.change_places(),
             Step::Crash { index, flushed, loss } => self.crash(index, flushed, loss, rules),
         }
     }
@@ -118,7 +126,7 @@ impl State {
         let held = self.nodes[index].memory.recovery_ids[peer];
         let is_disowned = match self.nodes[peer].memory.recovery_ids[index] {
             RecoveryId::Current => false,
-            RecoveryId::Earlier => {
+            RecoveryId::Earlier | RecoveryId::OfTwin => {
                 self.knows(index, peer)
                     || held != RecoveryId::Revoked && self.nodes[peer].is_active()
             }
@@ -127,8 +135,13 @@ impl State {
         if is_disowned && self.nodes[index].is_active() {
             self.begin_recovery(index);
         }
-        let is_joining = matches!(self.nodes[peer].role, Role::Recovering(step) if !step.asking);
-        if held != RecoveryId::Current && is_joining {
+        // Until it has had an answer, a recovering node has built nothing on what it holds.
+        let is_open =
+            matches!(self.nodes[index].role, Role::Recovering(step) if step.answered == [false; 3]);
+        if held == RecoveryId::OfTwin && is_open {
+            self.retry(index);
+            self.set_recovery_id(index, peer, RecoveryId::Current);
+        } else if held != RecoveryId::Current && self.nodes[peer].is_joining() {
             self.set_recovery_id(index, peer, RecoveryId::Current);
         }
         let (term, counts) = (self.nodes[peer].memory.term, self.counts(index, peer));
@@ -197,9 +210,9 @@ impl State {
             && self.share_term(index, leader)
     }
 
-    fn copy(&mut self, index: NodeIndex, peer: NodeIndex) -> Option<()> {
+    fn copy(&mut self, index: NodeIndex, peer: NodeIndex, rules: &Protocol) -> Option<()> {
         let theirs = self.nodes[peer].memory;
-        let is_source = self.all_reports(index).is_some_and(|Recovery { best, .. }| {
+        let is_source = self.all_reports(index, rules).is_some_and(|Recovery { best, .. }| {
             let (target, source_term, source) = best;
             (source_term, source) == (theirs.term, peer as u8) && self.position(index) < target
         });
@@ -264,7 +277,7 @@ impl State {
         Some(())
     }
 
-    fn begin_recovery(&mut self, index: NodeIndex) {
+    pub(super) fn begin_recovery(&mut self, index: NodeIndex) {
         let node = &mut self.nodes[index];
         node.role = Role::Recovering(Recovery::default());
         // It takes on whatever recovery ids its peers go by.
@@ -277,13 +290,10 @@ impl State {
             *recovery_id = RecoveryId::Current;
         }
         node.flush();
-        for peer in others(index) {
-            let Node { memory, disk, .. } = &mut self.nodes[peer];
-            if memory.recovery_ids[index] == RecoveryId::Current {
-                (memory.recovery_ids[index], disk.recovery_ids[index]) =
-                    (RecoveryId::Earlier, RecoveryId::Earlier);
-            }
-        }
+        self.rename_ids(
+            index,
+            |id| if id == RecoveryId::Current { RecoveryId::Earlier } else { id },
+        );
     }
 
     /// Forgets the acknowledgements of the peer's earlier recovery id.
@@ -329,20 +339,24 @@ impl State {
         only_if(self.has_joined(index, peer))?;
         let (position, term) = (self.position(peer), self.nodes[peer].memory.term);
         let Role::Recovering(step) = &mut self.nodes[index].role else { return None };
-        only_if(!step.answered[peer] && (step.asking || rules.has(Flaw::OneRoundRecovery)))?;
-        step.answered[peer] = true;
-        step.highest_term = step.highest_term.max(term);
-        step.best = step.best.max((position, term, peer as u8));
+        only_if(step.asking || rules.has(Flaw::OneRoundRecovery))?;
+        if !std::mem::replace(&mut step.answered[peer], true) {
+            step.highest_term = step.highest_term.max(term);
+            step.best = step.best.max((position, term, peer as u8));
+        }
+        // A report stands, but the ids come anew with each status.
+        self.note_ids(index, peer);
         Some(())
     }
 
-    fn all_reports(&self, index: NodeIndex) -> Option<Recovery> {
+    fn all_reports(&self, index: NodeIndex, rules: &Protocol) -> Option<Recovery> {
         let Role::Recovering(step) = self.nodes[index].role else { return None };
-        self.witnesses(index).all(|peer| step.answered[peer]).then_some(step)
+        let is_whole = self.witnesses(index).all(|peer| step.answered[peer]);
+        (is_whole && !step.is_disputed(rules)).then_some(step)
     }
 
-    fn recover(&mut self, index: NodeIndex) -> Option<()> {
-        let (step, position) = (self.all_reports(index)?, self.position(index));
+    fn recover(&mut self, index: NodeIndex, rules: &Protocol) -> Option<()> {
+        let (step, position) = (self.all_reports(index, rules)?, self.position(index));
         only_if(position >= step.best.0)?;
         let node = &mut self.nodes[index];
         node.memory.term = node.memory.term.max(step.highest_term).max(position.0);

@@ -11,7 +11,7 @@ pub struct Verdict<S> {
     pub states: usize,
     /// A promise that was broken, and steps that break it.
     pub breach: Option<(&'static str, Vec<S>)>,
-    /// Whether a later leader ever committed a record. If not, the bound shows little.
+    /// Whether a later leader ever got anywhere. If not, the bound shows little.
     pub failed_over: bool,
 }
 

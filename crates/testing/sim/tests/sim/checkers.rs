@@ -530,3 +530,16 @@ fn write_that_is_held_or_finds_no_quorum_on_a_cell_in_service() {
         });
     }
 }
+
+#[test]
+fn poll_gets_anothers_answer_on_a_line_without_ids() {
+    for (stall, is_excused) in [(ms(700), false), (ms(900), true)] {
+        let mut history = History { lacks_ids: true, ..CLEAN.clone() };
+        history.faults.push((Fault::StallController(0), ms(0)..stall));
+        let is_poll =
+            |&at: &usize| !history.requests[at].is_write && history.requests[at].controller == 0;
+        let polls = Vec::from_iter((0..history.requests.len()).filter(is_poll));
+        *reply(&mut history, *polls.last().unwrap()) = reply(&mut history, polls[0]).clone();
+        assert_eq!(Promise::RightReplies.check(&history).is_ok(), is_excused);
+    }
+}

@@ -1,7 +1,8 @@
 //! The model check at bounds that take seconds, and the holes that it must find there.
 
+use qgate_sim::model::lease::{self, Lease, NO_LATE_SEND};
 use qgate_sim::model::stream::{self, Stream, TWO_COPIES};
-use qgate_sim::model::{CHAIN_ORDER, Flaw, ONE_CHAIN, Protocol};
+use qgate_sim::model::{CHAIN_ORDER, Flaw, Loss, ONE_CHAIN, Protocol, Step};
 
 const LEAST: Protocol = Protocol {
     elections: 1,
@@ -9,12 +10,14 @@ const LEAST: Protocol = Protocol {
     crashes: 0,
     disk_loss: false,
     declaration: false,
+    replacement: false,
     sending: false,
     flaw: None,
 };
 const ELECTIONS: Protocol = Protocol { elections: 2, crashes: 1, ..LEAST };
 const RECOVERY: Protocol = Protocol { crashes: 1, disk_loss: true, ..LEAST };
 const DECLARATION: Protocol = Protocol { disk_loss: true, declaration: true, ..LEAST };
+const REPLACEMENT: Protocol = Protocol { records: 1, replacement: true, ..LEAST };
 const HOLD: Protocol = Protocol { elections: 2, records: 3, sending: true, ..LEAST };
 
 fn is_safe(protocol: Protocol) {
@@ -40,6 +43,30 @@ fn recovery_is_safe() {
 #[test]
 fn declaring_a_node_lost_is_safe() {
     is_safe(DECLARATION);
+}
+
+#[test]
+fn replacing_a_machine_that_runs_on_is_safe() {
+    is_safe(REPLACEMENT);
+}
+
+/// The search that finds these steps visits 40 million states.
+#[test]
+fn recovery_from_a_replaced_machine_loses_a_record() {
+    use Step::*;
+    #[rustfmt::skip]
+    let steps = [
+        Replace(0), Hear(1, 0), Hear(2, 0), HearReport(0, 1),
+        // Node 1 reboots, and makes a quorum with the old machine.
+        ChangePlaces, Crash { index: 1, flushed: false, loss: Loss::Power },
+        Hear(0, 1), Hear(2, 1), HearReport(1, 2), Append(0), HearReport(1, 0), Copy(1, 0),
+        Recover(1), HearAck(0, 1), Commit { index: 0, flushed: false },
+        // Node 2 makes another with the new one.
+        ChangePlaces, HearReport(0, 2), Recover(0), Stand(2), Hear(0, 2), Vote(0, 2), Win(2, 0),
+    ];
+    let sound = Protocol { crashes: 1, ..REPLACEMENT };
+    let flawed = Protocol { flaw: Some(Flaw::UndisputedTwin), ..sound };
+    assert_eq!([flawed, sound].map(|it| it.breach_after(&steps)), [Some(ONE_CHAIN), None]);
 }
 
 #[test]
@@ -102,5 +129,24 @@ fn each_flaw_of_the_stream_breaks_a_promise() {
     ] {
         let verdict = Stream { flaw: Some(flaw), ..stream }.search(1);
         assert_eq!(verdict.breach.map(|breach| breach.0), Some(promise), "{flaw:?}");
+    }
+}
+
+const LEASE: Lease = Lease { ticks: 16, packets: 2, restarts: 1, flaw: None };
+
+#[test]
+fn the_lease_is_safe() {
+    let verdict = LEASE.search(2);
+    assert!(verdict.breach.is_none() && verdict.failed_over, "{verdict:#?}");
+}
+
+#[test]
+fn each_flaw_of_the_lease_lets_a_write_be_overtaken() {
+    use lease::Flaw::*;
+    for flaw in
+        [SendsWithoutLease, RenewsLapsed, NewProcessLeases, ShortensAtOnce, CountsFromArrival]
+    {
+        let verdict = Lease { flaw: Some(flaw), ..LEASE }.search(1);
+        assert_eq!(verdict.breach.map(|breach| breach.0), Some(NO_LATE_SEND), "{flaw:?}");
     }
 }
