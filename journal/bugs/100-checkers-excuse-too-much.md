@@ -4,50 +4,66 @@
 A model that had written none of the product, reading the checkers of commit 49e09ef beside the manual.
 
 ## How it showed
-It listed 35 excuses, several of which had hidden real bugs. No checker had a device without ids or one that queues requests, and the model check lacks the lease and replaced machines.
+It listed 35 excuses, several of which had hidden real bugs. No checker had a device without ids or one that queues requests, and the model check lacked the lease and replaced machines.
 
 ## Cause
 When a run failed for a lawful reason, its excuse was written as widely as was easy, such as "the node crashed at some time".
 
 ## Fix
-Partly fixed. These are narrower now:
+Each excuse is narrowed, or has its reason in the checker. "Kept" marks what is still wider than the manual.
 
-| checker | what it now demands |
-| --- | --- |
-| Simulator | A frame is taken for a resend only if a node was lost or silent between the two. The id that opened a connection is read from what the station sent. |
-| Simulator | A resend is compared with the last try that ran or was answered, however many came to nothing in between. |
-| Simulator | A crash excuses a missing reply, record, amendment or late mark only if the cell had no 400 ms of peace before it. It excuses only that process's counters. |
-| Simulator | A poll goes unanswered only beside a fault, an overload, or a write that passed it. |
-| Simulator | A drop can't name a rule, a moved address, a hold or a lost leader where there was none. |
-| Simulator | Disorder needs a packet that really lay for longer than `transit_max_ms`. A pause excuses only its own part of a cut cable. |
-| Plant | A command needs two copies even if it is unclear which of its records arrived. A fault in another cell excuses no missing record. |
-| Black box | Each frame that got exception 10 must not have run, and a resend that is due its answer must not get it. Resends are judged however many tries follow. |
-| Black box | An answered write can't stay `in_doubt` if its node ran on until the cell was calm. A logged wait beyond the deadline counts with captures too. |
+| | checker | what it excused | what it demands now |
+| --- | --- | --- | --- |
+| 1 | Simulator | Any write could be absorbed if any node was silent. | The write's own node was lost before it had reported the reply, or its leader was lost, and no earlier resend had the answer. A retry on the same connection needs the leader's loss. |
+| 2 | Simulator | A double run soon after a stop, past a connection's first frame, or beside any pause or cut. | None of these excuses it. Kept: one peer must have heard the node until its loss, run on, and stayed in touch with the third. |
+| 3 | Simulator | Only the try just before was compared. | A resend is compared with the last try that ran or was answered. |
+| 4 | Simulator | It trusted what the engine was told of a connection's first id. | That id is read from what the station sent. |
+| 5 | Simulator | Exception 10 was judged by frame. | No resend of a write that ran gets it, after a crash, a pause or a cut. |
+| 6 | Simulator | Silence was always right. | A poll goes unanswered only beside a fault, an overload, a write that passed it, or a change of leader on a line without ids. |
+| 7 | Simulator | A crash at any later time excused a missing reply or record. | It does so only if the cell had no 400 ms of peace before it. |
+| 8 | Simulator | Disorder 20 ms before `transit_max_ms` was over. | The packet must have lain for longer than that. |
+| 9 | Simulator | Disorder if any node seemed silent. | That excuse is gone. |
+| 10 | Simulator | No late mark under 520 ms, or if the sender ever crashed. | A prompt device's write needs one from 10 ms after its deadline. Only a crash soon afterwards excuses it. |
+| 11 | Simulator | Any reason for a drop, and any wait up to the deadline. | A reason must have arisen. The wait is true to a millisecond and the round trip to the leader. Kept: how a write's time was spent can't be seen from outside. |
+| 12 | Simulator | One stop ended the checks of amendments and counters. | A stop excuses only that process. |
+| 13 | Simulator | A paused node got 3 s for its own cable. | It gets 300 ms. Kept: the part of the cut in which it was paused doesn't count, which is bug 32. |
+| 14 | Simulator | Progress only after all faults, and any number of leaders. | From 2.5 s after each fault, a write is dropped only for a lack of time. Without a fault no node loses the lead twice in 2 s, and a healthy cell under an even load changes its leader at most once. |
+| 15 | Plant | Resends only after a follower's crash. | They are judged after the leader's too, and after a pause or a cut from the peers. Kept: a power cut may swallow a reply that was made. |
+| 16 | Plant | A command with unclear records left two checks. | It needs two copies, and one of its records must fit the order. |
+| 17 | Plant | Any fault or lost write excused a missing record. | Only a fault of its node, its leader or the quorum does, or an overload of its node. |
+| 18 | Plant | A stall at any node excused lateness. | It must be at the write's sender or at the controllers. |
+| 19 | Plant | Marks only past 70 ms. | Kept: it can't see the way to the node, and no device is sure to be prompt on a shared machine. Row 10 covers those. |
+| 20 | Plant | Any fault excused a log out of reach. | The fault must last to the end of the run. |
+| 21 | Plant | P1 by the final folders, and P5 for single faults. | P5 holds where two faults overlap. Kept: reading the logs at each write would change the run. |
+| 22 | Plant | Every `in_doubt`, and any logged answer. | An answered write stays in doubt only if its own node failed, and the log must have its answer. |
+| 23 | Black box | Service only at 500 ms in CI. | Kept: CI shares its machine. The simulator checks service at 50 ms. |
+| 24 | Black box | Every `in_doubt`, and a missing answer. | An answered write has its answer in the log, and is amended if its node ran on. |
+| 25 | Black box | Any stall of any cable, and 300 ms more. | It must be the sender's cable or the controllers'. Kept: the 300 ms in which the held packets drain. |
+| 26 | Black box | With captures, a logged wait beyond the deadline. | It is a finding. |
+| 27 | Black box | Resends: two frames, function 16, a stopped follower. | Any number of frames and any function, after any node's kill or pause. Kept: a cut is timed only to a second. |
+| 28 | Black box | Exception 10 only if every try got it. | Each frame that got it must not have run. |
+| 29 | Black box | Missing records near any fault. | Another node's fault excuses no pipelined write. Kept: the 2 s around its own node's, since faults are timed only to a second. |
+| 30 | Black box | A floating station's backlog. | It is checked after any node's cut. |
+| 31 | Black box | Arrival by the log's own time, to 100 ms. | Kept: the machines' clocks agree no better. With captures, other checks need no log. |
+| 32 | Black box | Identical writes got their receipts in chain order. | Kept: a controller can't tell them apart. |
+| 33 | Black box | Doubt after exception 10 through two whole faults. | The leader must have failed after the write had come. |
+| 34 | Black box | Two deadlines of outage, no floating stations, and a second's hold with a source address. | Such a hold may take one deadline. Other checks allow nothing for a harmless fault, and follow floating stations. |
+| 35 | Black box | Any stop within 0.5 s excused a missing mark. | A pause must overlap the stall, and a planned stop excuses nothing. |
 
-The simulator also has controllers that queue each connection's requests, under `--scans`.
+The simulator's controllers queue each connection's requests under `--scans`, and stand behind a gateway without ids under `--no-ids`. Its stations reuse ids in four ways.
+No run may confirm two commands, whatever the faults. A new command that can't be told from a resend may still get the answer of an earlier one that nobody heard, which is then its only run.
+The plant and the black box have neither kind of device.
 
-The narrower simulator showed three things, whose reasons now stand in its checkers. A node that is paused during a cut of its cable misses the cut, which is bug 32.
-A poll is given up while a write that passed it is undecided, even if that write is then dropped. And a machine that is replaced while it is cut off never logs the writes that it refused.
+The model check has a replaced machine that runs on, and a model of the lease. [The journal of the model](../model-check.md) has their bounds.
+
+The narrower checkers found [a hold that never ended](199-hold-never-ends.md), a recovering node that [refused a resend](004-exception-for-done-write.md), and bugs
+[260](260-new-command-gets-lost-answer.md), [261](261-stale-node-refuses-resend.md) and [262](262-copied-history-forgets-lost-writes.md).
 
 One check was too strict for a busy machine. The black box ignored `early_ms`, and failed when a node stood still for 0.4 s under a deadline of 500 ms.
 It now allows what the record admits, but only for a write that was on time by its true arrival.
 
-190,000 fresh seeds found [a hold that never ended](199-hold-never-ends.md), and a recovering node that [refused a resend](004-exception-for-done-write.md). Both are fixed.
-
-**What is open.**
-
-- One of those seeds is not settled. A frame that followed a poll on its connection was dropped as a duplicate, and its next try got the answer of a lost node's write.
-  `OnlyResendsAbsorbed` rejects that. It was seed 71010733, just after the checkers were narrowed.
-- The simulator needs no late mark under 520 ms, and takes any `waited_us` from the true wait up to the deadline. It judges exception 10 by frame, apart from resends after a crash.
-  It excuses a double run within 40 ms of a process's start, past a connection's first frame, and beside a pause or a cut. It checks progress only after the last fault.
-- The plant judges resends only after a follower's crash. A stall at any of a cell's nodes excuses a late write, marks are needed only past 70 ms, and any fault on a node excuses its unreachable log.
-  It checks P1 by the final folders and P5 for single faults, passes every `in_doubt`, and leaves ambiguous commands out of the check of order.
-- The black box checks service only at 500 ms in CI, which shares its machine. Its margins of 100 ms to 2 s around faults and stalls are unchanged, as are its rules for floating stations, identical writes and outages.
-- Devices without ids are only in the line's model, `crates/system/device-io/tests/line/model`, so no random run puts one behind three engines. The plant and the black box also lack a device that queues requests.
-- The model check still lacks the lease and replaced machines, which only the simulator covers.
-
 ## Test
-Each row has a spoiled record that the old checker passed, in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests/commands.rs` or `tools/blackbox/selftest.py`.
+The narrowed rows have spoiled records in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests` and `tools/blackbox/selftest.py`.
 
 ## Cost
 None to the product.
@@ -55,3 +71,6 @@ None to the product.
 ## Attempts
 Demanding a reply from every process that outlived a request by 400 ms was wrong, since a possible resend may wait for the controller's timeout.
 So was counting on peace alone, since a cell that waits for an operator has no fault in force and no quorum.
+
+A bound of two changes of leader between faults was wrong: the lead returns to the first node, follows the stations, and returns again when they stop.
+`no_quorum` is a true reason on a healthy cell too, when a write has waited behind its connection's polls.

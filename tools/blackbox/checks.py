@@ -104,7 +104,7 @@ def on_time_or_never(trace: Trace) -> Findings:
 def no_backlog_runs_after_a_long_cut(trace: Trace) -> Findings:
     for journey in trace.journeys:
         request, receipt = journey.request, journey.receipt
-        if request and receipt and (cut := trace.cut_from_stations(request)):
+        if request and receipt and (cut := trace.cut_from_stations(request, or_floating=True)):
             if trace.stalled(receipt) and journey.logged.time < request.left_by + MARGIN:
                 continue
             age = receipt.earliest - request.left_by
@@ -120,6 +120,8 @@ def outcomes_are_true(trace: Trace) -> Findings:
             yield str(journey)
         if logged.answer not in (None, wire.write_answer(logged.pdu)):
             yield f"not the controller's answer: {logged}"
+        if logged.outcome == "forwarded" and logged.answer is None and trace.was_answered(journey):
+            yield f"lacks the answer that its station got: {journey}"
         # A node that passed the answer on knows the truth, and amends the outcome.
         if logged.outcome == "in_doubt" and trace.must_know_answer(journey):
             yield f"in doubt, though its station got the answer: {journey}"
@@ -294,7 +296,8 @@ def a_healthy_cell_logs_every_frame(trace: Trace) -> Findings:
     counted, resent = sorted(trace.refusals(), key=lambda it: it.last), trace.resent()
     # Those with the least choice of counts choose first.
     for journeys, requests in sorted(
-        short_of_records(trace), key=lambda it: trace.read_by(it[1][0])
+        short_of_records(trace, is_logged_whatever_befalls_others),
+        key=lambda it: trace.read_by(it[1][0]),
     ):
         unanswered = [r for r in requests if r.answer is None or r.refused]
         resends = sum(each.logged.index in resent for each in journeys)
@@ -318,11 +321,21 @@ def a_cell_with_time_to_spare_logs_every_frame(trace: Trace) -> Findings:
             yield f"{len(journeys)} records for {requests}"
 
 
-def short_of_records(trace: Trace) -> Iterator[tuple[list[Journey], list[Request]]]:
+def is_logged_whatever_befalls_others(request: Request) -> bool:
+    """One that is never sent again has a record or a count once the quorum is back."""
+    return request.style == "pipeline"
+
+
+def short_of_records(
+    trace: Trace, needs_only_its_node: Callable[[Request], bool] = lambda _: False
+) -> Iterator[tuple[list[Journey], list[Request]]]:
     """The identical writes, all sent between faults, that have fewer records than frames."""
     for key, requests in trace.sent.items():
         journeys = trace.logged.get(key, [])
-        if len(journeys) < len(requests) and all(trace.calm(each.time) for each in requests):
+        if len(journeys) < len(requests) and all(
+            trace.calm(each.time, each.node if needs_only_its_node(each) else "any")
+            for each in requests
+        ):
             yield journeys, requests
 
 
@@ -337,24 +350,31 @@ def a_resend_after_a_crash_is_not_carried_out(trace: Trace) -> Findings:
 
 
 def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
-    """A leader got the controller's answer, and the follower that should pass it on was killed.
+    """A write was carried out, and the node that should pass on its answer was killed or paused.
 
-    The station was still waiting then. One that has given up may have missed its answer.
+    The station was still waiting then. One that has given up may have missed its answer. A cut is
+    timed only to a second, which can't show whether the node had made and reported its reply.
     """
-    kills = [e for e in trace.changes if e.get("kind") in STOPS and e["kind"] != "restart"]
+    kills = [e for e in trace.changes if e.get("kind") in {*STOPS, "pause"} - {"restart"}]
     opening = {request.connection: request for request in reversed(trace.record.requests)}
     for key, requests in trace.sent.items():
         if len(requests) < 2 or requests[0].style != "other-node" or key not in trace.logged:
             continue
-        (first, resend), logged = requests[:2], trace.logged[key][0].logged
+        (first, resend), journey = requests[:2], trace.logged[key][0]
+        logged, pauses = journey.logged, trace.outages(first.node)
         killed = {it["node"]: it["time"] for it in kills if abs(it["time"] - first.time) < 1}
         if (
-            set(killed) == {first.node} != {trace.leader_of(logged)}
+            set(killed) == {first.node}
             and first.time < killed[first.node] < first.time + PATIENCE * trace.record.deadline
             and first.answer is None
             and logged.port == first.port
-            and logged.answer is not None
-            and logged.pdu[0] == logged.answer[0] == wire.WRITE_MANY
+            and journey.receipt is not None
+            and journey.receipt.time < resend.time
+            # A node that wakes before the resend has been judged may reply after all.
+            and not any(
+                kind == "pause" and first.time < up < resend.left_by + trace.record.deadline
+                for _, up, kind in pauses
+            )
             and first.transaction != opening[first.connection].transaction
         ):
             yield first, resend

@@ -36,6 +36,7 @@ class Plant:
     cells: dict[str, list[Controller]]
     deadline: float
     transit_max: float
+    with_source_address: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -61,9 +62,9 @@ def read_plant(path: Path) -> Plant:
             controller = Controller(entry["name"], (host, int(port)), entry["port"], *settings)
             cells.setdefault(cell["name"], []).append(controller)
     hosts = {node["name"]: node["host"] for node in file["node"]}
-    return Plant(
-        hosts, cells, file.get("deadline_ms", 50) / 1000, file.get("transit_max_ms", 1000) / 1000
-    )
+    deadline, transit_max = file.get("deadline_ms", 50), file.get("transit_max_ms", 1000)
+    sourced = frozenset(cell["name"] for cell in file["cell"] if "source_address" in cell)
+    return Plant(hosts, cells, deadline / 1000, transit_max / 1000, sourced)
 
 
 def read_schedule(path: Path) -> list[Fault]:

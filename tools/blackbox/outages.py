@@ -39,13 +39,16 @@ def outages(trace: Trace) -> Iterator[Outage]:
     writes = [r for r in record.requests if r.kind == "write" and r.sent]
     writes = [write for write in writes if write.style not in ("flood", *RULED)]
     allowed = OUTAGE_DEADLINES * record.deadline
+    # With a source address, a hold ends once the old write has expired.
+    hold_max = record.deadline if record.has_source_address else record.transit_max
     times = [request.time for request in writes]
     for fault in single_faults(record):
         at = record.start + fault.at
         until = record.start + min((f.at for f in record.schedule if f.at > fault.at), default=inf)
         during = writes[bisect_left(times, at - EARLY) : bisect_left(times, until)]
         held = held_controllers(trace, fault, during)
-        # A floating address may be on any node.
+        # A floating address may be on the failed node. service.py has a check for such stations,
+        # and one for the faults that may cost nothing at all.
         during = [write for write in during if write.node != "any"]
         others = [write for write in during if write.node not in fault.nodes]
         groups: dict[tuple[str, str], list[Request]] = defaultdict(list)
@@ -58,7 +61,7 @@ def outages(trace: Trace) -> Iterator[Outage]:
         together = longest(trace, free, over, lambda write: write.controller)
         yield Outage(fault, "all", together, allowed)
         for (node, controller), group in groups.items():
-            limit = allowed + (record.transit_max if controller in held else 0)
+            limit = allowed + (hold_max if controller in held else 0)
             seconds = longest(trace, group, over, lambda write: write.node)
             yield Outage(fault, f"from {node} to {controller}", seconds, limit)
 

@@ -120,8 +120,13 @@ def late_writes_are_marked(trace: Trace) -> Findings:
         if logged and passage.received and verdict(logged) == "unmarked":
             begin, end = passage.left.first, passage.received.first
             outages = trace.outages(passage.left.machine) + trace.exact(passage.left.machine)
-            stops = (it for it in outages if not it[2].startswith(("cut", "slow", "stall")))
-            stopped = any(a - MARGIN < end + TIME_TO_MARK and begin < b for a, b, _ in stops)
+            # A pause hides only a stall that it overlaps, and a planned stop hides nothing.
+            stopped = any(
+                a - MARGIN < end + (0 if kind in ("pause", "starve") else TIME_TO_MARK)
+                and begin < b
+                for a, b, kind in outages
+                if not kind.startswith(("cut", "slow", "stall", "restart"))
+            )
             if end - begin > UNSEEN_STALL + CLOCK_ERROR and not stopped:
                 yield describe(trace, passage)
 

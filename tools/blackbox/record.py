@@ -96,6 +96,7 @@ class Record:
     log: list[Logged] = field(default_factory=list)
     packets: Packets = field(default_factory=Packets)
     verify: tuple[int, str] = (0, "")
+    has_source_address: bool = False
 
     @property
     def telling(self) -> set[str]:
@@ -106,6 +107,7 @@ class Record:
 def load(plant: Plant, cell: str, schedule: list[Fault], out: Path, qgate: Path) -> Record:
     """Expects each node's data folder in `out`, under the node's name."""
     record = Record(cell, plant.cells[cell], plant.deadline, plant.transit_max, schedule)
+    record.has_source_address = cell in plant.with_source_address
     for path in [out / f"{cell}.stations.gz", *out.glob(f"{cell}.flood.gz")]:
         with gzip.open(path, "rt") as lines:
             record.start = float(next(lines))

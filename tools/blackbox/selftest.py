@@ -79,6 +79,22 @@ def resend_after_a_kill(record: Record, node: str, killed_at: float = 3) -> None
     send(record, replace(first, time=START + 3.1, node="c", port=9, connection=9))
 
 
+def resend_after_a_pause(record: Record, seconds: float) -> None:
+    resend_after_a_kill(record, "b")
+    del record.schedule[:], record.events[:]
+    fail(record, "pause", "b", 3, seconds)
+
+
+def floating_backlog(record: Record) -> None:
+    record.requests[-1].node = "any"
+    fail(record, "cut-all", "c", 2.9, 0.3)
+    delay_last(record, 0.4)
+
+
+def with_source_address(record: Record) -> None:
+    record.has_source_address = True
+
+
 def refuse_a_resend(record: Record) -> None:
     resend_after_a_kill(record, "b")
     record.requests[-1].answer = bytes([0x90, wire.NO_PATH])
@@ -181,9 +197,9 @@ def doubted_refusal(record: Record, place: int, note: bytes, stalled: int = 0) -
     record.log[place].outcome = "in_doubt"
 
 
-def forgotten_refusal(record: Record, kind: str, node: str) -> None:
+def forgotten_refusal(record: Record, kind: str, node: str, at: float = 2.6) -> None:
     fail(record, "slow-disk", "c", 2.4, 1)
-    fail(record, kind, node, 2.6, 1)
+    fail(record, kind, node, at, 1)
     drop(record, 125, 25)
     record.requests[125].answer = bytes([0x90, wire.NO_PATH])
     record.log[125].outcome = "in_doubt"
@@ -357,6 +373,18 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (service.a_released_cell_is_left_alone, [capture, release(0.025, 0.04)]),
     (service.a_release_is_on_record, [release(4, 5, service.RELEASED)]),
     (service.a_release_is_on_record, [release(4, 5, service.RESUMED)]),
+    (checks.outcomes_are_true, [change("log", 0, answer=None)]),
+    (checks.on_time_or_never, [*LATE, span("stall", "b", 0, 1)]),
+    (checks.no_backlog_runs_after_a_long_cut, [floating_backlog]),
+    (
+        checks.a_healthy_cell_logs_every_frame,
+        [uncounted_write, lambda r: fail(r, "kill", "b", 0, 1)],
+    ),
+    (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "a")]),
+    (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_pause(r, 0.5)]),
+    (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "reboot", "a", 2)]),
+    (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "a", 1.06), with_source_address]),
+    (passages.late_writes_are_marked, [*LATE, lambda r: fail(r, "pause", "a", 0.4, 1)]),
     (checks.the_plant_ends_healthy, [lambda r: drop(r, 40, 110)]),
 ]
 
@@ -385,9 +413,13 @@ class EachCheck(unittest.TestCase):
         check = checks.the_others_write_on
         self.assertEqual(findings(check, lambda r: outage(r, "cut-all", "a", 1.06)), [])
 
-    def test_a_resend_after_the_leaders_own_crash_may_be_carried_out(self) -> None:
+    def test_a_repeat_after_a_short_pause_may_be_carried_out(self) -> None:
         check = checks.a_resend_after_a_crash_is_not_carried_out
-        self.assertEqual(findings(check, lambda r: resend_after_a_kill(r, "a")), [])
+        self.assertEqual(findings(check, lambda r: resend_after_a_pause(r, 0.05)), [])
+
+    def test_only_its_own_nodes_fault_excuses_a_missing_record(self) -> None:
+        check = checks.a_healthy_cell_logs_every_frame
+        self.assertEqual(findings(check, uncounted_write, lambda r: fail(r, "kill", "a", 0, 1)), [])
 
     def test_a_repeat_of_a_write_that_came_after_the_restart_may_be_carried_out(self) -> None:
         check = checks.a_resend_after_a_crash_is_not_carried_out

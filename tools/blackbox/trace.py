@@ -112,7 +112,11 @@ class Trace:
         return {key: sorted(each)[len(each) // 2] for key, each in differences.items()}
 
     def arrival(self, logged: Logged, request: Request) -> float:
-        """When a request reached its node, on our clock, less the usual way in."""
+        """When a request reached its node, on our clock, less the usual way in.
+
+        Without a capture only the log knows, and the machines' clocks agree only within `MARGIN`.
+        `times_are_those_of_arrival` bounds the log's error, and passages.py needs no log.
+        """
         pauses = (outage for outage in self.outages(request.node) if outage[2] == "pause")
         # A paused node's kernel still receives, whatever its log says later.
         if any(down < request.time and request.left_by < up for down, up, _ in pauses):
@@ -124,10 +128,14 @@ class Trace:
         times = self.arrivals.get((request.port, request.transaction, request.pdu), [])
         return min((each for each in times if each > request.time - MARGIN), default=0)
 
-    def calm(self, when: float) -> bool:
-        """Whether this time is clear of the start, of every fault, and of TCP's back-off."""
+    def calm(self, when: float, node: str = "any") -> bool:
+        """Whether this time is clear of the start, of faults, and of TCP's back-off.
+
+        With a node, the faults that befall only other nodes don't count.
+        """
         when -= self.record.start
-        for fault in self.record.schedule:
+        others = set(NODE_NAMES) - {node} if node in NODE_NAMES else set()
+        for fault in (each for each in self.record.schedule if not set(each.nodes) <= others):
             is_silent = fault.kind.startswith(("cut-all", "cut-floor", "power"))
             backoff = fault.seconds if is_silent else 0
             slack = SCHEDULE_SLACK if fault.kind.startswith(("cut", "power", "slow")) else 0
@@ -148,20 +156,25 @@ class Trace:
         stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
         return any(request.time < down < self.read_by(request) + RECOVERY for down in stops)
 
+    def was_answered(self, journey: Journey) -> bool:
+        """Whether a write's only frame got the controller's answer."""
+        request = journey.request
+        is_answered = request is not None and bool(request.answer) and not request.refused
+        return is_answered and len(self.sent[journey.logged.unit, journey.logged.pdu]) == 1
+
     def must_know_answer(self, journey: Journey) -> bool:
         """Whether a write's only frame was answered, by a node that then had time to say so.
 
         It keeps the answer in memory alone, so it must run on until the cell is calm.
         """
         request = journey.request
-        if not request or not request.answer or request.refused or request.node not in NODE_NAMES:
+        if not request or not self.was_answered(journey) or request.node not in NODE_NAMES:
             return False
         stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
         later = (down - SCHEDULE_SLACK for down in stops if down > request.time)
         until = min(later, default=self.record.requests[-1].time)
         moments = range(ceil(request.answered + RECOVERY), floor(until))
-        is_only_frame = len(self.sent[request.station, request.pdu]) == 1
-        return is_only_frame and any(map(self.calm, moments))
+        return any(map(self.calm, moments))
 
     def precedes_accepted_loss(self, logged: Logged) -> bool:
         """Whether a write is among the last before the outage that `declare-lost` ended.
@@ -179,13 +192,20 @@ class Trace:
         )
 
     def is_forgotten(self, logged: Logged) -> bool:
-        """Whether its leader lost its boot memo while another fault kept the outcome from the chain."""
+        """Whether its leader lost its boot memo while another fault kept the outcome from the chain.
+
+        The leader must have failed after the write had come.
+        """
         start, leader = self.record.start, self.leader_of(logged)
         near = [
             f for f in self.record.schedule if f.at - 1 < logged.time - start < f.at + f.seconds
         ]
         forgets = (f for f in near if f.kind.startswith(("reboot", "power", "wipe")))
-        return len(near) > 1 and any(leader in fault.nodes for fault in forgets)
+        return len(near) > 1 and any(
+            leader in f.nodes
+            and logged.time - start < f.at + (SCHEDULE_SLACK if "power" in f.kind else MARGIN)
+            for f in forgets
+        )
 
     def find_outages(self, node: str) -> list[tuple[float, float, str]]:
         """When the node certainly counted for nothing in a quorum, and why."""
@@ -211,15 +231,26 @@ class Trace:
         return zip(orders[::2], orders[1::2], strict=True)
 
     def stalled(self, receipt: Receipt) -> bool:
-        """Whether a cable was made to stall as it was on its way."""
-        stalls = (e for e in self.record.events if e.get("kind", "").startswith("stall"))
-        return any(e["began"] < receipt.time < e["time"] + 3 * MARGIN for e in stalls)
+        """Whether its sender's cable or the controllers' was made to stall as it was on its way.
 
-    def cut_from_stations(self, request: Request) -> Fault | None:
+        New packets queue behind the held ones, so a stall goes on for a moment after its end.
+        """
+        same = self.logged.get((receipt.unit, receipt.pdu), [])
+        own = (journey for journey in same if journey.receipt is receipt)
+        senders = {self.leader_of(journey.logged) for journey in own}
+        return any(
+            e["began"] < receipt.time < e["time"] + 3 * MARGIN
+            for e in self.record.events
+            if e.get("kind") == "stall-floor"
+            or (e.get("kind") == "stall" and senders & set(e["nodes"]))
+        )
+
+    def cut_from_stations(self, request: Request, or_floating: bool = False) -> Fault | None:
         """The cut that, with TCP's back-off after it, may have kept the request from its node."""
         for fault in self.record.schedule:
             since = request.time - self.record.start - fault.at
-            is_cut = fault.kind in ("cut-all", "cut-floor") and request.node in fault.nodes
+            is_hit = request.node in fault.nodes or (or_floating and request.node == "any")
+            is_cut = fault.kind in ("cut-all", "cut-floor") and is_hit
             if is_cut and 0 < since < 2 * fault.seconds + SCHEDULE_SLACK:
                 return fault
         return None
@@ -262,7 +293,11 @@ def stretch(request: Request) -> tuple[str, float]:
 
 
 def pair(journeys: list[Journey], receipts: list[Receipt]) -> None:
-    """Gives the receipts of identical writes to the records that best explain them."""
+    """Gives the receipts of identical writes to the records that best explain them.
+
+    They get them in chain order. A controller can't tell such writes apart, so no order among them
+    could show, and each is still checked against the writes between them.
+    """
     rank = {"forwarded": 0, "in_doubt": 1, "pending": 2, "dropped": 3}
 
     def plausibility(journey: Journey) -> tuple[int, float]:

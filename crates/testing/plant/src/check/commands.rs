@@ -4,14 +4,16 @@
 use std::collections::BTreeMap;
 
 use super::{Inquiry, Rule, Trace};
-use crate::clock::{SECOND, from_seconds};
+use crate::clock::{MILLISECOND, SECOND, from_seconds};
 use crate::kind::Kind;
 use crate::logs::{Logged, Outcome};
 use crate::records::{Arrival, Attempt, Sent};
 use crate::report::Fault;
 
 /// How long after a write the gate still recognises its resend, less a margin.
-const RESEND_WINDOW_NS: u64 = 9 * SECOND;
+const RESEND_WINDOW_NS: u64 = 54 * SECOND;
+/// A reply that its node made this long before a client gave up has reached that client.
+const REPLY_WAY_NS: u64 = 20 * MILLISECOND;
 
 /// Everything that has one command's id, each list in its own order.
 #[derive(Default)]
@@ -94,7 +96,7 @@ impl Inquiry<'_> {
                 (
                     Rule::Swallowed,
                     command.records.len() < traces.len()
-                        && traces.iter().all(|trace| self.was_healthy_around(trace)),
+                        && traces.iter().all(|trace| self.was_healthy_around(trace, command)),
                 ),
             ];
             rules.into_iter().filter(|rule| rule.1).for_each(|rule| self.blame(rule.0, first));
@@ -125,42 +127,57 @@ impl Inquiry<'_> {
             };
             (cause.arrived_ns, cause.logged) = (Some(at_ns), records.map(|all| all[number]));
             self.received.push((position, *cause));
+            if records.is_none() {
+                let possible = with(&[Outcome::Forwarded, Outcome::InDoubt]);
+                self.unclear.insert(position, possible.iter().map(|it| it.index).collect());
+            }
         }
         traces
     }
 
-    /// Whether the controller answered `first` to a leader that lived on, while the node that was
-    /// to hand that answer to the station was killed. A node that is paused or cut off may have
-    /// told its peers of its reply, and no record of a run shows whether it did.
+    /// Whether the node of `first`, which was carried out, was lost before it replied, and nothing
+    /// else befell the cell. Where a fault may have swallowed a reply that the node had made and
+    /// reported, as a power cut can, no record of a run shows which it was.
     fn was_unreported(&self, first: &Trace, resend: &Trace) -> bool {
         let (Some(node), Some(arrived_ns)) = (self.node_of(first), first.arrived_ns) else {
             return false;
         };
-        let resent_ns = resend.sent.scheduled_ns;
-        let killed_node = self.checker.faults.iter().any(|fault| {
-            matches!(fault.known_kind(), Some(Kind::Kill | Kind::Wipe | Kind::Rollback))
-                && self.nodes_hit_by(fault) == [node]
-                && (arrived_ns.saturating_sub(SECOND)..resent_ns)
-                    .contains(&from_seconds(fault.start))
-        });
-        let leader = first.logged.and_then(|logged| self.leader_of(logged.index));
-        killed_node
-            && resent_ns < arrived_ns + RESEND_WINDOW_NS
-            && first.logged.is_some_and(|logged| logged.outcome == Outcome::Forwarded)
-            && leader.is_some_and(|leader| leader != node)
+        let (from_ns, resent_ns) = (arrived_ns.saturating_sub(SECOND), resend.sent.scheduled_ns);
+        let hides_it = |fault: &Fault| match (fault.known_kind(), fault.lasted) {
+            (Some(Kind::Kill | Kind::Wipe | Kind::Rollback), _) => {
+                (from_ns..resent_ns).contains(&from_seconds(fault.start))
+            }
+            (
+                Some(Kind::Pause | Kind::Partition | Kind::CutAndPause | Kind::CutPeers),
+                Some(span),
+            ) => {
+                let [began_ns, ended_ns] = span.map(from_seconds);
+                (from_ns..resent_ns.saturating_sub(REPLY_WAY_NS)).contains(&began_ns)
+                    && resend.arrived_ns.unwrap_or(resent_ns) < ended_ns
+            }
+            _ => false,
+        };
+        resent_ns < arrived_ns + RESEND_WINDOW_NS
+            && self.checker.faults.iter().any(|it| self.nodes_hit_by(it) == [node] && hides_it(it))
     }
 
-    /// Whether the cell had no fault and lost no scheduled write within a second of this frame.
-    /// A lost write is the only sign of an overload, in which the chain may merely count a frame.
-    fn was_healthy_around(&self, trace: &Trace) -> bool {
-        let sent_ns = trace.sent.scheduled_ns;
+    /// Whether nothing within a second of this frame can have kept it from the log. Its own node's
+    /// fault can, and so can the loss of the quorum. After the leader's, a repeat may be logged as a
+    /// resend. In an overload the chain merely counts frames, which then shows in the node's
+    /// scheduled writes too.
+    fn was_healthy_around(&self, trace: &Trace, command: &Command) -> bool {
+        let (sent_ns, node) = (trace.sent.scheduled_ns, self.node_of(trace));
         let (from_ns, until_ns) = (sent_ns.saturating_sub(SECOND), sent_ns + SECOND);
         let nearby = &self.traces[self.scheduled_between(from_ns, until_ns)];
+        let leaders = || command.records.iter().filter_map(|it| self.leader_of(it.index));
         let disturbs = |fault: &Fault| {
-            let is_elsewhere = !fault.nodes.is_empty() && self.nodes_hit_by(fault).is_empty();
-            fault.overlaps(from_ns, until_ns) && !is_elsewhere
+            let hit = self.nodes_hit_by(fault);
+            let matters =
+                |it: &usize| node.is_none_or(|own| own == *it) || leaders().any(|led| led == *it);
+            fault.overlaps(from_ns, until_ns)
+                && (fault.nodes.is_empty() || hit.len() > 1 || hit.iter().any(matters))
         };
-        nearby.iter().all(|other| other.arrived_ns.is_some())
-            && !self.checker.faults.iter().any(disturbs)
+        let is_counted = |it: &Trace| it.logged.is_none() && self.node_of(it) == node;
+        !nearby.iter().any(is_counted) && !self.checker.faults.iter().any(disturbs)
     }
 }

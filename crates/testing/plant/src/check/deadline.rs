@@ -8,7 +8,9 @@ use crate::records::Sent;
 use crate::report::Fault;
 
 /// A sender can't tell a shorter stall from a controller that delays its acknowledgement, which
-/// takes 50 ms. The rest allows for the way to the node, and for the node's own timers.
+/// takes 50 ms. The rest allows for the way to the node, which this checker can't see, and for the
+/// node's own timers. The manual's few milliseconds hold only for a device that usually answers
+/// within 4 ms, which none is sure to do on a shared machine. The seeded simulator checks those.
 const NOTICEABLE_STALL_US: u32 = 70_000;
 
 impl Inquiry<'_> {
@@ -28,8 +30,8 @@ impl Inquiry<'_> {
             && !exceeds(unacknowledged_us, arrived_us);
         let way_in = self.checker.faults.iter().find_map(|f| self.blocks_way_in(f, trace));
         let deadline_ns = u64::from(deadline_us) * MICROSECOND;
-        let stall =
-            self.checker.faults.iter().find(|f| self.blocks_way_out(f, sent_ns, deadline_ns));
+        let blocks = |fault: &&Fault| self.blocks_way_out(fault, trace, sent_ns, deadline_ns);
+        let stall = self.checker.faults.iter().find(blocks);
         if way_in == Some(Backlog::MustBeRefused) {
             self.blame(Rule::Backlog, trace);
         } else if seen_to_be_held || way_in.is_some() && !left_late {
@@ -88,15 +90,17 @@ impl Inquiry<'_> {
         })
     }
 
-    /// Whether the fault held packets to the controllers that left within a deadline of `sent_ns`.
-    fn blocks_way_out(&self, fault: &Fault, sent_ns: u64, deadline_ns: u64) -> bool {
+    /// Whether the fault held packets that left the write's sender within a deadline of `sent_ns`.
+    fn blocks_way_out(&self, fault: &Fault, trace: &Trace, sent_ns: u64, deadline_ns: u64) -> bool {
         let (Some(kind), Some([_, until])) = (fault.known_kind(), fault.lasted) else {
             return false;
         };
         // New frames queue behind the held ones, so a stall goes on until those have all gone.
         let until = fault.mended.unwrap_or(until);
+        let sender = trace.logged.and_then(|logged| self.leader_of(logged.index));
+        let sender = sender.filter(|_| kind != Kind::StallControllers);
         kind.stalls()
-            && !self.nodes_hit_by(fault).is_empty()
+            && self.nodes_hit_by(fault).iter().any(|&hit| sender.is_none_or(|it| it == hit))
             && (from_seconds(fault.start).saturating_sub(deadline_ns)..from_seconds(until))
                 .contains(&sent_ns)
     }

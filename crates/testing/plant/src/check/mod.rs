@@ -13,6 +13,7 @@ mod score;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -96,6 +97,8 @@ struct Inquiry<'a> {
     traces: Vec<Trace>,
     /// The writes and commands that controllers received, each with its arrival's position.
     received: Vec<(usize, Trace)>,
+    /// For each of those whose record is unclear, by position, the indexes that it may have.
+    unclear: BTreeMap<usize, Vec<u64>>,
     report: Report,
 }
 
@@ -169,7 +172,9 @@ impl Checker<'_> {
         }
         let traces = evidence.sent.iter().copied().map(Trace::new).collect();
         let (received, report) = (Vec::new(), Report::new(&self.scenario.spec));
-        let mut inquiry = Inquiry { checker: self, cell, evidence, traces, received, report };
+        let unclear = BTreeMap::new();
+        let mut inquiry =
+            Inquiry { checker: self, cell, evidence, traces, received, unclear, report };
         inquiry.check_promises();
         inquiry.measure();
         inquiry.score_faults();

@@ -1,9 +1,12 @@
 //! The checks themselves.
 
+use std::collections::BTreeSet;
+
 use super::{CellLogs, Inquiry, Rule, Trace};
-use crate::clock::{from_seconds, to_seconds};
+use crate::clock::{SECOND, from_seconds, to_seconds};
 use crate::logs::{Outcome, Unread};
 use crate::records::Sent;
+use crate::report::Fault;
 
 impl Inquiry<'_> {
     pub(super) fn check_promises(&mut self) {
@@ -26,6 +29,9 @@ impl Inquiry<'_> {
             if let Some(rule) = copied_len.and_then(|len| contradicts_log(&trace, len)) {
                 self.blame(rule, &trace);
             }
+            if self.is_doubted_needlessly(&trace) {
+                self.blame(Rule::NeedlessDoubt, &trace);
+            }
         }
         self.check_quorum();
         let wrong_answers = evidence.stations.wrong_answers + evidence.clients.wrong_answers;
@@ -38,11 +44,30 @@ impl Inquiry<'_> {
         }
     }
 
+    /// A node that has passed an answer on amends the outcome, unless it is lost before it can.
+    fn is_doubted_needlessly(&self, trace: &Trace) -> bool {
+        let (sent_ns, node) = (trace.sent.scheduled_ns, self.node_of(trace));
+        let is_in_force = |fault: &Fault| fault.overlaps(sent_ns, sent_ns + SECOND);
+        // It can't tell anyone until the cell has got over the faults of that time.
+        let calm_ns = self.checker.faults.iter().filter(|it| is_in_force(it)).map(|it| it.end);
+        let calm_ns = calm_ns.map(from_seconds).fold(sent_ns, u64::max) + SECOND;
+        let may_forget = |fault: &Fault| {
+            fault.overlaps(sent_ns, calm_ns)
+                && self.nodes_hit_by(fault).iter().any(|&hit| node.is_none_or(|own| own == hit))
+        };
+        trace.sent.fate == Sent::ANSWERED
+            && trace.logged.is_some_and(|logged| logged.outcome == Outcome::InDoubt)
+            && !self.checker.faults.iter().any(may_forget)
+    }
+
     fn check_chains(&mut self, logs: &CellLogs) {
         let Some((reference, longest)) = logs.longest() else { return };
         let names = self.cell.nodes.map(|node| &self.checker.scenario.layout.nodes[node].name);
         for ((node, name), chain) in self.cell.nodes.iter().zip(names).zip(&logs.chains) {
-            let is_on_node = |fault| self.nodes_hit_by(fault).contains(node);
+            let is_on_node = |fault: &Fault| {
+                self.nodes_hit_by(fault).contains(node)
+                    && from_seconds(fault.end) >= self.evidence.stations.end_ns
+            };
             let chain = match chain {
                 Ok(chain) => chain,
                 Err(Unread::OutOfReach) if self.checker.faults.iter().any(is_on_node) => {
@@ -121,9 +146,14 @@ impl Inquiry<'_> {
         let mut received = std::mem::take(&mut self.received);
         received.sort_by_key(|(position, _)| *position);
         let mut last_index = vec![None; self.cell.controllers.len()];
-        for (_, trace) in received {
+        for (position, trace) in received {
             let last = &mut last_index[usize::from(trace.sent.controller)];
-            if trace.logged.is_some_and(|logged| last.replace(logged.index) > Some(logged.index)) {
+            // Of the records that it may have, it gets the first that keeps the order.
+            let fitting = self.unclear.get(&position).and_then(|indexes| {
+                indexes.iter().find(|&&index| Some(index) > *last).or(indexes.last()).copied()
+            });
+            let index = trace.logged.map(|logged| logged.index).or(fitting);
+            if index.is_some_and(|index| last.replace(index) > Some(index)) {
                 self.blame(Rule::OutOfChainOrder, &trace);
             }
         }
@@ -143,14 +173,19 @@ impl Inquiry<'_> {
 
     /// A write that is sent and received while two nodes can't flush was not flushed on two.
     fn check_quorum(&mut self) {
+        let mut disabled = Vec::new();
         for fault in self.checker.faults {
-            let Some([from_ns, until_ns]) = fault.disabled.map(|times| times.map(from_seconds))
-            else {
-                continue;
-            };
-            if self.nodes_hit_by(fault).len() < 2 {
-                continue;
-            }
+            let span = fault.disabled.map(|times| times.map(from_seconds));
+            disabled.extend(
+                self.nodes_hit_by(fault).into_iter().filter_map(|node| Some((node, span?))),
+            );
+        }
+        let pairs = disabled.iter().flat_map(|one| disabled.iter().map(move |other| (one, other)));
+        let both = pairs.filter(|(one, other)| one.0 < other.0);
+        let spans: BTreeSet<_> = both
+            .map(|((_, one), (_, other))| (one[0].max(other[0]), one[1].min(other[1])))
+            .collect();
+        for (from_ns, until_ns) in spans {
             for sequence in self.scheduled_between(from_ns, until_ns) {
                 let trace = self.traces[sequence];
                 let was_sent =
@@ -202,6 +237,9 @@ impl Inquiry<'_> {
 }
 
 /// Compares a write's record with what its controller saw. Two nodes hold `copied_len` records.
+///
+/// The logs are read at the end, since reading them at each write would change the run. So only a
+/// fault that takes unflushed data, or the check of the quorum, shows a write that left too soon.
 fn contradicts_log(trace: &Trace, copied_len: u64) -> Option<Rule> {
     let arrived = trace.arrived_ns.is_some();
     let Some(logged) = trace.logged else { return arrived.then_some(Rule::Unlogged) };
@@ -209,6 +247,9 @@ fn contradicts_log(trace: &Trace, copied_len: u64) -> Option<Rule> {
         Outcome::Pending => Some(Rule::NoOutcome),
         Outcome::Forwarded if !arrived => Some(Rule::FalseForwarded),
         Outcome::Dropped if arrived => Some(Rule::FalseDropped),
+        Outcome::Forwarded if trace.sent.fate == Sent::ANSWERED && !logged.is_confirmed => {
+            Some(Rule::Mislogged)
+        }
         _ => (arrived && logged.index >= copied_len).then_some(Rule::OneCopy),
     }
 }

@@ -15,6 +15,9 @@ use crate::layout::Cell;
 use crate::process;
 use crate::traffic::WriteId;
 
+/// A write's answer repeats its first five bytes.
+const ECHO_DIGITS: usize = 10;
+
 /// One node's copy of a cell's chain, with every link recomputed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Chain {
@@ -41,6 +44,8 @@ pub(crate) struct Logged {
     pub(crate) waited_us: Option<u32>,
     /// Whether the log says that its controller acknowledged it after the deadline.
     pub(crate) is_late: bool,
+    /// Whether the log keeps the answer that a controller gives when it carries the write out.
+    pub(crate) is_confirmed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +93,7 @@ struct WriteLine<'a> {
     time: jiff::Timestamp,
     waited_us: Option<u32>,
     late_us: Option<u32>,
+    answer: Option<&'a str>,
     hash: &'a str,
 }
 
@@ -112,6 +118,7 @@ impl Folder<'_> {
                 time_us: line.time.as_microsecond(),
                 waited_us: line.waited_us,
                 is_late: line.late_us.is_some(),
+                is_confirmed: line.answer.is_some_and(|it| line.pdu.get(..ECHO_DIGITS) == Some(it)),
             });
             Ok(())
         })?;

@@ -80,15 +80,28 @@ fn a_resend_after_its_follower_was_killed_gets_the_first_answer() {
 }
 
 #[test]
+fn so_does_a_resend_after_the_leader_was_killed_or_its_node_was_paused_or_cut_off() {
+    let on_leader = [Frame { station: 0, ..UNREPORTED }, RESENT];
+    assert_eq!(rules(&kill("g1-a"), &on_leader, |_| ()), [Rule::ResendCarriedOut]);
+    for kind in ["pause", "partition"] {
+        let found = |until| {
+            let lasted = Some([1.2, until]);
+            let faults = [Fault { kind: kind.to_owned(), lasted, ..fault(&["g1-b"], None) }];
+            rules(&faults, &[UNREPORTED, RESENT], |_| ())
+        };
+        assert_eq!((found(1.5), found(1.25)), (vec![Rule::ResendCarriedOut], vec![]));
+    }
+}
+
+#[test]
 fn any_other_resend_may_be_a_new_attempt() {
-    assert_eq!(rules(&kill("g1-a"), &[Frame { station: 0, ..UNREPORTED }, RESENT], |_| ()), []);
     assert_eq!(rules(&kill("g1-c"), &[UNREPORTED, RESENT], |_| ()), []);
     assert_eq!(rules(&kill("g1-b"), &[UNREPORTED, RESENT], |e| e.attempts[0].has_own_id = 0), []);
 }
 
 #[test]
 fn commands_are_held_to_the_promises_too() {
-    let faults = kill("g1-c");
+    let faults = kill("g1-b");
     assert_eq!(rules(&faults, &[DONE], |e| e.writes().truncate(9)), [Rule::Unlogged]);
     assert_eq!(rules(&faults, &[DONE], |e| e.arrivals[9].at_ns += 60 * MILLISECOND), [Rule::Late]);
     assert_eq!(
@@ -105,9 +118,12 @@ fn commands_are_held_to_the_promises_too() {
 }
 
 #[test]
-fn a_fault_in_another_cell_excuses_no_missing_record() {
+fn only_its_own_nodes_fault_or_its_leaders_excuses_a_missing_record() {
     let frames = [UNREPORTED, Frame { arrives: false, ..UNREPORTED }];
-    assert_eq!(rules(&kill("g1-c"), &frames, |_| ()), []);
+    assert_eq!(rules(&kill("g1-a"), &frames, |_| ()), []);
+    assert_eq!(rules(&kill("g1-b"), &frames, |_| ()), []);
+    assert_eq!(rules(&kill("g1-c"), &frames, |_| ()), [Rule::Swallowed]);
+    assert_eq!(rules(&[], &frames, |e| e.lose(4, Outcome::Dropped)), [Rule::Swallowed]);
     assert_eq!(rules(&kill("g2-c"), &frames, |_| ()), [Rule::Swallowed]);
 }
 
@@ -124,4 +140,24 @@ fn a_command_needs_two_copies_even_if_it_is_unclear_which_record_arrived() {
     };
     assert_eq!(rules(&kill("g1-c"), &[UNREPORTED; 2], doubt_both(11)), []);
     assert_eq!(rules(&kill("g1-c"), &[UNREPORTED; 2], doubt_both(10)), [Rule::OneCopy]);
+}
+
+#[test]
+fn a_command_keeps_the_order_even_if_it_is_unclear_which_record_arrived() {
+    let doubt_both = |later_index: u64| {
+        move |e: &mut Evidence| {
+            e.arrivals.pop();
+            e.writes()[9..].iter_mut().for_each(|record| record.outcome = Outcome::InDoubt);
+            // Another command reaches that controller first.
+            let id = WriteId { tag: CLIENTS_TAG, sequence: 1 };
+            let sent = Sent { sequence: 1, ..e.attempts[0].sent };
+            e.attempts.push(Attempt { sent, ..e.attempts[0] });
+            e.arrivals.insert(9, Arrival { id, ..e.arrivals[9] });
+            let record = Logged { id, index: later_index, ..e.writes()[0] };
+            e.writes().push(record);
+            (0..3).for_each(|node| e.chain(node).hashes.push([0; 8]));
+        }
+    };
+    assert_eq!(rules(&[], &[UNREPORTED; 2], doubt_both(8)), []);
+    assert_eq!(rules(&[], &[UNREPORTED; 2], doubt_both(11)), [Rule::OutOfChainOrder]);
 }

@@ -40,6 +40,7 @@ fn flawless() -> Evidence {
             time_us: 0,
             waited_us: Some(1000),
             is_late: false,
+            is_confirmed: true,
         });
     }
     let terms = vec![(0, b"..g1-a".to_vec())];
@@ -112,7 +113,9 @@ fn honest_runs_are_clean() {
     assert_finds(&[], |_| ());
     assert_finds(&[], |e| e.lose(4, Outcome::Dropped));
     assert_finds(&[], |e| e.lose(4, Outcome::InDoubt));
-    assert_finds(&[], |e| e.writes()[4].outcome = Outcome::InDoubt);
+    assert_finds(&[], |e| {
+        (e.writes()[4].outcome, e.sent[4].fate) = (Outcome::InDoubt, Sent::UNANSWERED);
+    });
     assert_finds(&[], |e| e.chain(1).hashes.truncate(3));
 }
 
@@ -163,13 +166,15 @@ fn p3_needs_one_sound_chain_with_each_write_once() {
 }
 
 #[test]
-fn a_log_may_be_out_of_reach_only_after_a_fault_on_its_node() {
-    let without_first = |node, reason| {
-        check(&[fault(&[node], None)], false, |e| e.logs.as_mut().unwrap().chains[0] = Err(reason))
+fn a_log_may_be_out_of_reach_only_while_a_fault_on_its_node_lasts() {
+    let without_first = |node, end, reason| {
+        let faults = [Fault { end, ..fault(&[node], None) }];
+        check(&faults, false, |e| e.logs.as_mut().unwrap().chains[0] = Err(reason))
     };
-    assert!(without_first("g1-a", Unread::OutOfReach).is_clean());
-    assert!(!without_first("g1-b", Unread::OutOfReach).is_clean());
-    assert!(!without_first("g1-a", Unread::Failed("it is damaged".to_owned())).is_clean());
+    assert!(without_first("g1-a", 2.5, Unread::OutOfReach).is_clean());
+    assert!(!without_first("g1-a", 1.75, Unread::OutOfReach).is_clean());
+    assert!(!without_first("g1-b", 2.5, Unread::OutOfReach).is_clean());
+    assert!(!without_first("g1-a", 2.5, Unread::Failed("it is damaged".to_owned())).is_clean());
 }
 
 #[test]
@@ -190,7 +195,27 @@ fn p5_allows_no_write_while_two_nodes_are_out() {
 }
 
 #[test]
+fn p5_holds_where_the_faults_of_two_nodes_overlap() {
+    let found = |node, from| {
+        let faults = [fault(&["g1-a"], Some([1.15, 1.35])), fault(&[node], Some([from, 1.55]))];
+        check(&faults, false, |_| ()).findings
+    };
+    assert_eq!(found("g1-b", 1.25)[&Rule::NoQuorum].count, 1);
+    assert!(found("g1-b", 1.36).is_empty() && found("g1-a", 1.25).is_empty());
+}
+
+#[test]
+fn an_answered_write_stays_in_doubt_only_if_its_own_node_failed() {
+    let found = |node| {
+        check(&[fault(&[node], None)], false, |e| e.writes()[4].outcome = Outcome::InDoubt).findings
+    };
+    assert!(found("g1-b").is_empty());
+    assert_eq!(found("g1-a")[&Rule::NeedlessDoubt].count, 1);
+}
+
+#[test]
 fn outcomes_and_answers_must_be_true() {
+    assert_finds(&[Rule::Mislogged], |e| e.writes()[4].is_confirmed = false);
     assert_finds(&[Rule::FalseForwarded], |e| e.lose(4, Outcome::Forwarded));
     assert_finds(&[Rule::FalseDropped], |e| e.writes()[4].outcome = Outcome::Dropped);
     assert_finds(&[Rule::NoOutcome], |e| e.writes()[4].outcome = Outcome::Pending);

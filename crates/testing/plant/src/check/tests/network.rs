@@ -44,7 +44,9 @@ fn a_write_sent_after_a_cut_is_excused_only_if_its_station_saw_it_wait_behind_th
 #[test]
 fn a_stall_excuses_a_write_that_left_in_time_and_is_not_logged_as_on_time() {
     assert_eq!(rules("stall-path", "g1-a", 0.2, |write| write.is_late = true), []);
-    assert_eq!(rules("stall-path", "g1-a", 0.2, |write| write.outcome = Outcome::InDoubt), []);
+    // Its station got the answer, so the doubt is a finding of its own.
+    let doubt = |write: &mut Logged| write.outcome = Outcome::InDoubt;
+    assert_eq!(rules("stall-path", "g1-a", 0.2, doubt), [Rule::NeedlessDoubt]);
     assert_eq!(rules("stall-path", "g1-a", 0.2, |_| ()), [Rule::LateUnmarked]);
     assert_eq!(rules("stall-and-pause", "g1-a", 0.2, |_| ()), []);
 }
@@ -69,6 +71,8 @@ fn a_sender_need_not_notice_the_part_of_a_stall_in_which_its_machine_stood_still
 
 #[test]
 fn nothing_else_is_excused() {
+    assert_eq!(rules("stall-path", "g1-b", 0.2, |write| write.is_late = true), [Rule::Late]);
+    assert_eq!(rules("stall-controllers", "g1-b", 0.2, |write| write.is_late = true), []);
     for kind in ["cut-stations", "stall-path"] {
         assert_eq!(rules(kind, "g1-c", 0.2, |write| write.waited_us = Some(51_000)), [Rule::Late]);
     }
