@@ -16,7 +16,7 @@ The chain's summary keeps each controller's newest unanswered write, by a digest
 `a_restart_of_all_three_nodes_does_not_forget_an_unanswered_write` in the simulator, and `a_release_does_not_forget_an_unanswered_write` in `qgate/tests/node/release_order.rs`.
 
 ## Cost
-The summary of format 4 has one more part, and applying a write decodes its record. A write from before format 4 is still forgotten, and so is one whose controller is renamed before the restart.
+The summary of format 4 has one more part, and applying a write decodes its record. [Bug 193](193-rename-forgets-unread-write.md) covers older formats and renames.
 
 ## Attempts
 Probing every device after each start would have needed no new format. It was rejected, since it would shut out a healthy device that is only written to and ignores the probe.

@@ -88,6 +88,9 @@ impl Summary {
                 needed.dedup();
                 needed.push(Layout { digest, deadline_us, since: self.len });
                 self.layouts = needed.into();
+                if self.releases.is_none() {
+                    self.unread.note_unknown_past();
+                }
                 self.releases.get_or_insert_default();
             }
             Record::Genesis { .. } if record.version() > 3 => self.releases = Some(Box::default()),
@@ -243,6 +246,11 @@ impl Summary {
     /// controller's newest without an answer, unless it has answered a later one.
     pub fn unread(&self) -> impl Iterator<Item = Unread> {
         self.unread.iter()
+    }
+
+    /// Whether the controller of this name may also have one from before format 4, which listed none.
+    pub fn has_unknown_past(&self, controller: &str) -> bool {
+        self.releases.is_none() || self.unread.has_unknown_past(controller)
     }
 
     /// Whether `write` is in the chain without any outcome.

@@ -10,6 +10,8 @@ use crate::write::Write;
 
 /// More controllers than a cell can have. Beyond this, the oldest is forgotten.
 const UNANSWERED_MAX: usize = 4096;
+/// Function 8, sub-function 4.
+const LISTEN_ONLY: [u8; 3] = [8, 0, 4];
 
 /// A write that its controller is not known to have answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub struct Unread {
     pub write: WriteRef,
     /// Its unit id.
     pub unit: u8,
+    /// Whether it tells its unit to only listen, and so to answer nothing until it's restarted.
+    pub silences: bool,
     /// A digest of its controller's name.
     controller: u64,
 }
@@ -28,6 +32,9 @@ pub(crate) struct UnreadWrites {
     open: VecDeque<Unread>,
     /// Each controller's newest that has ended without an answer, unless a later one has had one.
     unanswered: Vec<Unread>,
+    /// If the chain began in a format that kept no such list, the controllers that have been sent
+    /// a write since, in the order of their digests.
+    known: Option<Vec<u64>>,
 }
 
 impl Unread {
@@ -44,7 +51,8 @@ impl UnreadWrites {
 
     pub(crate) fn push(&mut self, write: WriteRef, record: &Write<'_>) {
         let (unit, controller) = (record.unit, digest(record.controller));
-        self.open.push_back(Unread { write, unit, controller });
+        let silences = record.pdu.starts_with(&LISTEN_ONLY);
+        self.open.push_back(Unread { write, unit, silences, controller });
     }
 
     pub(crate) fn settle(&mut self, index: u64, outcome: &Outcome<&[u8]>) {
@@ -56,6 +64,11 @@ impl UnreadWrites {
         let is_rival = |it: &Unread| it.controller == ended.controller;
         if !matches!(outcome, Outcome::Dropped(_)) {
             self.unanswered.retain(|it| !is_rival(it) || it.write.index > index);
+            if let Some(known) = self.known.as_mut().filter(|it| it.len() < UNANSWERED_MAX)
+                && let Err(place) = known.binary_search(&ended.controller)
+            {
+                known.insert(place, ended.controller);
+            }
         }
         if matches!(outcome, Outcome::Forwarded { answer: Answer::Unknown, .. } | Outcome::InDoubt)
             && !self.unanswered.iter().any(is_rival)
@@ -63,6 +76,15 @@ impl UnreadWrites {
             self.unanswered.drain(..(self.unanswered.len() + 1).saturating_sub(UNANSWERED_MAX));
             self.unanswered.push(ended);
         }
+    }
+
+    /// Notes that any controller may have an unread write from before this list.
+    pub(crate) fn note_unknown_past(&mut self) {
+        self.known = Some(Vec::new());
+    }
+
+    pub(crate) fn has_unknown_past(&self, controller: &str) -> bool {
+        self.known.as_ref().is_some_and(|it| it.binary_search(&digest(controller)).is_err())
     }
 
     pub(crate) fn shrink_to(&mut self, room: usize) {

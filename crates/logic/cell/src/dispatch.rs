@@ -66,6 +66,13 @@ pub enum Dispatch<W = Permit, P = Poll> {
         /// The unit id of that write.
         unit: u8,
     },
+    /// The same, where the write told this unit to only listen. It answers no read until it's restarted.
+    ProbeListener {
+        /// The unit id of that write.
+        unit: u8,
+    },
+    /// The same, where nothing is known of the write, not even that there is one.
+    ProbeAny,
     /// Another node's write may still be in transit. If a new handshake would prove that node's
     /// connection dead, make one and report it with `Engine::handle_handshake`.
     Reconnect,

@@ -107,7 +107,7 @@ impl Hall {
                             Dispatch::Poll(poll) => {
                                 engine.handle_poll_result(now, poll, Some(&[3; 10]))
                             }
-                            Dispatch::Probe { .. } | Dispatch::Reconnect => {}
+                            _ => {}
                         }
                     }
                 }

@@ -81,14 +81,16 @@ impl<Q: RequestSource> Channel<Q> {
             let takes_writes = !step.device.holds_writes() && !self.was_turned_away;
             let accepts = if takes_writes { offered } else { Accepts::Polls(self.dialer.socket.0) };
             match step.queue.next_request(step.now, step.key, accepts) {
-                Some(order @ Dispatch::Probe { .. }) => _ = accept(step, connection, order),
-                Some(dispatch) => return accept(step, connection, dispatch),
+                Some(it @ (Dispatch::Write(_) | Dispatch::Poll(_) | Dispatch::Reconnect)) => {
+                    return accept(step, connection, it);
+                }
+                Some(demand) => _ = accept(step, connection, demand),
                 None => return needs_read.then(|| probe(step))?,
             }
         }
     }
 
-    /// The command that wakes a device which this line has told to only listen, if it is waiting.
+    /// The command that wakes a device which has been told to only listen, if it is waiting.
     ///
     /// Such a device answers no read, so none is waited for. It would ignore any other write.
     pub(super) fn restart(
@@ -144,12 +146,16 @@ fn accept<Q: RequestSource>(
         }
         Dispatch::Poll(poll) => return Some(Job::Poll(poll)),
         // Requests that are in hand were ordered before this, so they can't meet it.
-        Dispatch::Probe { unit } => {
+        Dispatch::Probe { unit } | Dispatch::ProbeListener { unit } => {
+            if matches!(dispatch, Dispatch::ProbeListener { .. }) {
+                step.device.listener.get_or_insert((unit, step.now.instant));
+            }
             // No later request passes one on its own connection.
             let is_here = connection.has_unanswered_write();
             let reads = if is_here { 1 } else { step.device.backlog_max() };
-            step.device.probe.demand_drain(unit, reads);
+            step.device.probe.demand_drain(Some(unit), reads);
         }
+        Dispatch::ProbeAny => step.device.probe.demand_drain(None, step.device.backlog_max()),
         Dispatch::Reconnect => step.device.must_reconnect = true,
     }
     None

@@ -247,7 +247,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             }
         }
         if let Some(unit) = unanswered_unit {
-            step.device.probe.demand_drain(unit, step.device.backlog_max());
+            step.device.probe.demand_drain(Some(unit), step.device.backlog_max());
         }
         Closed { was_unacknowledged: acknowledged < written, has_unknown_write }
     }

@@ -27,7 +27,9 @@ pub(crate) struct Probe {
     owed: usize,
     /// Moves on with each demand and each answer that counts.
     turn: u64,
-    /// The unit of the write that is in question.
+    /// Whether they are owed because of a write that may lie unread.
+    is_draining: bool,
+    /// The unit of that write, if it's known.
     pub(super) suspect: Option<u8>,
     /// Probes that have gone unanswered since the last answer that helped.
     pub(super) failures: u8,
@@ -48,9 +50,10 @@ impl Probe {
     }
 
     /// Holds them for this many `reads`, since a write to `suspect` may lie unread in the device.
-    pub(crate) fn demand_drain(&mut self, suspect: u8, reads: usize) {
+    pub(crate) fn demand_drain(&mut self, suspect: Option<u8>, reads: usize) {
         self.demand();
-        (self.owed, self.suspect) = (self.owed.max(reads), Some(suspect));
+        (self.owed, self.suspect) = (self.owed.max(reads), suspect.or(self.suspect));
+        self.is_draining = true;
     }
 
     /// Only the answer to a read that was sent in the present turn counts.
@@ -64,7 +67,7 @@ impl Probe {
 
     /// Whether the reads are owed because of a write that may lie unread.
     pub(crate) fn is_draining(&self) -> bool {
-        self.suspect.is_some()
+        self.is_draining
     }
 
     /// Whether a probe has been tried in vain, so that a station's poll is the better bet.
@@ -75,7 +78,7 @@ impl Probe {
     /// Whether an answer leaves a write that is in question where it was. These exceptions needn't
     /// come from the task that runs writes.
     pub(crate) fn is_evaded_by(&self, answer: &[u8]) -> bool {
-        self.suspect.is_some()
+        self.is_draining
             && matches!(
                 Exception::of_reply(answer),
                 Some(Exception::BUSY | Exception::GATEWAY_NO_PATH | Exception::GATEWAY_NO_ANSWER)
@@ -101,7 +104,7 @@ impl Probe {
         }
         if !self.is_demanded() {
             (self.suspect, self.failures, self.proven, self.next_at) = Default::default();
-            self.withheld_polls = 0;
+            (self.withheld_polls, self.is_draining) = (0, false);
         }
     }
 

@@ -245,7 +245,7 @@ impl RequestSource for Script {
         let allowed = |dispatch: &Dispatch<Permit, Order>| match dispatch {
             Dispatch::Write(_) => !matches!(accepts, Accepts::Polls(_)),
             Dispatch::Poll(_) => accepts != Accepts::Writes,
-            Dispatch::Probe { .. } | Dispatch::Reconnect => true,
+            _ => true,
         };
         let dispatch = self.waiting.remove(self.waiting.iter().position(allowed)?)?;
         if let (Dispatch::Write(_), Some(pause)) = (&dispatch, self.pause_on_write) {

@@ -14,6 +14,8 @@ mod unread;
 mod unresolved;
 mod writes;
 
+use std::collections::BTreeSet;
+
 use qgate_chain::{Outcome, Record, WriteRef};
 use qgate_consensus::{CellKey, Consensus, Fifo, Instant, Log, PeerIndex};
 
@@ -34,6 +36,8 @@ pub(crate) struct Egress {
     deferred: Fifo<DeferredReply>,
     /// The terms that this process led, while more of them may commit. It counts what does.
     terms_led: Vec<u64>,
+    /// The slots whose lines have yet to hear whether their controller's past is known.
+    new_lines: BTreeSet<usize>,
     /// Of the writes that the controllers haven't answered.
     pub(in crate::gate) untold: Untold,
     pub(in crate::gate) counts: Counts,
@@ -58,9 +62,18 @@ pub(in crate::gate) struct Counts {
 
 impl Egress {
     pub(in crate::gate) fn new(cell: CellKey, controllers: Vec<ControllerConfig>) -> Self {
-        let (outcomes, deferred, terms_led, counts) = Default::default();
+        let (outcomes, deferred, terms_led, new_lines, counts) = Default::default();
         let controllers = Controllers::new(cell, controllers);
-        Self { cell, controllers, outcomes, deferred, terms_led, untold: Untold::new(), counts }
+        Self {
+            cell,
+            controllers,
+            outcomes,
+            deferred,
+            terms_led,
+            new_lines,
+            untold: Untold::new(),
+            counts,
+        }
     }
 
     pub(crate) fn prefetch_buffers(&self) {

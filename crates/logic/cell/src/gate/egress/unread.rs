@@ -1,8 +1,9 @@
 //! Keeps the demand for reads after an unanswered write alive, when a line or a process is lost.
 
-use qgate_consensus::Consensus;
+use qgate_consensus::{Consensus, Instant};
 
 use super::{Controller, Egress};
+use crate::dispatch::Dispatch;
 
 impl Controller {
     /// Whether a write to it may still be in transit.
@@ -36,5 +37,30 @@ impl Egress {
             }
         }
         self.controllers[slot].holds.handle_elected();
+        self.new_lines.insert(slot);
+    }
+
+    /// What a controller's line must do before it takes another write.
+    pub(super) fn next_demand(
+        &mut self,
+        now: Instant,
+        consensus: &Consensus,
+        slot: usize,
+    ) -> Option<Dispatch> {
+        let chain = consensus.tip().unwrap_or(consensus.log().applied());
+        let Controller { config, queue, holds, .. } = &mut self.controllers[slot];
+        if !chain.is_empty() && self.new_lines.remove(&slot) && chain.has_unknown_past(&config.name)
+        {
+            return Some(Dispatch::ProbeAny);
+        }
+        let demand = holds.next_dispatch(now)?;
+        let queued_from = queue.first_write().map_or(u64::MAX, |it| it.write.index);
+        let sent = chain.unread().filter(|it| it.write.index < queued_from);
+        match (demand, sent.filter(|it| it.is_for(&config.name)).max_by_key(|it| it.write)) {
+            (Dispatch::Probe { unit }, Some(newest)) if newest.silences => {
+                Some(Dispatch::ProbeListener { unit })
+            }
+            (demand, _) => Some(demand),
+        }
     }
 }

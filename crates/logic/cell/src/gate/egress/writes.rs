@@ -28,10 +28,10 @@ impl Egress {
     ) -> Option<Dispatch> {
         self.expire(host, consensus, slot);
         let (now, log) = (host.instant(), consensus.log());
-        let Controller { config, queue, holds, permits_out, .. } = &mut self.controllers[slot];
-        if let Some(order) = holds.next_dispatch(now) {
+        if let Some(order) = self.next_demand(now, consensus, slot) {
             return Some(order);
         }
+        let Controller { config, queue, holds, permits_out, .. } = &mut self.controllers[slot];
         let readiness = Readiness {
             now,
             timing: config.timing(),
