@@ -1,6 +1,6 @@
 //! The one writer of a cell's history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
@@ -63,6 +63,11 @@ impl History {
         let salvaged = folder.salvage(FileName::Tail)?.unwrap_or_default();
         let Some(parsed) = Tail::parse_salvaged(&salvaged) else { return Self::salvage(folder) };
         let file = salvaged.bytes;
+        // A node that started before an archive was copied here has left a tail without records.
+        if parsed.records.range().end == 0 && has_archived_files(&folder)? {
+            folder.remove(FileName::Tail)?;
+            return Self::salvage(folder);
+        }
         // Damage hides the checkpoints behind it, and the next append would cut off their blocks.
         if parsed.damage.is_some() && segments_reach_beyond(&folder, &parsed.tail)? {
             return Self::salvage(folder);
@@ -220,14 +225,33 @@ impl History {
         self.folder.remove_segment(unsealed)
     }
 
-    /// The heads in the tail that cover more than `len` records.
-    pub fn heads_beyond(&self, len: u64) -> Vec<SignedHead> {
-        self.tail.all_heads().filter(|head| head.len > len).cloned().collect()
+    /// The stored heads that cover more than `len` records.
+    pub fn heads_beyond(&self, len: u64) -> Result<Vec<SignedHead>, Error> {
+        let mut heads = Vec::from_iter(self.tail.all_heads().cloned());
+        for name in self.folder.list()? {
+            if matches!(name, FileName::Heads(first) if first >= segment_of(len)) {
+                heads.extend(self.heads_in(name)?);
+            }
+        }
+        heads.retain(|head| head.len > len);
+        Ok(heads)
     }
 
-    /// Takes heads whose records are lost out of the tail, after copying it as evidence.
+    fn heads_in(&self, name: FileName) -> Result<Vec<SignedHead>, Error> {
+        Ok(HeadsFile::parse(&self.folder.salvage(name)?.unwrap_or_default().bytes).heads)
+    }
+
+    /// Takes heads whose records are lost out of their files, after copying those as evidence.
     pub fn retire_heads(&mut self, lost: &[SignedHead]) -> Result<(), Error> {
         self.sync()?;
+        for name in BTreeSet::from_iter(lost.iter().map(|head| FileName::Heads(head.segment()))) {
+            let (stored, mut file) = (self.heads_in(name)?, Vec::new());
+            if stored.iter().any(|head| lost.contains(head)) {
+                stored.iter().filter(|it| !lost.contains(it)).for_each(|it| it.put(&mut file));
+                self.folder.keep_as_evidence(name)?;
+                self.folder.put(name, &file)?;
+            }
+        }
         self.folder.keep_as_evidence(FileName::Tail)?;
         let kept = Vec::from_iter(self.tail.all_heads().filter(|it| !lost.contains(it)).cloned());
         (self.tail.heads, self.tail.older_heads) = Default::default();
@@ -415,6 +439,11 @@ impl History {
         self.folder_unsynced |= offset == 0;
         Ok(())
     }
+}
+
+/// An archive has a part, or the heads of each segment. A history without records has neither.
+fn has_archived_files(folder: &Folder) -> Result<bool, Error> {
+    Ok(folder.list()?.iter().any(|name| matches!(name, FileName::Part(..) | FileName::Heads(_))))
 }
 
 /// Whether the folder's segments hold more than `tail` accounts for.

@@ -351,6 +351,16 @@ fn a_restore_keeps_every_part_before_a_bad_one() {
 }
 
 #[test]
+fn a_restore_is_taken_by_a_folder_that_has_been_opened_before() {
+    let bodies = bodies(100, 3);
+    let ((source, _history), (folder, _)) = (filled(&bodies), empty());
+    let part = Part { start: Summary::default(), blocks: blocks(source.path(), 0), heads: vec![] };
+    part.put(&Folder(folder.path().to_owned())).unwrap();
+    let (history, damage) = History::open(folder.path()).unwrap();
+    assert!(*history.summary() == fold(&bodies) && damage.is_some());
+}
+
+#[test]
 fn a_restore_of_an_archives_newest_files_starts_where_they_do() {
     let bodies = bodies(560_000, 9);
     let (source, _history) = filled(&bodies);
@@ -377,6 +387,24 @@ fn a_repair_takes_each_block_from_a_copy_in_which_it_is_sound() {
     flip(&path(&peer, FileName::Segment(0)), 20_000);
     history.repair(&Summary::default(), &blocks(peer.path(), 0)).unwrap();
     assert_eq!(read(own.path()), bodies);
+}
+
+#[test]
+fn the_heads_of_lost_records_are_retired_from_every_file() {
+    let (folder, mut history) = filled(&bodies(6_000, 1));
+    let (key, len) = (SigningKey::from_bytes(&[1; 32]), history.summary().len());
+    let sign = |len| SignedHead::sign(&key, b"plant", "cell", "a", len, Hash::ZERO);
+    // As in a restored archive whose last segment is damaged, or was never copied.
+    let [kept, lost, later] = [len, len + BLOCK_RECORDS, SEGMENT_RECORDS + 1].map(sign);
+    for (first, heads) in [(0, vec![&kept, &lost]), (SEGMENT_RECORDS, vec![&later])] {
+        let mut file = Vec::new();
+        heads.iter().for_each(|head| head.put(&mut file));
+        fs::write(path(&folder, FileName::Heads(first)), file).unwrap();
+    }
+    history.retire_heads(&history.heads_beyond(len).unwrap()).unwrap();
+    let snapshot = Snapshot::open(folder.path()).unwrap();
+    assert_eq!([0, SEGMENT_RECORDS].map(|first| snapshot.heads(first).unwrap()).concat(), [kept]);
+    assert!(folder.path().join("damaged/0000000000000000.heads.1").exists());
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::stored_cell::StoredCell;
 pub(crate) fn retire_heads(shared: &Shared, stored: &StoredCell) -> Result<(), Error> {
     let mut history = stored.history.lock();
     let log = shared.flushed().state.cells.get(&stored.cell).cloned().unwrap_or_default();
-    let heads = history.heads_beyond(log.records.end().max(history.summary().len()));
+    let heads = history.heads_beyond(log.records.end().max(history.summary().len()))?;
     if heads.is_empty() {
         return Ok(());
     }

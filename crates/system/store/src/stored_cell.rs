@@ -114,7 +114,7 @@ impl StoredCell {
             )
         };
         *self.lost_heads.lock() =
-            history.heads_beyond(restored.base.len() + restored.records.len() as u64);
+            history.heads_beyond(restored.base.len() + restored.records.len() as u64)?;
         if logged < restored.base.len() && !restored.damaged {
             self.log_restart(shared, restored.base.len());
         }
