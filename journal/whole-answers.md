@@ -12,6 +12,7 @@ Before it reads, a reader works out what it is owed, in `search/standing.rs`.
 | Which cells? | Those of the plant file and the roster, and for a feed those in its state file |
 | Which nodes? | Those that the roster names. If they show no quorum, every node is asked, since the cell may have moved. |
 | How many records? | The greatest `committed` of a node with a quorum |
+| Which records? | Those that end in that node's hash. A disk that returns after an accepted loss may have a longer chain. |
 | Who can vouch for that? | The leader, or any node with a quorum if two answer. A follower alone may be far behind and not know it. |
 | Has the chain lost records? | Yes, if two nodes of a quorum both hold fewer than the reader has seen. Every committed record is on one of any two. |
 

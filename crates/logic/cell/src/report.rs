@@ -17,6 +17,9 @@ pub struct CellStatus {
     pub term: u64,
     /// How many records this node knows to be committed.
     pub committed: u64,
+    /// The start of the last one's hash, which tells the cell's chain from one that it has abandoned.
+    #[serde(default)]
+    pub committed_tag: Option<u64>,
     /// How many records it holds.
     pub len: u64,
     /// On the leader, how many records each peer has yet to acknowledge.

@@ -1,5 +1,6 @@
 //! The auditor's commands, on folders that the tests fill with synthetic chains.
 
+mod abandoned;
 mod answers;
 mod archive;
 mod changes;

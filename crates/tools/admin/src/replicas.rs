@@ -15,7 +15,9 @@ pub(crate) fn account(node: &str, report: &Result<Report, ClientError>) -> Accou
             has_quorum: status.phase == Phase::Active && status.writable,
             leads: status.leader.as_deref() == Some(node),
             is_damaged: !damage.is_empty(),
+            is_halted: status.phase == Phase::Halted,
             committed: status.committed,
+            tag: status.committed_tag,
             len: status.len,
         };
         (name.clone(), replica)

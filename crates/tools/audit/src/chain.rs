@@ -260,6 +260,18 @@ impl Chain {
         }
     }
 
+    /// Refuses a copy whose first `len` records are not those that the cell's quorum gave `tag` for.
+    pub(crate) fn check_tag(&self, len: u64, tag: Option<u64>) -> Result<(), Error> {
+        // Damage there is an error only for a reader that gets to it.
+        match tag.and_then(|tag| Some(self.hash_at(len).ok()??.tag() == tag)) {
+            Some(false) => Err(Error::Refused(format!(
+                "its copy of {} is not the chain that the cell's quorum has; read another node's",
+                self.cell
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// The time, if any, whose forwarded writes are all among `records`, by the nodes' clocks.
     pub(crate) fn period(
         &self,

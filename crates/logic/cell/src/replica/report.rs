@@ -32,6 +32,7 @@ impl Replica {
             writable: has_quorum && !self.is_stuck(host),
             term: consensus.term(),
             committed: log.commit_len(),
+            committed_tag: log.last_committed().map(|last| last.tag),
             len: log.len(),
             lag: followers.map(|peer| (name(peer), consensus.lag(peer))).collect(),
             silent: silent.map(name).collect(),

@@ -144,6 +144,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             writable: true,
             term: 1,
             committed: 18,
+            committed_tag: None,
             len: 18,
             lag: vec![(cell.nodes[1].clone(), 0)],
             silent: Vec::new(),

@@ -43,16 +43,17 @@ pub fn fetch(
 ) -> Result<Fetched, Error> {
     window.check()?;
     let keys = PublicKeys::load(plant)?;
-    let Standing { candidates, owed, doubt, .. } =
+    let Standing { candidates, owed, owed_tag, doubt, .. } =
         remote.standings(&[cell]).remove(cell).unwrap_or_default();
     let fields =
         [serde_urlencoded::to_string([("cell", cell)]), serde_urlencoded::to_string(window)];
     let query = fields.map(|fields| fields.expect("every field is text or a number")).join("&");
+    let tag = owed_tag.map(|tag| format!("&owed_tag={tag}")).unwrap_or_default();
     let mut failures = Vec::new();
     for node in candidates.into_iter().map(|candidate| candidate.node) {
         let ask = |query: &str| remote.nodes().ask(&node, "export", query);
         // A plant is upgraded cell by cell, and a node of the release before can't wait for its disk.
-        let answer = ask(&format!("owed={owed}&{query}"));
+        let answer = ask(&format!("owed={owed}{tag}&{query}"));
         let is_older = |why: &str| why.contains("no field named \"owed\"");
         match answer.or_else(|why| if is_older(&why) { ask(&query) } else { Err(why) }) {
             Ok(answer) => {
@@ -91,13 +92,18 @@ pub(crate) fn answer(
     query: &str,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
-    let (owed, rest): (Vec<_>, Vec<_>) = query.split('&').partition(|it| it.starts_with("owed="));
-    let owed = owed.first().map_or(Ok(0), |pair| pair["owed=".len()..].parse());
-    let owed = owed.map_err(|_| Error::Refused("owed: write a whole number".into()))?;
+    let mut rest = Vec::from_iter(query.split('&'));
+    let mut take = |name: &str| {
+        let value = |pair: &str| pair.strip_prefix(name)?.strip_prefix('=').map(str::parse::<u64>);
+        let taken = rest.extract_if(.., |pair| value(pair).is_some()).filter_map(value).last();
+        taken.transpose().map_err(|_| Error::Refused(format!("{name}: write a whole number")))
+    };
+    let (owed, owed_tag) = (take("owed")?.unwrap_or(0), take("owed_tag")?);
     let Query { cell, window, .. } = Query::from_url_query(&rest.join("&"))?;
     let cell = cell.ok_or_else(|| Error::Refused("name a cell".into()))?;
 
     let chain = source.chain_reaching(&cell, owed, Instant::now() + FLUSH_WAIT)?;
+    chain.check_tag(owed, owed_tag)?;
     let held = chain.range();
     if held.end < owed {
         let note = Note::new(&cell, Gap::Behind { held: held.end, owed });

@@ -140,6 +140,7 @@ impl Searcher for Local<'_> {
 
 fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Result<Scan, Error> {
     let (chain, Bounds { records: wanted, prev, .. }) = (&pages.resolver.chain, bounds);
+    chain.check_tag(bounds.owed, bounds.owed_tag)?;
     let head = prev.map(|_| chain.hash_at(wanted.start)).transpose()?.flatten();
     if prev.zip(head).is_some_and(|(prev, head)| prev.0 != head.0) {
         return Ok(Scan::diverged(pages));

@@ -72,7 +72,9 @@ impl Searcher for Remote {
         let (mut choices, mut doubts) = (BTreeMap::new(), BTreeMap::new());
         // Counts go by accounts that may be older than their place.
         let can_diverge = !matches!(request.kinds, Kinds::Tallies { .. });
-        for (name, Standing { candidates, owed, ceiling, doubt, is_gone, .. }) in standings {
+        for (name, Standing { candidates, owed, owed_tag, ceiling, doubt, is_gone, .. }) in
+            standings
+        {
             let bounds = request.cells.get_mut(&name).expect("each standing is of such a cell");
             let is_lost = |&len: &u64| can_diverge && len < bounds.read_before();
             let ending = match ceiling.filter(is_lost) {
@@ -92,7 +94,7 @@ impl Searcher for Remote {
                 settled.push(Ok(Item::Position(end)));
                 request.cells.remove(&name);
             } else {
-                bounds.owed = owed;
+                (bounds.owed, bounds.owed_tag) = (owed, owed_tag);
                 doubts.extend(doubt.map(|gap| (name.clone(), gap)));
                 choices.insert(name, Choices::among(candidates));
             }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use super::item::{Position, period};
-use super::values::{may_be_one_unit, span_of};
+use super::values::may_be_one_unit;
 use crate::error::Error;
 use crate::signers::Hex;
 
@@ -50,6 +50,9 @@ pub struct Bounds {
     /// How many records are known to be committed. A node gives its disk a moment to get them.
     #[serde(default)]
     pub owed: u64,
+    /// The start of the last one's hash. A copy that has another is not the cell's chain.
+    #[serde(default)]
+    pub owed_tag: Option<u64>,
     /// Another copy can be tried, so one that lacks records should say only that.
     #[serde(default)]
     pub may_decline: bool,
@@ -179,7 +182,7 @@ impl Default for Bounds {
 
 impl From<Range<u64>> for Bounds {
     fn from(records: Range<u64>) -> Self {
-        Self { records, prev: None, owed: 0, may_decline: false }
+        Self { records, prev: None, owed: 0, owed_tag: None, may_decline: false }
     }
 }
 
@@ -219,7 +222,8 @@ impl Filter {
         const REACH: u16 = 8 * u8::MAX as u16;
         let is_near = |Span { table, start, last }| {
             let (start, last) = (start.saturating_sub(REACH), last.saturating_add(REACH));
-            span_of(write).is_some_and(|span| span.overlaps(&Span { table, start, last }))
+            Span::changed_by(write.pdu)
+                .is_none_or(|span| span.overlaps(&Span { table, start, last }))
         };
         self.admits_controller(write)
             && self.unit.is_none_or(|unit| may_be_one_unit(unit, write.unit))

@@ -58,8 +58,12 @@ pub struct Replica {
     pub leads: bool,
     /// Whether it has found damage in its history.
     pub is_damaged: bool,
+    /// Whether it has stopped because its chain contradicts its peers'.
+    pub is_halted: bool,
     /// How many records it knows to be committed. Its disk may have fewer.
     pub committed: u64,
+    /// The start of the last one's hash. A node of an earlier release doesn't say.
+    pub tag: Option<u64>,
     /// How many records it has, committed or not.
     pub len: u64,
 }
@@ -71,6 +75,8 @@ pub(crate) struct Standing {
     pub(crate) candidates: Vec<Candidate>,
     /// How many records are known to be committed.
     pub(crate) owed: u64,
+    /// The start of the last one's hash, if a node with a quorum has said.
+    pub(crate) owed_tag: Option<u64>,
     /// No committed record lies beyond this length, since two nodes of a quorum would have it.
     pub(crate) ceiling: Option<u64>,
     /// Why there may be more than `owed`.
@@ -183,7 +189,7 @@ impl Homes {
         let is_stranded =
             is_removed && !is_vouched && home.len() > 1 && home.iter().all(has_answered);
         let longest = replicas.iter().map(|replica| replica.len).max().unwrap_or(0);
-        let counted = replicas.iter().filter(|replica| replica.has_quorum || is_stranded);
+        let counted = replicas.iter().filter(|it| it.has_quorum || is_stranded && !it.is_halted);
         let owed = counted.map(|replica| replica.committed).max().unwrap_or(0);
         let lacks_records = owed < longest || longest == 0 && self.roster.has_run(cell);
         let doubt = if has_left || is_stranded {
@@ -199,7 +205,8 @@ impl Homes {
         // Among fit copies, the leader's comes last, since it has the most to do.
         nodes.sort_by_key(|node| {
             let leads = is_fit(node) && replica(node).is_some_and(|it| it.leads);
-            (!is_fit(node), leads, Reverse(replica(node).map(|it| it.committed)))
+            let merit = replica(node).map(|it| (it.has_quorum, !it.is_halted, it.committed));
+            (!is_fit(node), leads, Reverse(merit))
         });
         let candidate = |node: &String| Candidate {
             node: node.clone(),
@@ -209,6 +216,7 @@ impl Homes {
         Standing {
             candidates: nodes.into_iter().map(candidate).collect(),
             owed,
+            owed_tag: in_quorum().filter(|it| it.committed == owed).find_map(|it| it.tag),
             ceiling: lens.get(1).copied(),
             doubt,
             is_removed,
