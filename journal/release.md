@@ -8,7 +8,7 @@ Taking a retrofitted cell out took 49.5 s, an edit of the plant file and a reloa
 - **As a cell that the node no longer runs.** The chain could then never record the interval, nor could an undo show a quorum.
 - **In a file on each node, with the replica still running.** We chose this. The node shuts the cell's ports, closes its lines and holds none of its addresses. The engine has no case for it.
 
-A missed node keeps serving, and all that it forwards is logged as ever. The command names it, and `status` reports the split. A released node reports its paths as cut, so that it doesn't lead, and drop every write, while its peers serve.
+A node that recovers [takes up its peers' release](bugs/040-new-disk-forgets-release.md). Any other missed node keeps serving, and all that it forwards is logged as ever. The command names it, and `status` reports the split. A released node reports its paths as cut, so that it doesn't lead, and drop every write, while its peers serve.
 
 ## The chain
 Notes wait in memory for a quorum, so a restart can lose one. A node therefore notes its release at each start and each hour, with the time at which it began. A search of less than an hour inside a release may still show no note.

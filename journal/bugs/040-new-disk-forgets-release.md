@@ -10,17 +10,20 @@ A cell was released, and one node then got a new disk. It served the cell's stat
 A release lived only in a file of each node's data folder.
 
 ## Fix
-A node's status says whether it has released the cell. A node that recovers hears from both peers anyway, and if both say
-so, it connects to no controller. Its supervisor then releases the cell within a second.
+A node's status says since when it has released the cell, and when its chain last says that a release ended. A node that recovers hears from both peers anyway. It takes up a release
+that either has, unless that began before such an end. It also takes up one that both have. It keeps what it has heard in its log, until its supervisor releases the cell within a second.
+
+A node with an empty or damaged disk passes no write to a leader before it has heard both peers, or once it has heard of a release.
 
 ## Test
-`a_node_with_a_new_disk_learns_of_a_release_from_its_peers`, in `crates/qgate/tests/node/release_order.rs`.
-What is left is shown by `partial_release_lost_with_disk` in `tools/faults/cases`, as a known issue.
+In `crates/qgate/tests/node/release_order.rs`: `a_node_with_a_new_disk_learns_of_a_release_from_its_peers`, `one_peers_word_on_a_release_is_enough_even_for_a_node_that_is_killed_at_once`
+and `a_peer_that_missed_the_end_of_a_release_does_not_pass_it_on`. `partial_release_lost_with_disk` in `tools/faults/cases` shows the fault on commit 373e9f8, and passes now.
 
 ## Cost
-One byte in a status, as part of protocol 4. Until it has heard its peers, the node takes connections and may pass polls on.
+Up to 20 bytes in a status, as part of protocol 4. A node with a new disk takes no writes while it can't hear one of its peers.
+The two times come from different nodes' clocks. If a release is ended sooner than those differ, a node that missed the end may pass the release on.
 
 ## Attempts
-The chain's notes are no guide, since a release needs no quorum, and a node that missed its end goes on noting it. For the
-same reason one peer's word is not enough. So a release that missed one node is still lost with another's disk, and so is
-one whose node is killed in the second after its recovery. `status` reports either as a partial release.
+The first fix needed both peers' word, since one may only have missed the end of a release. The chain's last note is no guide either, as such a node goes on noting its release.
+
+The second at first only kept the node from connecting to controllers. The case on real processes showed it relaying a write to the leader that had missed the release.

@@ -8,7 +8,7 @@ from ..modbus import Device, write
 from ..plant import CELL, DEVICE, FILE, Plant
 
 BUG = 40
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -151,7 +151,8 @@ mod tests {
             has_leader: true,
             bridges: false,
             lacks_source: false,
-            is_released: false,
+            released_since: None,
+            release_ended_at: None,
             unreached: ControllerSet::default(),
             reached: ControllerSet::default(),
         }

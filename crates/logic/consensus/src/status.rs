@@ -4,6 +4,7 @@
 //! newest one when its own state allows. So no request is refused for coming a moment too early,
 //! and nothing needs a retry timer.
 
+use qgate_chain::WallTime;
 use serde::{Deserialize, Serialize};
 
 use crate::journal::PeerRecoveryId;
@@ -100,8 +101,10 @@ pub struct Health {
     pub bridges: bool,
     /// The sender can't hold the cell's source address at present.
     pub lacks_source: bool,
-    /// An operator has taken the cell out of its stations' way on the sender.
-    pub is_released: bool,
+    /// When an operator took the cell out of its stations' way, if it still is on the sender.
+    pub released_since: Option<WallTime>,
+    /// When the sender's chain last says that a release ended.
+    pub release_ended_at: Option<WallTime>,
     /// The controllers that the sender failed to reach while it led.
     pub unreached: ControllerSet,
     /// Of those that the leader can't reach, the ones that the sender can.

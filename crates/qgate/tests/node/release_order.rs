@@ -139,6 +139,48 @@ fn the_port_of_a_released_cell_opens_for_the_next_cell_that_gets_it() {
     assert_eq!(device.values(), [1]);
 }
 
+/// Has node 2 come back with a new disk, and waits until it has recovered.
+fn replace_disk(rig: &mut Rig) {
+    rig.cluster.nodes[2].kill();
+    std::fs::remove_dir_all(&rig.cluster.nodes[2].data).unwrap();
+    rig.cluster.nodes[2].start().unwrap();
+    rig.await_snapshot(2, |it| it.cells[0].status.writable);
+}
+
+/// Gives an order while node 1 is down.
+fn miss_a_node(rig: &mut Rig, options: &[&str]) {
+    rig.cluster.nodes[1].kill();
+    eventually(|| {
+        let (_, said) = release(rig, options);
+        (said.matches("missed ").count() == 2).then_some(()).ok_or(said)
+    });
+    rig.cluster.nodes[1].start().unwrap();
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].status.writable));
+}
+
+#[test]
+fn one_peers_word_on_a_release_is_enough_even_for_a_node_that_is_killed_at_once() {
+    let mut rig = Rig::start();
+    miss_a_node(&mut rig, &[]);
+    replace_disk(&mut rig);
+    rig.cluster.nodes[2].kill();
+    rig.cluster.nodes[2].start().unwrap();
+    rig.await_snapshot(2, |it| it.cells[0].released);
+    assert!(is_refused(&rig, 2));
+}
+
+#[test]
+fn a_peer_that_missed_the_end_of_a_release_does_not_pass_it_on() {
+    let mut rig = Rig::start();
+    assert_eq!(release(&rig, &[]).0, Some(0));
+    miss_a_node(&mut rig, &["--undo"]);
+    replace_disk(&mut rig);
+    // A node acts on what it has heard within a second.
+    std::thread::sleep(std::time::Duration::from_millis(2500));
+    rig.station(2, 0).set(1);
+    assert!(is_refused(&rig, 1));
+}
+
 #[test]
 fn a_node_with_a_new_disk_learns_of_a_release_from_its_peers() {
     let mut rig = Rig::start();

@@ -147,6 +147,11 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
         let status = qgate(dir, "status plant.toml").output().unwrap();
         if status.status.success() { Ok(()) } else { Err(format!("{status:?}")) }
     });
+    // The names are logged before any write, so that a restart can't change them unseen.
+    eventually(|| {
+        let raw = lines(dir, "a", "raw");
+        raw.iter().any(|line| line["kind"] == "layout").then_some(()).ok_or("no layout".into())
+    });
     Station::connect(plant.nodes[0].address(controller.port).resolve().unwrap()).set(7);
     assert_eq!(device.values(), [7]);
     for node in NODES {

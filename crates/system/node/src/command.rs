@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use mio::Waker;
 use qgate_admin::{CellSnapshot, Histogram, PeerSnapshot};
 use qgate_cell::{Now, Restored};
-use qgate_chain::Topic;
+use qgate_chain::{Topic, WallTime};
 use qgate_config::Cell;
 use qgate_paths::Paths;
 
@@ -63,7 +63,7 @@ pub(crate) struct CellPlan {
     /// The sockets for each of the cell's controllers.
     pub(crate) listeners: Vec<Vec<Arc<Listener>>>,
     /// It only replicates, with no station's connection and no line.
-    pub(crate) is_released: bool,
+    pub(crate) released_since: Option<WallTime>,
 }
 
 /// The loop's part of the node's state.

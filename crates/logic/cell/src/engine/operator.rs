@@ -1,10 +1,10 @@
 //! What an operator sees, and the orders that one can give.
 
-use qgate_chain::{Summary, WriteRef};
+use qgate_chain::{Summary, WallTime, WriteRef};
 use qgate_consensus::{CellId, CellKey, DeclareError, Journal, Link, Now};
 
 use super::Engine;
-use crate::replica::{Release, Replica};
+use crate::replica::Replica;
 use crate::report::CellStatus;
 
 impl<J: Journal> Engine<J> {
@@ -28,20 +28,14 @@ impl<J: Journal> Engine<J> {
         self.cells.find(cell)?.consensus.log().last_committed()
     }
 
-    /// Says whether this node has released a cell, which a peer that recovers must hear.
-    pub fn set_released(&mut self, now: Now, cell: CellId, is_released: bool) {
-        self.control(now, cell, |replica, _| {
-            replica.release = match replica.release {
-                _ if is_released => Release::Applied,
-                Release::Heard => Release::Heard,
-                Release::None | Release::Applied => Release::None,
-            };
-        });
+    /// Says since when this node has released a cell, if it has. A peer that recovers must hear that.
+    pub fn set_released(&mut self, now: Now, cell: CellId, since: Option<WallTime>) {
+        self.control(now, cell, |replica, host| replica.set_released(host, since));
     }
 
-    /// The cells whose peers said, while this node recovered, that they are released. They connect
-    /// to no controller, and the caller should release them too.
-    pub fn releases_heard(&self) -> Vec<CellId> {
+    /// The cells whose peers said, while this node recovered, since when they are released. They
+    /// connect to no controller, and the caller should release them too.
+    pub fn releases_heard(&self) -> Vec<(CellId, WallTime)> {
         self.cells.iter().filter_map(Replica::release_heard).collect()
     }
 

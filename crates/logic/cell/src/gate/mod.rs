@@ -227,8 +227,14 @@ impl Gate {
     }
 
     /// Finds where requests go now. A cell that `is_stuck` has a leader, but commits nothing.
-    pub(crate) fn choose_route(&mut self, host: &mut Host, consensus: &Consensus, is_stuck: bool) {
-        let new = self.route().next(host, consensus);
+    pub(crate) fn choose_route(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        is_stuck: bool,
+        may_relay: bool,
+    ) {
+        let new = self.route().next(host, consensus, may_relay);
         let is_stranded =
             is_stuck || new == Route::Direct || route::has_lost_both_peers(host, consensus);
         self.ingress.set_stranded(host, is_stranded);

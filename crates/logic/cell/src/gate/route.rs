@@ -16,9 +16,9 @@ pub(crate) enum Route {
 }
 
 impl Route {
-    /// The route that should follow this one now.
-    pub(super) fn next(self, host: &Host, consensus: &Consensus) -> Self {
-        match (consensus.leading_peer(host), self) {
+    /// The route that should follow this one now. It leads to no peer unless the node `may_relay`.
+    pub(super) fn next(self, host: &Host, consensus: &Consensus, may_relay: bool) -> Self {
+        match (consensus.leading_peer(host).filter(|_| may_relay), self) {
             _ if consensus.is_leader() => Self::Leader { peer: None, term: consensus.term() },
             (Some((peer, term)), _) => Self::Leader { peer: Some(peer), term },
             // No election can come, and its polls would wait in vain.

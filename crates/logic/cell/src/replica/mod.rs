@@ -16,7 +16,7 @@ use qgate_consensus::{
 };
 use qgate_prefetch::prefetch_all;
 
-pub(crate) use self::release::Release;
+use self::release::Release;
 use crate::config::CellConfig;
 use crate::gate::{Gate, Route};
 use crate::host::{Host, Input, Sequel};
@@ -28,7 +28,7 @@ pub(crate) struct Replica {
     key: CellKey,
     pub(crate) consensus: Consensus,
     pub(crate) gate: Gate,
-    pub(crate) release: Release,
+    release: Release,
     /// The newest status sent to each peer in this session.
     told: [Option<Status>; 2],
     /// Whether the status may have changed since.
@@ -67,7 +67,9 @@ impl Replica {
         let consensus = Consensus::new(host, key, name, members, restored, deadline_max);
         gate.follow_log(host, consensus.log());
         gate.egress.recall(consensus.log(), &restored.notes);
-        gate.ingress.recall(host, &restored.kept);
+        let mut kept = restored.kept.clone();
+        let release = Release::recall(&mut kept);
+        gate.ingress.recall(host, &kept);
         for peer in PEERS.map(|peer| consensus.peer_id(peer)) {
             host.link_mut(peer).introduce(key);
             host.report(peer, key.number, 0..first_sequence);
@@ -76,7 +78,7 @@ impl Replica {
             key,
             consensus,
             gate,
-            release: Release::None,
+            release,
             told: [None; 2],
             owes_status: [true; 2],
             has_missed: [true; 2],
@@ -155,15 +157,16 @@ impl Replica {
         if self.consensus.accepts_loss() {
             self.gate.handle_possible_loss(host, self.consensus.log());
         }
-        self.hear_of_release();
+        self.hear_of_release(host);
         self.consensus.advance(host);
         self.follow_consensus(host);
         self.place_lead(host);
         let is_stuck = self.is_stuck(host);
-        self.gate.choose_route(host, &self.consensus, is_stuck);
+        self.gate.choose_route(host, &self.consensus, is_stuck, self.may_relay());
         let Gate { egress, addresses, .. } = &mut self.gate;
         addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
         self.announce(host);
+        self.gate.controllers().log_first_layout(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
         if self.consensus.must_note_loss() && self.consensus.is_open_in(self.consensus.term()) {
@@ -177,9 +180,10 @@ impl Replica {
         let Gate { ingress, egress, addresses, .. } = &mut self.gate;
         addresses.advance(host, &mut self.consensus, ingress, &egress.controllers);
         let route = self.gate.route();
-        let is_barred = self.release == Release::Heard;
+        let is_barred = matches!(self.release, Release::Heard(_));
         self.gate.controllers_mut().choose_lines(host, &self.consensus, route, is_barred);
         self.is_steady = !is_stuck
+            && self.may_relay()
             && self.consensus.is_steady(host)
             && self.gate.is_steady(self.consensus.is_leader());
         if !self.is_steady {
@@ -564,7 +568,8 @@ impl Replica {
                 && route.term_at(peer).is_some()
                 && controllers.could_bridge(host, &self.consensus),
             lacks_source: self.gate.addresses.lacks_source(),
-            is_released: self.release != Release::None,
+            released_since: self.release.since(),
+            release_ended_at: self.release_ended_at(),
             unreached: controllers.unreached(now),
             reached: controllers.reached(),
         }

@@ -54,7 +54,7 @@ impl Consensus {
     }
 
     /// Whether this disk has lost nothing, and holds the cell's chain, as far as anyone can tell.
-    pub(super) fn is_whole(&self) -> bool {
+    pub fn is_whole(&self) -> bool {
         self.storage.ballot().flags.is_whole && self.phase() != Phase::Halted
     }
 

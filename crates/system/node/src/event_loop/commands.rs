@@ -68,7 +68,7 @@ impl EventLoop {
         // A node on another machine would reach even a loopback controller over a wire.
         let mut hosts = setup.plant.nodes.iter().filter_map(|node| node.host.parse().ok());
         let local_fence = hosts.all(qgate_netlink::is_own).then(|| self.fence.clone());
-        for CellPlan { cell, restored, rule_notes, is_released, .. } in &mut cells {
+        for CellPlan { cell, restored, rule_notes, released_since, .. } in &mut cells {
             let id = CellId::of(&cell.name);
             let configure = |it| engine_controller(&setup.plant, local_fence.as_ref(), cell, it);
             let controllers = cell.controllers.iter().map(configure).collect();
@@ -90,18 +90,19 @@ impl EventLoop {
             }
             self.engine.set_revision(now, id, setup.keys.revision());
             self.engine.set_past(now, id, setup.past_of(&cell.name));
-            self.engine.set_released(now, id, *is_released);
+            self.engine.set_released(now, id, *released_since);
             for text in rule_notes {
                 self.engine.handle_note(now, id, Topic::RulesChanged, text);
             }
             let changed = removed.remove(&id).is_some_and(|before| before.changed);
             let change_log = Throttle::default();
-            let (cell, is_released) = (cell.clone(), *is_released);
+            let (cell, is_released) = (cell.clone(), released_since.is_some());
             self.cells.insert(id, Guarded { cell, is_released, change_log, changed });
         }
 
         let (mut controllers, mut ports) = (HashMap::default(), Vec::new());
-        for &CellPlan { ref cell, ref listeners, is_released, .. } in &cells {
+        for &CellPlan { ref cell, ref listeners, released_since, .. } in &cells {
+            let is_released = released_since.is_some();
             for (settings, listeners) in cell.controllers.iter().zip(listeners) {
                 let controller = self.controller_id(cell, settings);
                 controllers.extend((!is_released).then_some((controller, settings)));

@@ -330,7 +330,8 @@ impl Supervisor {
         self.owed_notes.keep(store, &mut plan);
         let wanted = plan.setup.cell_ids();
         setup.replace(plan.setup.clone());
-        addresses.release(plan.cells.iter().filter(|it| it.is_released).map(|it| &it.cell));
+        addresses
+            .release(plan.cells.iter().filter(|it| it.released_since.is_some()).map(|it| &it.cell));
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
         self.loops.apply(plan);
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
@@ -359,8 +360,8 @@ impl Supervisor {
                 true => Vec::new(),
                 false => noted.notes(setup.served(), &cell.name),
             };
-            let (cell, is_released) = (cell.clone(), self.releases.contains(&cell.name));
-            plan.cells.push(CellPlan { cell, restored, rule_notes, listeners, is_released });
+            let (cell, released_since) = (cell.clone(), self.releases.since(&cell.name));
+            plan.cells.push(CellPlan { cell, restored, rule_notes, listeners, released_since });
         }
         Ok((plan, open))
     }

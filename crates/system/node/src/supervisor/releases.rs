@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use qgate_admin::{BackendError, ReleaseOrder};
 use qgate_audit::log::Utc;
 use qgate_cell::CellId;
-use qgate_chain::{Topic, WallTime};
+use qgate_chain::{RELEASE_REMINDER_SECONDS, Topic, WallTime};
 use qgate_durable as durable;
 
 use super::Supervisor;
@@ -22,8 +22,7 @@ use crate::clock;
 const FILE: &str = "released";
 /// Begins the line of a cell in [`Releases::dormant`].
 const DORMANT: &str = "removed ";
-/// A search of any longer time then shows that the cell was released.
-const REMINDER_GAP: Duration = Duration::from_secs(3600);
+const REMINDER_GAP: Duration = Duration::from_secs(RELEASE_REMINDER_SECONDS as u64);
 /// How long the note that ends a release may take to commit.
 const COMMIT_TIME_MAX: Duration = Duration::from_secs(3);
 const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
@@ -63,6 +62,10 @@ impl Releases {
         self.since.contains_key(cell)
     }
 
+    pub(crate) fn since(&self, cell: &str) -> Option<WallTime> {
+        self.since.get(cell).copied()
+    }
+
     fn save(&self) -> io::Result<()> {
         let lines = self.since.iter().map(|(cell, since)| format!("{} {cell}\n", since.0));
         let dormant = self.dormant.iter().map(|cell| format!("{DORMANT}{cell}\n"));
@@ -78,7 +81,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: &ReleaseOrder) -> Result<(), Ba
     if !node.setup().cell_ids().contains(&CellId::of(cell)) {
         return Err(BackendError::Refused(format!("it doesn't guard a cell {cell}")));
     }
-    if order.undo { undo(node, cell) } else { release(node, cell) }
+    if order.undo { undo(node, cell) } else { release(node, cell, clock::now().wall) }
 }
 
 /// Brings the releases up to date, and tells the chains of them after a start and now and again.
@@ -95,12 +98,12 @@ pub(crate) fn remind(node: &mut Supervisor) {
 /// A node with a new disk has lost its file, and one that was switched off has missed the order.
 fn adopt_heard(node: &mut Supervisor) {
     let asked = node.loops().iter().map(|it| it.with_engine(|engine, _| engine.releases_heard()));
-    let heard = Vec::from_iter(asked.flat_map(|answer| answer.recv().unwrap_or_default()));
+    let heard = BTreeMap::from_iter(asked.flat_map(|answer| answer.recv().unwrap_or_default()));
     let setup = node.setup();
     let cells = setup.plant.cells_of(&setup.name).map(|cell| &cell.name);
-    for cell in cells.filter(|cell| heard.contains(&CellId::of(cell))) {
+    for (cell, &since) in cells.filter_map(|cell| Some((cell, heard.get(&CellId::of(cell))?))) {
         node.releases.dormant.extend(setup.is_removed(cell).then(|| cell.clone()));
-        if let Err(error) = release(node, cell) {
+        if let Err(error) = release(node, cell, since) {
             tracing::error!(%cell, "can't release the cell, as its peers have: {error}");
         }
     }
@@ -140,8 +143,8 @@ fn forget_departed(node: &mut Supervisor) {
     }
 }
 
-fn release(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
-    let since = *node.releases.since.entry(cell.to_owned()).or_insert(clock::now().wall);
+fn release(node: &mut Supervisor, cell: &str, since: WallTime) -> Result<(), BackendError> {
+    let since = *node.releases.since.entry(cell.to_owned()).or_insert(since);
     // A bad disk may be why the operator wants out, so the cell is given up all the same.
     let saved = node.releases.save();
     note_release(node, cell, since);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::{Hash, Layout, Record};
+use qgate_chain::{FORMAT_VERSION, Hash, Layout, Record};
 use qgate_consensus::{Consensus, micros};
 
 use super::{Controller, Controllers};
@@ -110,6 +110,16 @@ impl Controllers {
         let at_the_time = former.clone().find(|it| index < it.until).map(|it| it.slot);
         // A leader that reloads later than this node goes on using the former name.
         at_the_time.or_else(|| self.slot_of(name)).or_else(|| Some(former.next_back()?.slot))
+    }
+
+    /// Gives a chain of an earlier release its first layout now, so that any later rename shows.
+    pub(crate) fn log_first_layout(&self, host: &mut Host, consensus: &mut Consensus) {
+        if consensus.tip().is_some_and(|tip| tip.version() < FORMAT_VERSION)
+            && consensus.is_open_in(consensus.term())
+            && self.slots.iter().any(|known| known.place.is_some())
+        {
+            self.log_layout(host, consensus);
+        }
     }
 
     /// Has the leader's log say which list its next write comes under, unless it does already.
