@@ -7,11 +7,12 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use qgate_cell::Instant;
 
 use crate::sockets::{Dial, DialError, SocketId, SocketPath, Sockets};
-use crate::timing::{HANDSHAKE_WAIT, PORT_RELEASE, REACTION_MAX, REDIAL_GAP_MIN};
+use crate::timing::{HANDSHAKE_WAIT_MAX, PORT_RELEASE, REACTION_MAX, REDIAL_GAP_MIN};
 
 /// An old port is given up once this many pings from other ports have fared better.
 const MISSES_MAX: u8 = 2;
@@ -77,17 +78,18 @@ impl Dialer {
         Self { socket, attempt: None, due_at, tries: 0, failing_since: None, half_open: None }
     }
 
-    /// Takes the next step towards `goal`.
+    /// Takes the next step towards `goal`. Most attempts are given up after `wait`.
     pub(crate) fn advance(
         &mut self,
         now: Instant,
         sockets: &mut dyn Sockets,
         goal: Goal,
+        wait: Duration,
     ) -> Result<Option<Handshake>, DialError> {
         if self.attempt.as_ref().is_some_and(|attempt| attempt.goal != goal) {
             self.restart(sockets);
         }
-        let result = self.try_advance(now, sockets, goal);
+        let result = self.try_advance(now, sockets, goal, wait);
         if result.is_err() {
             self.restart(sockets);
             self.back_off(now);
@@ -139,9 +141,10 @@ impl Dialer {
         now: Instant,
         sockets: &mut dyn Sockets,
         goal: Goal,
+        wait: Duration,
     ) -> Result<Option<Handshake>, DialError> {
         if self.attempt.is_none() && now >= self.due_at {
-            self.start(now, sockets, goal)?;
+            self.start(now, sockets, goal, wait)?;
         }
         let Some(Attempt { dial, began_at, path, .. }) = self.attempt else { return Ok(None) };
         let end = match sockets.is_established(self.socket) {
@@ -175,6 +178,7 @@ impl Dialer {
         now: Instant,
         sockets: &mut dyn Sockets,
         goal: Goal,
+        wait: Duration,
     ) -> Result<(), DialError> {
         self.tries = self.tries.wrapping_add(1);
         let dial = self.plan(goal);
@@ -182,7 +186,8 @@ impl Dialer {
         self.attempt = Some(Attempt { goal, dial, began_at: now, path });
         // Most waits are short, so a mended path is found soon. Every second one is twice as long,
         // every fourth four times, and so on, which gives a distant device its time too.
-        self.due_at = now + HANDSHAKE_WAIT * (1 << self.tries.trailing_zeros().min(6));
+        self.due_at =
+            now + (wait * (1 << self.tries.trailing_zeros().min(6))).min(HANDSHAKE_WAIT_MAX);
         Ok(())
     }
 

@@ -1,5 +1,7 @@
 //! One controller's line: which connections should exist, and whether the controller is in reach.
 
+use std::time::Duration;
+
 use qgate_cell::{Accepts, Instant, Now, WriteSource};
 use qgate_config::Controller;
 
@@ -238,7 +240,7 @@ impl<Q: RequestSource> Connections<Q> {
         device.settings = settings;
         step.sockets.configure(&step.device.settings);
         step.device.health.forget_advice();
-        step.device.units = Units::default();
+        (step.device.units, step.device.round_trip) = (Units::default(), None);
         meet(step.device);
         true
     }
@@ -249,8 +251,8 @@ impl<Q: RequestSource> Connections<Q> {
             self.ping.reset(step.sockets);
             return Instant::NEVER;
         }
-        let now = step.instant();
-        match self.ping.advance(now, step.sockets, Goal::Ping) {
+        let (now, wait) = (step.instant(), step.handshake_wait());
+        match self.ping.advance(now, step.sockets, Goal::Ping, wait) {
             Ok(Some(_)) => self.open_mut().for_each(|it| it.handle_ping_answered(now)),
             Ok(None) => {
                 let seen_at = step.sockets.now();
@@ -271,7 +273,7 @@ impl<Q: RequestSource> Connections<Q> {
             false
         } else if self.writes.is_accepted(now, step.device) {
             true
-        } else if failing_since.is_some_and(|since| now >= since + UNREACHABLE_AFTER) {
+        } else if failing_since.is_some_and(|since| now >= since + unreachable_after(step)) {
             false
         } else {
             return;
@@ -323,6 +325,11 @@ impl<Q: RequestSource> Connections<Q> {
         let polls = self.polls.pollers.iter_mut().map(|poller| &mut poller.channel);
         [&mut self.writes].into_iter().chain(polls).filter_map(|it| it.connection.as_deref_mut())
     }
+}
+
+/// How long connecting must fail. A distant controller gets the time for a second attempt.
+fn unreachable_after<Q: RequestSource>(step: &Step<'_, Q>) -> Duration {
+    UNREACHABLE_AFTER.max(step.handshake_wait())
 }
 
 /// Prepares for a device that others have had since this line last did.

@@ -11,8 +11,11 @@ pub(crate) const TURNAROUND: Duration = Duration::from_millis(100);
 
 /// No event tells of an acknowledgement, so while one matters we ask this often.
 pub(crate) const ACK_POLL: Duration = part(ACK_DELAY_USUAL, 25);
-/// The first wait for a handshake. TCP would repeat a lost SYN only after a second.
+/// The first wait for a near controller's handshake. TCP would repeat a lost SYN only after a second.
 pub(crate) const HANDSHAKE_WAIT: Duration = part(ACK_DELAY_USUAL, 2);
+pub(crate) const HANDSHAKE_WAIT_MAX: Duration = HANDSHAKE_WAIT.saturating_mul(64);
+/// The most that a controller which has never answered is taken to be away.
+pub(crate) const ROUND_TRIP_GUESS_MAX: Duration = ACK_DELAY_USUAL.saturating_mul(2);
 /// The least pause between two attempts to connect.
 pub(crate) const REDIAL_GAP_MIN: Duration = part(ACK_POLL, 2);
 /// A port may stay taken for this long after its socket has been closed.

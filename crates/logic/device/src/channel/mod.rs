@@ -149,8 +149,9 @@ impl<Q: RequestSource> Channel<Q> {
         if self.carries_writes() && std::mem::take(&mut step.device.must_reconnect) {
             self.dialer.reset(step.sockets);
         }
+        let wait = step.handshake_wait();
         let Handshake { began_at, path, end } =
-            match self.dialer.advance(step.now.instant, step.sockets, goal) {
+            match self.dialer.advance(step.now.instant, step.sockets, goal, wait) {
                 Ok(Some(handshake)) => handshake,
                 Ok(None) => return,
                 Err(error) => return self.note_outage(step, error.into()),
@@ -158,6 +159,8 @@ impl<Q: RequestSource> Channel<Q> {
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
             let socket = self.dialer.socket;
+            let round_trip = Some(step.sockets.least_round_trip(socket));
+            step.device.round_trip = round_trip.into_iter().chain(step.device.round_trip).min();
             let connection = DeviceConnection::new(socket, path, step.instant(), step.device);
             self.connection = Some(Box::new(connection));
             self.shared_source = is_shared.then_some(path.source);
@@ -288,6 +291,6 @@ fn spent_at<Q: RequestSource>(connection: &DeviceConnection<Q>, device: &Device)
         // Until the device closes it, it may turn the next one away.
         connection.active_at + CLOSE_WAIT
     } else {
-        Instant::default()
+        device.adapter.listens_until()
     }
 }

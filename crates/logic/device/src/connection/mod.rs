@@ -26,7 +26,7 @@ use crate::sockets::{SocketId, SocketPath, Sockets};
 use crate::source::RequestSource;
 use crate::step::Step;
 use crate::stream::SocketStream;
-use crate::timing::{ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part};
+use crate::timing::{ACK_DELAY_MAX, ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part};
 
 /// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
 const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
@@ -45,6 +45,8 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     pub(crate) requests: u64,
     pub(crate) answers: u64,
     codec: Codec,
+    /// No ping can be answered sooner than this.
+    round_trip: Duration,
     /// Oldest first.
     flights: Fifo<Flight<Q>>,
     /// The end in the stream of the requests whose time of sending is final.
@@ -98,6 +100,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             requests: 0,
             answers: 0,
             codec: device.codec(),
+            round_trip: device.round_trip.unwrap_or_default().min(ACK_DELAY_MAX),
             flights: Fifo::default(),
             dated: 0,
             output: Vec::new(),
@@ -224,6 +227,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.stream.refresh_acknowledged(step.sockets);
         let SocketStream { socket, acknowledged, written, .. } = self.stream;
         step.sockets.close(socket);
+        step.device.adapter.note_close(step.now.instant);
 
         let mut has_unknown_write = false;
         let mut unanswered_unit = self.unanswered_write.map(|(unit, _)| unit);

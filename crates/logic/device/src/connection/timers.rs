@@ -21,7 +21,7 @@ use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, SILENCES_MAX};
 
 /// Linux repeats a lone segment no sooner than 200 ms after sending it.
 const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
-/// How long a ping has to be answered before the path counts as stalled.
+/// How long a near controller's ping has to be answered before the path counts as stalled.
 const PING_GRACE: Duration = ACK_POLL.saturating_mul(4);
 /// The same, before it shows that a quick device's write is late. Nothing else follows from that.
 const QUICK_PING_GRACE: Duration = ACK_POLL.saturating_mul(2);
@@ -110,7 +110,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     /// node try.
     pub(crate) fn is_stalled(&self) -> bool {
         let has_had_time = |it: Overdue| {
-            self.acknowledgements_checked_at >= it.pinged_at.max(it.patient_until) + PING_GRACE
+            let grace = PING_GRACE.max(2 * self.round_trip);
+            self.acknowledgements_checked_at >= it.pinged_at.max(it.patient_until) + grace
         };
         self.wants_ping() && self.overdue.is_some_and(has_had_time)
     }

@@ -55,6 +55,17 @@ impl Adapter {
         if self.padding.is_none() { PADDING_WAIT } else { Duration::ZERO }
     }
 
+    /// Until when the connection must stay open to show the padding, if that isn't known yet.
+    pub(crate) fn listens_until(&self) -> Instant {
+        let trail = self.trail.filter(|_| self.padding.is_none());
+        trail.map_or(Instant::default(), |(at, _)| at + PADDING_WAIT)
+    }
+
+    /// Notes that the connection ends, after which no more padding can be heard.
+    pub(crate) fn note_close(&mut self, now: Instant) {
+        self.note_request(now);
+    }
+
     pub(crate) fn note_stray(&mut self, bytes: &[u8]) {
         self.trail.take_if(|_| bytes.iter().any(|&byte| byte != 0));
         if let Some((_, zeros)) = &mut self.trail {

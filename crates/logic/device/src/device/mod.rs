@@ -9,6 +9,8 @@ mod speed;
 mod strays;
 mod units;
 
+use std::time::Duration;
+
 use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_modbus::{Frame, rtu};
@@ -47,6 +49,8 @@ pub(crate) struct Device {
     pub(crate) quiet_until: Instant,
     /// When the newest connection was made.
     pub(crate) connected_at: Instant,
+    /// The shortest round trip of a handshake. A stall may have slowed any one.
+    pub(crate) round_trip: Option<Duration>,
     /// It has closed one connection to make room for another.
     pub(crate) has_evicted: bool,
     /// The queue has asked for a new handshake on the write connection.

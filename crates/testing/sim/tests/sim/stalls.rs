@@ -1,11 +1,12 @@
 //! Writes that left in time, and then lay in a link or a device.
 
-use qgate_cell::Reply;
+use qgate_cell::{Reply, Timing};
 use qgate_chain::{DropReason, Record};
 use qgate_sim::{Fault, Load, Moment, Settings, World, ms};
 
 use crate::{
-    A, B, C, FOR_GOOD, deliveries, forwards, logged, on_one_cell, passes, plant, records, write,
+    A, B, C, FOR_GOOD, deliveries, forwards, logged, on_loopback, on_one_cell, passes, plant,
+    records, write,
 };
 
 /// Has `A` send a write into a link that stalls at that very moment.
@@ -268,4 +269,58 @@ fn a_successor_stops_holding_a_controller_once_the_former_leader_has_proved_its_
             assert_eq!(deliveries(&passes(world), lost), 0);
         });
     }
+}
+
+#[test]
+fn write_that_a_sound_connection_still_carries_is_not_called_in_doubt() {
+    for service_ms in [80, 700] {
+        let usual = Settings { controller_timeout: ms(2_000), ack_delay: ms(200), ..on_loopback() };
+        let settings = Settings { service_time: ms(service_ms), retransmit_after: None, ..usual };
+        let mut world = plant(settings, 0);
+        world.run_for(ms(1_000));
+        let request = world.write(B, 0).unwrap();
+        world.run_for(ms(1_000));
+        let history = world.history();
+        assert!(history.requests[request].heard);
+        let has_doubt = |(_, record)| match record {
+            Record::Outcomes(mut list) => list.any(|(_, it)| !it.is_final()),
+            _ => false,
+        };
+        assert!(!records(history).any(has_doubt), "after {service_ms} ms");
+    }
+}
+
+#[test]
+fn timely_write_to_a_distant_controller_that_is_busy_is_not_marked() {
+    let settings = Settings { wire_time: ms(14), ack_delay: ms(200), ..Settings::default() };
+    let mut world = plant(settings, 0);
+    for is_busy in [false, false, false, true] {
+        world.run_for(ms(300));
+        if is_busy {
+            world.inject(Fault::StallController(0), ms(120));
+        }
+        world.write(A, 0);
+    }
+    world.run_for(ms(400));
+    let history = world.history();
+    assert!(history.requests.iter().all(|request| request.heard));
+    assert!(!records(history).any(|(_, record)| matches!(record, Record::Late { .. })));
+}
+
+#[test]
+fn new_connection_to_a_distant_controller_is_no_outage() {
+    let usual = Settings::default();
+    let timing = Timing::new(ms(2_000));
+    let mut world = World::new(Settings { wire_time: ms(60), timing, ..usual }, 0);
+    world.run_for(ms(10_000));
+    let terms = |world: &World| {
+        records(world.history()).filter(|(_, it)| matches!(it, Record::Term { .. })).count()
+    };
+    let before = terms(&world);
+    world.inject(Fault::HangUp(0), ms(0));
+    world.run_for(ms(100));
+    let request = world.write(A, 0).unwrap();
+    world.run_for(ms(2_000));
+    assert!(world.history().requests[request].heard);
+    assert_eq!(terms(&world), before);
 }

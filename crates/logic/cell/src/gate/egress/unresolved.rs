@@ -184,6 +184,8 @@ impl Egress {
         for Hold { write, unit, expires, cause, .. } in ended {
             self.controllers[slot].queue.wake();
             match cause {
+                // If its connection breaks, it gets another hold.
+                Cause::StalledHere if self.is_on_a_line(write) => {}
                 Cause::StalledHere => {
                     self.outcomes.learn(log, write, Outcome::InDoubt, true);
                 }
@@ -192,6 +194,11 @@ impl Egress {
                 _ => self.outcomes.doubt_from(expires + host.timing.doubt_delay(), write),
             }
         }
+    }
+
+    /// Whether a connection of this process still carries `write`, and so will tell its fate.
+    pub(super) fn is_on_a_line(&self, write: WriteRef) -> bool {
+        self.controllers.slots().any(|slot| self.controllers[slot].queue.is_in_flight(write))
     }
 
     /// Whether a later leader has forwarded a write to the controller of the one at `index`.

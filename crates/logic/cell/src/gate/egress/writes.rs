@@ -126,6 +126,9 @@ impl Egress {
         outcome: Outcome<&[u8]>,
         tell: bool,
     ) {
+        if !outcome.is_final() && self.is_on_a_line(write) {
+            return;
+        }
         if self.controllers.may_resolve(&outcome)
             && (log.contains(write) || log.applied().is_open(write))
         {

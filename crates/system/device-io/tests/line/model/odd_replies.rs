@@ -312,3 +312,19 @@ fn a_heartbeat_that_has_the_unit_s_id_does_not_keep_a_new_leader_silent() {
     assert_eq!(rig.read(1), Fate::Answered);
     assert!(now() < start + 3 * TIMEOUT);
 }
+
+#[test]
+fn padding_is_left_off_though_each_connection_carries_one_request() {
+    let gateway = Device::speaking(RtuOverTcp, async |peer, request| {
+        peer.answer(&request);
+        sleep(MS).await;
+        peer.send(&[0]);
+    });
+    let mut rig =
+        Rig::new(gateway.address, |it| (it.protocol, it.reuse_connections) = (RtuOverTcp, false));
+    for last in 0..8 {
+        assert_eq!(rig.read(1), Fate::Answered);
+        rig.run_for(20 * MS);
+        assert_eq!(rig.write_pdu(&[65, 0x12, 0x34, 0, last, 9]), Fate::Answered, "{last}");
+    }
+}
