@@ -36,6 +36,9 @@ pub(super) const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 /// zero passes it a byte early. A station that sends in pieces gets twice its longest gap.
 const FRAME_PAUSE: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(500);
 
+/// A look at a socket that took longer than this was interrupted, and may be out of date.
+const GLANCE_MAX: Duration = Duration::from_millis(1);
+
 /// Well over what Linux delays an acknowledgement by on a local network.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A record states how uncertain its time is from this much on.
@@ -341,6 +344,8 @@ impl Connection {
         if framing == Framing::Mbap || ticket.number.wrapping_add(1) == self.frames as u16 {
             let Ticket { transaction, unit, .. } = ticket;
             framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
+            // Nothing more is read until it has left, so only the socket can hold a newer request.
+            self.must_send |= framing == Framing::Rtu;
         }
         self.unsent.len() - before
     }
@@ -348,6 +353,10 @@ impl Connection {
     /// Sends as much as the socket takes, in one call.
     pub(super) fn write(&mut self) -> io::Result<()> {
         if self.unsent.is_empty() {
+            return Ok(());
+        }
+        if self.framing == Some(Framing::Rtu) && self.has_newer_request() {
+            (self.unsent, self.must_send) = (Vec::new(), false);
             return Ok(());
         }
         let sent = match self.stream.write(&self.unsent) {
@@ -501,6 +510,19 @@ impl Connection {
             self.acknowledge();
         }
         Ok(())
+    }
+
+    /// Whether any of a further request has come, as of a moment ago.
+    fn has_newer_request(&self) -> bool {
+        loop {
+            let asked_at = clock::instant();
+            let has_input =
+                !self.partial.is_empty() || self.stream.peek(&mut [0]).is_ok_and(|len| len > 0);
+            // A pause most often begins as a system call returns, and reading the clock makes none.
+            if has_input || clock::instant().since(asked_at) < GLANCE_MAX {
+                return has_input;
+            }
+        }
     }
 
     /// Hands on an RTU request that nothing has followed until `now`.
@@ -681,6 +703,25 @@ mod tests {
             assert!(feed_at_once(pair, &rtu(unit, &next)[..3]).is_empty());
             assert_eq!(feed_at_once(pair, &rtu(unit, &next)[3..]), [&command[..], &next]);
         }
+    }
+
+    #[test]
+    fn an_rtu_reply_is_not_sent_once_a_newer_request_lies_unread() {
+        let (pair, mut reply) = (&mut pair(), [0; 7]);
+        pair.1.framing = Some(Framing::Rtu);
+        let ticket =
+            |number| Ticket { connection: 0, number, transaction: 0, unit: 1, function: 3 };
+        feed(pair, &rtu(1, &[3, 0, 117, 0, 1]));
+        pair.1.push_reply(ticket(0), &[3, 2, 0, 117]);
+        pair.0.write_all(&rtu(1, &[3, 0, 118, 0, 1])).unwrap();
+        while pair.1.stream.peek(&mut [0]).is_err() {}
+        pair.1.write().unwrap();
+
+        feed(pair, &[]);
+        pair.1.push_reply(ticket(1), &[3, 2, 0, 118]);
+        pair.1.write().unwrap();
+        io::Read::read_exact(&mut pair.0, &mut reply).unwrap();
+        assert_eq!(reply[..], rtu(1, &[3, 2, 0, 118]));
     }
 
     #[test]
