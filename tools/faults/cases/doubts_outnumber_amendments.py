@@ -14,7 +14,7 @@ from ..modbus import Device, usual_answer, write
 from ..plant import DEVICE, NODES, PATIENCE, Plant, cell, controller
 
 BUG = 92
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 EACH = 500
 
 

@@ -18,8 +18,12 @@ use crate::write::Write;
 
 /// Incarnations whose highest sequence is remembered. Only those that are alive need to be.
 const ORIGINS_MAX: usize = 64;
-/// Writes in doubt that can still be amended. Beyond this, the oldest stay in doubt for good.
-const DOUBTS_MAX: usize = 4096;
+/// The newest writes in doubt, which can be amended at any time. Formats before 4 kept no others.
+const LASTING_DOUBTS: usize = 4096;
+/// Older ones can for this many records. Every checkpoint holds them, so they don't stay for good.
+const DOUBT_SPAN: u64 = 1 << 22;
+/// More than a cell's three nodes can have under way as its leader is lost.
+const DOUBTS_MAX: usize = 1 << 16;
 /// Room for more open writes than this is given back after a flood.
 const OPEN_ROOM_KEPT: usize = 4096;
 /// Resent writes that are remembered. A node looks out for resends of no more than this many.
@@ -303,10 +307,18 @@ impl Summary {
         }
         if !is_final {
             self.doubts.insert(self.doubts.partition_point(|other| *other < write), write);
-            if self.doubts.len() > DOUBTS_MAX {
-                self.doubts.pop_front();
-            }
         }
+        if self.doubts.len() > LASTING_DOUBTS {
+            self.forget_doubts();
+        }
+    }
+
+    fn forget_doubts(&mut self) {
+        let room = if self.version() >= 4 { DOUBTS_MAX } else { LASTING_DOUBTS };
+        let old = self.doubts.partition_point(|it| it.index + DOUBT_SPAN < self.len);
+        let kept = (self.doubts.len() - old).clamp(LASTING_DOUBTS, room);
+        self.doubts.drain(..self.doubts.len() - kept);
+        self.doubts.shrink_to(2 * kept);
     }
 
     fn note_origin(&mut self, origin: Origin) {
@@ -355,5 +367,21 @@ mod tests {
         (0..59_990).for_each(|index| summary.settle(index, true));
         assert_eq!(summary.open().count(), 10);
         assert!(summary.open.capacity() <= OPEN_ROOM_KEPT);
+    }
+
+    #[test]
+    fn all_the_doubts_of_a_lost_leader_can_be_amended_until_the_chain_is_far_beyond_them() {
+        let at = |index| WriteRef { index, tag: 0 };
+        for (version, kept) in [(3, LASTING_DOUBTS), (4, 50_000)] {
+            let mut summary = Summary::default();
+            summary.apply(&Record::Genesis { version, cell: "oven" }, Hash::ZERO);
+            (summary.open, summary.len) = ((1..=50_001).map(at).collect(), 50_002);
+            (1..=50_000).for_each(|index| summary.settle(index, false));
+            assert_eq!((1..=50_000).filter(|&it| summary.is_in_doubt(at(it))).count(), kept);
+
+            summary.len += DOUBT_SPAN;
+            summary.settle(50_001, true);
+            assert!(summary.doubts.len() == LASTING_DOUBTS && summary.is_in_doubt(at(50_000)));
+        }
     }
 }

@@ -180,8 +180,7 @@ fn is_known_to_be_prompt(evidence: &Evidence<'_>, logged: &Logged<'_>, got: &Del
 pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
     for (&(cell, index), logged) in &evidence.writes {
         ensure!(!logged.outcomes.is_empty(), "record {index} has no outcome");
-        if logged.outcomes.last() == Some(&Outcome::InDoubt) && is_amendable(evidence, cell, index)
-        {
+        if logged.outcomes.last() == Some(&Outcome::InDoubt) {
             // After a loss, that this record wasn't sent doesn't show that no lost one was.
             let may_be_lost =
                 |node| logged.delivery.is_none() && spans_a_loss(evidence, cell, logged, node);
@@ -203,13 +202,6 @@ pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
         }
     }
     Ok(())
-}
-
-/// Whether too few later writes were in doubt to push this one out of the chain's summary.
-fn is_amendable(evidence: &Evidence<'_>, cell: usize, index: u64) -> bool {
-    const DOUBTS_MAX: usize = 4096;
-    let later = evidence.writes.range((cell, index + 1)..(cell + 1, 0));
-    later.filter(|(_, it)| it.outcomes.first() == Some(&Outcome::InDoubt)).count() < DOUBTS_MAX
 }
 
 /// Whether a write was open, or uncommitted for all that `node` knew, between an operator's
