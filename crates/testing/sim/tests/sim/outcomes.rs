@@ -268,6 +268,29 @@ fn write_of_a_node_that_is_cut_off_is_logged_once_however_often_a_peer_restarts(
 }
 
 #[test]
+fn refusals_of_a_node_that_keeps_crashing_without_a_quorum_are_logged_once_each() {
+    let mut world = plant(Settings::default(), 0);
+    write(&mut world, C);
+    for node in [A, B] {
+        world.inject(Fault::Kill(node, Moment::Now), ms(36_000));
+    }
+    let refused = [(); 70].map(|()| {
+        world.inject(Fault::Kill(C, Moment::Now), ms(10));
+        world.run_for(ms(50));
+        let request = world.write(C, 0).unwrap();
+        world.run_for(ms(450));
+        request
+    });
+    world.run_for(ms(3_000));
+    for node in [A, B, C] {
+        world.inject(Fault::Kill(node, Moment::Now), ms(10));
+        world.run_for(ms(1_000));
+    }
+    let history = passes(world);
+    assert!(refused.iter().all(|&it| outcomes(&history, it) == ["dropped"]));
+}
+
+#[test]
 fn writes_that_were_refused_without_a_quorum_outlast_their_node() {
     let now = Moment::Now;
     for end in [Fault::Kill(C, now), Fault::PowerCut(C, now), Fault::Shutdown(C)] {

@@ -24,6 +24,10 @@ const SHORT_LIST_MAX: usize = 64;
 /// How often a longer one is.
 const UNREPORTED_GAP: Duration = Duration::from_millis(100);
 
+/// The earlier processes whose refusals go to the leader at a time. The chain knows which records
+/// it has only of its last 64 processes, and a leader would log the others' again.
+const INHERITED_PROCESSES_MAX: usize = 8;
+
 #[derive(Serialize, Deserialize)]
 enum Kept<'a> {
     /// A record that is to be logged. If it's a write, it was dropped for this reason.
@@ -48,6 +52,8 @@ enum Kept<'a> {
 pub(super) struct OnDisk {
     /// The records to forget once the chain has them.
     refusals: Vec<(KeptKey, Origin)>,
+    /// Those of earlier processes that the relay has yet to be given, in the order of their ids.
+    inherited: Vec<(Origin, DropReason, Box<[u8]>)>,
     /// This process's refusals before this sequence have been kept.
     refusals_until: u64,
     /// The record that stands for this process's count of refusals.
@@ -60,14 +66,13 @@ pub(super) struct OnDisk {
 impl Ingress {
     /// Takes up what an earlier process kept.
     pub(crate) fn recall(&mut self, host: &mut Host, kept: &[(KeptKey, Box<[u8]>)]) {
-        let mut refusals = Vec::new();
         for &(key, ref value) in kept {
             match wire::take(&mut &value[..]) {
                 Ok(Kept::Refusal { reason, body })
                     if let Some(origin) = Record::decode(body).ok().and_then(|it| it.origin()) =>
                 {
                     self.on_disk.refusals.push((key, origin));
-                    refusals.push((origin, reason, body));
+                    self.on_disk.inherited.push((origin, reason, body.into()));
                 }
                 Ok(Kept::Unreported { write, body, answer, handing, until }) => {
                     self.on_disk.unreported.insert(write, (answer.is_some(), handing));
@@ -89,10 +94,18 @@ impl Ingress {
             }
         }
         // A leader takes a process's records only in their order.
-        refusals.sort_by_key(|(origin, ..)| (origin.incarnation, origin.sequence));
-        for (origin, reason, body) in refusals {
-            self.relay.inherit(host, origin, reason, body);
+        self.on_disk.inherited.sort_by_key(|(origin, ..)| (origin.incarnation, origin.sequence));
+        self.pass_on_inherited(host);
+    }
+
+    /// Gives the relay the refusals of a few more processes.
+    fn pass_on_inherited(&mut self, host: &mut Host) {
+        let processes = self.on_disk.inherited.chunk_by(|a, b| a.0.incarnation == b.0.incarnation);
+        let len: usize = processes.take(INHERITED_PROCESSES_MAX).map(<[_]>::len).sum();
+        for (origin, reason, body) in self.on_disk.inherited.drain(..len) {
+            self.relay.inherit(host, origin, reason, &body);
         }
+        self.on_disk.inherited.shrink_to_fit();
     }
 
     /// Brings the disk up to date. A node that `has_quorum` logs its refusals soon enough.
@@ -100,6 +113,10 @@ impl Ingress {
         let cell = self.cell.id;
         for (key, _) in self.on_disk.refusals.extract_if(.., |it| log.applied().has_reached(it.1)) {
             host.keep(cell, key, None);
+        }
+        if !self.on_disk.inherited.is_empty() && !self.relay.has_inherited(host) {
+            self.pass_on_inherited(host);
+            host.advance_soon();
         }
         if !has_quorum {
             let refusals = self.relay.refusals_from(host, &mut self.on_disk.refusals_until);

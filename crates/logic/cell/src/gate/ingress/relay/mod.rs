@@ -278,6 +278,11 @@ impl Relay {
         self.list(host.records.insert(record), false);
     }
 
+    /// Whether the chain has yet to show such a record.
+    pub(super) fn has_inherited(&self, host: &Host) -> bool {
+        self.pending.iter().any(|it| host.records[it.handle].inherited.is_some())
+    }
+
     /// This process's dropped writes and counts from sequence `from` on, which it moves past them.
     pub(super) fn refusals_from(
         &self,
