@@ -24,7 +24,21 @@ An answer that finds its connection half closed after a long absence is withheld
 
 The node of arrival still screens, because only there can a frame wait. The leader checks what that node had not seen, and can only drop.
 
-A retry still runs again if it has a new id, follows a new request on its connection, or repeats the id that opened the old one. Those frames are just what clients send as new commands.
+A retry with a new id still runs again, since it is a new frame.
+
+## Repeats that look like new commands
+Take a client with one id for everything, whose "add one dose" was carried out as its node died. In one run it sends the frame again because it had no answer. In another the answer had left just in time, and it sends the frame because it wants a second dose.
+The survivors see the same log and the same bytes at the same moments. The same holds for a client that starts its ids afresh, and for one that polls first. So any rule treats both runs alike.
+
+| rule | the retry | the new command |
+| --- | --- | --- |
+| Run it, as before | Runs twice | Right |
+| Give the first answer | Right | Confirmed, and never runs |
+| Drop it in silence (chosen) | Runs once, and its station sees a timeout | Doesn't run, and its station sees a timeout |
+
+Only the last gives no wrong result. The leader decides, with one look-up for each write while any lost write is listed, so it needs to know nothing about connections.
+Two kinds of evidence end the silence early. The lost node may come back and report its reply. It withholds an answer from a closed connection, and then says that the answer is owed, which overrules the report.
+Or the host sends other bytes under the same id, as a heartbeat that toggles does. A client that counts its ids never does that, and needs no such way out.
 
 # The second design
 

@@ -8,7 +8,7 @@ from ..case import Expect
 from ..retries import LostAnswer
 
 BUG = 91
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

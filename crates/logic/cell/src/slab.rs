@@ -63,7 +63,7 @@ pub(crate) struct Pending {
 /// What its connection's transaction ids show of a write.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ids {
-    /// It has the id that opened the connection, so a repeat of it is always a new command.
+    /// It has the id that opened the connection, so a repeat of it never gets its answer.
     Opening,
     /// Its station may use that id again in a new command.
     Unproved,

@@ -52,14 +52,23 @@ impl Gate {
                     }
                     _ => deadline,
                 };
-                let (times, log) = ((host.instant(), host.timing.deadline), consensus.log());
-                let has_twin = (deadline.is_ok() || unseen_from.is_some())
-                    && self.ingress.resends.has_twin(times, log, &write, (arrival, unseen_from));
-                let deadline = if has_twin { Err(DropReason::Duplicate) } else { deadline };
                 // The chain gives a write's device only by its name, so that must agree too.
                 let controllers = &self.egress.controllers;
                 let slot = controllers.find(device, slot);
                 let slot = slot.filter(|&slot| controllers[slot].config.name == write.controller);
+                let timing = slot.map_or(host.timing, |slot| controllers[slot].config.timing());
+                let (now, log) = (host.instant(), consensus.log());
+                let was_held_up = deadline
+                    .is_ok_and(|cutoff| cutoff + host.timing.deadline < now + timing.cutoff());
+                let has_twin = (deadline.is_ok() || unseen_from.is_some())
+                    && self.ingress.resends.has_twin(
+                        (now, timing.deadline),
+                        log,
+                        &write,
+                        (arrival, unseen_from, was_held_up),
+                    )
+                    || self.ingress.may_be_retry(host, log, &write, arrival);
+                let deadline = if has_twin { Err(DropReason::Duplicate) } else { deadline };
                 self.egress.log_write(
                     host,
                     consensus,
@@ -68,6 +77,11 @@ impl Gate {
                     deadline,
                     arrival,
                 );
+                // A layout may have gone into the log ahead of it.
+                if unseen_from.is_some() && !has_twin {
+                    let place = (write.transaction, consensus.log().len() - 1);
+                    self.ingress.resends.note_opener(place, arrival, now + timing.deadline);
+                }
             }
             Record::Late { time, of, late_us, .. } => {
                 let overtaken = self.egress.was_overtaken(consensus.log(), of);

@@ -213,13 +213,17 @@ fn lost_its_leader(evidence: &Evidence<'_>, number: usize) -> bool {
     let Some(leader) = logged.appender else { return false };
     let (node, span, cell) = (history.node_of(write), under_way(write), history.cell_of(number));
     let is_parted = |peer| history.may_be_parted(leader, peer, &span);
-    let mut later = (0..).zip(&evidence.records[cell]).skip(logged.id.index as usize);
-    let next_term = later.find(|(_, it)| matches!(it, Record::Term { .. }));
-    let replaced_at = next_term.and_then(|(index, _)| history.cells[cell].committed_at(index));
+    let mut terms =
+        (0..).zip(&evidence.records[cell]).filter(|(_, it)| matches!(it, Record::Term { .. }));
+    // The leader that it first went to need not be the one that logged it.
+    let is_replaced = terms.any(|(index, _)| {
+        let began_at = history.cells[cell].committed_at(index);
+        began_at.is_some_and(|at| at < span.end && (index > logged.id.index || at > write.arrived))
+    });
     write.replies.first().is_none_or(|(at, _)| *at > write.arrived + history.deadline)
         && (node != leader && is_parted(node)
             || others(leader).into_iter().all(is_parted)
-            || replaced_at.is_some_and(|at| at < span.end))
+            || is_replaced)
 }
 
 /// What came between a repeat that was dropped and its next try doesn't count. After a leader's

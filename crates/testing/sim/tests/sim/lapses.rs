@@ -55,7 +55,7 @@ fn new_command_that_the_leader_dropped_beside_a_race_gets_no_answer_when_it_is_r
     world.run_for(ms(2));
     world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
     world.run_for(ms(1));
-    // The first resend races its original. The second frame follows a poll, so it is a new command.
+    // The first resend races its original. The second frame follows a poll, so it may be a new command.
     world.resend_through(C, firsts[0]);
     world.follow(firsts[0], &[3, 0, 20, 0, 20]);
     world.resend(firsts[1]);
@@ -64,7 +64,8 @@ fn new_command_that_the_leader_dropped_beside_a_race_gets_no_answer_when_it_is_r
     let again = world.resend(firsts[1]).unwrap();
     world.run_for(ms(100));
     let history = passes(world);
-    assert_eq!(outcomes(&history, again), ["forwarded"]);
+    assert_eq!(history.requests[again].replies[0].1, Reply::Silence);
+    assert_eq!((outcomes(&history, again), deliveries(&history, again)), (vec!["dropped"], 1));
 }
 
 #[test]

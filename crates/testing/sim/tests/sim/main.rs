@@ -16,6 +16,7 @@ mod overload;
 mod recovery;
 mod rejoining;
 mod resends;
+mod retries;
 mod seeds;
 mod service;
 mod stalls;

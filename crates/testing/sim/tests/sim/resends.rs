@@ -8,7 +8,7 @@ use crate::{
     A, B, C, FOR_GOOD, deliveries, forwards, logged, on_one_cell, outcomes, passes, plant, write,
 };
 
-fn plant_with(ids: &'static [Ids]) -> World {
+pub(crate) fn plant_with(ids: &'static [Ids]) -> World {
     let usual = Settings::default();
     plant(Settings { load: Load { ids, ..usual.load }, ..usual }, 0)
 }
@@ -181,18 +181,18 @@ fn repeat_of_a_reported_write_is_a_new_command() {
 }
 
 #[test]
-fn repeat_is_a_new_command_if_ids_are_constant_or_it_comes_too_late() {
-    for (ids, wait) in [(&[Ids::Constant], ms(60)), (&[Ids::Continuing], ms(61_000))] {
+fn repeat_is_a_new_command_if_it_comes_too_late() {
+    for ids in [&[Ids::Constant], &[Ids::Continuing]] {
         let mut world = plant_with(ids);
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
-        world.run_for(wait);
+        world.run_for(ms(61_000));
         assert_eq!(runs_after_resend(world, first), 2);
     }
 }
 
 #[test]
-fn repeat_behind_a_new_request_is_a_new_command() {
+fn repeat_behind_a_new_request_gets_no_old_answer() {
     on_one_cell(|mut world| {
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use qgate_chain::Origin;
+use qgate_chain::{Origin, Write};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, Log, PEERS, PeerId, PeerIndex};
 
@@ -46,11 +46,22 @@ impl Ingress {
         host: &mut Host,
         told: UnreportedWrite<'_>,
     ) -> Result<(), PacketError> {
-        let is_own = |write: Origin| write.incarnation == host.identity.incarnation;
-        let own = |write| is_own(write).then(|| self.relay.handing(write.sequence));
+        let own = |write| self.relay.own_handing(host, write);
         self.resends.handle_unreported(host.instant(), told, own)?;
         self.tell_changes(host);
         Ok(())
+    }
+
+    /// Whether a leader must drop a write, because it repeats one that may have had no reply.
+    pub(in crate::gate) fn may_be_retry(
+        &mut self,
+        host: &Host,
+        log: &Log,
+        write: &Write<'_>,
+        arrival: Instant,
+    ) -> bool {
+        let own = |write| self.relay.own_handing(host, write);
+        self.resends.may_be_retry((host.instant(), arrival), log, write, own)
     }
 
     /// Takes a peer's message about one answer.

@@ -8,6 +8,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use qgate_chain::Origin;
 use qgate_consensus::{Instant, PATIENCE, RESEND_WINDOW};
 
 use super::Relay;
@@ -131,9 +132,7 @@ impl Relay {
                 return None;
             }
             self.orphans_until = sequence + 1;
-            if write.ids != Ids::Opening {
-                return Some((index, write));
-            }
+            return Some((index, write));
         }
         None
     }
@@ -154,8 +153,12 @@ impl Relay {
         self.owed.iter().map(|&(sequence, _)| sequence)
     }
 
-    /// What has become of the answer to one of this node's writes.
-    pub(in crate::gate) fn handing(&self, sequence: u64) -> Handing {
+    /// What has become of a write's answer, if the write is this process's.
+    pub(in crate::gate) fn own_handing(&self, host: &Host, write: Origin) -> Option<Handing> {
+        (write.incarnation == host.identity.incarnation).then(|| self.handing(write.sequence))
+    }
+
+    fn handing(&self, sequence: u64) -> Handing {
         if self.owed().any(|it| it == sequence) {
             Handing::Owed
         } else if self.replied.contains(sequence) || self.unsent.contains(&sequence) {
@@ -200,7 +203,7 @@ impl Relay {
         }
         // The station of a node that has been away may have left, to resend through another.
         let was_away = age >= PATIENCE && arrival <= self.stranded_at.max(host.woke_at);
-        let event = if ids == Ids::Unproved && was_away {
+        let event = if ids != Ids::Counting && was_away {
             let subject = Offered::Write { sequence };
             Event::Offer(Box::new(Offer { ticket, answer, waited, cell: self.cell, subject }))
         } else {
@@ -211,7 +214,6 @@ impl Relay {
 
     /// Whether a peer may have taken this node for lost while the write was under way.
     fn was_disturbed(&self, host: &Host, ending: Ending) -> bool {
-        ending.ids != Ids::Opening
-            && ending.arrival <= self.rerouted_at.max(self.stranded_at).max(host.woke_at)
+        ending.arrival <= self.rerouted_at.max(self.stranded_at).max(host.woke_at)
     }
 }

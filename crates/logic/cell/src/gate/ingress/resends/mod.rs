@@ -8,7 +8,7 @@
 //! proof that no other command has had that, which [`Handing`] tracks, and silence otherwise.
 //!
 //! The node of arrival [screens](screening) a frame against its own copy of the log, and the leader
-//! [checks](twins) what that copy lacked.
+//! [checks](twins) what that copy lacked. It also drops the [repeats](suspects) that screening can't judge.
 //!
 //! Several frames can be resends of one write at once, on different nodes. The leader gives the
 //! answer to the first that it logs, and drops the others. If that frame's connection has closed by
@@ -16,6 +16,7 @@
 
 mod peer_writes;
 mod screening;
+mod suspects;
 mod twins;
 mod unreported;
 
@@ -32,7 +33,7 @@ use self::peer_writes::{PeerWrites, Reports, index_before, is_resendable};
 pub(super) use self::screening::{Knowledge, Screening};
 use self::screening::{Tries, Waiting};
 use self::twins::Openers;
-use self::unreported::{Resent, Unreported, UnreportedWrites};
+use self::unreported::{Resent, Sender, Unreported, UnreportedWrites};
 use crate::wire::{Handing, UnreportedWrite};
 
 #[derive(Default)]
@@ -256,7 +257,7 @@ impl Resends {
                 continue;
             }
             match (entry.record(), loss.flatten()) {
-                (Record::Write(write), Some(loss)) if is_resendable(&write) => {
+                (Record::Write(write), Some(loss)) => {
                     let was_under_way = now <= loss.under_way_until;
                     let new = Unreported::new(entry.body, &write, was_under_way, loss.until);
                     let new = Unreported { seen_from: Some(index), is_in_log: true, ..new };
@@ -330,20 +331,21 @@ impl Resends {
         })
     }
 
-    /// The unreported writes of lost nodes that have the same host, id and bytes as `frame`.
+    /// The unreported writes of lost nodes whose answers a resend can have, and that have the same
+    /// host, id and bytes as `frame`.
     fn lost_twins<'a>(&'a self, frame: Key<'a>) -> impl Iterator<Item = WriteRef> {
-        let alike = self.unreported.from(0).filter(move |it| it.1.transaction == frame.transaction);
-        alike.filter(move |(_, it)| Key::of(&it.record()) == frame).map(|(write, _)| write)
+        let alike = self.unreported.sent_under(frame.sender()).map(|(at, it)| (at, it.record()));
+        alike.filter(move |(_, it)| is_resendable(it) && Key::of(it) == frame).map(|(at, _)| at)
     }
 
-    /// The same of peers that seem well, once they have been searched.
+    /// All such writes of peers that seem well, once they have been searched.
     fn open_twins<'a>(
         &'a self,
         log: &'a Log,
         frame: Key<'a>,
-    ) -> impl Iterator<Item = (WriteRef, Origin)> {
+    ) -> impl Iterator<Item = (WriteRef, Write<'a>)> {
         let all = self.peers.iter().flat_map(move |it| it.with_transaction(log, frame.transaction));
-        all.filter(move |(_, it)| Key::of(it) == frame).map(|(at, write)| (at, write.origin))
+        all.filter(move |(_, it)| Key::of(it) == frame)
     }
 
     fn remember(&mut self, write: WriteRef, new: Unreported) {
@@ -416,6 +418,10 @@ struct Key<'a> {
 impl<'a> Key<'a> {
     fn of(&Write { station, controller, unit, transaction, pdu, .. }: &Write<'a>) -> Self {
         Self { transaction, host: station.ip(), controller, unit, pdu }
+    }
+
+    fn sender(&self) -> Sender {
+        (self.transaction, self.unit, self.host)
     }
 }
 

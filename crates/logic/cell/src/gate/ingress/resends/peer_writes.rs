@@ -15,7 +15,7 @@ pub(super) struct PeerWrites {
     pub(super) reports: Option<Reports>,
     /// Whether that process has been lost since. Its restart is then no second loss.
     pub(super) is_lost: bool,
-    /// Its resendable writes from the first unreported one on, as of the last search.
+    /// Its writes from the first unreported one on, as of the last search.
     writes: Fifo<PeerWrite>,
     /// How much of the log has been searched.
     searched: u64,
@@ -118,7 +118,7 @@ impl PeerWrites {
         let from = index_before(log, reports.first_unreported(), searched);
         let new = (from..log.len()).filter_map(|index| {
             let (_, write) = log.write_at(index)?;
-            (is_resendable(&write) && reports.is_unreported(write.origin)).then_some(PeerWrite {
+            reports.is_unreported(write.origin).then_some(PeerWrite {
                 index,
                 sequence: write.origin.sequence,
                 transaction: write.transaction,
@@ -128,7 +128,7 @@ impl PeerWrites {
     }
 }
 
-/// A client that starts its ids afresh repeats the first id in new commands.
+/// A client that starts its ids afresh repeats the first id in new commands, which no old answer may confirm.
 pub(super) fn is_resendable(write: &Write<'_>) -> bool {
     matches!(write.version, WriteVersion::V2 { resendable: true, .. })
 }

@@ -123,7 +123,8 @@ impl Resends {
             self.lost_twins(frame).filter(is_current).min_by_key(|it| is_owed(it) != Some(true))
         });
         // The station may have noticed the loss of the original's node before the leader has.
-        let is_early = now < arrival + time_to_notice_loss(host);
+        // A node notices nothing while it is paused.
+        let is_early = now < arrival.max(host.woke_at) + time_to_notice_loss(host);
         let screening = match original.and_then(|it| Some((it, self.unreported.get(it)?))) {
             Some((write, known)) => {
                 let is_given = known.was_given(log, write.index, arrival);
@@ -236,10 +237,9 @@ impl Resends {
         let tries = tries.into_iter().flat_map(|it| &it.unanswered);
         let earlier = tries.take_while(|it| !it.is(request.ticket, request.pdu));
         earlier.filter(|it| it.is_unjudged).any(|tried| {
-            let alike = self.unreported.from(0).filter(|it| it.1.transaction == tried.transaction);
+            let alike = self.unreported.sent_under((tried.transaction, tried.unit, frame.host));
             !alike.map(|(_, it)| it.record()).any(|write| {
-                (write.station.ip(), write.controller) == (frame.host, frame.controller)
-                    && (write.unit, digest(write.pdu)) == (tried.unit, tried.digest)
+                write.controller == frame.controller && digest(write.pdu) == tried.digest
             })
         })
     }

@@ -33,12 +33,13 @@ impl Openers {
 impl Resends {
     /// Whether a write that is about to be logged may be the same command as one that has been. If
     /// it may be a resend, its node has screened it against the log before index `unseen_from`.
+    /// The `deadline` is its controller's. It `was_held_up` if it is older than a healthy cell allows.
     pub(in crate::gate) fn has_twin(
         &mut self,
         (now, deadline): (Instant, Duration),
         log: &Log,
         write: &Write<'_>,
-        (arrival, unseen_from): (Instant, Option<u64>),
+        (arrival, unseen_from, was_held_up): (Instant, Option<u64>, bool),
     ) -> bool {
         let (frame, process) = (Key::of(write), write.origin.incarnation);
         let twin_at = |index| {
@@ -52,8 +53,10 @@ impl Resends {
             // A write that is proposed again is no twin of its own replaced record.
             let lost = lost
                 .filter(|&it| self.unreported.get(it).is_some_and(|it| it.origin != write.origin));
-            let open = self.open_twins(log, frame).filter(|&(at, origin)| {
+            let open = self.open_twins(log, frame).filter(|(at, twin)| {
+                let origin = twin.origin;
                 at.index >= from
+                    && is_resendable(twin)
                     && origin.incarnation != process
                     // A node that has searched nothing has not waited for the twin's report either.
                     && (from == 0 || !self.reports().any(|it| it.may_have_answered(origin)))
@@ -64,9 +67,11 @@ impl Resends {
         // A frame that came first and is logged second has been outrun by its own resend.
         let resend = || {
             let mut alike = frames.range((frame.transaction, 0)..=(frame.transaction, u64::MAX));
-            let is_resend = |index, came| came > arrival && twin_at(index).is_some();
+            let is_resend =
+                |index, came| (came > arrival || was_held_up) && twin_at(index).is_some();
             let found = alike.find(|&(&(_, index), &(came, _))| is_resend(index, came));
-            found.filter(|_| is_resendable(write)).map(|(&(_, index), _)| index)
+            // Under an opening id, two commands may just have crossed.
+            found.filter(|_| was_held_up || is_resendable(write)).map(|(&(_, index), _)| index)
         };
         if let Some(winner) = original.or_else(resend) {
             // Only what was logged within a deadline or so can be in a race.
@@ -82,9 +87,16 @@ impl Resends {
         {
             return true;
         }
-        if unseen_from.is_some() {
-            frames.insert((frame.transaction, log.len()), (arrival, now + deadline));
-        }
         false
+    }
+
+    /// Notes that a write which may be a resend is at `index`, and can have a twin `until` then.
+    pub(in crate::gate) fn note_opener(
+        &mut self,
+        (transaction, index): (u16, u64),
+        arrival: Instant,
+        until: Instant,
+    ) {
+        self.openers.frames.insert((transaction, index), (arrival, until));
     }
 }

@@ -1,11 +1,13 @@
 //! The writes that a lost node had not reported, and what is known of their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::{Range, RangeInclusive};
 
 use qgate_chain::{Origin, Record, Write, WriteRef};
 use qgate_consensus::{Instant, Log, PeerIndex, micros};
 
+use super::Key;
 use crate::wire::{Handing, UnreportedWrite};
 
 /// Twice what a node can have under way in one cell. Past it, the oldest are forgotten.
@@ -18,13 +20,15 @@ pub(super) struct UnreportedWrites {
     by_index: BTreeMap<WriteRef, Unreported>,
     /// The process and sequence of each.
     by_origin: BTreeSet<(u64, u64, WriteRef)>,
+    by_sender: BTreeSet<(Sender, WriteRef)>,
 }
+
+/// A write's transaction id, unit and host.
+pub(super) type Sender = (u16, u8, IpAddr);
 
 pub(super) struct Unreported {
     pub(super) body: Box<[u8]>,
     pub(super) origin: Origin,
-    /// Saves a search from decoding each body.
-    pub(super) transaction: u16,
     /// The controller's, once the log has it.
     pub(super) answer: Option<Box<[u8]>>,
     pub(super) handing: Handing,
@@ -33,6 +37,8 @@ pub(super) struct Unreported {
     pub(super) was_under_way: bool,
     /// This node has come upon its record in its own log.
     pub(super) is_in_log: bool,
+    /// Its host has since sent its controller other bytes under its id.
+    pub(super) is_replaced: bool,
     pub(super) until: Instant,
     pub(super) last_resend: Option<Resent>,
     /// The index of its newest `Resend` record whose answer was withheld, or 0.
@@ -70,6 +76,15 @@ impl UnreportedWrites {
         self.by_index.range(WriteRef { index, tag: 0 }..).map(|(&write, it)| (write, it))
     }
 
+    /// Those of one sender, in the order of the log.
+    pub(super) fn sent_under(
+        &self,
+        sender: Sender,
+    ) -> impl Iterator<Item = (WriteRef, &Unreported)> {
+        let rest = self.by_sender.range((sender, *at_index(0).start())..);
+        rest.take_while(move |it| it.0 == sender).map(|&(_, write)| (write, &self.by_index[&write]))
+    }
+
     /// A peer's word can be about a record that another has since replaced, so there may be several.
     pub(super) fn at(&mut self, index: u64) -> impl Iterator<Item = (WriteRef, &mut Unreported)> {
         self.by_index.range_mut(at_index(index)).map(|(&write, it)| (write, it))
@@ -96,13 +111,15 @@ impl UnreportedWrites {
             self.remove_first_if(|_| true);
         }
         self.by_origin.insert((new.origin.incarnation, new.origin.sequence, write));
+        self.by_sender.insert((Key::of(&new.record()).sender(), write));
         self.by_index.insert(write, new);
         true
     }
 
     pub(super) fn remove(&mut self, write: WriteRef) {
-        if let Some(Unreported { origin, .. }) = self.by_index.remove(&write) {
-            self.by_origin.remove(&(origin.incarnation, origin.sequence, write));
+        if let Some(gone) = self.by_index.remove(&write) {
+            self.by_origin.remove(&(gone.origin.incarnation, gone.origin.sequence, write));
+            self.by_sender.remove(&(Key::of(&gone.record()).sender(), write));
         }
     }
 
@@ -116,10 +133,9 @@ impl UnreportedWrites {
     /// Forgets the writes that were cut from the log for good. Those that a peer has told of may yet
     /// come, and copied history may hold any of them.
     pub(super) fn handle_truncated(&mut self, log: &Log, len: u64) {
-        let is_gone = |&(write, it): &(WriteRef, &Unreported)| {
-            let has_copied_history = log.base() > len;
-            it.answer.is_none()
-                && if has_copied_history { log.has_final_outcome(write) } else { it.is_in_log }
+        let has_copied_history = log.base() > len;
+        let is_gone = |&(_, it): &(WriteRef, &Unreported)| {
+            it.answer.is_none() && it.is_in_log && !has_copied_history
         };
         let gone = Vec::from_iter(self.from(len).filter(is_gone).map(|(write, _)| write));
         gone.into_iter().for_each(|write| self.remove(write));
@@ -157,11 +173,11 @@ impl Unreported {
         Self {
             body: body.into(),
             origin: write.origin,
-            transaction: write.transaction,
             answer: None,
             handing: Handing::Unknown,
             was_under_way,
             is_in_log: false,
+            is_replaced: false,
             until,
             last_resend: None,
             unheard: 0,

@@ -1,0 +1,52 @@
+//! The leader's check for repeats that may be retries and may be new commands.
+//!
+//! A client that reuses its ids sends the same bytes in both cases, and so does one that has polled
+//! since it connected. Screening gives such a frame no answer, since that could confirm a command
+//! that never ran. The leader doesn't run it either, unless the station is known to have moved on.
+
+use qgate_chain::{Origin, Write};
+use qgate_consensus::{Instant, Log};
+
+use super::{Key, Resends};
+use crate::wire::Handing;
+
+impl Resends {
+    /// Whether a write that is about to be logged repeats one whose station may have had no reply.
+    /// `own` says what this process knows of a write's answer, if the write is its own.
+    pub(in crate::gate) fn may_be_retry(
+        &mut self,
+        (now, arrival): (Instant, Instant),
+        log: &Log,
+        write: &Write<'_>,
+        own: impl Fn(Origin) -> Option<Handing>,
+    ) -> bool {
+        if self.losses.is_empty() && self.unreported.is_empty() {
+            return false;
+        }
+        self.follow_log(now, log);
+        let (frame, mut replaced) = (Key::of(write), Vec::new());
+        for (at, lost) in self.unreported.sent_under(frame.sender()) {
+            let other = Key::of(&lost.record());
+            // A write that is proposed again, or that was logged out of turn, follows nothing.
+            let is_earlier = lost.origin.incarnation != write.origin.incarnation
+                || lost.origin.sequence < write.origin.sequence;
+            if !is_earlier || lost.is_replaced || other.controller != frame.controller {
+                continue;
+            }
+            let handing = lost.handing.max(own(lost.origin).unwrap_or_default());
+            if other != frame {
+                replaced.push(at);
+            } else if lost.was_under_way
+                && handing != Handing::Possible
+                && !self.is_over(now, log, at, arrival)
+            {
+                return true;
+            }
+        }
+        // Their station has given their id to another command, and may have no way to tell more.
+        for at in replaced {
+            self.unreported.get_mut(at).into_iter().for_each(|it| it.is_replaced = true);
+        }
+        false
+    }
+}

@@ -1,0 +1,168 @@
+//! Repeats that can't be told from new commands, and resends around pauses and long absences.
+
+use qgate_cell::Reply;
+use qgate_sim::{Fault, Ids, Moment, Parting, Settings, World, ms, us};
+
+use crate::resends::{plant_with, write_in_flight};
+use crate::{A, B, C, FOR_GOOD, deliveries, on_one_cell, outcomes, passes, plant};
+
+/// A write that opens its connection to `node`, and that the controller has just received.
+fn opening_write(world: &mut World, node: usize) -> usize {
+    let request = world.write(node, 0).unwrap();
+    while deliveries(world.history(), request) == 0 {
+        world.run_for(us(10));
+    }
+    request
+}
+
+/// Demands that the write has run once, and that none of its `retries` was answered or refused.
+fn ends_in_silence(mut world: World, first: usize, retries: &[usize]) {
+    world.run_for(ms(1_000));
+    let history = passes(world);
+    assert_eq!(deliveries(&history, first), 1);
+    for &retry in retries {
+        assert_eq!(history.requests[retry].replies[0].1, Reply::Silence);
+        assert_eq!(outcomes(&history, retry), ["dropped"]);
+    }
+}
+
+#[test]
+fn retry_of_a_write_that_opened_its_connection_is_neither_run_nor_confirmed() {
+    for (node, ids) in [(A, &[Ids::Continuing]), (B, &[Ids::Afresh]), (B, &[Ids::Constant])] {
+        for loss in [Fault::Kill, Fault::PowerCut, Fault::Pause] {
+            for wait in [ms(5), ms(2_000)] {
+                let mut world = plant_with(ids);
+                let first = opening_write(&mut world, node);
+                world.inject(loss(node, Moment::Now), FOR_GOOD);
+                world.run_for(wait);
+                let retries = [(); 3].map(|()| {
+                    let retry = world.resend_through(C, first).unwrap();
+                    world.run_for(ms(1_500));
+                    retry
+                });
+                ends_in_silence(world, first, &retries);
+            }
+        }
+    }
+}
+
+#[test]
+fn retry_behind_a_poll_or_another_write_is_neither_run_nor_confirmed() {
+    for between in [&[3, 0, 0, 0, 20], &[6, 0, 1, 0, 1]] {
+        on_one_cell(|mut world| {
+            let first = write_in_flight(&mut world);
+            world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+            world.run_for(ms(60));
+            world.follow(first, between);
+            world.run_for(ms(60));
+            let retry = world.resend(first).unwrap();
+            ends_in_silence(world, first, &[retry]);
+        });
+    }
+}
+
+#[test]
+fn retry_under_a_constant_id_is_not_run_after_its_leader_left_it_in_doubt() {
+    let mut world = plant_with(&[Ids::Constant]);
+    world.inject(Fault::Pause(A, Moment::AfterWrite), FOR_GOOD);
+    let first = world.write(B, 0).unwrap();
+    world.run_for(ms(1_500));
+    let retry = world.resend(first).unwrap();
+    ends_in_silence(world, first, &[retry]);
+}
+
+#[test]
+fn repeat_under_a_constant_id_runs_after_another_command_or_a_minute() {
+    for has_moved_on in [true, false] {
+        let mut world = plant_with(&[Ids::Constant]);
+        let first = opening_write(&mut world, B);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(if has_moved_on { ms(60) } else { ms(61_000) });
+        if has_moved_on {
+            world.follow(first, &[6, 0, 1, 0, 1]);
+            world.run_for(ms(60));
+        }
+        let again = world.repeat(first).unwrap();
+        world.run_for(ms(60));
+        let history = passes(world);
+        assert!(history.requests[again].heard && deliveries(&history, first) == 2);
+    }
+}
+
+#[test]
+fn repeat_under_a_constant_id_runs_once_a_paused_node_has_answered_an_open_connection() {
+    for node in [A, B] {
+        for (parting, runs) in [(Parting::Stays, 2), (Parting::Closes, 1)] {
+            let mut world = plant_with(&[Ids::Constant]);
+            let first = opening_write(&mut world, node);
+            world.inject(Fault::Pause(node, Moment::Now), ms(300));
+            world.run_for(ms(200));
+            world.part(first, parting);
+            world.run_for(ms(2_000));
+            world.repeat(first);
+            world.run_for(ms(100));
+            assert_eq!(deliveries(&passes(world), first), runs, "{node} {parting:?}");
+        }
+    }
+}
+
+fn plant_with_slow_controllers() -> World {
+    plant(Settings { controller_deadline: Some(ms(1_000)), ..Settings::default() }, 0)
+}
+
+#[test]
+fn original_in_a_paused_node_does_not_follow_its_resend_within_its_controllers_deadline() {
+    for (node, opens_connection) in [(B, false), (B, true), (A, false), (A, true)] {
+        let mut world = plant_with_slow_controllers();
+        if !opens_connection {
+            world.poll(node, 0);
+        }
+        world.run_for(ms(20));
+        world.inject(Fault::Pause(node, Moment::Now), ms(600));
+        let first = world.write(node, 0).unwrap();
+        world.run_for(ms(300));
+        world.resend_through(C, first);
+        world.run_for(ms(2_000));
+        assert_eq!(deliveries(&passes(world), first), 1, "{node} {opens_connection}");
+    }
+}
+
+#[test]
+fn resend_that_waited_at_a_paused_leader_gives_it_time_to_notice_the_loss() {
+    let mut world = plant_with_slow_controllers();
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    world.inject(Fault::StallController(0), ms(900));
+    world.inject(Fault::Pause(A, Moment::Now), ms(800));
+    let first = world.write(B, 0).unwrap();
+    world.run_for(ms(4));
+    world.inject(Fault::Pause(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(500));
+    world.resend_through(A, first);
+    world.run_for(ms(3_000));
+    assert_eq!(deliveries(&passes(world), first), 1);
+}
+
+#[test]
+fn resend_is_known_to_a_node_that_has_caught_up_from_history() {
+    // The first original stays in doubt. The second is forwarded, and never answered.
+    for node in [A, B] {
+        on_one_cell(|mut world| {
+            world.poll(node, 0);
+            world.run_for(ms(20));
+            world.inject(Fault::MuteController(0), ms(100));
+            let first = opening_write(&mut world, node);
+            world.inject(Fault::Kill(node, Moment::Now), ms(5_000));
+            for _ in 0..70 {
+                world.write(C, 1);
+                world.run_for(ms(100));
+            }
+            if node == B {
+                world.inject(Fault::Shutdown(A), FOR_GOOD);
+                world.run_for(ms(500));
+            }
+            let retry = world.resend_through(node, first).unwrap();
+            ends_in_silence(world, first, &[retry]);
+        });
+    }
+}
