@@ -81,7 +81,8 @@ impl Consensus {
         let nodes = members.each_ref().map(|node| if node == old { new } else { node });
         // It's never proposed again, so it stands outside this process's sequence of records. Its own
         // sequence puts it after the last move, whose record a restore may have lost.
-        let origin = Origin { incarnation: host.draw(), sequence: self.members.since + 1 };
+        let origin =
+            Origin { incarnation: host.draw(), sequence: self.members.since.saturating_add(1) };
         let time = host.now.wall;
         self.propose_record(host, &Record::Members { origin, time, nodes });
         Ok(())
