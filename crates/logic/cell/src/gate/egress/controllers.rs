@@ -6,7 +6,7 @@ mod listings;
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Outcome, WriteRef};
+use qgate_chain::{DropReason, Outcome};
 use qgate_consensus::{
     CellKey, Consensus, ControllerSet, InlineFifo, Instant, Log, PEERS, Phase, Timing,
 };
