@@ -1,9 +1,12 @@
 //! `qgate log`
 
+use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::ensure;
 use qgate_admin::Client;
@@ -55,6 +58,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         (None, Some(plant)) => Box::new(remote(plant, args.node.as_deref())?),
         (None, None) => unreachable!("clap demands one of them"),
     };
+    if let (Some(file), Some(plant), None) = (args.plant, &plant, &args.place)
+        && args.query.follow
+        && args.query.cell.is_none()
+    {
+        let followed = plant.cells.iter().map(|cell| cell.name.clone()).chain(searcher.cells());
+        let followed = followed.collect();
+        thread::spawn(move || tell_of_new_cells(&file, followed));
+    }
     let mut reaches_archive = false;
     let mut on_note = |note: &Note| {
         let is_archived = matches!(note.gap, Gap::Archived { .. });
@@ -66,6 +77,19 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     log::print(&mut *searcher, &args.query, &labels, out, &mut on_note).map_err(unwrap_output)?;
     ensure!(!reaches_archive, "search the archive for the rest, or start at a later time");
     Ok(ExitCode::SUCCESS)
+}
+
+/// A search follows the cells that there were when it began.
+fn tell_of_new_cells(file: &Path, mut known: BTreeSet<String>) {
+    loop {
+        thread::sleep(Duration::from_secs(1));
+        for cell in Plant::load(file).into_iter().flat_map(|plant| plant.cells) {
+            if known.insert(cell.name.clone()) {
+                let cure = "start the search again to include it";
+                eprintln!("note: {} has been added to the plant file; {cure}", cell.name);
+            }
+        }
+    }
 }
 
 /// A searcher that asks the plant's nodes, or just `node`.

@@ -102,6 +102,16 @@ fn a_record_from_the_future_keeps_its_segment_only_until_later_ones_are_old() {
 }
 
 #[test]
+fn a_released_segment_that_is_missing_from_the_middle_of_the_archive_is_reported() {
+    let site = Site::honest(&["a"], &traffic(1_800_000));
+    fs::create_dir(site.path("shelf")).unwrap();
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 3");
+    site.qgate("archive plant a --to shelf").expect(0, "copied: 0");
+    fs::remove_file(site.path(&format!("shelf/paint/{SEGMENT_RECORDS:016}.seg"))).unwrap();
+    site.qgate("archive plant a --to shelf").expect(1, "shelf/paint is not intact");
+}
+
+#[test]
 fn a_copy_of_an_archive_opens_as_a_history() {
     let site = sealed();
     fs::create_dir(site.path("shelf")).unwrap();

@@ -430,7 +430,9 @@ impl Speaker {
     }
 
     fn is_outranked(&self) -> bool {
-        self.claimed_epoch().zip(self.rival).is_some_and(|(ours, rival)| rival.id > ours)
+        // Without a port it can't probe, and other software decides who has the address.
+        let rival = self.rival.filter(|it| it.id != UNHEARD_HOLDER || self.port().is_some());
+        self.claimed_epoch().zip(rival).is_some_and(|(ours, rival)| rival.id > ours)
     }
 
     fn epoch_to_hold(&self) -> Option<u64> {

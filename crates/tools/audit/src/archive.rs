@@ -281,6 +281,13 @@ fn recheck(
     present: &BTreeSet<FileName>,
 ) -> Result<(), Error> {
     let segments = segments_in(present);
+    // Those that the node still holds have just been copied again.
+    let successors = segments.iter().rev().skip(1).map(|first| first + SEGMENT_RECORDS);
+    let mut released = successors.filter(|&first| first < chain.range().start);
+    if let Some(first) = released.find(|&first| !present.contains(&FileName::Segment(first))) {
+        let (cell, place) = (chain.cell().to_owned(), storage.to_string());
+        return Err(Error::Damaged { cell, place, damage: Flaw::Missing.at(first) });
+    }
     let hour = (Timestamp::now().as_second() / 3600) as usize;
     let start = (hour * RECHECKED_SEGMENTS).checked_rem(segments.len()).unwrap_or(0);
     let turn = segments.iter().cycle().skip(start).take(RECHECKED_SEGMENTS.min(segments.len()));

@@ -72,6 +72,13 @@ impl Framing {
             {
                 Err(BadFraming::Ambiguous)
             }
+            // It can't be Modbus TCP, so the rest of an RTU request may yet come.
+            Some(Self::Mbap)
+                if Frame::parse(start).is_err()
+                    && matches!(rtu::Frame::parse_request(start), Ok(None)) =>
+            {
+                Ok(None)
+            }
             framing => Ok(framing),
         }
     }
@@ -197,6 +204,16 @@ mod tests {
             for part in (0..bytes.len()).map(|len| &bytes[..len]) {
                 assert_eq!(detect(part), None, "{part:02x?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_first_rtu_request_without_a_known_layout_may_come_in_pieces() {
+        for pdu in [&b"\x41user=op;pin=1234"[..], &[21, 9, 6, 0, 4, 0, 7, 0, 1, 6, 0xaf]] {
+            let mut bytes = Vec::new();
+            rtu::Frame { unit: 1, pdu }.encode(&mut bytes);
+            assert!((0..bytes.len()).all(|len| Framing::choose(&bytes[..len], true) == Ok(None)));
+            assert_eq!(Framing::choose(&bytes, true), Ok(Some(Framing::Rtu)));
         }
     }
 

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use super::refusal::Refusal;
 use super::shared::{Channel, Node, Shared};
 use super::{audit, console, monitor, search};
-use crate::{Activity, Declaration, ReleaseOrder, Report, metrics};
+use crate::{Activity, CellSnapshot, Declaration, ReleaseOrder, Report, metrics};
 
 const BODY_BYTES_MAX: usize = 4 << 10;
 
@@ -108,9 +108,10 @@ struct ReadyQuery {
 /// Whether a write sent here now could commit: in one cell, or without a name in all of them.
 async fn ready(State(shared): Node, query: Query<ReadyQuery>) -> Result<&'static str, Refusal> {
     let snapshot = shared.monitor.snapshot().await?;
+    let takes_writes = |cell: &CellSnapshot| cell.status.writable && !cell.released;
     let writable = match &query.cell {
-        Some(name) => snapshot.cell(name).ok_or_else(Refusal::no_such_cell)?.status.writable,
-        None => snapshot.cells.iter().all(|cell| cell.status.writable),
+        Some(name) => takes_writes(snapshot.cell(name).ok_or_else(Refusal::no_such_cell)?),
+        None => snapshot.cells.iter().all(takes_writes),
     };
     if !writable || snapshot.leaving {
         return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, "not ready".into()));

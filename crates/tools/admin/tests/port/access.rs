@@ -34,6 +34,8 @@ fn readiness_follows_the_cell_and_needs_no_key() {
     rig.edit(0, |node| node.cells[0].status.writable = false);
     assert_eq!(["/health", "/ready?cell=c2"].map(status), [200; 2]);
     assert_eq!(["/ready", "/ready?cell=c1"].map(status), [503; 2]);
+    rig.edit(0, |node| (node.cells[0].status.writable, node.cells[0].released) = (true, true));
+    assert_eq!(["/ready", "/ready?cell=c1", "/ready?cell=c2"].map(status), [503, 503, 200]);
     rig.edit(0, |node| node.leaving = true);
     assert_eq!(status("/ready?cell=c2"), 503);
 }

@@ -54,7 +54,7 @@ pub(in crate::gate) struct Floating {
     hosts: VecDeque<IpAddr>,
 }
 
-/// A node that is leaving first answers what it has taken in, if that is quick.
+/// A node that is leaving first answers what it has taken in.
 #[derive(Clone, Copy)]
 pub(super) enum Departure {
     Staying,
@@ -327,7 +327,9 @@ impl Floating {
         let has_left = match departure {
             Departure::Staying => false,
             Departure::Answering => {
+                // A move resets the connections that are left, and a retry would pass for a new command.
                 peers.host.has_come(*self.leaving_since.get_or_insert(now) + deadline)
+                    && self.own.stations.is_empty()
             }
             Departure::Done => true,
         };
