@@ -19,4 +19,4 @@ The digest's high half covers only names and addresses, in a way that lets a nod
 The test tries 1,024 parts. That covers any additions that leave a list of up to 10, and two that leave up to 44. More, across a restart, still count as a change of names.
 
 ## Attempts
-None failed.
+None failed. Solving for the part, as a system of equations over the tags' bits, would be quick for any list. But each part that is allowed is another chance to miss a true rename, and with 32 controllers every digest would fit. A needless note is the safe error.

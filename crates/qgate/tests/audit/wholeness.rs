@@ -12,10 +12,11 @@ use qgate_audit::search::{
 use qgate_audit::tags::Tags;
 use qgate_audit::witness::Witness;
 use qgate_audit::{Error, export};
-use qgate_chain::{Record, Topic, WallTime};
+use qgate_chain::{Record, Topic, WallTime, Write};
 use qgate_config::Plant;
 use qgate_config::keys::Roster;
-use qgate_history::{Folder, SEGMENT_RECORDS};
+use qgate_history::synthetic::Traffic;
+use qgate_history::{Folder, History, SEGMENT_RECORDS};
 use serde_json::{Value, json};
 
 use crate::feed::{Folders, folders, run_once};
@@ -404,6 +405,20 @@ fn a_search_of_the_time_after_a_cell_was_retired_does_not_miss_it() {
     }
     assert_eq!([before, later].map(|from| misses_paint(&site, from)), [true, false]);
     assert!(!init());
+
+    // Another cell has one write from before the retirement, and two from long after.
+    let mut bodies = Vec::from_iter(Traffic::new("wash", 0, 1));
+    for time in [before, later, later] {
+        settle(&mut bodies, Write { time, ..command("oven", 0, SET_40) }, CONFIRMED);
+    }
+    for node in ["d", "e", "f"] {
+        site.open(node).close().unwrap();
+        let (mut history, _) = History::open(&site.path(node).join("history/wash")).unwrap();
+        history.append(&bodies).and_then(|()| history.sync()).unwrap();
+    }
+    let remote = &mut FolderNodes::of(&site).remote();
+    assert_eq!(ask(remote, "last=2").unwrap().len(), 2);
+    assert!(lack(remote, "last=3").contains("has left the plant"));
 }
 
 #[test]

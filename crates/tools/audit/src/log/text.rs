@@ -13,9 +13,8 @@ pub struct Utc(pub WallTime);
 
 impl fmt::Display for Utc {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let micros =
-            self.0.0.clamp(Timestamp::MIN.as_microsecond(), Timestamp::MAX.as_microsecond());
-        write!(f, "{:.6}", Timestamp::from_microsecond(micros).map_err(|_| fmt::Error)?)
+        let nearest = if self.0.0 < 0 { Timestamp::MIN } else { Timestamp::MAX };
+        write!(f, "{:.6}", Timestamp::from_microsecond(self.0.0).unwrap_or(nearest))
     }
 }
 

@@ -2,8 +2,10 @@
 //! some of what the reader [is owed](super::standing).
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::sync::Arc;
 
+use qgate_chain::WallTime;
 use qgate_config::Plant;
 
 use super::item::{Gap, Item, Position};
@@ -70,6 +72,7 @@ impl Searcher for Remote {
         let is_wide = standings.len() > 1;
         let (mut request, mut settled) = (request.clone(), Vec::new());
         let (mut choices, mut doubts) = (BTreeMap::new(), BTreeMap::new());
+        let mut retired = Vec::new();
         // Counts go by accounts that may be older than their place.
         let can_diverge = !matches!(request.kinds, Kinds::Tallies { .. });
         for (name, Standing { candidates, owed, owed_tag, ceiling, doubt, is_gone, .. }) in
@@ -82,8 +85,14 @@ impl Searcher for Remote {
                 None if is_gone && (is_wide || candidates.is_empty()) => {
                     let gap = doubt.or((bounds.read_before() > 0).then_some(Gap::Removed));
                     let start = request.times.as_ref().map(|times| times.start);
-                    let is_later = start.is_some_and(|it| self.homes.was_retired_by(&name, it));
-                    Some((gap.filter(|_| !is_later), 0))
+                    match (gap, self.homes.retired_at(&name), request.last) {
+                        (_, Some(at), _) if Some(at) <= start => Some((None, 0)),
+                        (Some(gap), Some(at), Some(wanted)) => {
+                            retired.push(Retired { cell: name.as_str().into(), gap, at, wanted });
+                            Some((None, 0))
+                        }
+                        _ => Some((gap, 0)),
+                    }
                 }
                 None => None,
             };
@@ -106,6 +115,34 @@ impl Searcher for Remote {
                 cell.and_then(|cell| Some(Item::Gap(cell.clone(), doubts.remove(&**cell)?)));
             doubt.map(Ok).into_iter().chain([item])
         });
-        Ok(Box::new(settled.into_iter().chain(found)))
+        Ok(Box::new(settled.into_iter().chain(with_gaps_of(retired, found.fuse()))))
     }
+}
+
+/// A cell that can't be read, in a search for the newest matches.
+struct Retired {
+    cell: Arc<str>,
+    gap: Gap,
+    /// It has no record from this time on.
+    at: WallTime,
+    /// With so many more matches of a later time, none of its own would be among the newest.
+    wanted: u64,
+}
+
+/// Ends `found` with the gaps of those `retired` cells that might have had one of the newest matches.
+fn with_gaps_of(
+    mut retired: Vec<Retired>,
+    mut found: impl Iterator<Item = Result<Item, Error>>,
+) -> impl Iterator<Item = Result<Item, Error>> {
+    iter::from_fn(move || {
+        let item = found.next();
+        if let (Some(Ok(Item::Entry(entry))), false) = (&item, retired.is_empty()) {
+            let time = entry.record().time();
+            retired.retain_mut(|cell| {
+                cell.wanted = cell.wanted.saturating_sub(u64::from(Some(cell.at) <= time));
+                cell.wanted > 0
+            });
+        }
+        item.or_else(|| retired.pop().map(|Retired { cell, gap, .. }| Ok(Item::Gap(cell, gap))))
+    })
 }

@@ -161,10 +161,10 @@ impl Homes {
         cells.iter().map(standing).collect()
     }
 
-    /// Whether `cell` had left the plant with its nodes by `time`.
-    pub(super) fn was_retired_by(&self, cell: &str, time: WallTime) -> bool {
-        let seconds = u64::try_from(time.0 / 1_000_000).unwrap_or(0);
-        self.roster.retired_at(cell).is_some_and(|retired| retired <= seconds)
+    /// When `cell` had left the plant with its nodes, if it has.
+    pub(super) fn retired_at(&self, cell: &str) -> Option<WallTime> {
+        let seconds = i64::try_from(self.roster.retired_at(cell)?).ok()?;
+        Some(WallTime(seconds.checked_mul(1_000_000)?))
     }
 
     fn home(&self, cell: &str) -> &[String] {
