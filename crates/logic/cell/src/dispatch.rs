@@ -133,6 +133,8 @@ pub(crate) struct Asker {
     pub(crate) connection: u64,
     /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
     pub(crate) term: u64,
+    /// Its station speaks RTU or repeats its id, and would take a late answer for its next poll's.
+    pub(crate) lacks_ids: bool,
 }
 
 /// What a connection knows of a write when it's done with it.

@@ -36,6 +36,8 @@ pub(crate) struct OpenPoll {
     pub(crate) span: Option<Span>,
     pub(crate) reply_by: Instant,
     pub(crate) timeout: Duration,
+    /// See [`Asker::lacks_ids`](crate::dispatch::Asker::lacks_ids).
+    pub(crate) lacks_ids: bool,
 }
 
 /// A write, or one of the node's own records.

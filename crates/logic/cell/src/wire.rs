@@ -135,6 +135,7 @@ pub(crate) struct RelayedPoll<'a> {
     pub(crate) turn: u64,
     pub(crate) host: IpAddr,
     pub(crate) connection: u64,
+    pub(crate) lacks_ids: bool,
     pub(crate) device: DeviceId,
     /// The sender's slot for it, which is most likely the receiver's too.
     pub(crate) slot: usize,

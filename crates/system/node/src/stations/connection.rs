@@ -20,6 +20,7 @@ use super::freshness::Freshness;
 use super::port::HANDSHAKE_TIME_MAX;
 use super::port::StationIdentity;
 use super::presence::Presence;
+use super::repeats::Repeats;
 use crate::clock;
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
@@ -93,6 +94,7 @@ pub(super) struct Connection {
     first_transaction: u16,
     /// The newest id, and the run of ids that it ends: see [`qgate_cell::Request::counted`].
     count: Option<(u16, u32)>,
+    repeats: Repeats,
     unsent: Vec<u8>,
     /// Whether that is to leave now. Answers to polls may be gathering in it instead.
     must_send: bool,
@@ -198,6 +200,7 @@ impl Connection {
             frames: 0,
             first_transaction: 0,
             count: None,
+            repeats: Repeats::default(),
             unsent: Vec::new(),
             must_send: false,
         })
@@ -341,7 +344,12 @@ impl Connection {
     /// An RTU station takes any reply for that of its newest request, and so gets no other.
     pub(super) fn push_reply(&mut self, ticket: Ticket, pdu: &[u8]) -> usize {
         let (before, framing) = (self.unsent.len(), self.framing.expect("a request has come"));
-        if framing == Framing::Mbap || ticket.number.wrapping_add(1) == self.frames as u16 {
+        let later = (self.frames as u16).wrapping_sub(ticket.number).wrapping_sub(1);
+        let is_awaited = match framing {
+            Framing::Mbap => !self.repeats.was_given_up(ticket.transaction, later),
+            Framing::Rtu => later == 0,
+        };
+        if is_awaited {
             let Ticket { transaction, unit, .. } = ticket;
             framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
             // Nothing more is read until it has left, so only the socket can hold a newer request.
@@ -589,6 +597,7 @@ impl Connection {
                 None => 0,
             };
             self.count = Some((frame.transaction, counted));
+            self.repeats.handle_request(frame.transaction, came_at);
             let arrived =
                 Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted };
             self.outstanding += usize::from(take(arrived));

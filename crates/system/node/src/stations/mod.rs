@@ -11,6 +11,7 @@ mod paths;
 mod port;
 mod presence;
 mod readers;
+mod repeats;
 mod requests;
 mod room;
 #[cfg(test)]

@@ -1,6 +1,8 @@
 //! The path of a poll through the node that serves it. It isn't logged, so it needs only its
 //! controller's queue.
 
+use std::time::Duration;
+
 use qgate_chain::Origin;
 use qgate_consensus::{Consensus, PeerId};
 
@@ -10,6 +12,10 @@ use crate::dispatch::{Asker, Poll, Requester};
 use crate::host::Host;
 use crate::request::Pdu;
 use crate::wire::{Message, RelayedPoll};
+
+/// How long the poll of a station without ids may wait for a line that takes no requests. Without the
+/// gate it would have been lost, and common clients give up after 500 ms.
+const STANDSTILL_MAX: Duration = Duration::from_millis(300);
 
 impl Egress {
     pub(crate) fn handle_poll_result(
@@ -32,11 +38,11 @@ impl Egress {
         peer: PeerId,
         poll: RelayedPoll<'_>,
     ) {
-        let RelayedPoll { term, turn, connection, device, unit, pdu, .. } = poll;
+        let RelayedPoll { term, turn, connection, device, unit, pdu, lacks_ids, .. } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
-        let asker = Asker { requester, host: poll.host, connection, term };
+        let asker = Asker { requester, host: poll.host, connection, term, lacks_ids };
         match self.controllers.find(device, poll.slot) {
             _ if !consensus.is_open_in(term) => {}
             None => self.reply_to_poll(host, asker, None),
@@ -62,7 +68,9 @@ impl Egress {
         let poll = Poll { controller, unit, pdu, asker, turn };
         let controller = &mut self.controllers[slot];
         let expires = host.instant() + controller.config.timeout;
-        if let Some(refused) = controller.queue.push_poll(poll, expires) {
+        let patience =
+            asker.lacks_ids.then(|| (host.instant(), STANDSTILL_MAX + controller.config.gap));
+        if let Some(refused) = controller.queue.push_poll(poll, expires, patience) {
             return self.reply_to_poll(host, refused, None);
         }
         let leave_at = host.timing.polls_leave_at(host.instant());

@@ -403,7 +403,7 @@ impl Ingress {
         turn: Turn,
         handle: Handle<OpenPoll>,
     ) -> Option<Local> {
-        let OpenPoll { ticket, slot, host: station, ref pdu, .. } = host.polls[handle];
+        let OpenPoll { ticket, slot, host: station, ref pdu, lacks_ids, .. } = host.polls[handle];
         let (Ticket { connection, unit, .. }, config) = (ticket, &controllers[slot].config);
         let term = match self.route() {
             Route::Leader { peer: Some(leader), term } => {
@@ -412,6 +412,7 @@ impl Ingress {
                     turn,
                     host: station,
                     connection,
+                    lacks_ids,
                     device: config.id,
                     slot,
                     unit,
@@ -425,7 +426,7 @@ impl Ingress {
             _ => return None,
         };
         let requester = Requester { peer: None, origin: host.origin(turn) };
-        let asker = Asker { requester, host: station, connection, term };
+        let asker = Asker { requester, host: station, connection, term, lacks_ids };
         Some(Local::Poll { slot, unit, pdu: Pdu::from_slice(pdu), asker })
     }
 

@@ -152,6 +152,7 @@ impl ConnectionOrder {
             span: Span::read_by(pdu),
             reply_by,
             timeout: 2 * controller.timeout,
+            lacks_ids: request.earlier > 0 && request.counted == 0,
         });
         self.due_at = self.due_at.min(reply_by);
         self.add_to(ticket.connection).polls.push_back((turn, handle));

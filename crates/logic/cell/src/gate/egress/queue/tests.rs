@@ -13,6 +13,8 @@ struct Rig {
     queue: Queue,
     now: Instant,
     requests: u64,
+    /// That of the polls from now on.
+    patience: Option<Duration>,
 }
 
 impl Rig {
@@ -28,7 +30,8 @@ impl Rig {
         self.requests += 1;
         let origin = Origin { incarnation: 1, sequence: self.requests };
         let (requester, host) = (Requester { peer: None, origin }, [10, 0, 0, station / 10].into());
-        let asker = Asker { requester, host, connection: station.into(), term: 1 };
+        let asker =
+            Asker { requester, host, connection: station.into(), term: 1, lacks_ids: false };
         let poll = Poll {
             controller: ControllerId::default(),
             unit: 1,
@@ -36,7 +39,7 @@ impl Rig {
             asker,
             turn: self.requests,
         };
-        self.queue.push_poll(poll, Instant::NEVER)
+        self.queue.push_poll(poll, Instant::NEVER, self.patience.map(|it| (self.now, it)))
     }
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
@@ -190,4 +193,21 @@ fn a_write_that_will_wait_out_a_device_s_pauses_takes_no_lease() {
         (0..3).for_each(|_| push(&mut rig));
         assert_eq!(rig.queue.is_worth_a_lease(rig.now, &Timing::new(50 * MS)), is_leased);
     }
+}
+
+#[test]
+fn a_poll_without_ids_waits_for_other_requests_but_not_for_a_line_at_a_standstill() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.poll(0, &[3, 0, 0, 0, 1]);
+    let slow = rig.next(Accepts::Anything).unwrap();
+    rig.poll(1, &[3, 0, 1, 0, 1]);
+    rig.patience = Some(300 * MS);
+    rig.poll(2, &[3, 0, 2, 0, 1]);
+    let expired_after = |rig: &mut Rig, ms: u32| {
+        rig.now = rig.now + ms * MS;
+        rig.queue.pop_expired_poll(rig.now).map(|asker| asker.connection)
+    };
+    assert_eq!(expired_after(&mut rig, 900), None);
+    rig.answer(slow);
+    assert_eq!([0, 299, 1, 900].map(|ms| expired_after(&mut rig, ms)), [None, None, Some(2), None]);
 }
