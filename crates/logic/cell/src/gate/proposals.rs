@@ -67,7 +67,7 @@ impl Gate {
                         &write,
                         (arrival, unseen_from, was_held_up),
                     )
-                    || self.ingress.may_be_retry(host, log, &write, arrival);
+                    || self.ingress.may_be_retry(host, log, controllers, &write, arrival);
                 let deadline = if has_twin { Err(DropReason::Duplicate) } else { deadline };
                 self.egress.log_write(
                     host,

@@ -166,3 +166,41 @@ fn resend_is_known_to_a_node_that_has_caught_up_from_history() {
         });
     }
 }
+
+#[test]
+fn record_that_only_a_cut_off_leader_had_keeps_no_repeat_from_running() {
+    on_one_cell(|mut world| {
+        world.poll(B, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::StallController(0), ms(150));
+        world.write(C, 0);
+        world.run_for(ms(5));
+        for peer in [B, C] {
+            world.inject(Fault::CutOneWay(A, peer), ms(100));
+        }
+        let first = world.write(B, 0).unwrap();
+        world.run_for(ms(2_000));
+        assert_eq!(deliveries(world.history(), first), 0);
+        world.resend_through(C, first);
+        world.run_for(ms(1_000));
+        assert_eq!(deliveries(&passes(world), first), 1);
+    });
+}
+
+#[test]
+fn retry_at_the_last_node_is_not_refused_though_that_never_heard_of_the_commit() {
+    on_one_cell(|mut world| {
+        world.inject(Fault::Kill(C, Moment::Now), FOR_GOOD);
+        world.poll(B, 0);
+        world.run_for(ms(200));
+        world.inject(Fault::Kill(A, Moment::AfterWrite), ms(2_000));
+        let first = world.write(B, 0).unwrap();
+        world.run_for(ms(500));
+        let retries = [(); 60].map(|()| {
+            let retry = world.resend_through(B, first).unwrap();
+            world.run_for(ms(30));
+            retry
+        });
+        ends_in_silence(world, first, &retries);
+    });
+}

@@ -10,6 +10,7 @@ use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, Log, PEERS, PeerId, PeerIndex};
 
 use super::Ingress;
+use crate::gate::Controllers;
 use crate::gate::route::Route;
 use crate::host::Host;
 use crate::request::Offered;
@@ -57,11 +58,17 @@ impl Ingress {
         &mut self,
         host: &Host,
         log: &Log,
+        controllers: &Controllers,
         write: &Write<'_>,
         arrival: Instant,
     ) -> bool {
         let own = |write| self.relay.own_handing(host, write);
-        self.resends.may_be_retry((host.instant(), arrival), log, write, own)
+        // A name that this process has never known may be an earlier one of any controller.
+        let is_same_device = |index, name: &str| {
+            let slot = controllers.slot_of_logged(index, name);
+            slot.is_none() || slot == controllers.slot_of_logged(log.len(), write.controller)
+        };
+        self.resends.may_be_retry((host.instant(), arrival), log, write, own, is_same_device)
     }
 
     /// Takes a peer's message about one answer.
@@ -124,7 +131,7 @@ impl Ingress {
     /// Lists this node's own writes that a lost leader has left without an answer.
     pub(super) fn list_orphans(&mut self, host: &mut Host, log: &Log) {
         let now = host.instant();
-        while let Some((index, write)) = self.relay.next_orphan(host) {
+        while let Some((index, write)) = self.relay.next_orphan(host, log) {
             self.resends.list_own(now, log, index);
             if let Some(ticket) = write.ticket.filter(|_| write.is_counted) {
                 self.resends.expect_retry(now, ticket, write.pdu(), write.earlier);

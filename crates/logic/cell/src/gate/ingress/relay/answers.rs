@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qgate_chain::Origin;
-use qgate_consensus::{Instant, PATIENCE, RESEND_WINDOW};
+use qgate_consensus::{Instant, Log, PATIENCE, RESEND_WINDOW};
 
 use super::Relay;
 use crate::gate::route::Route;
@@ -120,21 +120,48 @@ impl Relay {
     pub(in crate::gate) fn next_orphan<'a>(
         &mut self,
         host: &'a Host,
+        log: &Log,
     ) -> Option<(u64, &'a Pending)> {
         let from = self.committed.partition_point(|&(_, it)| it < self.orphans_until);
         for &(index, sequence) in self.committed.range(from..) {
             let Some(place) = self.place_of(sequence) else { continue };
             let write = &host.records[self.pending[place].handle];
-            let arrival = write.record.deadline.arrival;
-            if arrival > self.rerouted_at.min(self.peer_lost_at)
-                || host.instant() <= arrival + host.timing.deadline
-            {
+            if !self.is_orphan(host, write) {
                 return None;
             }
             self.orphans_until = sequence + 1;
             return Some((index, write));
         }
+        if self.route.has_leader() { None } else { self.next_uncommitted_orphan(host, log) }
+    }
+
+    /// A leader that was lost may have committed and sent such a write without saying so.
+    fn next_uncommitted_orphan<'a>(
+        &mut self,
+        host: &'a Host,
+        log: &Log,
+    ) -> Option<(u64, &'a Pending)> {
+        let from = self.searched.max(log.applied().len());
+        for (index, entry) in (from..).zip(log.since(from)) {
+            let own = Origin::of_write(entry.body).filter(|&it| it == host.origin(it.sequence));
+            let place = own.and_then(|it| self.place_of(it.sequence));
+            let write = place.map(|place| &host.records[self.pending[place].handle]);
+            let write = write.filter(|it| it.awaits_outcome());
+            if write.is_some_and(|it| !self.is_orphan(host, it)) {
+                return None;
+            }
+            self.searched = index + 1;
+            if let Some(write) = write {
+                return Some((index, write));
+            }
+        }
         None
+    }
+
+    fn is_orphan(&self, host: &Host, write: &Pending) -> bool {
+        let arrival = write.record.deadline.arrival;
+        arrival <= self.rerouted_at.min(self.peer_lost_at)
+            && host.instant() > arrival + host.timing.deadline
     }
 
     /// Has the peers told that a repeat of one of this node's writes is owed its answer.

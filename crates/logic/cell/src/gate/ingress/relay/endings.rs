@@ -106,7 +106,7 @@ impl Relay {
             now + SWEEP_GAP_PER_REQUEST * (self.pending.len() + self.abandoned.len()) as u32;
         let (counters, mut replies) = (&mut self.counters, Vec::new());
         self.expired = 0;
-        self.pending.retain(|Listed { sequence, handle, proposals, is_awaited }| {
+        self.pending.retain(|Listed { sequence, handle, proposals, is_awaited, .. }| {
             let (origin, pending) = (host.origin(*sequence), &mut host.records[*handle]);
             let (deadline, awaits_outcome) = (pending.record.deadline, pending.awaits_outcome());
             let mut end = (pending.reply_by <= now).then_some(None);

@@ -69,6 +69,8 @@ pub(in crate::gate) struct Relay {
     peer_lost_at: Instant,
     /// The writes before this sequence have been looked at by [`Self::next_orphan`].
     orphans_until: u64,
+    /// So have the uncommitted records before this index, since the route last changed.
+    searched: u64,
     /// When the node was last without a quorum.
     stranded_at: Instant,
     counters: Counters,
@@ -82,6 +84,8 @@ struct Listed {
     proposals: u16,
     /// Whether its station has yet to get its reply.
     is_awaited: bool,
+    /// Whether [`Relay::refusals_from`] is done with it.
+    is_offered: bool,
 }
 
 impl Relay {
@@ -110,6 +114,7 @@ impl Relay {
             rerouted_at: now,
             peer_lost_at: now,
             orphans_until: 0,
+            searched: 0,
             stranded_at: now,
             counters: Counters::default(),
         }
@@ -134,7 +139,7 @@ impl Relay {
     }
 
     pub(super) fn reroute(&mut self, now: Instant, route: Route) {
-        (self.route, self.cursor, self.rerouted_at) = (route, 0, now);
+        (self.route, self.cursor, self.searched, self.rerouted_at) = (route, 0, 0, now);
         self.held.iter_mut().for_each(|it| it.is_asked = false);
     }
 
@@ -283,22 +288,29 @@ impl Relay {
         self.pending.iter().any(|it| host.records[it.handle].inherited.is_some())
     }
 
-    /// This process's dropped writes and counts from sequence `from` on, which it moves past them.
+    /// This process's dropped writes and counts that no earlier call has given. None is before
+    /// sequence `from`, which it moves on.
     pub(super) fn refusals_from(
-        &self,
+        &mut self,
         host: &Host,
         from: &mut u64,
     ) -> Vec<(Origin, DropReason, Body)> {
-        let mut refusals = Vec::new();
-        for &Listed { sequence, handle, is_awaited, .. } in &self.pending[self.place_from(*from)..]
-        {
+        let (mut refusals, first, mut has_skipped) = (Vec::new(), self.place_from(*from), false);
+        for listed in &mut self.pending[first..] {
+            let Listed { sequence, handle, is_awaited, .. } = *listed;
             let Pending { awaits, record: Outgoing { deadline, body, .. }, inherited, .. } =
                 &host.records[handle];
-            // It may yet be dropped.
+            // It may yet be dropped, and those for a prompter controller must not wait for that.
             if is_awaited && host.instant() < deadline.cutoff + host.timing.deadline {
-                break;
+                has_skipped = true;
+                continue;
             }
-            *from = sequence + 1;
+            if !has_skipped {
+                *from = sequence + 1;
+            }
+            if std::mem::replace(&mut listed.is_offered, true) {
+                continue;
+            }
             let is_refusal =
                 || matches!(Record::decode(body), Ok(Record::Write(_) | Record::Refused { .. }));
             if matches!(awaits, Awaits::Commit) && inherited.is_none() && is_refusal() {
@@ -408,7 +420,13 @@ impl Relay {
 
     fn list(&mut self, handle: Handle<Pending>, is_awaited: bool) {
         let sequence = self.next_sequence;
-        self.pending.push_back(Listed { sequence, handle, proposals: 0, is_awaited });
+        self.pending.push_back(Listed {
+            sequence,
+            handle,
+            proposals: 0,
+            is_awaited,
+            is_offered: false,
+        });
         self.next_sequence += 1;
     }
 }

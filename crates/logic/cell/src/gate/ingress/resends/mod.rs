@@ -305,7 +305,7 @@ impl Resends {
         }
     }
 
-    /// Shortens a list that a flood has made long.
+    /// Forgets the writes that the chain shows to be void, and shortens a list that a flood has made long.
     pub(super) fn forget_settled(&mut self, now: Instant, log: &Log) {
         self.follow_log(now, log);
         self.unreported.forget_settled(log);
@@ -327,6 +327,7 @@ impl Resends {
         let is_lost = |it: Resent| self.losses.iter().any(|of| of.reports.is_unreported(it.origin));
         self.unreported.get(write).is_none_or(|it| {
             it.until <= now
+                || it.is_void(log, write)
                 || it.was_given(log, write.index, arrival) && !it.last_resend.is_some_and(is_lost)
         })
     }

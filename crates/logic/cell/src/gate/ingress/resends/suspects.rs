@@ -13,12 +13,14 @@ use crate::wire::Handing;
 impl Resends {
     /// Whether a write that is about to be logged repeats one whose station may have had no reply.
     /// `own` says what this process knows of a write's answer, if the write is its own.
+    /// `is_same_device` says whether the controller in the record at some index may be this write's.
     pub(in crate::gate) fn may_be_retry(
         &mut self,
         (now, arrival): (Instant, Instant),
         log: &Log,
         write: &Write<'_>,
         own: impl Fn(Origin) -> Option<Handing>,
+        is_same_device: impl Fn(u64, &str) -> bool,
     ) -> bool {
         if self.losses.is_empty() && self.unreported.is_empty() {
             return false;
@@ -30,11 +32,11 @@ impl Resends {
             // A write that is proposed again, or that was logged out of turn, follows nothing.
             let is_earlier = lost.origin.incarnation != write.origin.incarnation
                 || lost.origin.sequence < write.origin.sequence;
-            if !is_earlier || lost.is_replaced || other.controller != frame.controller {
+            if !is_earlier || lost.is_replaced || !is_same_device(at.index, other.controller) {
                 continue;
             }
             let handing = lost.handing.max(own(lost.origin).unwrap_or_default());
-            if other != frame {
+            if other.pdu != frame.pdu {
                 replaced.push(at);
             } else if lost.was_under_way
                 && handing != Handing::Possible

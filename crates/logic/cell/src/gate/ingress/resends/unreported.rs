@@ -146,15 +146,16 @@ impl UnreportedWrites {
         }
     }
 
-    /// If there are many, forgets those that are over and have no answer. Nearly all of them were
-    /// dropped, in outcomes that this node has only in its history.
+    /// Forgets those that were never committed. If there are many, it also forgets those that are
+    /// over and have no answer. Nearly all of them were dropped, in outcomes that this node has only
+    /// in its history.
     pub(super) fn forget_settled(&mut self, log: &Log) {
-        if self.by_index.len() > LATER_MAX {
-            let all = self
-                .from(0)
-                .filter(|(write, it)| it.answer.is_none() && log.has_final_outcome(*write));
-            Vec::from_iter(all.map(|(write, _)| write)).into_iter().for_each(|it| self.remove(it));
-        }
+        let are_many = self.by_index.len() > LATER_MAX;
+        let all = self.from(0).filter(|&(write, it)| {
+            it.is_void(log, write)
+                || are_many && it.answer.is_none() && log.has_final_outcome(write)
+        });
+        Vec::from_iter(all.map(|(write, _)| write)).into_iter().for_each(|it| self.remove(it));
     }
 
     pub(super) fn sweep(&mut self, now: Instant) {
@@ -184,6 +185,17 @@ impl Unreported {
             seen_from: None,
             is_told: [false; 2],
         }
+    }
+
+    /// Whether the chain shows that this record of it will never be committed, and so never be sent.
+    /// A leader that was cut off tells of such records.
+    pub(super) fn is_void(&self, log: &Log, write: WriteRef) -> bool {
+        let chain = log.applied();
+        self.answer.is_none()
+            && match write.index < chain.len() {
+                true => log.get(write.index).is_some() && !log.contains(write),
+                false => chain.has_reached(self.origin),
+            }
     }
 
     /// Whether a resend had been given its answer before a frame that arrived at that time.
