@@ -178,6 +178,11 @@ impl Inquiry<'_> {
                 && (fault.nodes.is_empty() || hit.len() > 1 || hit.iter().any(matters))
         };
         let is_counted = |it: &Trace| it.logged.is_none() && self.node_of(it) == node;
-        !nearby.iter().any(is_counted) && !self.checker.faults.iter().any(disturbs)
+        // A lost write is the only sign of a fault that nobody listed, such as a busy machine's stall.
+        let may_be_absorbed = command.attempts.iter().any(|it| it.is_resend != 0);
+        let is_sign =
+            |it: &Trace| it.arrived_ns.is_none() && (may_be_absorbed || self.has_unlisted_faults());
+        !nearby.iter().any(|it| is_counted(it) || is_sign(it))
+            && !self.checker.faults.iter().any(disturbs)
     }
 }
