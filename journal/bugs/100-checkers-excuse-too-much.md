@@ -57,13 +57,16 @@ The plant and the black box have neither kind of device.
 The model check has a replaced machine that runs on, and a model of the lease. [The journal of the model](../model-check.md) has their bounds.
 
 The narrower checkers found [a hold that never ended](199-hold-never-ends.md), a recovering node that [refused a resend](004-exception-for-done-write.md), and bugs
-[260](260-new-command-gets-lost-answer.md), [261](261-stale-node-refuses-resend.md) and [262](262-copied-history-forgets-lost-writes.md).
+[260](260-new-command-gets-lost-answer.md), [261](261-stale-node-refuses-resend.md), [262](262-copied-history-forgets-lost-writes.md) and [263](263-third-try-runs-again.md).
+They also found [264](264-resend-after-two-faults.md) and [265](265-old-leaders-poll-without-ids.md), which are open.
 
 One check was too strict for a busy machine. The black box ignored `early_ms`, and failed when a node stood still for 0.4 s under a deadline of 500 ms.
 It now allows what the record admits, but only for a write that was on time by its true arrival.
 
 ## Test
 The narrowed rows have spoiled records in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests` and `tools/blackbox/selftest.py`.
+Those for rows 1, 2, 10, 11, 15 to 18, 20 to 22, 24, 25, 27, 29, 30 and 33 to 35 were run against the checkers of commit 373e9f8, which let them through.
+The planted bug `trust-the-first-reply` shows that the device without ids can give a wrong answer.
 
 ## Cost
 None to the product.
@@ -71,6 +74,9 @@ None to the product.
 ## Attempts
 Demanding a reply from every process that outlived a request by 400 ms was wrong, since a possible resend may wait for the controller's timeout.
 So was counting on peace alone, since a cell that waits for an operator has no fault in force and no quorum.
+
+The plant's check of doubts at first failed a test that kills a node without listing that fault. It now stands back in a run that lists no faults and shows one.
+A gateway as quick as the other devices hid the planted bug from 600 seeds, since no reply outlasted an election.
 
 A bound of two changes of leader between faults was wrong: the lead returns to the first node, follows the stations, and returns again when they stop.
 `no_quorum` is a true reason on a healthy cell too, when a write has waited behind its connection's polls.

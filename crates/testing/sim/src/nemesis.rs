@@ -39,7 +39,16 @@ pub fn gateway_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, |plant| {
         // A change of leader costs such a line several timeouts, which must fit into a run.
         let controller_timeout = plant.controller_timeout.min(ms(250));
-        Settings { lacks_ids: true, window: 1, controller_timeout, ..plant }
+        // A serial line is slow enough for a reply to outlast an election.
+        let (service_time, wire_time) = (ms(7), us(100));
+        Settings {
+            lacks_ids: true,
+            window: 1,
+            controller_timeout,
+            service_time,
+            wire_time,
+            ..plant
+        }
     })
 }
 

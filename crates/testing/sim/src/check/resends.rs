@@ -38,15 +38,15 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             );
         }
         if is_dropped_as_duplicate(evidence, number) {
+            // A frame that waits on its node can be outrun by its own resend, which is then the twin.
+            let is_lost = |it| !was_reported(history, it) || lost_its_leader(evidence, it);
             let is_twin = |(other, it): (usize, &Request)| {
                 let [first, second] =
                     if it.arrived <= request.arrived { [other, number] } else { [number, other] };
                 other != number
                     && key(it) == key(request)
                     && it.arrived.abs_diff(request.arrived) <= WINDOW.mul_f64(1.1)
-                    && (is_race(history, first, second)
-                        || !was_reported(history, first)
-                        || lost_its_leader(evidence, first))
+                    && (is_race(history, first, second) || is_lost(first) || is_lost(other))
             };
             ensure!(
                 history.requests.iter().enumerate().any(is_twin),
@@ -129,6 +129,7 @@ fn lost_at(history: &History, first: &Request, again: &Request) -> Option<Time> 
     let silences = history.faults_in(first.arrived..again.arrived).filter(|(fault, during)| {
         matches!(*fault, Fault::Pause(node, _) | Fault::Isolate(node) | Fault::Unplug(node)
             | Fault::StallCable(node) if node == process.node)
+            && during.start > process.started_at
             && during.end > again.arrived + history.deadline
             && first.process != again.process
     });

@@ -59,7 +59,8 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
 
 /// Whether a line without ids met one of the cases in which, by the manual, no node can tell whose
 /// reply it has. Its device stalled for two timeouts in a row, or an earlier leader's poll came to
-/// it from a pause or a stalled path after the successor had begun.
+/// it from a pause or a stalled path after the successor had begun. Or it hung up while a deposed
+/// leader was still asking, and so lost track of whose reply was whose.
 fn may_be_one_behind(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let (history, plc) = (evidence.history, evidence.history.requests[number].controller);
     let has_new_leader = |during: &Range<Time>| {
@@ -73,6 +74,9 @@ fn may_be_one_behind(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
             during.end <= at
                 && during.end - during.start > history.timeout
                 && has_new_leader(during)
+        }
+        Fault::HangUp(it) => {
+            it == plc && has_new_leader(&(during.start.saturating_sub(ms(100))..during.end))
         }
         _ => false,
     };
@@ -91,8 +95,8 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     };
     let (waited, served) = (at - poll.arrived, history.deliveries.iter().filter(is_meanwhile));
     let is_crowded_out = waited > history.deadline && waited < BUSY_GAP * served.count() as u32;
-    // A line without ids serves nobody while an earlier leader's reply may yet come.
-    let mut changes = evidence.changes_of_leader(history.cell_of(number));
+    // A line without ids serves nobody while an earlier leader's reply may yet come, as at any start.
+    let mut changes = evidence.changes_of_leader(history.cell_of(number)).chain([("", Time::ZERO)]);
     let is_handed_over = history.lacks_ids
         && changes
             .any(|(_, changed)| changed <= at && poll.arrived < changed + 5 * history.timeout);

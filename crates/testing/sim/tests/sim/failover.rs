@@ -407,3 +407,51 @@ fn leader_that_never_commits_does_not_serve_a_poll_after_the_write_that_followed
         passes(world);
     });
 }
+
+#[test]
+fn reply_that_a_gateway_owed_the_old_leader_goes_to_no_poll_of_the_new_one() {
+    for seed in 0..4 {
+        let settings =
+            Settings { lacks_ids: true, controller_timeout: ms(100), ..Settings::default() };
+        let mut world = plant(settings, seed);
+        world.run_for(ms(500));
+        let first = world.poll(B, 0).unwrap();
+        world.run_for(ms(500));
+        world.inject(Fault::StallController(0), ms(40));
+        world.poll(A, 0);
+        world.run_for(ms(2));
+        world.inject(Fault::Kill(A, Moment::Now), ms(2_000));
+        let poll = world.follow(first, &[3, 0, 40, 0, 20]).unwrap();
+        world.run_for(ms(500));
+        let later = world.repeat(poll).unwrap();
+        world.run_for(ms(500));
+        assert!(passes(world).requests[later].answer().is_some());
+    }
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "a poll got another's answer")]
+fn old_leaders_poll_that_comes_out_of_a_stall_answers_no_poll_of_the_new_one() {
+    let (controller_timeout, service_time) = (ms(100), ms(7));
+    let settings =
+        Settings { lacks_ids: true, controller_timeout, service_time, ..Settings::default() };
+    let mut world = plant(settings, 0);
+    world.run_for(ms(500));
+    let first = world.poll(B, 0).unwrap();
+    world.run_for(ms(500));
+    world.inject(Fault::StallPath(A), ms(600));
+    world.poll(A, 0);
+    world.run_for(ms(2));
+    world.inject(Fault::Kill(A, Moment::Now), ms(2_000));
+    world.run_for(ms(200));
+    let poll = world.follow(first, &[3, 0, 40, 0, 20]).unwrap();
+    world.run_for(ms(399));
+    let last = world.repeat(poll).unwrap();
+    world.run_for(ms(500));
+    let history = passes(world);
+    let (asked, answer) = (&history.requests[last].pdu, history.requests[last].answer());
+    let source =
+        history.deliveries.iter().find(|it| answer.is_some() && it.answer.as_deref() == answer);
+    assert!(source.is_none_or(|it| it.pdu == *asked), "a poll got another's answer");
+}

@@ -1,7 +1,7 @@
 //! What a node must still know of a lost write after it has missed something itself.
 
 use qgate_cell::Reply;
-use qgate_sim::{Fault, Moment, Settings, ms};
+use qgate_sim::{Fault, Moment, Settings, ms, us};
 
 use crate::resends::write_in_flight;
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, on_one_cell, outcomes, passes, plant};
@@ -82,4 +82,35 @@ fn node_that_has_just_woken_refuses_no_resend() {
         let history = passes(world);
         assert!(matches!(history.requests[again].replies[..], [(_, Reply::Silence)]));
     });
+}
+
+#[test]
+fn third_try_does_not_run_before_the_loss_of_the_second_ones_node_is_noticed() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(50));
+        world.run_for(ms(500));
+        // The chain gives this try the answer, which its node never passes on.
+        world.resend_through(C, first);
+        world.run_for(us(300));
+        world.inject(Fault::PowerCut(C, Moment::Now), FOR_GOOD);
+        world.run_for(ms(5));
+        world.resend_through(A, first);
+        world.run_for(ms(600));
+        assert_eq!(deliveries(&passes(world), first), 1);
+    });
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it ran twice")]
+fn resend_runs_once_though_the_only_witness_of_the_loss_is_cut_off() {
+    let mut world = plant(Settings::default(), 0);
+    let first = write_in_flight(&mut world);
+    [A, B].into_iter().for_each(|node| world.inject(Fault::Kill(node, Moment::Now), ms(50)));
+    world.inject(Fault::Isolate(C), ms(5_000));
+    world.run_for(ms(3_000));
+    world.resend_through(A, first);
+    world.run_for(ms(100));
+    assert_eq!(deliveries(&passes(world), first), 1, "it ran twice");
 }

@@ -324,11 +324,13 @@ impl Resends {
     /// Whether a write's station is known to have had its answer, so that a repeat which arrived at
     /// that time is a new command.
     fn is_over(&self, now: Instant, log: &Log, write: WriteRef, arrival: Instant) -> bool {
-        let is_lost = |it: Resent| self.losses.iter().any(|of| of.reports.is_unreported(it.origin));
+        // The resend's node may be lost too, and not yet be missed.
+        let is_unreported = |it: Resent| self.reports().any(|of| of.is_unreported(it.origin));
         self.unreported.get(write).is_none_or(|it| {
             it.until <= now
                 || it.is_void(log, write)
-                || it.was_given(log, write.index, arrival) && !it.last_resend.is_some_and(is_lost)
+                || it.was_given(log, write.index, arrival)
+                    && !it.last_resend.is_some_and(is_unreported)
         })
     }
 
