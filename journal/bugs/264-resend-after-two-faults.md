@@ -8,7 +8,7 @@ A node was lost under a write that ran, and the resend was carried out again or 
 
 ## Cause
 Only a node's peers know which of its writes it had replied to, and only in memory until they see it lost. If the one peer that knows is cut off, the other two form a quorum without that knowledge.
-About one fresh seed in 50,000 fails though that peer is there. In one of those, the resend reached a node that had itself just come out of a stall, before the loss was noticed. The others are not traced.
+About one fresh seed in 50,000 fails though that peer is there. In each of the three that were looked at, the third node had just restarted or come out of a stall. Their exact causes are not traced.
 
 ## Fix
 None. `ResendsRunOnce` excuses only the case in which no peer is both informed and in touch.
