@@ -18,13 +18,14 @@ engine's messages are states, so "read a peer, act later" stands in for delay.
 The last step mattered most: without it, the search has to go on until a second record replaces the first.
 
 ## Results
-No breach at any of these bounds. The first four run with the tests, and include every smaller bound.
+No breach at any of these bounds. The first four run with the tests, and include every smaller bound. The others were searched before a recovering node could
+copy from its second peer. A looser form of that step also holds with 2 elections, 2 records, a crash and a lost disk, in 47,353,030 states.
 
 | elections | records | crashes | also | states |
 | --- | --- | --- | --- | --- |
-| 2 | 2 | 1 | | 1,176,513 |
-| 1 | 2 | 1 | a disk lost | 3,325,184 |
-| 1 | 2 | 0 | a disk lost, a declaration | 4,131,640 |
+| 2 | 2 | 1 | | 1,262,957 |
+| 1 | 2 | 1 | a disk lost | 3,928,664 |
+| 1 | 2 | 0 | a disk lost, a declaration | 4,815,114 |
 | 2 | 3 | 0 | sending | 233,329 |
 | 3 | 2 | 0 | | 158,062 |
 | 2 | 2 | 1 | sending | 2,103,955 |

@@ -23,7 +23,8 @@ was a part of the best one and displaces nothing. A replaced machine gains the s
 `no_sound_node_is_replaced_while_a_disk_that_stays_has_hung` in the simulator's `moves.rs`, and
 `no_node_leaves_while_one_that_stays_cannot_flush` in `crates/qgate/tests/node/moves.rs`.
 The simulator's `new_node_finishes_its_copy_from_whichever_node_is_left` was seen to fail without the second fix, and to pass
-with it. So was a run of real nodes with 1.5 million records. The model check doesn't have that step.
+with it. So was a run of real nodes with 1.5 million records. [The model check](../model-check.md) has the step too,
+but its bounds are too small to show that the same term is needed.
 `cell_outlasts_a_failure_before_its_new_node_has_heard_both_others` shows what is left, and is expected to fail.
 
 ## Cost

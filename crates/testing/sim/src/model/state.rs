@@ -61,6 +61,8 @@ pub(super) struct Recovery {
     pub(super) highest_term: u8,
     /// The best log reported, with its holder's term and node.
     pub(super) best: (Position, u8, u8),
+    /// The term of the other peer, if that may stand in for the holder of the best log.
+    pub(super) spare: Option<u8>,
     /// The id that a replaced peer has claimed, and the one that the other peer holds for it.
     pub(super) claimed: Option<RecoveryId>,
     pub(super) vouched: Option<RecoveryId>,

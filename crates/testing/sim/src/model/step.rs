@@ -212,10 +212,12 @@ impl State {
 
     fn copy(&mut self, index: NodeIndex, peer: NodeIndex, rules: &Protocol) -> Option<()> {
         let theirs = self.nodes[peer].memory;
-        let is_source = self.all_reports(index, rules).is_some_and(|Recovery { best, .. }| {
-            let (target, source_term, source) = best;
-            (source_term, source) == (theirs.term, peer as u8) && self.position(index) < target
-        });
+        let is_source =
+            self.all_reports(index, rules).is_some_and(|Recovery { best, spare, .. }| {
+                let (target, source_term, source) = best;
+                let term = if source == peer as u8 { Some(source_term) } else { spare };
+                term == Some(theirs.term) && self.position(index) < target
+            });
         only_if(self.follows(index, peer) || is_source && self.has_joined(index, peer))?;
         let log = &mut self.nodes[index].memory.log;
         let matched = log.matched(&theirs.log);
@@ -342,7 +344,13 @@ impl State {
         only_if(step.asking || rules.has(Flaw::OneRoundRecovery))?;
         if !std::mem::replace(&mut step.answered[peer], true) {
             step.highest_term = step.highest_term.max(term);
-            step.best = step.best.max((position, term, peer as u8));
+            let report = (position, term, peer as u8);
+            let lesser = step.best.min(report);
+            step.best = step.best.max(report);
+            // The engine also demands that both are full members.
+            let is_part = lesser.0.0 == step.best.0.0;
+            let is_second = step.answered[3 - index - peer];
+            step.spare = (is_second && is_part).then_some(lesser.1);
         }
         // A report stands, but the ids come anew with each status.
         self.note_ids(index, peer);
