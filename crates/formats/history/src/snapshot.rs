@@ -26,6 +26,9 @@ pub struct Snapshot {
     /// Where to look for a file, in order.
     storages: Vec<Arc<dyn Storage>>,
     first: u64,
+    /// The records that only the archive speaks for. What the folder has left of them may be of a
+    /// chain that the cell has abandoned.
+    archived_len: u64,
     /// Where the whole blocks end.
     blocks_end: u64,
     tail: Option<Tail>,
@@ -118,7 +121,7 @@ impl Snapshot {
     /// Reads released segments from `archive`, so that the history starts at record 0 again.
     pub fn with_archive(mut self, archive: Arc<dyn Storage>) -> Self {
         self.storages.push(archive);
-        self.first = 0;
+        self.archived_len = std::mem::take(&mut self.first);
         self
     }
 
@@ -258,13 +261,18 @@ impl Snapshot {
     }
 
     fn heads_file(&self, first: u64) -> Result<HeadsFile, Error> {
-        let mut files = self.storages.iter().map(|storage| storage.read(FileName::Heads(first)));
+        let mut files =
+            self.storages_of(first).iter().map(|storage| storage.read(FileName::Heads(first)));
         let file = files.find_map(Result::transpose).transpose()?;
         Ok(HeadsFile::parse(&file.unwrap_or_default()))
     }
 
+    fn storages_of(&self, first: u64) -> &[Arc<dyn Storage>] {
+        &self.storages[usize::from(first < self.archived_len)..]
+    }
+
     fn blob(&self, first: u64) -> Result<Box<dyn Blob>, Error> {
-        for storage in &self.storages {
+        for storage in self.storages_of(first) {
             if let Some(blob) = storage.open(FileName::Segment(first))? {
                 return Ok(blob);
             }

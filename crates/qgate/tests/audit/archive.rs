@@ -265,7 +265,7 @@ fn archived_files_are_read_again_and_never_replaced() {
 }
 
 #[test]
-fn a_segment_of_an_abandoned_chain_is_not_released() {
+fn a_segment_of_an_abandoned_chain_is_never_read_and_never_lost() {
     let (site, mut abandoned) = (Site::new(), traffic(600_000));
     abandoned[500] = abandoned[1].clone();
     site.fill("b", &abandoned, &[]);
@@ -274,8 +274,14 @@ fn a_segment_of_an_abandoned_chain_is_not_released() {
     fs::create_dir(site.path("shelf")).unwrap();
     site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
     fs::copy(site.path(&LOCAL.replacen('a', "b", 1)), site.path(LOCAL)).unwrap();
-    site.qgate("archive plant a --to shelf --keep-days 0").expect(1, "holds other records");
-    assert!(site.path(LOCAL).exists());
+    let abandoned = fs::read(site.path(LOCAL)).unwrap();
+    let records =
+        |place| site.qgate(&format!("log {place} --cell paint --format raw --before 600"));
+    assert!(records("a --archive shelf").json() == records("shelf").json());
+
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
+    let kept = site.path("a/history/paint/damaged/0000000000000000.seg.1");
+    assert!(fs::read(kept).unwrap() == abandoned && !site.path(LOCAL).exists());
 }
 
 #[test]

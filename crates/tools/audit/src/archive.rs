@@ -429,10 +429,11 @@ fn release_leftovers(
         if leftovers.remove(&FileName::Segment(first)) {
             match Snapshot::of_storage(Arc::new(folder.clone()), first..end).hash_at(end) {
                 Ok(own) if own == head => {}
-                Ok(_) => return Err(Failure::OtherChain { place: storage.to_string(), len: end }),
-                // It's damaged or was never finished, so nothing shows that the archive has it.
-                Err(qgate_history::Error::Damaged(_)) => {
+                // The archive leads up to the node's chain, so this is damaged, unfinished, or of a
+                // chain that the cell has abandoned. It may be the only copy.
+                Ok(_) | Err(qgate_history::Error::Damaged(_)) => {
                     folder.keep_as_evidence(FileName::Segment(first))?;
+                    folder.keep_as_evidence(FileName::Heads(first))?;
                 }
                 Err(error) => return Err(error.into()),
             }
