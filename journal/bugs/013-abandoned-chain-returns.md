@@ -19,7 +19,7 @@ A skip moves the tail and the unfinished segment to `evidence`. A leftover segme
 At start-up, committed records that the history contradicts go to `evidence` too.
 
 ## Test
-The simulator's `tests/sim/abandoned.rs`, `a_segment_of_an_abandoned_chain_is_not_released` in the audit tests, and the store's
+The simulator's `tests/sim/abandoned.rs`, `a_segment_of_an_abandoned_chain_is_never_read_and_never_lost` in the audit tests, and the store's
 `an_empty_node_catches_up_across_segments_or_from_where_the_archive_ends` and `committed_records_that_a_longer_history_contradicts_are_kept_as_evidence`.
 
 ## Cost
@@ -28,5 +28,5 @@ and each streamed record takes about 7 bytes more. A skip leaves up to one segme
 
 ## Attempts
 With the era alone, three nodes that recovered together still stopped, because the halted one answered nobody.
-One case is left: the loss was accepted under an older release or a clock that had gone back, and a survivor is recovering as the lost node returns.
+One case is left: the loss was accepted under a clock that had gone back, and a survivor is recovering as the lost node returns.
 The survivors then halt, or move their records to `evidence`, and delete nothing.

@@ -16,7 +16,7 @@ That of bug 182: readers pass over a removed cell of which no node has a record.
 The two tests of `tests/audit/wholeness.rs` that use `stranded`, and `a_loss_in_a_removed_cell_can_be_accepted_if_a_copy_is_left` in the node tests.
 
 ## Cost
-If a node's log is damaged meanwhile, the cell counts as having run, and adding it for real needs `accept-loss`.
+If a node's log is damaged meanwhile, adding the cell for real needs `accept-loss`.
 
 ## Attempts
 None failed.

@@ -311,3 +311,39 @@ fn a_removed_cell_does_not_come_back_in_other_letters() {
     rig.signal_reload();
     (0..3).for_each(|node| rig.await_snapshot(node, |it| it.reload_error.is_some()));
 }
+
+/// The second cell left the file after `init` had seen it, and before any node had.
+fn with_a_draft() -> (Rig, String) {
+    let mut rig = Rig::prepare_for("--cells 2 --controllers 1");
+    let draft = rig.plant.cells.pop().unwrap().name;
+    rig.save();
+    assert_succeeds(qgate("init", &rig.plant_file()));
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    (0..3).for_each(|node| await_first_cell(&rig, node));
+    (rig, draft)
+}
+
+fn await_first_cell(rig: &Rig, node: usize) {
+    let is_up = |it: &CellSnapshot| it.status.phase == Phase::Active && it.status.writable;
+    rig.await_snapshot(node, |it| it.cells.first().is_some_and(is_up));
+}
+
+#[test]
+fn a_stop_does_not_wait_for_a_cell_that_was_only_in_a_draft() {
+    let (mut rig, _) = with_a_draft();
+    rig.cluster.nodes[0].stop().unwrap();
+    let said = fs::read_to_string(&rig.cluster.nodes[0].log).unwrap();
+    assert!(said.contains("stopped") && !said.contains("without a full handover"), "{said}");
+}
+
+#[test]
+fn a_damaged_log_is_no_sign_that_a_draft_has_run() {
+    let (mut rig, draft) = with_a_draft();
+    rig.cluster.nodes[0].stop().unwrap();
+    let checkpoint = rig.cluster.nodes[0].data.join("log/checkpoint");
+    fs::write(&checkpoint, vec![1; fs::read(&checkpoint).unwrap().len()]).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    rig.await_snapshot(0, |it| it.chain(&draft).is_some_and(|it| it.status.term > 0));
+    assert_succeeds(qgate("init", &rig.plant_file()));
+    assert!(!Roster::load(&rig.plant.keys).unwrap().unwrap().has_run(&draft));
+}

@@ -49,6 +49,10 @@ impl Replica {
 
     /// Whether stopping now would cost no write, outcome or answer.
     pub(crate) fn is_drained(&self, host: &Host) -> bool {
+        // A cell that was removed before it began has only notes, which no quorum will ever take.
+        if self.consensus.log().len() == 0 && !self.gate.controllers().has_listed() {
+            return true;
+        }
         let mut peers = self.consensus.present(host).map(|(_, status)| status.health.fitness);
         // Without both peers the cell stops with this node, so there is no one to hand over to.
         let has_successor = peers.clone().count() == 2 && peers.any(|it| it != Fitness::Leaving);

@@ -20,6 +20,11 @@ use crate::status::{LossNote, Status};
 
 /// The bits of a term below its era. Terms stay under 2^53, which JSON readers hold exactly.
 const ERA_SHIFT: u32 = 20;
+/// The first format whose releases have eras.
+const ERA_FORMAT: u16 = 4;
+/// An older chain enters this era at its next election, which tells of no loss. It then outranks
+/// any chain that was abandoned before there were eras.
+const UPGRADE_ERA: u64 = 1;
 
 pub(crate) fn era_of(term: u64) -> u64 {
     term >> ERA_SHIFT
@@ -65,16 +70,20 @@ impl Consensus {
 
     /// Whether a status that has yet to be handled says that committed records may be lost.
     pub fn tells_of_loss(&self, status: &Status) -> bool {
-        status.accepts_loss || era_of(status.term) > self.era_heard.max(era_of(self.term()))
+        let known = self.era_heard.max(era_of(self.term())).max(UPGRADE_ERA);
+        status.accepts_loss || era_of(status.term) > known
     }
 
     /// The term in which this node would stand for election.
     pub(super) fn next_term(&self, host: &Host) -> u64 {
         if !self.storage.ballot().flags.owes_loss_note {
-            return self.term().saturating_add(1);
+            let chain = self.log().applied();
+            let is_older = !chain.is_empty() && chain.version() < ERA_FORMAT;
+            let least = if is_older { UPGRADE_ERA << ERA_SHIFT } else { 0 };
+            return self.term().saturating_add(1).max(least);
         }
         let seconds = u64::try_from(host.now.wall.0 / 1_000_000).unwrap_or(0);
-        seconds.max(era_of(self.term()) + 1).saturating_mul(1 << ERA_SHIFT)
+        seconds.max(era_of(self.term()).max(UPGRADE_ERA) + 1).saturating_mul(1 << ERA_SHIFT)
     }
 
     /// Takes an operator's word that the cell is to go on without what two disks held.
@@ -182,5 +191,38 @@ impl Consensus {
             *step = Recovery::Joining;
         }
         self.changes.push_back(Change::Note(Topic::LossAccepted, text));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use qgate_chain::{FORMAT_VERSION, Record};
+
+    use super::*;
+    use crate::host::Identity;
+    use crate::journal::{Ballot, NoDisk, Restored};
+    use crate::names::{CellId, CellKey, CellNumber};
+    use crate::time::Now;
+    use crate::timing::Timing;
+
+    /// The term after 7, in a chain of this format.
+    fn next_term_in(version: u16) -> u64 {
+        let records = vec![Record::Genesis { version, cell: "oven" }.to_body().into()];
+        let ballot = Ballot { term: 7, ..Ballot::default() };
+        let restored = Restored { records, committed: 1, ballot, ..Restored::default() };
+        let identity = Identity { name: "b".into(), incarnation: 1, boot: 1 };
+        let deadline = Duration::from_millis(50);
+        let host = &mut Host::new(Now::default(), identity, Timing::new(deadline), NoDisk);
+        let cell = CellKey { id: CellId::of("oven"), number: CellNumber(0) };
+        let nodes = ["a", "b", "c"].map(String::from);
+        Consensus::new(host, cell, "oven".into(), nodes, &restored, deadline).next_term(host)
+    }
+
+    #[test]
+    fn an_upgraded_chain_outranks_every_term_from_before_eras() {
+        assert_eq!([1, 2, 3].map(next_term_in).map(era_of), [UPGRADE_ERA; 3]);
+        assert_eq!(next_term_in(FORMAT_VERSION), 8);
     }
 }

@@ -90,7 +90,8 @@ impl Survey {
             roster.hear(node, theirs);
         }
         let cells = self.running().flat_map(|node| node.cells.iter().chain(&node.removed_cells));
-        let started = cells.filter(|it| it.status.term > 0 || it.status.len > 0);
+        // A term is no evidence, since a damaged log raises that of every cell.
+        let started = cells.filter(|it| it.status.len > 0);
         started.for_each(|cell| roster.note_run(&cell.name));
     }
 

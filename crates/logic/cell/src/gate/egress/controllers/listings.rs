@@ -31,6 +31,10 @@ impl Controllers {
         self.listings.revision = revision;
     }
 
+    pub(crate) fn has_listed(&self) -> bool {
+        self.slots.iter().any(|it| it.place.is_some())
+    }
+
     /// What the peers must know before they help this node to commit.
     pub(crate) fn listing(&self) -> Option<Listing> {
         let revision = Some(self.listings.revision).filter(|&revision| revision > 0)?;
