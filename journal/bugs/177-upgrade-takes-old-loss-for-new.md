@@ -12,16 +12,15 @@ Since that fix, a signed head beyond a node's records proves a loss, and is set 
 place, and a quiet cell never outgrew them.
 
 ## Fix
-The first start on a folder of an earlier format sets those heads aside, if the newest segment's worth of records notes an accepted loss. Without such
-a note they still count as proof.
+A node sets those heads aside if its chain has no record of format 4, and the newest segment's worth of records notes an accepted loss.
+Without such a note they still count as proof. The first version went by the folder's format, which was [bug 293](293-failed-start-skips-migration.md).
 
 ## Test
 `heads_of_a_loss_that_an_earlier_release_accepted_prove_no_new_one` in the store failed without the fix, and passes with it. So did a run of real
 nodes that accepted a loss under 49e09ef and were then upgraded.
 
 ## Cost
-Up to a segment is read once, and only where there are such heads. A node that is killed between its first start and the opening of the cell misses
-the migration, and then asks for `accept-loss` as before. So does a loss that 0.1.0 accepted, whose note has no topic of its own.
+Up to a segment is read once, and only where there are such heads. A loss that 0.1.0 accepted has no topic of its own, and asks for `accept-loss` again.
 
 ## Attempts
 The ballot's era is 0 for every loss that an earlier release accepted, which looked like lasting evidence. But it would have excused those cells from

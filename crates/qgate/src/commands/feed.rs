@@ -75,9 +75,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         feed.skip_history(&mut view.searcher)?;
     }
     let ends = if args.once { feed.ends(&mut view.searcher)? } else { Vec::new() };
-    let began = Instant::now();
+    let first_began = Instant::now();
     let (mut reported, mut unusable) = (Vec::new(), None);
     loop {
+        // A round may take long to deliver what it read as it began.
+        let waited = first_began.elapsed();
         let labels = Labels { plant: Some(&view.plant), tags: view.tags.clone() };
         let mut failures = match feed.round(&mut view.searcher, &labels) {
             Ok(round) => round.failures,
@@ -87,7 +89,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         failures.extend(unusable.take());
         if let Some(cell) = feed.lagging(&ends).filter(|_| failures.is_empty()) {
             let problem = "a write has no outcome yet, and holds back the lines after it";
-            ensure!(began.elapsed() < OUTCOME_TIME_MAX, "{cell}: {problem}");
+            ensure!(waited < OUTCOME_TIME_MAX, "{cell}: {problem}");
             thread::sleep(ROUND_PAUSE / 10);
             continue;
         }

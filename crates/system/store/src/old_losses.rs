@@ -10,16 +10,23 @@ use crate::error::Error;
 use crate::shared::Shared;
 use crate::stored_cell::StoredCell;
 
-/// Sets aside the heads beyond the cell's records, if the newest of those note an accepted loss.
+/// The first format whose writers set such heads aside themselves.
+const RETIRING_VERSION: u16 = 4;
+
+/// Sets aside the heads beyond the cell's records, if those are all of earlier formats and the
+/// newest note an accepted loss.
 pub(crate) fn retire_heads(shared: &Shared, stored: &StoredCell) -> Result<(), Error> {
     let mut history = stored.history.lock();
-    let log = shared.flushed().state.cells.get(&stored.cell).cloned().unwrap_or_default();
-    let heads = history.heads_beyond(log.records.end().max(history.summary().len()))?;
-    if heads.is_empty() {
+    if history.summary().version() >= RETIRING_VERSION {
         return Ok(());
     }
-    let is_logged = |(_, body)| Record::decode(body).is_ok_and(|record| notes_loss(&record));
-    if log.records.iter().any(is_logged) || has_sealed_loss(&Snapshot::open(&stored.path)?) {
+    let log = shared.flushed().state.cells.get(&stored.cell).cloned().unwrap_or_default();
+    let heads = history.heads_beyond(log.records.end().max(history.summary().len()))?;
+    let logged = || log.records.iter().filter_map(|(_, body)| Record::decode(body).ok());
+    if heads.is_empty() || logged().any(|record| record.version() >= RETIRING_VERSION) {
+        return Ok(());
+    }
+    if logged().any(|it| notes_loss(&it)) || has_sealed_loss(&Snapshot::open(&stored.path)?) {
         history.retire_heads(&heads)?;
     }
     Ok(())

@@ -20,8 +20,6 @@ pub(crate) struct Start {
     pub(crate) boot: u64,
     /// What was wrong with the log, for the chains.
     pub(crate) report: Option<String>,
-    /// An earlier release was the last to use the folder.
-    pub(crate) is_upgrade: bool,
 }
 
 pub(crate) fn start(
@@ -76,14 +74,13 @@ pub(crate) fn start(
         memo.expect(next);
     }
     (state.owner, state.position, state.alignment) = (owner, next, Alignment::Sector);
-    let is_upgrade = state.is_older;
-    (state.has_files, state.is_older) = (false, false);
+    state.has_files = false;
     folder.save(&state, keys)?;
     let boot = vouched.unwrap_or_else(random);
     place.begin(boot, next, keys.is_some());
     let members = state.cells.iter().filter(|(_, log)| log.ballot.has_recovered_in(boot));
     members.for_each(|(&cell, _)| place.promise(cell));
-    Ok(Start { state, memo: place, boot, report, is_upgrade })
+    Ok(Start { state, memo: place, boot, report })
 }
 
 /// Never zero, which the memo takes for no number.

@@ -58,8 +58,6 @@ struct Inner {
     boot: u64,
     /// What start-up found wrong with the log.
     report: Option<String>,
-    /// An earlier release was the last to use the folder.
-    is_upgrade: bool,
     notes: Mutex<MemoNotes>,
     /// Histories that are open but not restored yet, each with what was wrong with it.
     prepared: Mutex<HashMap<CellId, (StoredCell, Option<String>)>>,
@@ -91,7 +89,7 @@ impl Store {
                 std::env::var_os(MEMO_DIR_VARIABLE).filter(|dir| !dir.is_empty()).map(Into::into)
             })
             .unwrap_or_else(|| MEMO_DIR_DEFAULT.into());
-        let Start { mut state, memo, boot, report, is_upgrade } =
+        let Start { mut state, memo, boot, report } =
             startup::start(&folder, Owner { plant, node }, memo_dir, writers, keys.as_ref())?;
 
         let position = state.position;
@@ -128,7 +126,6 @@ impl Store {
             shared,
             boot,
             report,
-            is_upgrade,
             notes,
             prepared: Mutex::default(),
             tails: TailCopier::start(),
@@ -186,9 +183,7 @@ impl Store {
                 (Arc::new(stored), damage)
             }
         };
-        if self.0.is_upgrade {
-            old_losses::retire_heads(shared, &stored)?;
-        }
+        old_losses::retire_heads(shared, &stored)?;
         let mut restored = stored.restore(shared)?;
         let notes = notes.unwrap_or_default();
         (restored.notes, restored.noted_era) = (notes.writes, notes.era);

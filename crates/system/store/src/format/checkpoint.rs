@@ -42,9 +42,6 @@ pub struct Checkpoint {
     /// file has its successor before its first batch. Unset until then, and once the log is closed.
     #[serde(skip)]
     pub has_files: bool,
-    /// It was read from a file of an earlier format.
-    #[serde(skip)]
-    pub is_older: bool,
     /// Those of the file that it was read from, and of the batches that were replayed onto it.
     #[serde(skip)]
     pub signatures: Signatures,
@@ -141,7 +138,7 @@ impl Checkpoint {
             }
             state.cells.values_mut().zip(kept).for_each(|(log, kept)| log.kept = kept);
         }
-        Ok(Self { alignment, is_older: version < FORMAT_VERSION, ..state })
+        Ok(Self { alignment, ..state })
     }
 
     /// Applies all the batches that follow the checkpoint in `files`, which are keyed by number.

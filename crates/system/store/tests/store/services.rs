@@ -111,35 +111,35 @@ fn heads_beyond_the_log_prove_a_loss_and_are_retired_once_a_ballot_has_recorded_
 #[test]
 fn heads_of_a_loss_that_an_earlier_release_accepted_prove_no_new_one() {
     let lost = chain(CELL, 30, 1);
-    for (topic, version, is_sealed, is_damaged) in [
-        (Topic::LossAccepted, 3u16, true, false),
-        (Topic::LossAccepted, 3, false, false),
-        (Topic::LossAccepted, 4, true, true),
-        (Topic::Operator, 3, true, true),
+    for (topic, is_newer, is_sealed, is_damaged) in [
+        (Topic::LossAccepted, false, true, false),
+        (Topic::LossAccepted, false, false, false),
+        (Topic::LossAccepted, true, true, true),
+        (Topic::LossAccepted, true, false, true),
+        (Topic::Operator, false, true, true),
     ] {
         let origin = Origin { incarnation: 1, sequence: 1 };
         let note = Record::Note { origin, time: WallTime(1), topic, node: "a", text: "" };
         let kept = lost[..20].iter().map(|record| record.1.to_vec());
+        let layout =
+            Record::Layout { time: WallTime(1), digest: 1, deadline_us: 1, renames: false };
+        let added = [note].into_iter().chain(is_newer.then_some(layout)).map(|it| it.to_body());
         let machine = Machine::new("a");
         let mut node = machine.start();
         node.restore(CELL);
-        node.commit(CELL, &link(kept.chain([note.to_body()])), 0);
+        node.commit(CELL, &link(kept.chain(added)), 0);
         if is_sealed {
             node.store.close().unwrap();
         }
         drop(node);
         let (mut history, _) = History::open(&machine.data().join("history").join(CELL)).unwrap();
         history.add_heads(&[sign("b", 30, lost[29].0)]).and_then(|()| history.sync()).unwrap();
-        let path = machine.data().join("log/checkpoint");
-        let mut bytes = fs::read(&path).unwrap();
-        bytes[8..10].copy_from_slice(&version.to_le_bytes());
-        let (covered, sum) = bytes.split_last_chunk_mut().unwrap();
-        *sum = crc32fast::hash(covered).to_le_bytes();
-        fs::write(path, bytes).unwrap();
+        // A start may fail before it opens the cell.
+        drop(machine.start());
 
         for start in ["first", "second"] {
             let damaged = machine.start().restore(CELL).damaged;
-            assert_eq!(damaged, is_damaged, "{start} start on format {version} with {topic:?}");
+            assert_eq!(damaged, is_damaged, "{start} start, with {topic:?} and {is_newer}");
         }
     }
 }
