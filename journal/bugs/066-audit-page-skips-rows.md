@@ -25,4 +25,4 @@ Every list now only grows, from the node's cursor, and its heading says whether 
 One cell's list has no pages to bookmark. CSV puts `'` before a name like `sep-1`.
 
 ## Attempts
-None failed. Each step still waits 1.5 s for a paused node, so a sparse search is slow meanwhile. The notes for a new disk and for damage name both possible causes, and don't say which it is. A pending repeat that opens a block can still show `?`.
+None failed. Each step still waits 1.5 s for a paused node, so a sparse search is slow meanwhile. The notes for a new disk and for damage name both possible causes, and don't say which it is. A pending repeat that opens a block can still show `?`. These three were looked at again and left, since none is a false answer: each says less than could be known, or says it late.

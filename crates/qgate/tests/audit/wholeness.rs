@@ -370,6 +370,16 @@ fn a_removed_cell_with_empty_copies_is_an_alarm_if_witnessed_and_a_gap_if_it_ran
 }
 
 #[test]
+fn a_removed_cell_that_its_nodes_hold_and_do_not_list_is_no_alarm() {
+    let bodies = traffic(100);
+    for (lens, alarms) in [([0, 0, bodies.len()], 0), ([0; 3], 1)] {
+        let folders = stranded(&bodies, lens, true);
+        NODES.iter().for_each(|node| folders.nodes.say(node, Account::Keeps(BTreeMap::new())));
+        assert_eq!(witnessed(&folders), (alarms, false, false));
+    }
+}
+
+#[test]
 fn a_removed_cell_whose_nodes_have_left_is_no_alarm() {
     let site = Arc::into_inner(stranded(&traffic(100), [0; 3], true)).unwrap().site;
     let text = fs::read_to_string(site.path("plant")).unwrap();

@@ -104,14 +104,8 @@ impl Witness {
         let (keys, cells) = (PublicKeys::load(plant)?, remote.cells());
         let mut standings = remote.standings(&Vec::from_iter(cells.iter().map(String::as_str)));
         let mut round = Round::default();
-        for (cell, standing) in standings.extract_if(.., |_, standing| standing.is_gone) {
-            let signed = reach(self.known(&cell).map(|head| head.len));
-            if signed > 0 && !standing.has_left {
-                round.alarms.push(Alarm::Shrunk { cell, signed, len: 0 });
-            } else if self.newest.contains_key(&cell) {
-                round.gone.push(cell);
-            }
-        }
+        let gone = standings.extract_if(.., |_, standing| standing.has_left).map(|(cell, _)| cell);
+        round.gone = gone.filter(|cell| self.newest.contains_key(cell)).collect();
         let questions = self.questions(&standings);
         let answers = questions.par_iter().map(|(&node, question)| {
             let answer = remote.nodes().ask(node, "heads", question);
@@ -198,7 +192,12 @@ impl Witness {
         let signed = reach(known.clone().map(|head| head.len));
         // A removed cell may never have been copied to new disks, so one silent node may have it all.
         let may_be_elsewhere = standing.is_removed && standing.doubt == Some(Gap::NoQuorum);
-        if len < signed && answered.count() > 1 && !may_be_elsewhere {
+        // A node may hold a removed cell that it doesn't list, so then all the disks must say so.
+        let have_answered = match standing.is_gone {
+            true => states.len() == standing.candidates.len(),
+            false => answered.count() > 1,
+        };
+        if len < signed && have_answered && !may_be_elsewhere {
             round.alarms.push(Alarm::Shrunk { cell: name.clone(), signed, len });
         }
         if round.alarms.len() > alarms_before {
