@@ -30,7 +30,7 @@ LOSS_ACCEPTED = 8
 IN_DOUBT, DROPPED = 0, 1
 SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
 # Where the time lies in each kind of record that has one.
-TIME_OFFSETS = {1: 9, 13: 1} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12), 17)
+TIME_OFFSETS = {1: 9, 13: 1} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14), 17)
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE = 16, 17, 18
 

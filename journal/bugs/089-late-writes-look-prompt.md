@@ -10,16 +10,22 @@ Of 27 million writes, 17,562 reached their controller over 50 ms after they were
 A write may leave 5 ms before its deadline, and a stall after that can't be recalled. It was marked only if a ping went unanswered too, which takes over 30 ms, since a missing acknowledgement may be the device's habit.
 
 ## Fix
-Partly fixed. For a device that mostly answers writes within 4 ms, the line now pings as soon as a write is unacknowledged near its cutoff.
+A write no longer looks prompt on no evidence. Unless its acknowledgement or answer came by the deadline, it gets a `late` record if a stall was seen, and otherwise a `maybe_late` record with a bound.
+The kernel times the acknowledgement, by `tcpi_busy_time`, so a paused or busy sender knows as much as a running one. One that took longer than TCP allows a device shows a stall.
+
+For a device that mostly answers writes within 4 ms, the line now pings as soon as a write is unacknowledged near its cutoff.
 The write is marked if it is still missing after its deadline, and that ping has had no answer for 4 ms.
 The 105 nodes were not run again.
 
-**What is open.** No gate can keep the network from delaying a write. And a late write still goes unmarked if its sender is paused or killed meanwhile, or if the stall is short and the device is slow or has under three connections.
+**What is open.** No gate can keep the network from delaying a write. And a mark is lost if its sender crashes after telling the outcome and before the mark is committed.
 
 ## Test
-The simulator's `write_that_a_short_stall_makes_late_at_a_quick_device_is_marked`. The fault case `late_write_looks_prompt` shows what is open.
+The simulator's `write_that_a_short_stall_makes_late_at_a_quick_device_is_marked`. `write_that_nothing_shows_to_be_in_time_does_not_look_prompt` covers a slow device and a paused sender,
+and the checker now wants one of the two marks on every forwarded write that arrived late. The fault case `late_write_looks_prompt` showed the fault, and passes now.
+Its control often ends with the write `in_doubt` and so with no verdict, as it does on 49e09ef.
 
 ## Cost
+One `getsockopt` for each send that has a write, which was not measured. One more record and event for each write that is acknowledged after its deadline, which can be every write to a slow device.
 A few more pings. A quick device that ignores them gets a false mark if it is busy at a write's deadline, where it took a longer delay before.
 
 ## Attempts
@@ -30,4 +36,4 @@ A few more pings. A quick device that ignores them gets a false mark if it is bu
 - **The controller's TCP timestamps** were not built. A socket doesn't give them out, so they need a packet filter on the way in. And they date the acknowledgement's departure, not the write's arrival.
   They would remove marks for a stall of the way back, but add none for a device that delays its acknowledgements.
 - **The kernel's time of the last answer** would serve a sender that was paused. It can't tell a stalled path from a stalled device whose kernel acknowledged in time, so its marks could be false. It was not built.
-  The kernel can also date each acknowledgement, with `SOF_TIMESTAMPING_TX_ACK`. That costs a system call for each write, and is the next thing to try.
+- **`SOF_TIMESTAMPING_TX_ACK`** dates each acknowledgement exactly. It was not built, since its queue must be emptied after each write, and `tcpi_busy_time` says the same to within a tick.

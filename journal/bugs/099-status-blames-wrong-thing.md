@@ -10,14 +10,14 @@ At the moment of a handover, `status` called the controllers unreachable. It put
 The three nodes' answers are not of one instant, and the old leader's lines were judged as the leader's. A leader can't tell a stalled link from a busy device at first. A column was suspect only if it held a well-known port.
 
 ## Fix
-A node's lines count only if it says itself that it leads, and the command looks again before it blames a controller. The words for `controller_busy` name both causes. An unknown column of numbers stops the import.
+A node's lines count only if it says itself that it leads, and the command looks again before it blames a controller. A write that expires behind a request which the controller has neither answered nor acknowledged is dropped as `controller_silent`, unless a slow device usually takes that long. An unknown column of numbers stops the import.
 
 ## Test
 `an_outage_that_ends_within_a_handover_is_worth_a_second_look`, in `crates/tools/admin/tests/port/status.rs`, and `a_column_that_may_be_a_setting_is_read_or_refused`, in `crates/formats/config/tests/import.rs`.
-What is left is shown by `stall_blamed_on_controller` in `tools/faults/cases`, as a known issue.
+The simulator's `no_drop_in_a_stalled_link_is_put_down_to_a_busy_controller` fails without the new reason, and the fault case `stall_blamed_on_controller` now passes.
 
 ## Cost
 `status` takes 300 ms longer, and asks twice, when a controller is down. A list with an unknown column of numbers needs `--ignore`.
 
 ## Attempts
-None failed. The chain still says `controller_busy` for a stall's first drops. An empty field still gives a new controller the default, since most lists leave such fields empty on purpose.
+None failed. An empty field still gives a new controller the default, since most lists leave such fields empty on purpose.

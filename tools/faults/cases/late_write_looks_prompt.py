@@ -10,7 +10,7 @@ from ..case import Expect, require, verdict, within
 from ..stalls import StalledWrite
 
 BUG = 89
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

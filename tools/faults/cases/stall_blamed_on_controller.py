@@ -10,7 +10,7 @@ from ..modbus import write
 from ..stalls import Stallable
 
 BUG = 99
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

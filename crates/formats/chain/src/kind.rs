@@ -14,3 +14,4 @@ pub(crate) const MEMBERS: u8 = 10;
 pub(crate) const EXEMPTION: u8 = 11;
 pub(crate) const WRITE_V3: u8 = 12;
 pub(crate) const LAYOUT: u8 = 13;
+pub(crate) const MAYBE_LATE: u8 = 14;

@@ -57,6 +57,8 @@ pub enum DropReason {
     AddressMoved = 8,
     /// It may have resent a write, and no answer was sure to be its own.
     Duplicate = 9,
+    /// Its time ran out behind a request that the controller had neither answered nor acknowledged.
+    ControllerSilent = 10,
 }
 
 /// The list in an outcomes record: pairs of a write's index and its outcome.
@@ -180,7 +182,7 @@ impl<'a> Answer<&'a [u8]> {
 
 impl DropReason {
     /// Every reason, in the order of its number.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Late,
         Self::NoQuorum,
         Self::Held,
@@ -191,6 +193,7 @@ impl DropReason {
         Self::Denied,
         Self::AddressMoved,
         Self::Duplicate,
+        Self::ControllerSilent,
     ];
 
     /// The word in logs and metrics.
@@ -206,12 +209,17 @@ impl DropReason {
             Self::Denied => "denied",
             Self::AddressMoved => "address_moved",
             Self::Duplicate => "duplicate",
+            Self::ControllerSilent => "controller_silent",
         }
     }
 
     /// The lowest record format that has this reason.
     pub fn version(self) -> u16 {
-        if matches!(self, Self::Denied | Self::AddressMoved | Self::Duplicate) { 2 } else { 1 }
+        match self {
+            Self::Denied | Self::AddressMoved | Self::Duplicate => 2,
+            Self::ControllerSilent => 4,
+            _ => 1,
+        }
     }
 }
 

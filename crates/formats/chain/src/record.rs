@@ -88,6 +88,17 @@ pub enum Record<'a> {
         /// Whether a later write may have reached the controller first.
         overtaken: bool,
     },
+    /// Nothing shows that a write reached its controller by the deadline, or that it didn't.
+    MaybeLate {
+        /// The node's id for this record.
+        origin: Origin,
+        /// When the node learned that it had arrived.
+        time: WallTime,
+        /// The index of the write.
+        of: u64,
+        /// It had arrived this long after the deadline, in microseconds.
+        within_us: u32,
+    },
     /// A floating address moves to another node.
     Address {
         /// The node's id for this record.
@@ -226,6 +237,12 @@ impl<'a> Record<'a> {
                 late_us: reader.u32()?,
                 overtaken: reader.bool()?,
             },
+            MAYBE_LATE => Self::MaybeLate {
+                origin: origin(reader)?,
+                time: time(reader)?,
+                of: reader.u64()?,
+                within_us: reader.u32()?,
+            },
             ADDRESS => Self::Address {
                 origin: origin(reader)?,
                 time: time(reader)?,
@@ -296,6 +313,11 @@ impl<'a> Record<'a> {
                 out.extend(late_us.to_be_bytes());
                 out.push(overtaken.into());
             }
+            Self::MaybeLate { origin, time, of, within_us } => {
+                put_head(out, MAYBE_LATE, origin, time);
+                out.extend(of.to_be_bytes());
+                out.extend(within_us.to_be_bytes());
+            }
             Self::Address { origin, time, address, holder } => {
                 put_head(out, ADDRESS, origin, time);
                 put_host(out, address);
@@ -333,7 +355,7 @@ impl<'a> Record<'a> {
             Self::Write(write) if write.kind() == WRITE_V3 => 3,
             Self::Write(_) | Self::Late { .. } | Self::Address { .. } | Self::Members { .. } => 2,
             Self::Exemption { .. } => 3,
-            Self::Layout { .. } => 4,
+            Self::Layout { .. } | Self::MaybeLate { .. } => 4,
             Self::Note { topic, .. } => topic.version(),
             Self::Outcomes(outcomes) => {
                 outcomes.map(|(_, outcome)| outcome.version()).fold(1, u16::max)
@@ -359,6 +381,7 @@ impl<'a> Record<'a> {
             Self::Refused { .. } => "refused",
             Self::Note { .. } => "note",
             Self::Late { .. } => "late",
+            Self::MaybeLate { .. } => "maybe_late",
             Self::Address { .. } => "address",
             Self::Members { .. } => "members",
             Self::Exemption { .. } => "exemption",
@@ -374,6 +397,7 @@ impl<'a> Record<'a> {
             | Self::Refused { origin, .. }
             | Self::Note { origin, .. }
             | Self::Late { origin, .. }
+            | Self::MaybeLate { origin, .. }
             | Self::Address { origin, .. }
             | Self::Exemption { origin, .. }
             | Self::Members { origin, .. } => Some(origin),
@@ -392,6 +416,7 @@ impl<'a> Record<'a> {
             | Self::Refused { time, .. }
             | Self::Note { time, .. }
             | Self::Late { time, .. }
+            | Self::MaybeLate { time, .. }
             | Self::Address { time, .. }
             | Self::Exemption { time, .. }
             | Self::Layout { time, .. }

@@ -29,7 +29,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
 prop_compose! {
     /// The fields of a record of any kind.
     fn fields()(
-        kind in 0..14u8,
+        kind in 0..15u8,
         numbers in any::<[u64; 4]>(),
         retry_of in any::<Option<NonZeroU64>>(),
         flag in any::<bool>(),
@@ -99,6 +99,7 @@ impl Fields {
             },
             9 => Record::Address { origin, time, address: station.ip(), holder: &self.name },
             11 => Record::Exemption { origin, time, is_exempt: self.flag, device: &self.text },
+            14 => Record::MaybeLate { origin, time, of: number, within_us: !number as u32 },
             13 => Record::Layout {
                 time,
                 digest: number,

@@ -178,7 +178,9 @@ impl Scope {
                 self.settles_from =
                     outcomes.map(|(index, _)| index).fold(self.settles_from, u64::min);
             }
-            Record::Late { of, .. } => self.settles_from = self.settles_from.min(of),
+            Record::Late { of, .. } | Record::MaybeLate { of, .. } => {
+                self.settles_from = self.settles_from.min(of)
+            }
             Record::Write(write) => self.earliest = self.earliest.min(write.earliest()),
             _ => {}
         }

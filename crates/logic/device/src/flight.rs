@@ -39,6 +39,8 @@ pub(crate) struct Flight<Q: RequestSource> {
     pub(crate) is_watched: bool,
     /// The last time that it was seen unacknowledged while a ping went unanswered too.
     pub(crate) missing_at: Instant,
+    /// The first time by which a write is known to have arrived, if that was before its end.
+    pub(crate) arrived_by: Instant,
     /// Whether no answer is expected.
     pub(crate) is_broadcast: bool,
     /// Whether a serial adapter has sent its bytes back.
@@ -108,6 +110,10 @@ impl<Q: RequestSource> Flight<Q> {
             let missing_at = self.missing_at.max(self.sent_at);
             if missing_at > due_at {
                 step.queue.handle_late(step.now, step.key, permit, missing_at.since(due_at));
+            } else if let arrived_by = self.arrived_by.min(step.sockets.now())
+                && arrived_by > due_at
+            {
+                step.queue.handle_maybe_late(step.now, permit, arrived_by.since(due_at));
             }
         }
         let sent_at = self.sent_at;

@@ -43,6 +43,8 @@ struct Connections<Q: RequestSource> {
     is_released: bool,
     /// What the queue was last told, and how many connections had been made by then.
     reached: Option<(bool, u64)>,
+    /// The same, of the time from which the device counts as silent.
+    silent_from: Instant,
     /// The counts of answers and of expired writes when the device's speed was last judged.
     judged_at: (u64, u64),
 }
@@ -61,6 +63,7 @@ impl<Q: RequestSource> Line<Q> {
             is_alone: false,
             is_released: false,
             reached: None,
+            silent_from: Instant::NEVER,
             judged_at: (0, 0),
         };
         let device = Device { settings, ..Device::default() };
@@ -165,6 +168,7 @@ impl<Q: RequestSource> Connections<Q> {
         }
         let ping_at = self.drive_ping(step);
         self.report_reach(step);
+        self.report_silence(step);
         self.judge_speed(step, mode);
 
         let (now, device) = (step.instant(), &*step.device);
@@ -285,6 +289,19 @@ impl<Q: RequestSource> Connections<Q> {
             if !reached && step.device.codec() == Codec::Rtu {
                 meet(step.device);
             }
+        }
+    }
+
+    /// Tells the queue from when nothing shows that a request in its way is with the device.
+    fn report_silence(&mut self, step: &mut Step<'_, Q>) {
+        let since = self.writes.connection.as_ref().and_then(|it| it.unacknowledged_since());
+        let from = since.map_or(Instant::NEVER, |since| {
+            // A slow device may save its acknowledgement for its answer.
+            let usual = 2 * step.device.speed.answer_time();
+            since + usual.max(step.queue.timing_of(step.key).cutoff() / 4)
+        });
+        if std::mem::replace(&mut self.silent_from, from) != from {
+            step.queue.handle_silence(step.key, from);
         }
     }
 

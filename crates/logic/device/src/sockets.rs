@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::Instant;
@@ -39,6 +40,15 @@ pub trait Sockets {
 
     /// When the kernel got the last bytes that were taken for sending, once it has.
     fn sent_at(&self, socket: SocketId) -> Option<Instant>;
+
+    /// Has the kernel time the next send, for [`Self::time_to_acknowledge`].
+    fn time_next_send(&mut self, _: SocketId) {}
+
+    /// For how long bytes have awaited an acknowledgement since the last send that was timed, at
+    /// least and at most. The kernel knows that even if this process was paused.
+    fn time_to_acknowledge(&self, _: SocketId) -> Option<Range<Duration>> {
+        None
+    }
 
     /// Reads into the spare capacity of `input`. Zero bytes are the end of the stream.
     fn receive(&mut self, now: Instant, socket: SocketId, input: &mut Vec<u8>)

@@ -34,6 +34,9 @@ pub trait RequestSource {
     fn handle_late(&mut self, now: Now, key: Self::Key, permit: &Self::Permit, late_by: Duration);
     fn handle_handshake(&mut self, now: Now, key: Self::Key, began_at: Instant, what: Supersedes);
     fn handle_reach(&mut self, now: Now, key: Self::Key, reached: bool);
+    /// Only a queue that keeps a log needs these two.
+    fn handle_maybe_late(&mut self, _: Now, _: &Self::Permit, _: Duration) {}
+    fn handle_silence(&mut self, _: Self::Key, _: Instant) {}
     /// Only a queue that shares polls needs this.
     fn handle_answer_time(&mut self, _: Self::Key, _: Duration) {}
 }
@@ -101,6 +104,14 @@ impl<J: Journal> RequestSource for Engine<J> {
 
     fn handle_reach(&mut self, now: Now, key: ControllerId, reached: bool) {
         self.handle_reach(now, key, reached);
+    }
+
+    fn handle_maybe_late(&mut self, now: Now, permit: &Permit, within: Duration) {
+        self.handle_maybe_late(now, permit, within);
+    }
+
+    fn handle_silence(&mut self, key: ControllerId, from: Instant) {
+        self.handle_silence(key, from);
     }
 
     fn handle_answer_time(&mut self, key: ControllerId, time: Duration) {

@@ -141,7 +141,12 @@ impl Admission {
         };
         let waited = match (waited, reply) {
             (Some(waited), _) => waited,
-            (_, Reply::Dropped(DropReason::ControllerBusy | DropReason::Late)) => {
+            (
+                _,
+                Reply::Dropped(
+                    DropReason::ControllerBusy | DropReason::ControllerSilent | DropReason::Late,
+                ),
+            ) => {
                 self.losses.add(write.at, timing);
                 // Those behind it went sooner for its loss, so the queue is longer than they make it seem.
                 (timing.deadline * 2).max(write.age + intake.now().since(write.at))

@@ -76,6 +76,20 @@ fn a_late_mark_and_a_reason_are_on_their_writes_line() {
 }
 
 #[test]
+fn a_write_that_may_have_been_late_says_so() {
+    let mut bodies = traffic(0);
+    let of = settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
+    pad(&mut bodies, 3 * 4096);
+    bodies
+        .push(Record::MaybeLate { origin: ORIGIN, time: after(0), of, within_us: 2500 }.to_body());
+    pad(&mut bodies, 4 * 4096);
+    let site = Site::honest(&["a"], &bodies);
+    assert_eq!(site.qgate("log a --format jsonl").json()[0]["maybe_late_us"], 2500);
+    site.qgate("log a").expect(0, "forwarded, late?").expect(0, "up to 2.5 ms past its deadline");
+    site.qgate("log a --format csv").expect(0, ",denied,maybe_late_us").expect(0, ",,2500");
+}
+
+#[test]
 fn dropped_writes_are_found_by_their_reason() {
     let mut bodies = traffic(0);
     let denied = Outcome::Dropped(DropReason::Denied);

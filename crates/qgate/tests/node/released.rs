@@ -154,6 +154,8 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     });
     Station::connect(plant.nodes[0].address(controller.port).resolve().unwrap()).set(7);
     assert_eq!(device.values(), [7]);
+    let reads = device.received().iter().take_while(|pdu| pdu[0] == 3).count();
+    assert!(reads >= 3, "an unread write from before the upgrade could pass after {reads} reads");
     for node in NODES {
         eventually(|| match &lines(dir, node, "jsonl")[release.writes..] {
             [write] if write["outcome"] == "forwarded" => Ok(()),

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ pub struct TcpSockets {
 struct Open {
     stream: TcpStream,
     departure: Departure,
+    /// [`sys::busy_time`] before the last send that was timed.
+    busy_before: Duration,
     route: Route,
     is_shared: bool,
     is_established: bool,
@@ -151,6 +154,7 @@ impl TcpSockets {
         self.open[id.0] = Some(Open {
             stream,
             departure: Departure::default(),
+            busy_before: Duration::ZERO,
             route,
             is_shared: dial.is_shared,
             is_established: false,
@@ -232,6 +236,18 @@ impl Sockets for TcpSockets {
     fn sent_at(&self, id: SocketId) -> Option<Instant> {
         let Open { stream, departure, .. } = self.get(id);
         departure.time(stream, || self.now())
+    }
+
+    fn time_next_send(&mut self, id: SocketId) {
+        let open = self.get_mut(id);
+        open.busy_before = sys::busy_time(&open.stream);
+    }
+
+    fn time_to_acknowledge(&self, id: SocketId) -> Option<Range<Duration>> {
+        let open = self.get(id);
+        let (busy, tick) =
+            (sys::busy_time(&open.stream).checked_sub(open.busy_before)?, sys::tick());
+        Some(busy.saturating_sub(tick)..busy + tick)
     }
 
     fn receive(&mut self, now: Instant, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {

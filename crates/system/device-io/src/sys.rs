@@ -48,6 +48,20 @@ pub(crate) fn least_round_trip(socket: impl AsFd) -> Duration {
     Duration::from_micros(tcp_info(socket).tcpi_min_rtt.into())
 }
 
+/// For how long a connection has had bytes that were not acknowledged, in whole [`tick`]s.
+pub(crate) fn busy_time(socket: impl AsFd) -> Duration {
+    Duration::from_micros(tcp_info(socket).tcpi_busy_time)
+}
+
+/// The step of the kernel's coarse clock.
+pub(crate) fn tick() -> Duration {
+    let mut step = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the kernel writes one `timespec`.
+    let result = unsafe { libc::clock_getres(libc::CLOCK_MONOTONIC_COARSE, &raw mut step) };
+    assert_eq!(result, 0, "Linux has this clock");
+    Duration::new(step.tv_sec as u64, step.tv_nsec as u32)
+}
+
 /// The kernel's account of a TCP connection.
 pub fn tcp_info(socket: impl AsFd) -> libc::tcp_info {
     // SAFETY: the struct holds only integers.

@@ -10,7 +10,8 @@ import { millis, whole } from "./format.js";
  *   function: number, pdu: string, outcome: string, retry_of: ?number, table: ?string,
  *   address: ?number, values: number[], old_values?: (number | null)[], tags?: Tag[],
  *   and_mask?: number, or_mask?: number, reason?: string, waited_us?: number, answer?: string,
- *   exception?: number, late_us?: number, overtaken?: boolean, early_ms?: number,
+ *   exception?: number, late_us?: number, maybe_late_us?: number, overtaken?: boolean,
+ *   early_ms?: number,
  *   denied?: boolean }} Write
  * @typedef {Entry & { event: string, node: ?string, details: string }} CellEvent
  */
@@ -65,24 +66,26 @@ function proof({ signed, hash }) {
  * Only a write that its controller confirmed in time is green.
  * @param {Write} write
  */
-function verdict({ outcome, answer, exception, late_us }) {
+function verdict({ outcome, answer, exception, late_us, maybe_late_us }) {
   if (late_us !== undefined) return badge("critical", "forwarded late");
   if (outcome === "in_doubt") return badge("critical", "in doubt");
   if (outcome === "dropped") return badge("warning", "dropped");
   if (outcome === "pending") return badge("plain", "pending");
   if (exception !== undefined) return badge("warning", "rejected");
-  return answer === undefined ? badge("warning", "no answer") : badge("ok", "forwarded");
+  if (answer === undefined) return badge("warning", "no answer");
+  return badge(maybe_late_us === undefined ? "ok" : "plain", "forwarded");
 }
 
 /** @param {Write} write */
 function outcome(write) {
-  const { exception, late_us, waited_us, retry_of, early_ms } = write;
+  const { exception, late_us, maybe_late_us, waited_us, retry_of, early_ms } = write;
   const details = [
     write.reason?.replace("_", " "),
     write.denied && "against the rules",
     exception !== undefined && `exception ${exception}`,
     waited_us !== undefined && `sent after ${millis(waited_us)}`,
     late_us !== undefined && `${millis(late_us)} past its deadline`,
+    maybe_late_us !== undefined && `perhaps up to ${millis(maybe_late_us)} past its deadline`,
     write.overtaken && "perhaps after a later write",
     retry_of !== null && `retry of ${whole(retry_of)}`,
     early_ms !== undefined && `came up to ${whole(early_ms)} ms earlier`,

@@ -145,6 +145,22 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Reports that the first sign of a write's arrival came this long after its deadline. A device
+    /// may have delayed that, so the chain says only that it may have been late.
+    pub fn handle_maybe_late(&mut self, now: Now, permit: &Permit, within: Duration) {
+        self.traffic(now, permit.controller.cell.number, |it, host| {
+            it.gate.ingress.note_maybe_late(host, permit.write, within)
+        });
+    }
+
+    /// Reports from when a controller counts as silent, unless it first acknowledges or answers the
+    /// request that keeps its writes waiting. That is [`Instant::NEVER`] if there is none.
+    pub fn handle_silence(&mut self, ControllerId { cell, slot }: ControllerId, from: Instant) {
+        if let Some(replica) = self.cells.get_mut(cell.number) {
+            replica.gate.egress.handle_silence(slot, from);
+        }
+    }
+
     /// Reports a change in whether this node's network path to a controller is cut, as found
     /// without connecting to it. At first it's taken to be whole.
     pub fn handle_path(

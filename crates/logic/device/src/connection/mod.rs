@@ -1,8 +1,10 @@
 //! The requests in flight on one socket.
 //!
 //! This file sends them and ends them. `replies` reads what comes back, `order` says whose it
-//! is if it has no id, and `timers` decides what to do when nothing comes.
+//! is if it has no id, `arrival` dates a write's arrival, and `timers` decides what to do when
+//! nothing comes.
 
+mod arrival;
 mod order;
 mod replies;
 mod timers;
@@ -51,6 +53,8 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     flights: Fifo<Flight<Q>>,
     /// The end in the stream of the requests whose time of sending is final.
     dated: u64,
+    /// The start in the stream of the last send that had a write, which the kernel times.
+    timed_from: u64,
     /// What was last sent.
     output: Vec<u8>,
     input: Vec<u8>,
@@ -103,6 +107,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             round_trip: device.round_trip.unwrap_or_default().min(ACK_DELAY_MAX),
             flights: Fifo::default(),
             dated: 0,
+            timed_from: 0,
             output: Vec::new(),
             input: Vec::with_capacity(2 * FRAME_LEN_MAX),
             is_readable: true,
@@ -160,6 +165,14 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         if self.is_idle() { self.active_at } else { Instant::NEVER }
     }
 
+    /// When the oldest request left, if it's not known to have arrived.
+    pub(crate) fn unacknowledged_since(&self) -> Option<Instant> {
+        self.flights
+            .front()
+            .filter(|it| it.bytes.end > self.stream.acknowledged)
+            .map(|it| it.sent_at)
+    }
+
     /// Whether the newest write that has had no answer is on this connection.
     pub(crate) fn has_unanswered_write(&self) -> bool {
         self.unanswered_write.is_some()
@@ -177,6 +190,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         jobs: &mut Vec<Job<Q>>,
     ) -> Result<(), Trouble> {
         self.date_requests(step.sockets);
+        if jobs.iter().any(Job::is_write) {
+            step.sockets.time_next_send(self.stream.socket);
+            self.timed_from = self.stream.written;
+        }
         let sent_at = step.sockets.now();
         // The queue has left them the whole of that time, and they needn't be dropped for using some.
         let leaves_at = sent_at + step.queue.timing_of(step.key).send_time() / 2;
@@ -225,6 +242,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let departed =
             if is_shut { self.stream.departed(step.sockets) } else { self.stream.written };
         self.stream.refresh_acknowledged(step.sockets);
+        self.date_arrivals(step.sockets);
         let SocketStream { socket, acknowledged, written, .. } = self.stream;
         step.sockets.close(socket);
         step.device.adapter.note_close(step.now.instant);
@@ -293,6 +311,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             stalled_at: None,
             is_watched: false,
             missing_at: Instant::default(),
+            arrived_by: Instant::NEVER,
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
             odd_reply: None,

@@ -36,6 +36,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             let received = step.sockets.receive(step.now.instant, socket, &mut self.input);
             // The answer's request needs its final time of sending.
             self.date_requests(step.sockets);
+            self.date_arrivals_if_due(step.sockets);
             match received {
                 Ok(0) => return self.take_short_reply(step).and(Err(Trouble::Closed)),
                 // A short read has drained the socket, which saves the call that would say so.

@@ -144,6 +144,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     fn check_acknowledgements(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
         let now = step.instant();
         self.stream.refresh_acknowledged(step.sockets);
+        self.date_arrivals(step.sockets);
         let checked_before = std::mem::replace(&mut self.acknowledgements_checked_at, now);
         let is_lost = |flight: &Flight<Q>| {
             let has_expired = now >= flight.job.send_by();

@@ -136,6 +136,7 @@ fn may_be_why(
 }
 
 /// A write that the log calls forwarded, though it came out of a stall late, is marked as late.
+/// If its sender couldn't see the stall, it's at least marked as maybe late.
 pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     for (&(cell, index), logged) in &evidence.writes {
@@ -150,11 +151,15 @@ pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
         let is_noticed = got.arrived > got.sent + ACKNOWLEDGED_WITHIN
             || got.arrived > request.arrived + history.deadline + PROMPTLY_WITHIN
                 && is_known_to_be_prompt(evidence, logged, got);
-        let needs_mark = is_noticed
-            && !history.faults_in(got.sent..got.arrived).any(is_paused)
+        let needs_mark = got.arrived > request.arrived + history.deadline
             && matches!(logged.outcomes.last(), Some(Outcome::Forwarded { .. }))
             && sender.is_some_and(|it| evidence.had_time_to_log(it, got.arrived));
-        let is_its_mark = |it: &Record<'_>| matches!(*it, Record::Late { of, .. } if of == index);
+        let is_sure = || is_noticed && !history.faults_in(got.sent..got.arrived).any(is_paused);
+        let is_its_mark = |it: &Record<'_>| match *it {
+            Record::Late { of, .. } => of == index,
+            Record::MaybeLate { of, .. } => of == index && !is_sure(),
+            _ => false,
+        };
         ensure!(
             !needs_mark || evidence.records[cell].iter().any(is_its_mark),
             "record {index} arrived after {:?}, and is logged as on time",

@@ -280,7 +280,7 @@ fn write_that_a_sound_connection_still_carries_is_not_called_in_doubt() {
         world.run_for(ms(1_000));
         let request = world.write(B, 0).unwrap();
         world.run_for(ms(1_000));
-        let history = world.history();
+        let history = &world.finish();
         assert!(history.requests[request].heard);
         let has_doubt = |(_, record)| match record {
             Record::Outcomes(mut list) => list.any(|(_, it)| !it.is_final()),
@@ -302,8 +302,8 @@ fn timely_write_to_a_distant_controller_that_is_busy_is_not_marked() {
         world.write(A, 0);
     }
     world.run_for(ms(400));
-    let history = world.history();
-    assert!(history.requests.iter().all(|request| request.heard));
+    assert!(world.history().requests.iter().all(|request| request.heard));
+    let history = &world.finish();
     assert!(!records(history).any(|(_, record)| matches!(record, Record::Late { .. })));
 }
 
@@ -313,14 +313,56 @@ fn new_connection_to_a_distant_controller_is_no_outage() {
     let timing = Timing::new(ms(2_000));
     let mut world = World::new(Settings { wire_time: ms(60), timing, ..usual }, 0);
     world.run_for(ms(10_000));
-    let terms = |world: &World| {
-        records(world.history()).filter(|(_, it)| matches!(it, Record::Term { .. })).count()
-    };
-    let before = terms(&world);
+    let term = |world: &World| world.status(A, 0).unwrap().term;
+    let before = term(&world);
     world.inject(Fault::HangUp(0), ms(0));
     world.run_for(ms(100));
     let request = world.write(A, 0).unwrap();
     world.run_for(ms(2_000));
     assert!(world.history().requests[request].heard);
-    assert_eq!(terms(&world), before);
+    assert_eq!(term(&world), before);
+}
+
+/// Such a stall looks like a delayed acknowledgement, or isn't seen at all.
+#[test]
+fn write_that_nothing_shows_to_be_in_time_does_not_look_prompt() {
+    let slow = Settings { service_time: ms(20), ack_delay: ms(200), ..Settings::default() };
+    for (settings, pause_ms) in [(slow, 0), (Settings::default(), 200)] {
+        let mut world = plant(settings, 0);
+        world.run_for(ms(100));
+        world.inject(Fault::StallSide(0), ms(55));
+        let late = world.write(A, 0).unwrap();
+        world.run_for(ms(10));
+        world.inject(Fault::Pause(A, Moment::Now), ms(pause_ms));
+        world.run_for(ms(2_000));
+        let timely = write(&mut world, B);
+        let history = world.finish();
+        let marks = [late, timely].map(|request| {
+            let (index, _) = logged(&history, request).unwrap();
+            let is_mark = |(_, it): &_| matches!(*it, Record::MaybeLate { of, .. } if of == index);
+            records(&history).filter(is_mark).count()
+        });
+        assert_eq!(marks, [1, 0], "with a pause of {pause_ms} ms");
+    }
+}
+
+#[test]
+fn no_drop_in_a_stalled_link_is_put_down_to_a_busy_controller() {
+    for polls_first in [false, true] {
+        on_one_cell(|mut world| {
+            (0..4).for_each(|_| assert!(forwards(&mut world, A)));
+            world.inject(Fault::StallSide(0), ms(300));
+            _ = if polls_first { world.poll(B, 0) } else { world.write(B, 0) };
+            for _ in 0..20 {
+                world.run_for(ms(3));
+                world.write(A, 0);
+            }
+            world.run_for(ms(100));
+            let history = passes(world);
+            let replies = || history.requests.iter().flat_map(|request| &request.replies);
+            let has = |reason| replies().any(|(_, it)| *it == Reply::Dropped(reason));
+            assert!(!has(DropReason::ControllerBusy));
+            assert!(has(DropReason::ControllerSilent) || !polls_first);
+        });
+    }
 }

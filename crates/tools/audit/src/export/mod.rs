@@ -121,7 +121,7 @@ fn with_outcomes(chain: &Chain, records: Range<u64>) -> Result<u64, Error> {
         for linked in run?.iter() {
             let is_about_them = match linked.record() {
                 Record::Outcomes(mut outcomes) => outcomes.any(|(of, _)| records.contains(&of)),
-                Record::Late { of, .. } => records.contains(&of),
+                Record::Late { of, .. } | Record::MaybeLate { of, .. } => records.contains(&of),
                 _ => false,
             };
             end = end.max(if is_about_them { linked.index + 1 } else { 0 });

@@ -44,6 +44,10 @@ impl<'a> EventLine<'a> {
                 let order = if overtaken { ", perhaps after a later write" } else { "" };
                 (None, format!("write {of} was acknowledged {late_us} µs past its deadline{order}"))
             }
+            Record::MaybeLate { of, within_us, .. } => (
+                None,
+                format!("write {of} may have arrived up to {within_us} µs past its deadline"),
+            ),
             Record::Address { address, holder, .. } => (Some(holder), format!("holds {address}")),
             Record::Members { nodes, .. } => (None, format!("the nodes are {}", nodes.join(", "))),
             Record::Exemption { device, is_exempt, .. } => {
@@ -61,7 +65,9 @@ impl<'a> EventLine<'a> {
         let (event, writes) = match record {
             Record::Note { topic, .. } => (topic.name(), Vec::new()),
             Record::Outcomes(_) => ("amended", entry.amended.clone()),
-            Record::Resend { of, .. } | Record::Late { of, .. } => (record.kind(), vec![of]),
+            Record::Resend { of, .. } | Record::Late { of, .. } | Record::MaybeLate { of, .. } => {
+                (record.kind(), vec![of])
+            }
             _ => (record.kind(), Vec::new()),
         };
         let (Entry { cell, index, hash, signed, .. }, time) = (entry, record.time().map(Utc));

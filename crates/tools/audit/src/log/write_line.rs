@@ -55,6 +55,8 @@ pub(crate) struct WriteLine<'a> {
     #[serde(flatten)]
     late: Option<Late>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    maybe_late_us: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     signed: Option<bool>,
     /// The fields that rest on the word of whoever made an export.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -68,7 +70,7 @@ pub(crate) struct WriteLine<'a> {
 impl<'a> WriteLine<'a> {
     pub(super) const COLUMNS: &'static str = "cell,index,time,station,controller,unit,transaction,\
         function,table,address,values,outcome,reason,exception,waited_us,retry_of,pdu,answer,hash,\
-        station_name,old_values,tags,early_ms,late_us,overtaken,denied";
+        station_name,old_values,tags,early_ms,late_us,overtaken,denied,maybe_late_us";
 
     pub(super) fn new(entry: &'a Entry, write: &Write<'a>, labels: &'a Labels<'_>) -> Self {
         let (resolution, old_values) = (&entry.resolution, entry.old_values.as_deref());
@@ -120,6 +122,7 @@ impl<'a> WriteLine<'a> {
             answer: resolution.answer(write.pdu).map(hex::encode),
             exception: resolution.exception(write.pdu).map(|exception| exception.0),
             late: resolution.late,
+            maybe_late_us: resolution.maybe_late_us,
             signed: entry.signed,
             unsigned: unsigned.into_iter().flatten().collect(),
             has_unsigned_old_values,
@@ -142,7 +145,8 @@ impl<'a> WriteLine<'a> {
             _ if self.waited_us.is_some() && self.answer.is_none() => ": no answer".into(),
             _ => String::new(),
         };
-        let outcome = [self.outcome, &detail, if self.late.is_some() { ", LATE" } else { "" }];
+        let mark = self.late.map(|_| ", LATE").or(self.maybe_late_us.map(|_| ", late?"));
+        let outcome = [self.outcome, &detail, mark.unwrap_or_default()];
         let mut command = match self.effect {
             Some(effect) => {
                 let command = Command { effect, old_values: self.old_values };
@@ -178,7 +182,18 @@ impl<'a> WriteLine<'a> {
         let late = self.late.map(|late| (late.late_us, late.overtaken)).unzip();
         csv_row(
             out,
-            &(who, what, values, end, bytes, hash, named, self.early_ms, late, self.denied),
+            &(
+                who,
+                what,
+                values,
+                end,
+                bytes,
+                hash,
+                named,
+                self.early_ms,
+                late,
+                (self.denied, self.maybe_late_us),
+            ),
         )
     }
 
@@ -187,6 +202,12 @@ impl<'a> WriteLine<'a> {
             let order = if overtaken { ", perhaps after a later write" } else { "" };
             format!("acknowledged {:.1} ms past its deadline{order}", f64::from(late_us) / 1000.0)
         });
+        let late = late.or(self.maybe_late_us.map(|within_us| {
+            format!(
+                "may have arrived up to {:.1} ms past its deadline",
+                f64::from(within_us) / 1000.0
+            )
+        }));
         let retry = self.retry_of.map(|first| format!("retry of {first}"));
         let early = self.early_ms.map(|early| format!("arrived up to {early} ms earlier"));
         let denied = self.denied.map(|_| "against the rules".to_owned());

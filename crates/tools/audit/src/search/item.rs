@@ -62,6 +62,8 @@ pub struct Resolution {
     pub outcome: Option<Outcome>,
     /// Set if its controller acknowledged it after the deadline.
     pub late: Option<Late>,
+    /// Set if nothing shows that it arrived in time: how many microseconds late it may have been.
+    pub maybe_late_us: Option<u32>,
 }
 
 /// How late a write was acknowledged.

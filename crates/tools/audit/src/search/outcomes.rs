@@ -26,6 +26,8 @@ pub(super) struct Statements {
     /// Each with the index of the record that holds it, and that of its write.
     outcomes: Vec<(u64, u64, Outcome)>,
     late: Vec<(u64, u64, Late)>,
+    /// The writes that may have been late, and by how much.
+    maybe_late: Vec<(u64, u32)>,
     /// The writes that were dropped, put in doubt, or forwarded without an answer.
     pub(super) unanswered: Vec<u64>,
 }
@@ -151,6 +153,9 @@ impl Statements {
                 Record::Late { of, late_us, overtaken, .. } if of < linked.index => {
                     all.late.push((linked.index, of, Late { late_us, overtaken }));
                 }
+                Record::MaybeLate { of, within_us, .. } if of < linked.index => {
+                    all.maybe_late.push((of, within_us));
+                }
                 _ => {}
             }
         }
@@ -178,6 +183,11 @@ impl Resolved {
             };
             if !known.as_ref().is_some_and(Outcome::is_final) {
                 *known = Some(outcome.clone());
+            }
+        }
+        for (write, within_us) in &statements.maybe_late {
+            if let Some(place) = place(write) {
+                self.resolutions[place].maybe_late_us = Some(*within_us);
             }
         }
         for &(at, write, late) in &statements.late {

@@ -83,6 +83,10 @@ impl Egress {
         self.settle(host, consensus, write, requester, outcome);
     }
 
+    pub(crate) fn handle_silence(&mut self, slot: usize, from: Instant) {
+        self.controllers[slot].queue.silent_from = Some(from);
+    }
+
     /// Drops the queued writes whose records were truncated. Their stations hear nothing, since
     /// the writes are proposed to the new leader. The outcome is kept in case a still later leader
     /// brings the records back.
@@ -230,8 +234,12 @@ impl Egress {
             } else if queued.leased_until(host) < queued.deadline {
                 DropReason::NoQuorum
             } else {
-                self.controllers[slot].queue.count_expired_write(now);
-                DropReason::ControllerBusy
+                let queue = &mut self.controllers[slot].queue;
+                queue.count_expired_write(now);
+                match queue.silent_from.is_some_and(|from| from <= now) {
+                    true => DropReason::ControllerSilent,
+                    false => DropReason::ControllerBusy,
+                }
             };
             self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
         }

@@ -154,6 +154,12 @@ impl Ingress {
         self.relay.push_record(host, late);
     }
 
+    /// Has the chain say that `write` may have arrived this long after its deadline.
+    pub(crate) fn note_maybe_late(&mut self, host: &mut Host, write: WriteRef, within: Duration) {
+        let (time, of, within_us) = (host.now.wall, write.index, micros(within));
+        self.relay.push_record(host, |origin| Record::MaybeLate { origin, time, of, within_us });
+    }
+
     pub(crate) fn share_disk_among(&mut self, cells: u32) {
         self.relay.share_disk_among(cells);
     }

@@ -96,6 +96,10 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "Mend any other problem here that names the controller. Otherwise it, or the link to \
              it, was stalled or busy with earlier requests: check both, or poll it less.",
         ),
+        DropReason::ControllerSilent => (
+            "nothing came from the controller in time",
+            "It had not even acknowledged an earlier request. Check the link to it, and the device.",
+        ),
         DropReason::ControllerDown => {
             ("the controller was unreachable", "Check the device and its network.")
         }

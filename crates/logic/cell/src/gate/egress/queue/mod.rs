@@ -50,6 +50,8 @@ pub(super) struct Queue {
     expired_writes: u64,
     /// Until then the controller counts as too busy for all its writes.
     busy_until: Instant,
+    /// From then on, nothing shows that the request in flight is with the controller.
+    pub(super) silent_from: Option<Instant>,
     last_unit: Option<u8>,
     /// That of the newest write.
     last_deadline: Instant,
