@@ -34,3 +34,7 @@ We looked for a way in which the new leader could end the old connection at the 
 - An answered read on a new connection shows that the new leader's path works, and nothing of the old one's.
 
 Taking over the old leader's address would cure all three, and that is what a source address is.
+
+We then built the only other rule, that a hold ends on proof and never on time. `long_stall_reorders` passed with it, but only because "set 200" was never sent.
+On real processes, a cell whose leader was killed with a write in its cable then took no write for that controller in the 15 s that we waited, and five of the simulator's 49 tests of stalls and failovers failed.
+So we took it out. The two live nodes see the same thing whether that write is gone or will still arrive, and a cell must go on after the loss of one node.
