@@ -53,7 +53,7 @@ candidate's log deserves it.
 The one fork that the engine really had involved a replaced machine, which the model at first left out. It now keeps a second machine under one name,
 and the two may change places between any two steps. Without the rule that a disputed peer counts for nothing, the search finds a fork in 22 steps, after 40 million states.
 The tests replay those steps, and search the bound with one election, one record and no crash, which has 1,076,003 states.
-With any one crash as well, the search of the sound rules ran out of 20 GB, having found no breach.
+With any one crash as well, the search of the sound rules ran out of 20 GB, having found no breach. Allowing only another node's power cut didn't let it end in 20 minutes either.
 
 The lease has a model of its own, since it is all about time. It has no breach in 17,290,249 states: 2.4 deadlines, three packets and a restart. The tests search 759,757.
 Of six flaws that we tried, five let a write be overtaken. The sixth shortens a hold whose write outlasts the time in which the lease is withheld, and the rule that a lease must be fresh already rules that out.

@@ -63,6 +63,9 @@ They also found [264](264-resend-after-two-faults.md) and [265](265-old-leaders-
 One check was too strict for a busy machine. The black box ignored `early_ms`, and failed when a node stood still for 0.4 s under a deadline of 500 ms.
 It now allows what the record admits, but only for a write that was on time by its true arrival.
 
+A million fresh seeds ran on four builds while the checkers and the engine were being mended, 100,000 of them with `--scans` and as many with `--no-ids`. Of those, 62 failed.
+The last 180,000 ran on the finished engine, and five failed. Two were the checker's mistake about a device that is sent four requests at once, and three are listed with bug 264.
+
 ## Test
 The narrowed rows have spoiled records in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests` and `tools/blackbox/selftest.py`.
 Those for rows 1, 2, 10, 11, 15 to 18, 20 to 22, 24, 25, 27, 29, 30 and 33 to 35 were run against the checkers of commit 373e9f8, which let them through.

@@ -106,7 +106,8 @@ impl Env {
                 timeout: settings.controller_timeout,
                 link_latency: settings.links.latency,
                 has_prompt_devices: !settings.one_connection
-                    && 2 * settings.wire_time + settings.service_time < Duration::from_millis(4),
+                    && 2 * settings.wire_time + settings.service_time * (settings.window as u32)
+                        < Duration::from_millis(4),
                 lacks_ids: settings.lacks_ids,
                 controllers_per_cell: settings.controllers_per_cell,
                 deadline: settings.controller_deadline.unwrap_or(settings.timing.deadline),

@@ -24,7 +24,7 @@ pub struct History {
     pub timeout: Duration,
     /// The longest that a packet takes between two nodes, when all is well.
     pub link_latency: Duration,
-    /// Whether the controllers answer within 4 ms, and have a connection to spare for a ping.
+    /// Whether the controllers answer a full window within 4 ms, and have a connection to spare for a ping.
     pub has_prompt_devices: bool,
     /// Whether nothing in a controller's reply says which request it answers.
     pub lacks_ids: bool,
