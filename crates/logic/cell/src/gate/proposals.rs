@@ -60,6 +60,8 @@ impl Gate {
                 let (now, log) = (host.instant(), consensus.log());
                 let was_held_up = deadline
                     .is_ok_and(|cutoff| cutoff + host.timing.deadline < now + timing.cutoff());
+                // An older one may have come before the write that it repeats, and is dropped anyway.
+                let is_awaited = deadline.is_ok() || now < arrival + 2 * timing.deadline;
                 let has_twin = (deadline.is_ok() || unseen_from.is_some())
                     && self.ingress.resends.has_twin(
                         (now, timing.deadline),
@@ -67,7 +69,8 @@ impl Gate {
                         &write,
                         (arrival, unseen_from, was_held_up),
                     )
-                    || self.ingress.may_be_retry(host, log, controllers, &write, arrival);
+                    || is_awaited
+                        && self.ingress.may_be_retry(host, log, controllers, &write, arrival);
                 let deadline = if has_twin { Err(DropReason::Duplicate) } else { deadline };
                 self.egress.log_write(
                     host,
