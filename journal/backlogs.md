@@ -50,9 +50,15 @@ uIP answers with its oldest unacknowledged number, so a station without TCP opti
 
 The write is dropped as `late`, by dating it one deadline back. So it is logged in full, and is still screened for being a resend. Dating it by the last answer was not enough: with a deadline of a second, a command that was given up after 300 ms would run.
 
-Only one connection of each machine is probed. A server that talks to a hall has 168 connections to a node, and probing each would cost it 2,200 packets a second for every such server.
+A stalled link may keep old answers ahead of the command, and nothing in an answer names its probe. So after a silence, the answers of the first 300 ms prove nothing.
+
+**Silence counts only from a machine that has answered a probe.** The first version assumed that all do, and dropped writes on a healthy plant where a route or a filter lost the probes.
+Most stacks report the probe's byte as a duplicate, which the kernel counts in `tcpi_dsack_dups`. Others show it by a bare segment in each of two rounds in which nothing else called for one.
+A machine that then shows only brief signs of life after three silences has stopped answering, and is left to the slower rules.
+
+Only one connection of each machine is probed, and another takes over as soon as that one misses a probe. A server that talks to a hall has 168 connections to a node, and probing each would cost it 2,200 packets a second for every such server.
 
 ## Left
 No rule can be complete. Let a cut begin after one probe's answer and end before the next probe. In one run the station sends a command into the cut, gives up, and its TCP repeats it after the cut and before that probe.
 In another the station is idle, and sends the same command for the first time at the moment of that repeat. The node gets the same segments at the same times in both, and must forward the second.
-More probes only shorten the cut. The same holds for a longer cut of a connection that isn't probed, for a cut inside a handshake, and for one that two holders of an address each see a part of.
+More probes only shorten the cut. The same holds for a longer cut of only some of a machine's connections, for a stalled link that takes over 300 ms to drain, for a cut inside a handshake, and for one that two holders of an address each see a part of.

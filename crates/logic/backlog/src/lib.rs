@@ -27,7 +27,7 @@ use std::time::Duration;
 use qgate_cell::Instant;
 
 pub use self::proof::{Missing, Proof, ProofStep, Stream};
-pub use self::watch::{Echoes, PROBE_INTERVAL, PathWatch, UNSEEN_MAX};
+pub use self::watch::{Counts, Echoes, PROBE_INTERVAL, PathWatch, UNSEEN_MAX};
 
 /// The shortest keepalive interval that Linux offers.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);

@@ -69,6 +69,9 @@ pub struct Proof {
     /// When the last probe left, and the stream at that time.
     probe: Option<(Instant, Stream)>,
     answered_at: Instant,
+    /// Answers before this may be to old probes, which a stalled link has kept. It is
+    /// [`Instant::NEVER`] while probes go unanswered.
+    settled_at: Instant,
     /// The rounds in a row that brought no new bytes, and that showed no missing ones.
     quiet_rounds: u32,
     whole_rounds: u32,
@@ -76,10 +79,19 @@ pub struct Proof {
 
 impl Proof {
     /// A small stack such as uIP answers with the number of its oldest unacknowledged byte, and so
-    /// `hides_backlog`. But it has only one segment under way.
-    pub fn new(now: Instant, hides_backlog: bool) -> Self {
+    /// `hides_backlog`. But it has only one segment under way. Its path `was_silent` if the last probe
+    /// got no answer.
+    pub fn new(now: Instant, hides_backlog: bool, was_silent: bool) -> Self {
         let hides_until = if hides_backlog { now + REPEAT_TIME_MAX } else { now };
-        Self { hides_until, probe: None, answered_at: now, quiet_rounds: 0, whole_rounds: 0 }
+        let settled_at = if was_silent { Instant::NEVER } else { now };
+        Self {
+            hides_until,
+            probe: None,
+            answered_at: now,
+            settled_at,
+            quiet_rounds: 0,
+            whole_rounds: 0,
+        }
     }
 
     /// Notes new bytes from the station.
@@ -90,11 +102,12 @@ impl Proof {
     /// Takes the state of a connection in which nothing lies unread.
     pub fn look(&mut self, now: Instant, stream: Stream) -> ProofStep {
         if now < self.hides_until {
+            self.answered_at = now;
             return ProofStep::Wait;
         }
         if let Some((sent_at, before)) = self.probe {
             if stream.bare_segments != before.bare_segments {
-                self.count_round(sent_at, before.expected, stream);
+                self.count_round(now, before.expected, stream);
                 if self.quiet_rounds >= QUIET_ROUNDS || self.whole_rounds >= WHOLE_ROUNDS {
                     return ProofStep::Clear(sent_at);
                 }
@@ -117,9 +130,13 @@ impl Proof {
         now + waited.max(self.hides_until.since(now)).clamp(LOOK_GAP_MIN, PROBE_INTERVAL)
     }
 
-    fn count_round(&mut self, sent_at: Instant, expected_then: u32, stream: Stream) {
-        if sent_at.since(self.answered_at) >= UNSEEN_MAX {
+    fn count_round(&mut self, now: Instant, expected_then: u32, stream: Stream) {
+        if self.settled_at == Instant::NEVER || now.since(self.answered_at) >= UNSEEN_MAX {
+            self.settled_at = now + UNSEEN_MAX;
+        }
+        if now < self.settled_at {
             (self.quiet_rounds, self.whole_rounds) = (0, 0);
+            return;
         }
         let has_reached = |number| stream.has_reached(number);
         self.quiet_rounds = if has_reached(expected_then) { self.quiet_rounds + 1 } else { 0 };
@@ -156,24 +173,35 @@ mod tests {
 
     #[test]
     fn an_idle_station_is_cleared_in_two_round_trips() {
-        assert_eq!(run(Proof::new(at(0), false), |_| [0, 0]), Some((2, 2)));
+        assert_eq!(run(Proof::new(at(0), false, false), |_| [0, 0]), Some((2, 2)));
+    }
+
+    #[test]
+    fn the_first_answers_after_a_silence_prove_nothing() {
+        // They were given before a command that the link has kept behind them.
+        let numbers = |ms| [if ms < 100 { 0 } else { 12 }, if ms < 200 { 0 } else { 12 }];
+        let (ms, probes) = run(Proof::new(at(0), false, true), numbers).unwrap();
+        assert!((300..310).contains(&ms) && probes < 10, "{ms} {probes}");
     }
 
     #[test]
     fn a_station_is_not_cleared_until_its_missing_bytes_have_come() {
         let numbers = |ms| [12, if ms < 3000 { 0 } else { 12 }];
-        let (ms, probes) = run(Proof::new(at(0), false), numbers).unwrap();
+        let (ms, probes) = run(Proof::new(at(0), false, false), numbers).unwrap();
         assert!((3001..3010).contains(&ms) && probes < 50, "{ms} {probes}");
     }
 
     #[test]
     fn a_station_that_never_falls_quiet_is_cleared_after_more_rounds() {
-        assert_eq!(run(Proof::new(at(0), false), |ms| [12 * ms + 6, 12 * ms]), Some((16, 16)));
+        assert_eq!(
+            run(Proof::new(at(0), false, false), |ms| [12 * ms + 6, 12 * ms]),
+            Some((16, 16))
+        );
     }
 
     #[test]
     fn a_small_stack_is_believed_only_once_it_has_had_time_to_repeat_or_has_sent() {
-        let mut proof = Proof::new(at(0), true);
+        let mut proof = Proof::new(at(0), true, false);
         assert_eq!(run(proof.clone(), |_| [0, 0]), Some((10_002, 2)));
         proof.handle_read(at(500));
         assert_eq!(run(proof, |_| [0, 0]), Some((502, 2)));
@@ -191,8 +219,10 @@ mod tests {
 
     #[test]
     fn a_station_that_does_not_answer_is_never_cleared() {
-        let (mut proof, stream) =
-            (Proof::new(at(0), false), Stream { bare_segments: 0, expected: 0, announced: 0 });
+        let (mut proof, stream) = (
+            Proof::new(at(0), false, false),
+            Stream { bare_segments: 0, expected: 0, announced: 0 },
+        );
         assert!((0..2000).all(|ms| !matches!(proof.look(at(ms), stream), ProofStep::Clear(_))));
     }
 }

@@ -54,7 +54,11 @@ pub(crate) fn interject(header: Header, data: &[u8]) -> io::Result<()> {
     let segment = ip.tcp(from.port(), to.port(), sequence, window).ack(acknowledgement);
     let (mut bytes, host) = (Vec::new(), SocketAddr::new(to.ip().to_canonical(), 0));
     segment.write(&mut bytes, data).expect("it is short enough for a packet");
-    _ = raw_socket(host)?.send_to(&bytes, &host.into());
+    // Routing rules may go by the source. A floating address is on no interface, and needs none.
+    let (bound, source) = (raw_socket(host)?, SocketAddr::new(from.ip().to_canonical(), 0));
+    if bound.bind(&source.into()).and_then(|()| bound.send_to(&bytes, &host.into())).is_err() {
+        _ = raw_socket(host)?.send_to(&bytes, &host.into());
+    }
     Ok(())
 }
 

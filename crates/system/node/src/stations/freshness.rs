@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use qgate_address::Position;
-use qgate_backlog::{Echoes, Missing, PathWatch, Proof, ProofStep, Stream};
+use qgate_backlog::{Counts, Echoes, Missing, PathWatch, Proof, ProofStep, Stream};
 use qgate_cell::Instant;
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
 
@@ -34,7 +34,8 @@ impl Freshness {
 
     /// Puts it in doubt if a cut of `path` may have hit it, and says whether that is news.
     pub(super) fn doubt(&mut self, now: Instant, path: &PathWatch, socket: &TcpStream) -> bool {
-        path.may_have_been_cut(now, self.clear_at) && self.begin_proof(now, socket)
+        path.may_have_been_cut(now, self.clear_at)
+            && self.begin_proof(now, socket, path.is_silent())
     }
 
     /// Sends its path's probe, and says whether earlier answers have now put it in doubt.
@@ -46,7 +47,8 @@ impl Freshness {
     ) -> io::Result<bool> {
         let position = position(socket, info)?;
         position.probe()?;
-        Ok(self.missing.is_overdue(now, stream(info, &position)) && self.begin_proof(now, socket))
+        Ok(self.missing.is_overdue(now, stream(info, &position))
+            && self.begin_proof(now, socket, false))
     }
 
     pub(super) fn handle_read(&mut self, now: Instant) {
@@ -80,9 +82,11 @@ impl Freshness {
         Ok(self.proof.as_ref().map(|it| it.look_at(now)))
     }
 
-    fn begin_proof(&mut self, now: Instant, socket: &TcpStream) -> bool {
+    fn begin_proof(&mut self, now: Instant, socket: &TcpStream, was_silent: bool) -> bool {
         let is_news = self.proof.is_none();
-        self.proof.get_or_insert_with(|| Box::new(Proof::new(now, is_small(&tcp_info(socket)))));
+        self.proof.get_or_insert_with(|| {
+            Box::new(Proof::new(now, is_small(&tcp_info(socket)), was_silent))
+        });
         is_news
     }
 }
@@ -95,6 +99,17 @@ pub(super) fn probe(socket: &TcpStream, info: &libc::tcp_info) -> io::Result<()>
 pub(super) fn echoes(info: &libc::tcp_info) -> Echoes {
     let bare_segments = info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in);
     Echoes { bare_segments, bytes_acked: info.tcpi_bytes_acked }
+}
+
+pub(super) fn counts(info: &libc::tcp_info) -> Counts {
+    let is_busy = info.tcpi_unacked > 0 || !is_established(info);
+    let (duplicates, repeats) = (info.tcpi_dsack_dups, info.tcpi_total_retrans);
+    Counts { echoes: echoes(info), duplicates, repeats, is_busy }
+}
+
+fn is_established(info: &libc::tcp_info) -> bool {
+    const TCP_ESTABLISHED: u8 = 1;
+    info.tcpi_state == TCP_ESTABLISHED
 }
 
 /// The shortest that the kernel has measured, or zero. The usual one includes delayed answers.

@@ -275,7 +275,7 @@ impl Stations {
     fn close(&mut self, slot: usize) {
         self.count_unread(slot);
         let connection = self.connections.remove(slot);
-        connection.path.inspect(|&path| self.paths.remove(path, connection.id));
+        self.paths.remove(&connection);
         self.room.give_back();
         self.ports[connection.port].connections -= 1;
         self.busy -= usize::from(connection.outstanding > 0);

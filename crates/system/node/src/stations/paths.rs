@@ -2,23 +2,20 @@
 //! are in [`qgate_backlog`].
 
 use std::collections::BTreeSet;
-use std::io;
 use std::net::IpAddr;
-use std::time::Duration;
 
 use foldhash::HashMap;
-use qgate_backlog::{Echoes, PROBE_INTERVAL, PathWatch};
+use qgate_backlog::{Counts, PROBE_INTERVAL, PathWatch};
 use qgate_cell::Instant;
 use qgate_device_io::tcp_info;
 use slab::Slab;
 
-use super::freshness::{echoes, round_trip};
+use super::connection::Connection;
+use super::freshness::{counts, round_trip};
 use super::{Stations, slot_in};
 
 /// What one turn may do, at a few dozen microseconds each.
 const LOOKS_MAX: usize = 16;
-/// How long a machine without connections is remembered for having missed probes.
-const LAPSE_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Paths {
@@ -35,9 +32,22 @@ struct Path {
     watch: PathWatch,
     /// Their ids, so the oldest comes first.
     connections: BTreeSet<u64>,
-    /// The last probe's connection, its time, and that connection's counts then.
-    probe: Option<(u64, Instant, Echoes)>,
-    used_at: Instant,
+    probe: Option<Probe>,
+}
+
+struct Probe {
+    connection: u64,
+    sent_at: Instant,
+    before: Counts,
+    /// Set if its connection has closed since.
+    at_close: Option<Counts>,
+}
+
+impl Probe {
+    fn counts(&self, connections: &Slab<Connection>) -> Counts {
+        self.at_close
+            .unwrap_or_else(|| counts(&tcp_info(connections[slot_in(self.connection)].socket())))
+    }
 }
 
 impl Paths {
@@ -45,8 +55,24 @@ impl Paths {
         &self.all[path].watch
     }
 
-    pub(super) fn remove(&mut self, path: usize, connection: u64) {
-        self.all[path].connections.remove(&connection);
+    /// Takes the last that a connection has to tell, as it is closed.
+    pub(super) fn remove(&mut self, connection: &Connection) {
+        let Some(path) = connection.path.map(|path| &mut self.all[path]) else { return };
+        path.connections.remove(&connection.id);
+        if let Some(probe) = path.probe.as_mut().filter(|it| it.connection == connection.id) {
+            probe.at_close = Some(counts(&tcp_info(connection.socket())));
+        }
+    }
+
+    /// Looks for a machine's first answer, which the node may have been paused too soon to see.
+    /// The kernel's repeats don't discredit it then, since they may all have gone into a cut.
+    pub(super) fn catch_up(&mut self, now: Instant, path: usize, connections: &Slab<Connection>) {
+        let Path { watch, probe, .. } = &mut self.all[path];
+        if let Some(probe) =
+            probe.as_ref().filter(|it| watch.is_blind() && now >= it.sent_at + 2 * PROBE_INTERVAL)
+        {
+            watch.note_answer(probe.before, probe.counts(connections));
+        }
     }
 
     pub(super) fn wake_at(&self) -> Instant {
@@ -65,17 +91,19 @@ impl Stations {
         if connection.path.is_some() || connection.is_local || host.is_loopback() || is_shut_out {
             return;
         }
-        let Paths { all, by_host, probes, proofs } = &mut self.paths;
-        let watch = PathWatch::new(clear_at, round_trip(&tcp_info(connection.socket())));
+        let Paths { all, by_host, probes, .. } = &mut self.paths;
         let path = *by_host.entry(host).or_insert_with(|| {
-            let (watch, connections) = (watch.clone(), BTreeSet::new());
-            probes.insert((now + PROBE_INTERVAL, all.vacant_key()));
-            all.insert(Path { host, watch, connections, probe: None, used_at: now })
+            let watch = PathWatch::new(clear_at, round_trip(&tcp_info(connection.socket())));
+            probes.insert((now, all.vacant_key()));
+            all.insert(Path { host, watch, connections: BTreeSet::new(), probe: None })
         });
         connection.path = Some(path);
         all[path].connections.insert(connection.id);
+        self.paths.catch_up(now, path, &self.connections);
+        let (connection, Paths { all, proofs, .. }) =
+            (&mut self.connections[slot], &mut self.paths);
         // If it waited to be accepted, it missed what the path's other connections were told.
-        if !all[path].watch.is_blind() && connection.doubt(now, &watch) {
+        if connection.doubt(now, &all[path].watch.since(clear_at)) {
             proofs.insert((now, connection.id));
         } else {
             // A machine that keeps reconnecting may give no other sign of life than its handshakes.
@@ -114,22 +142,22 @@ impl Stations {
     }
 
     fn probe_path(&mut self, now: Instant, index: usize) {
+        self.paths.catch_up(now, index, &self.connections);
         self.doubt_path(now, index);
-        let Path { host, watch, connections, probe, used_at } = &mut self.paths.all[index];
-        if !connections.is_empty() {
-            *used_at = now;
-        } else if !watch.has_lapsed() || now.since(*used_at) > LAPSE_MEMORY {
+        let Path { host, watch, connections, probe } = &mut self.paths.all[index];
+        if connections.is_empty() {
             self.paths.by_host.remove(host);
             self.paths.all.remove(index);
             return;
         }
         self.paths.probes.insert((now + PROBE_INTERVAL, index));
         let mut from = 0;
-        if let Some((id, sent_at, before)) = probe.take().filter(|it| connections.contains(&it.0)) {
-            let after = echoes(&tcp_info(self.connections[slot_in(id)].socket()));
-            // That connection alone may be dead.
-            let is_suspect = !watch.handle_probed(sent_at, before, after) && watch.is_overdue(now);
-            from = id + u64::from(is_suspect);
+        if let Some(last) = probe.take() {
+            let is_alive =
+                watch.handle_probed(last.sent_at, last.before, last.counts(&self.connections));
+            // That connection alone may be dead. A distant machine's answer may yet come on it.
+            let moves_on = !is_alive && (watch.is_near() || watch.is_overdue(now));
+            from = last.connection + u64::from(moves_on);
         }
         let mut in_turn = connections.range(from..).chain(connections.range(..from));
         let Some(&id) = in_turn.find(|&&id| !self.connections[slot_in(id)].has_ended()) else {
@@ -138,11 +166,11 @@ impl Stations {
         let connection = &mut self.connections[slot_in(id)];
         let info = tcp_info(connection.socket());
         watch.set_round_trip(round_trip(&info));
-        *probe = Some((id, now, echoes(&info)));
-        match connection.probe(now, &info) {
-            Ok(true) => _ = self.paths.proofs.insert((now, id)),
-            Err(error) if is_forbidden(&error) => watch.handle_forbidden(),
-            _ => {}
+        *probe =
+            Some(Probe { connection: id, sent_at: now, before: counts(&info), at_close: None });
+        // A node without privileges gets no answer, and so concludes nothing.
+        if connection.probe(now, &info).unwrap_or(false) {
+            self.paths.proofs.insert((now, id));
         }
     }
 
@@ -151,25 +179,15 @@ impl Stations {
             return;
         };
         let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
-        let watch = &mut self.paths.all[path].watch;
-        let look_at = connection.prove(now).unwrap_or_else(|error| {
-            if is_forbidden(&error) {
-                watch.handle_forbidden();
-            }
-            Some(now + PROBE_INTERVAL)
-        });
-        match watch.is_blind() {
-            true => connection.freshness.give_up(),
-            false => self.paths.proofs.extend(look_at.map(|at| (at, id))),
+        if self.paths.watch(path).is_blind() {
+            return connection.freshness.give_up();
         }
+        let look_at = connection.prove(now).unwrap_or(Some(now + PROBE_INTERVAL));
+        self.paths.proofs.extend(look_at.map(|at| (at, id)));
     }
 }
 
 fn pop_due<T: Ord>(timers: &mut BTreeSet<(Instant, T)>, now: Instant) -> Option<T> {
     timers.first().filter(|it| it.0 <= now)?;
     timers.pop_first().map(|it| it.1)
-}
-
-fn is_forbidden(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::PermissionDenied
 }

@@ -98,6 +98,9 @@ impl Stations {
             connection.identity = Some(self.ports[connection.port].identify(connection.station));
             self.watch_path(now.instant, slot);
         }
+        if let Some(path) = self.connections[slot].path {
+            self.paths.catch_up(now.instant, path, &self.connections);
+        }
         let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);

@@ -1,0 +1,22 @@
+# 296: where probes get no answer, a station's first writes are dropped with no fault
+
+## Found by
+A model that was asked to break the fix of bug 90, on real processes.
+
+## How it showed
+A station lost its first three writes where the nodes reached it by a rule for their source address, and where it discarded segments without a timestamp.
+
+## Cause
+The node assumed that a machine answers probes until three silences had shown otherwise. And a probe was routed without its source address.
+
+## Fix
+Silence counts only from a machine that has been seen to answer a probe. A probe's socket is bound to the connection's address.
+
+## Test
+`ignored_probes_drop_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
+
+## Cost
+A machine that ignores the probes has only the rule for long cuts, and nothing reports that. So has a stack without selective acknowledgements, until one of its connections has been idle for 150 ms.
+
+## Attempts
+I had made answering the default, for fear that a busy machine would never be seen to answer. Its reports of duplicates show that even then.
