@@ -69,8 +69,8 @@ impl Gate {
                         &write,
                         (arrival, unseen_from, was_held_up),
                     )
-                    || is_awaited
-                        && self.ingress.may_be_retry(host, log, controllers, &write, arrival);
+                    || self.ingress.may_be_retry(host, log, controllers, &write, arrival)
+                        && is_awaited;
                 let deadline = if has_twin { Err(DropReason::Duplicate) } else { deadline };
                 self.egress.log_write(
                     host,

@@ -204,3 +204,17 @@ fn retry_at_the_last_node_is_not_refused_though_that_never_heard_of_the_commit()
         ends_in_silence(world, first, &retries);
     });
 }
+
+#[test]
+fn command_under_a_constant_id_stays_replaced_when_the_next_is_lost_with_the_leader() {
+    let mut world = plant_with(&[Ids::Constant]);
+    let on = opening_write(&mut world, B);
+    world.inject(Fault::Kill(B, Moment::Now), ms(50));
+    world.run_for(ms(1_000));
+    world.inject(Fault::Kill(A, Moment::AfterWrite), FOR_GOOD);
+    world.reuse_id(A, on, &[6, 0, 1, 0, 0]);
+    world.run_for(ms(2_000));
+    world.repeat(on);
+    world.run_for(ms(100));
+    assert_eq!(deliveries(&passes(world), on), 2);
+}

@@ -27,12 +27,19 @@ impl Resends {
         }
         self.follow_log(now, log);
         let (frame, mut replaced) = (Key::of(write), Vec::new());
-        for (at, lost) in self.unreported.sent_under(frame.sender()) {
-            let other = Key::of(&lost.record());
+        let alike = self.unreported.sent_under(frame.sender()).filter(|(_, it)| !it.is_replaced);
+        let alike = alike.filter(|(at, it)| is_same_device(at.index, it.record().controller));
+        let alike = Vec::from_iter(alike);
+        for &(at, lost) in &alike {
+            let other = lost.record();
             // A write that is proposed again, or that was logged out of turn, follows nothing.
             let is_earlier = lost.origin.incarnation != write.origin.incarnation
                 || lost.origin.sequence < write.origin.sequence;
-            if !is_earlier || lost.is_replaced || !is_same_device(at.index, other.controller) {
+            // Only the leader of that time saw a command of a later loss take its id.
+            let was_replaced = alike.last().is_some_and(|(_, last)| {
+                last.origin.incarnation != lost.origin.incarnation && last.record().pdu != other.pdu
+            });
+            if !is_earlier || was_replaced {
                 continue;
             }
             let handing = lost.handing.max(own(lost.origin).unwrap_or_default());
