@@ -10,13 +10,13 @@ A machine with one busy connection dropped out three times. A command that was a
 The node took a machine for one that ignores probes after three silences, and only answers on an idle connection reset that count.
 
 ## Fix
-An answer that reports the probe's byte as a duplicate resets it, and so do three rounds in a row with any sign of life.
+Six rounds in a row with any sign of life reset it.
 
 ## Test
 `cuts_do_not_add_up_on_a_busy_connection` in `qgate-backlog`, which was not run on the old code. The first script passes.
 
 ## Cost
-None.
+Three cuts with less than half a second between them still switch the watch off, until the link has been steady for that long.
 
 ## Attempts
 None failed.

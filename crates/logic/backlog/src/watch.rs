@@ -6,15 +6,15 @@ use qgate_cell::Instant;
 
 /// A path that hasn't been seen to work for this long may have been cut.
 pub const UNSEEN_MAX: Duration = Duration::from_millis(300);
-/// An answer vouches for the time of its probe and is seen at the next, so one may be lost.
+/// An answer is seen at the next probe, so one may be lost.
 pub const PROBE_INTERVAL: Duration = UNSEEN_MAX.checked_div(4).unwrap();
 
 /// So many probes in a row without an answer are a lapse.
-const LAPSE_PROBES: u32 = 3;
-/// A machine that shows life after so many lapses, and only briefly, has stopped answering probes.
+const LAPSE_PROBES: u32 = 2;
+/// A machine that shows life after so many lapses, and only briefly, ignores probes or dozes.
 const LAPSES_MAX: u32 = 3;
 /// So many rounds in a row with a sign of life are more than brief.
-const STEADY_ROUNDS: u32 = 3;
+const STEADY_ROUNDS: u32 = 6;
 /// One segment on an idle connection may be a keepalive. So many rounds in a row with one are answers.
 const IDLE_ANSWERS: u32 = 2;
 
@@ -32,6 +32,8 @@ pub struct Echoes {
 pub struct Counts {
     /// The signs of life.
     pub echoes: Echoes,
+    /// When its last segment came.
+    pub heard_at: Instant,
     /// How often the station has reported bytes that came twice.
     pub duplicates: u32,
     /// How many segments the kernel has repeated, each of which may explain such a report.
@@ -83,9 +85,7 @@ impl PathWatch {
     /// Takes a connection's counts at a probe, and at any time since.
     pub fn note_answer(&mut self, before: Counts, after: Counts) {
         // Most stacks say that the probe's byte came twice.
-        if after.duplicates != before.duplicates {
-            (self.answers_probes, self.lapses) = (true, 0);
-        }
+        self.answers_probes |= after.duplicates != before.duplicates && self.lapses < LAPSES_MAX;
     }
 
     /// Takes a connection's counts at a probe that was sent at `sent_at`, and one interval later.
@@ -98,13 +98,13 @@ impl PathWatch {
         self.lively = count(self.lively, is_alive);
         self.idle_answers = count(self.idle_answers, is_alive && was_idle);
         match is_alive {
-            true => self.handle_seen(sent_at),
+            true => self.handle_seen(sent_at.max(after.heard_at)),
             false => self.unanswered = self.unanswered.saturating_add(1),
         }
         if self.lively >= STEADY_ROUNDS {
             self.lapses = 0;
         }
-        self.answers_probes |= self.idle_answers >= IDLE_ANSWERS;
+        self.answers_probes |= self.idle_answers >= IDLE_ANSWERS && self.lapses < LAPSES_MAX;
         if before.repeats == after.repeats {
             self.note_answer(before, after);
         }
@@ -187,11 +187,16 @@ mod tests {
 
     #[test]
     fn a_machine_that_stops_answering_probes_is_left_alone_until_it_answers_again() {
-        assert_eq!(run("d---k---k---k-----aa---"), "...!!..!!..!!.........!");
+        assert_eq!(run("d---k---k---k-----aaaaaa---"), "...!!..!!..!!.............!");
+    }
+
+    #[test]
+    fn a_machine_that_dozes_between_its_answers_is_left_alone() {
+        assert!(!run(&"d----".repeat(10))[16..].contains('!'));
     }
 
     #[test]
     fn cuts_do_not_add_up_on_a_busy_connection() {
-        assert!(run(&format!("aa{}---", "---kkk".repeat(5))).ends_with('!'));
+        assert!(run(&format!("aa{}---", "---kkkkkk".repeat(5))).ends_with('!'));
     }
 }

@@ -101,10 +101,11 @@ pub(super) fn echoes(info: &libc::tcp_info) -> Echoes {
     Echoes { bare_segments, bytes_acked: info.tcpi_bytes_acked }
 }
 
-pub(super) fn counts(info: &libc::tcp_info) -> Counts {
+pub(super) fn counts(now: Instant, info: &libc::tcp_info) -> Counts {
     let is_busy = info.tcpi_unacked > 0 || !is_established(info);
     let (duplicates, repeats) = (info.tcpi_dsack_dups, info.tcpi_total_retrans);
-    Counts { echoes: echoes(info), duplicates, repeats, is_busy }
+    let heard_at = now - Duration::from_millis(info.tcpi_last_ack_recv.into());
+    Counts { echoes: echoes(info), heard_at, duplicates, repeats, is_busy }
 }
 
 fn is_established(info: &libc::tcp_info) -> bool {

@@ -13,6 +13,7 @@ use slab::Slab;
 use super::connection::Connection;
 use super::freshness::{counts, round_trip};
 use super::{Stations, slot_in};
+use crate::clock;
 
 /// What one turn may do, at a few dozen microseconds each.
 const LOOKS_MAX: usize = 16;
@@ -45,8 +46,9 @@ struct Probe {
 
 impl Probe {
     fn counts(&self, connections: &Slab<Connection>) -> Counts {
-        self.at_close
-            .unwrap_or_else(|| counts(&tcp_info(connections[slot_in(self.connection)].socket())))
+        self.at_close.unwrap_or_else(|| {
+            counts(clock::instant(), &tcp_info(connections[slot_in(self.connection)].socket()))
+        })
     }
 }
 
@@ -60,7 +62,7 @@ impl Paths {
         let Some(path) = connection.path.map(|path| &mut self.all[path]) else { return };
         path.connections.remove(&connection.id);
         if let Some(probe) = path.probe.as_mut().filter(|it| it.connection == connection.id) {
-            probe.at_close = Some(counts(&tcp_info(connection.socket())));
+            probe.at_close = Some(counts(clock::instant(), &tcp_info(connection.socket())));
         }
     }
 
@@ -166,8 +168,12 @@ impl Stations {
         let connection = &mut self.connections[slot_in(id)];
         let info = tcp_info(connection.socket());
         watch.set_round_trip(round_trip(&info));
-        *probe =
-            Some(Probe { connection: id, sent_at: now, before: counts(&info), at_close: None });
+        *probe = Some(Probe {
+            connection: id,
+            sent_at: now,
+            before: counts(now, &info),
+            at_close: None,
+        });
         // A node without privileges gets no answer, and so concludes nothing.
         if connection.probe(now, &info).unwrap_or(false) {
             self.paths.proofs.insert((now, id));

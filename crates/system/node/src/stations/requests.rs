@@ -92,15 +92,20 @@ impl Stations {
         }
     }
 
-    fn read_connection(&mut self, engine: &mut Engine, slot: usize, now: Now, reading: Reading) {
+    /// Brings up to date who a connection's station is, and what is known of its path.
+    fn prepare_read(&mut self, now: Instant, slot: usize) {
         let connection = &mut self.connections[slot];
         if connection.identity.is_none() {
             connection.identity = Some(self.ports[connection.port].identify(connection.station));
-            self.watch_path(now.instant, slot);
+            self.watch_path(now, slot);
         }
         if let Some(path) = self.connections[slot].path {
-            self.paths.catch_up(now.instant, path, &self.connections);
+            self.paths.catch_up(now, path, &self.connections);
         }
+    }
+
+    fn read_connection(&mut self, engine: &mut Engine, slot: usize, now: Now, reading: Reading) {
+        self.prepare_read(now.instant, slot);
         let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
