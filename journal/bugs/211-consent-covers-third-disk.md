@@ -17,7 +17,8 @@ A node keeps the names of the disks that were incomplete when it was told, and w
 `consent_to_the_loss_of_two_disks_does_not_cover_the_third`, in the simulator's `recovery.rs`. It was seen to fail without the fix, and to pass with it.
 
 ## Cost
-If the third disk turns out to be lost too, `accept-loss` is needed again.
+If the third disk turns out to be lost too, `accept-loss` is needed again. The command waits 10 s for a node that is off.
 
 ## Attempts
-None failed.
+At first the command told the nodes at once. Just after a start they may know of only two disks out of three, so the cell went on waiting, and a test
+failed now and then. It now waits until all three name the same disks, as `accepting_a_loss_waits_for_a_node_that_is_just_starting` shows.

@@ -2,10 +2,16 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use qgate_admin::{Chain, Client};
 use qgate_config::Plant;
+
+/// A consent covers only the disks that are known, so it waits this long for a node that is starting.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Let a cell go on after two of its three disks were destroyed
 ///
@@ -26,7 +32,15 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = Client::admin(&Plant::load(&args.plant)?)?;
-    let mut chosen = client.chains();
+    let is_unsettled = |chain: &Chain| {
+        let is_meant = args.all || args.cell.contains(&chain.cell.name);
+        is_meant && !chain.incomplete_disks.is_empty() && !chain.is_agreed
+    };
+    let (mut chosen, started) = (client.chains(), Instant::now());
+    while chosen.iter().any(is_unsettled) && started.elapsed() < PATIENCE {
+        thread::sleep(RETRY_AFTER);
+        chosen = client.chains();
+    }
     for name in &args.cell {
         ensure!(
             chosen.iter().any(|chain| chain.cell.name == *name),
@@ -40,7 +54,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(!chosen.is_empty(), "no cell is waiting for a loss to be accepted");
 
     let mut code = ExitCode::SUCCESS;
-    for Chain { cell, incomplete_disks } in &chosen {
+    for Chain { cell, incomplete_disks, .. } in &chosen {
         let verdict = match &incomplete_disks[..] {
             [] => Err("nothing changed: it isn't waiting for a loss to be accepted".to_owned()),
             nodes => client.accept_loss(cell, nodes).map(|()| nodes).map_err(|it| it.to_string()),

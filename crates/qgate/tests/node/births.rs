@@ -96,6 +96,21 @@ fn one_mark_keeps_three_empty_disks_from_beginning_again() {
 }
 
 #[test]
+fn accepting_a_loss_waits_for_a_node_that_is_just_starting() {
+    let rig = Rig::prepare();
+    run_once(&rig);
+    lose_disks(&rig);
+    let _running = [0, 1].map(|node| start(&rig, node));
+    await_cell(&rig, 0, |it| it.status.incomplete_disks.len() == 2);
+    let mut accept = qgate("accept-loss", &rig.plant_file());
+    let accept = accept.arg("--all").stdout(Stdio::piped()).spawn().unwrap();
+    thread::sleep(Duration::from_millis(200));
+    let _third = start(&rig, 2);
+    assert!(accept.wait_with_output().unwrap().status.success());
+    await_cell(&rig, 0, |it| it.status.writable);
+}
+
+#[test]
 fn a_cell_begins_although_its_marks_cannot_be_written() {
     let rig = Rig::prepare();
     (0..3).for_each(|node| fs::create_dir(marks(&rig, node)).unwrap());

@@ -225,12 +225,13 @@ impl Consensus {
             }
             Recovery::Copying { source, source_term, spare, .. } => {
                 let is_present = |peer| has_joined(peer) && self.is_alive(host, peer);
-                if is_present(third(source)) {
-                    if spare == Spare::InUse {
-                        return Some(Recovery::Joining);
-                    } else if let Some(next) = step.with_spare().filter(|_| !is_present(source)) {
-                        return Some(next);
-                    }
+                let other = third(source);
+                // The spare may never reach the target, so ask again as soon as that can succeed.
+                let can_ask = is_present(other) || self.witnesses().all(|peer| peer != other);
+                if spare == Spare::InUse && can_ask {
+                    return Some(Recovery::Joining);
+                } else if is_present(other) && !is_present(source) && step.with_spare().is_some() {
+                    return step.with_spare();
                 }
                 let is_same = |status: &Status| status.term == source_term;
                 let goes_on = has_joined(source) && self.known(source).is_some_and(is_same);

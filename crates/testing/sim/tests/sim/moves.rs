@@ -133,6 +133,28 @@ fn new_node_finishes_its_copy_from_whichever_node_is_left() {
     }
 }
 
+#[test]
+fn node_that_waits_for_records_of_its_lost_source_heeds_a_declaration() {
+    on_one_cell(|mut world| {
+        world.set_loaded(true);
+        world.run_for(ms(3_000));
+        world.set_loaded(false);
+        world.run_for(ms(100));
+        // A alone has its last write, and fails while C copies its history.
+        world.inject(Fault::Wipe(C), ms(20));
+        world.run_for(ms(18));
+        world.inject(Fault::CutLink(A, B), FOR_GOOD);
+        world.write(A, 0).unwrap();
+        world.run_for(ms(12));
+        world.inject(Fault::PowerCut(A, Moment::Now), FOR_GOOD);
+        world.run_for(ms(1_000));
+        assert!(!forwards(&mut world, B));
+        world.declare_lost_with_loss(A);
+        world.run_for(ms(3_000));
+        assert!(forwards(&mut world, B));
+    });
+}
+
 /// This is a known issue.
 #[test]
 #[should_panic(expected = "writes have stopped")]

@@ -13,6 +13,8 @@ pub struct Chain {
     pub cell: Cell,
     /// The nodes whose empty or damaged disks keep it waiting for an operator.
     pub incomplete_disks: Vec<String>,
+    /// Whether each of its nodes says the same of that.
+    pub is_agreed: bool,
 }
 
 impl Client {
@@ -38,8 +40,11 @@ impl Client {
         let roster = self.roster(&reports);
         roster.locate(&mut plant);
         let cells = plant.cells.into_iter().chain(self.removed_cells(&roster, &reports));
-        let chain =
-            |cell| Chain { incomplete_disks: overview::incomplete_disks(&cell, &reports), cell };
+        let chain = |cell| Chain {
+            incomplete_disks: overview::incomplete_disks(&cell, &reports),
+            is_agreed: overview::agree_on_disks(&cell, &reports),
+            cell,
+        };
         cells.map(chain).collect()
     }
 

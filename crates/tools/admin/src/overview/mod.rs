@@ -237,6 +237,13 @@ pub(crate) fn incomplete_disks(cell: &Cell, reports: &Reports) -> Vec<String> {
     Views::of_chain(cell, reports).incomplete_disks().to_vec()
 }
 
+/// Whether all three nodes of a cell's chain answer, and name the same incomplete disks.
+pub(crate) fn agree_on_disks(cell: &Cell, reports: &Reports) -> bool {
+    let views = Views::of_chain(cell, reports);
+    let agrees = |view: &&CellSnapshot| view.status.incomplete_disks == views.incomplete_disks();
+    views.iter().filter(agrees).count() == cell.nodes.len()
+}
+
 fn node_overview(
     plant: &Plant,
     name: &str,

@@ -215,6 +215,7 @@ impl Floating {
         route: Route,
         departure: Departure,
         is_cut_off: bool,
+        is_outvoted: bool,
     ) {
         self.tell_candidacy(peers, departure, is_cut_off);
         let CellPeers { host, consensus, cell } = peers;
@@ -223,6 +224,8 @@ impl Floating {
         self.note_holder(host, latest.map(|it| it.node.as_str()));
         let holder = consensus.log().applied().holder(self.address);
         let new_claim = match holder {
+            // The address may have gone to another cell along with its device.
+            _ if is_outvoted => Claim::None,
             Some(it) if it.node == host.identity.name && !is_halted(consensus) => {
                 Claim::Holder { epoch: it.since }
             }

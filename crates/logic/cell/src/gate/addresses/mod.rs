@@ -176,7 +176,8 @@ impl Addresses {
                     || failed_at(floating)
                         .max(lost_lead_at)
                         .is_some_and(|at| floating.has_been_held_since(at));
-                floating.advance(peers, route, departure, is_cut_off);
+                let is_outvoted = controllers.is_outvoted(floating.slot);
+                floating.advance(peers, route, departure, is_cut_off, is_outvoted);
             }
         }
     }

@@ -173,8 +173,9 @@ impl Source {
         self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         let tip = consensus.tip().and_then(in_use).map(|holder| holder.address);
         let committed = in_use(consensus.log().applied());
-        let is_in_use =
-            self.address.is_some() && [tip, committed.map(|it| it.address)].contains(&self.address);
+        let is_in_use = self.address.is_some()
+            && [tip, committed.map(|it| it.address)].contains(&self.address)
+            && !controllers.are_outvoted();
         self.leads_since = consensus.is_leader().then(|| self.leads_since.unwrap_or(now));
         self.led_from = self.leads_since.unwrap_or(self.led_from);
         // An old leader that is still there gets to finish its writes first. If it has been cut from

@@ -31,6 +31,17 @@ impl Controllers {
         self.listings.revision = revision;
     }
 
+    /// Whether the peers have given up this controller's device, and so its addresses too.
+    pub(in crate::gate) fn is_outvoted(&self, slot: usize) -> bool {
+        self.listings.is_outvoted(self.slots[slot].config.id)
+    }
+
+    /// Whether that is so of the whole cell.
+    pub(in crate::gate) fn are_outvoted(&self) -> bool {
+        let mut listed = self.slots().filter(|&slot| self.slots[slot].place.is_some());
+        self.has_listed() && listed.all(|slot| self.is_outvoted(slot))
+    }
+
     pub(crate) fn has_listed(&self) -> bool {
         self.slots.iter().any(|it| it.place.is_some())
     }
