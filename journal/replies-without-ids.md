@@ -34,7 +34,7 @@ Two things rest on less than proof.
 
 ## Evidence
 The line's model has a gateway with two units that stall, refuse, drop replies and change leaders at random.
-With stalls in a row, on every sixth request, the rule of one silence failed it within 128 seeds. A draft of this one failed 7 of 10,000.
-The last changes mended six of those, and seed 887 still fails: it has a takeover amid a run of stalls.
+With stalls in a row, on every sixth request, the rule of one silence failed it within 128 seeds. This one fails one of 20,000, seed 7347,
+which was not traced. The failures of its drafts were all takeovers amid runs of stalls, or debts that silence had ended too soon.
 
 [devices.md](../docs/devices.md#replies-without-ids) lists what remains.

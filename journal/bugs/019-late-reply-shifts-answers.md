@@ -29,4 +29,5 @@ A takeover takes three more probes. A unit that can prove nothing loses three an
 ## Attempts
 - Never ending a debt by silence shuts such a unit out for good after one lost frame.
 - Striking off stray replies just after a takeover let the predecessor's backlog pass for the successor's own probes.
+- Striking off nothing until a takeover was proved kept a unit that refuses probes waiting for eight timeouts, if one probe was lost. Two more silences now end that caution.
 - Probing with another function until that was answered starved the writes of a device that ignores it.

@@ -75,8 +75,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             _ => device.debts.enter(asked, flight.job.pdu()),
         }
         // An exception, or a station's reply, is too much like what an earlier leader may be owed.
+        // So is any reply that comes after a stall.
+        let is_prompt_probe = has_size && !device.debts.has_ignored_probe(asked);
         let is_struck_off = debtor.is_none()
-            || (has_size || !device.debts.is_unsure(asked))
+            || (is_prompt_probe || !device.debts.is_unsure(asked))
                 && device.strike_off([reply.unit, asked], reply.pdu) == Some(asked);
         // Each such answer shortens the list, until one size is missing from it.
         if has_size && is_struck_off && fit == Fit::Exact && device.debts.hurry(asked) {

@@ -44,7 +44,7 @@ struct Owed {
     is_unsigned: bool,
     /// How often in a row a withheld reply was all that came.
     silences: usize,
-    /// How many of those end the debt. It's worked out at the first.
+    /// How many of those end the debt of a unit that might yet prove something. It's worked out at the first.
     silences_needed: usize,
     /// Each request has had a reply, and only a better one might follow.
     is_faint: bool,
@@ -141,7 +141,7 @@ impl Debts {
         self.by_unit.entry(unit).and_modify(|owed| owed.has_ignored_probe = true);
     }
 
-    pub(super) fn has_ignored_probe(&self, unit: u8) -> bool {
+    pub(crate) fn has_ignored_probe(&self, unit: u8) -> bool {
         self.by_unit.get(&unit).is_some_and(|it| it.has_ignored_probe)
     }
 
@@ -275,8 +275,12 @@ impl Debts {
 
     /// Sends nothing until none of the debtor's replies has come for a `timeout`.
     pub(crate) fn await_silence(&mut self, withheld: Withheld, now: Instant, timeout: Duration) {
-        if !withheld.was_probe || withheld.lead == Lead::Exception {
-            self.by_unit.entry(withheld.debtor).and_modify(|owed| owed.lead = withheld.lead);
+        if let Some(owed) = self.by_unit.get_mut(&withheld.debtor) {
+            owed.lead = match (withheld.lead, owed.lead) {
+                (Lead::Read(_), Lead::Exception) if withheld.was_probe => Lead::None,
+                (Lead::Read(_), earlier) if withheld.was_probe => earlier,
+                (lead, _) => lead,
+            };
         }
         let silence = Silence { withheld, ends_at: now, ends_by: now, was_broken: false };
         self.silence.insert(silence).restart(now, timeout);
@@ -346,14 +350,19 @@ impl Debts {
             (owed.unknown, owed.silences) = (Unknown::Unlikely, 0);
         } else {
             if owed.silences == 0 {
-                owed.silences_needed = match has_probes && !is_odd {
-                    _ if owed.is_faint => 1,
-                    true => 2 * SILENCES_MIN + owed.requests.len(),
-                    false => SILENCES_MIN,
-                };
+                owed.silences_needed = 2 * SILENCES_MIN + owed.requests.len();
             }
             owed.silences += usize::from(!silence.was_broken);
-            if owed.silences >= owed.silences_needed {
+            // Until then its list can only grow.
+            if owed.silences >= SILENCES_MIN - 1 {
+                owed.unknown = Unknown::No;
+            }
+            let needed = match has_probes && !is_odd {
+                _ if owed.is_faint => 1,
+                true => owed.silences_needed,
+                false => SILENCES_MIN,
+            };
+            if owed.silences >= needed {
                 return self.clear(unit);
             } else if was_probe {
                 return;

@@ -157,6 +157,18 @@ fn a_stalled_probe_of_an_earlier_leader_does_not_pass_for_its_successor_s() {
 }
 
 #[test]
+fn a_probe_that_is_lost_at_a_takeover_does_not_keep_a_refusing_unit_s_writes_waiting() {
+    let heard = Cell::new(0);
+    let bus = Bus::new(RtuOverTcp, true, move |it| match it.pdu[0] {
+        6 => (5 * MS, Some(answer_to(&it.pdu))),
+        read => (5 * MS, (heard.replace(heard.get() + 1) != 1).then(|| vec![read | 0x80, 2])),
+    });
+    let mut rig = bus.leader(|_| {});
+    let write = rig.queue_write(1, 7 * TIMEOUT);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
 fn a_late_exception_does_not_pass_for_the_answer_to_the_probe() {
     for protocol in FRAMINGS {
         let bus = Bus::new(protocol, true, |request| match request.pdu[4] {
