@@ -24,3 +24,4 @@ A controller that often gets a vendor's commands shows more repeats.
 ## Attempts
 Treating a vendor's command like a release would have been one line. But it would end the values of every controller in the cell, even if the command
 was dropped.
+A search with `--register` at first still passed such commands over, since its filter went by the addresses written. A second tester showed that, and the test now covers it.

@@ -22,4 +22,5 @@ A station that keeps several requests with one id open, and sends them 100 ms or
 
 ## Attempts
 Treating every repeat so, as for RTU, would need no figure. But some stations send a burst with one id and match the answers by order, and they work
-today. If a paused node reads both requests at once, it sees no wait between them and still sends both answers.
+today.
+A paused node still sent both answers, which was [bug 305](305-fixed-id-confirmation-after-pause.md).

@@ -13,6 +13,7 @@ The gate kept a poll for up to `timeout_ms` while its line was down or being tak
 ## Fix
 The poll of a station that speaks RTU or repeats its id is dropped once it has waited 300 ms, beyond `gap_ms`, with nothing in flight. Waiting behind
 other requests doesn't count, since a gateway would have queued it too.
+Since [bug 304](304-standstill-drops-healthy-polls.md), it counts only while the controller is down or being taken over.
 
 ## Test
 The case `held_poll_is_answered_late` failed without the fix, and passes with it.

@@ -155,7 +155,10 @@ fn an_old_value_ends_with_an_odd_answer_a_logged_read_or_a_command_of_unknown_ef
             let last = settle(&mut bodies, command("oven", 9 * SECOND, set), CONFIRMED);
             let site = Site::honest(&["a"], &bodies);
             let shown = if is_shown { json!([[last, [null]]]) } else { json!([]) };
-            assert_eq!(changes(&site, &format!("a {RECENT}")), shown, "{pdu:?} and a gap of {gap}");
+            for filter in ["", " --register 40"] {
+                let found = changes(&site, &format!("a {RECENT}{filter}"));
+                assert_eq!(found, shown, "{pdu:?} and a gap of {gap}{filter}");
+            }
         }
     }
 }

@@ -363,7 +363,7 @@ impl Connection {
         if self.unsent.is_empty() {
             return Ok(());
         }
-        if self.framing == Some(Framing::Rtu) && self.has_newer_request() {
+        if self.is_reply_given_up() {
             (self.unsent, self.must_send) = (Vec::new(), false);
             return Ok(());
         }
@@ -520,6 +520,21 @@ impl Connection {
         Ok(())
     }
 
+    /// Whether a request that lies unread shows that nobody awaits the reply which is about to leave.
+    fn is_reply_given_up(&self) -> bool {
+        if self.framing == Some(Framing::Rtu) {
+            return self.has_newer_request();
+        }
+        // Only a whole frame can be left out.
+        let Ok(Some(reply)) = Frame::parse_long(&self.unsent) else { return false };
+        let mut next_id = [0; 2];
+        reply.wire_len() == self.unsent.len()
+            && self.repeats.would_give_up(reply.transaction, clock::instant())
+            && self.has_newer_request()
+            && self.stream.peek(&mut next_id).is_ok_and(|len| len == next_id.len())
+            && u16::from_be_bytes(next_id) == reply.transaction
+    }
+
     /// Whether any of a further request has come, as of a moment ago.
     fn has_newer_request(&self) -> bool {
         loop {
@@ -597,7 +612,7 @@ impl Connection {
                 None => 0,
             };
             self.count = Some((frame.transaction, counted));
-            self.repeats.handle_request(frame.transaction, came_at);
+            self.repeats.handle_request(frame.transaction, instant..=came_at);
             let arrived =
                 Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted };
             self.outstanding += usize::from(take(arrived));
@@ -711,6 +726,21 @@ mod tests {
             assert!(feed_at_once(pair, &rtu(1, &command)).is_empty());
             assert!(feed_at_once(pair, &rtu(unit, &next)[..3]).is_empty());
             assert_eq!(feed_at_once(pair, &rtu(unit, &next)[3..]), [&command[..], &next]);
+        }
+    }
+
+    #[test]
+    fn a_reply_is_not_sent_once_a_late_repeat_of_its_id_lies_unread() {
+        for (next_id, is_sent) in [(7, false), (8, true)] {
+            let (pair, mut next) = (&mut pair(), Vec::new());
+            feed(pair, &[0, 7, 0, 0, 0, 6, 1, 3, 0, 117, 0, 1]);
+            let ticket = Ticket { connection: 0, number: 0, transaction: 7, unit: 1, function: 3 };
+            pair.1.push_reply(ticket, &[3, 2, 0, 117]);
+            sleep(Duration::from_millis(150));
+            Frame { transaction: next_id, unit: 1, pdu: &[3, 0, 118, 0, 1] }.encode(&mut next);
+            pair.0.write_all(&next).unwrap();
+            while pair.1.stream.peek(&mut [0]).is_err() {}
+            assert_eq!(pair.1.is_reply_given_up(), !is_sent);
         }
     }
 

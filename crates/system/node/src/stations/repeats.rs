@@ -3,6 +3,7 @@
 //! Modbus TCP allows an id only once among a connection's open requests. So a station that repeats
 //! one has stopped waiting, and would take the old answer for the new one.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qgate_cell::Instant;
@@ -12,19 +13,24 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Repeats {
-    /// The id of the newest request, and when that came.
+    /// The id of the newest request, and the earliest time at which that can have come.
     newest: Option<(u16, Instant)>,
     /// The id that was last repeated after a wait, and how many requests have come from then on.
     repeated: Option<(u16, u32)>,
 }
 
 impl Repeats {
-    pub(super) fn handle_request(&mut self, transaction: u16, at: Instant) {
-        let previous = self.newest.replace((transaction, at));
-        if previous.is_some_and(|(id, then)| id == transaction && at.since(then) >= TIMEOUT_MIN) {
+    pub(super) fn handle_request(&mut self, transaction: u16, came: RangeInclusive<Instant>) {
+        if self.would_give_up(transaction, *came.end()) {
             self.repeated = Some((transaction, 0));
         }
+        self.newest = Some((transaction, *came.start()));
         self.repeated.iter_mut().for_each(|(_, since)| *since = since.saturating_add(1));
+    }
+
+    /// Whether a request with this id that came `at` that time would give up the earlier ones.
+    pub(super) fn would_give_up(&self, transaction: u16, at: Instant) -> bool {
+        self.newest.is_some_and(|(id, then)| id == transaction && at.since(then) >= TIMEOUT_MIN)
     }
 
     /// Whether a request with this id, which so many `later` ones have followed, was given up.
@@ -42,7 +48,8 @@ mod tests {
         let given_up = |requests: &[(u16, u64)]| {
             let mut repeats = Repeats::default();
             for &(id, ms) in requests {
-                repeats.handle_request(id, Instant::default() + Duration::from_millis(ms));
+                let at = Instant::default() + Duration::from_millis(ms);
+                repeats.handle_request(id, at..=at);
             }
             let newest_first = (0..).zip(requests.iter().rev());
             Vec::from_iter(newest_first.map(|(later, it)| repeats.was_given_up(it.0, later)))

@@ -13,7 +13,7 @@ use crate::host::Host;
 use crate::request::Pdu;
 use crate::wire::{Message, RelayedPoll};
 
-/// How long the poll of a station without ids may wait for a line that takes no requests. Without the
+/// How long the poll of a station without ids may wait for a line that is down or being taken over. Without the
 /// gate it would have been lost, and common clients give up after 500 ms.
 const STANDSTILL_MAX: Duration = Duration::from_millis(300);
 

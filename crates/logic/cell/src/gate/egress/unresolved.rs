@@ -118,7 +118,11 @@ impl Egress {
     pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
         self.terms_led.retain(|&term| term >= consensus.log().applied().term());
         self.terms_led.push(consensus.term());
-        self.controllers.iter_mut().for_each(|controller| controller.holds.handle_elected());
+        for Controller { config, holds, taken_over_until, .. } in self.controllers.iter_mut() {
+            holds.handle_elected();
+            // Each unit that is asked within three timeouts can cost another.
+            *taken_over_until = host.instant() + 4 * config.timeout;
+        }
         // A line that is already connected must hear that it has been taken over.
         self.controllers.attend_all(host);
         self.inherit(host, consensus, |_| true);

@@ -182,7 +182,9 @@ impl Egress {
         let strangers = self.controllers.configure(configs, consensus.log().len());
         for &slot in &strangers {
             self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
-            while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
+            while let Some(asker) =
+                self.controllers[slot].queue.pop_expired_poll(Instant::NEVER, false)
+            {
                 self.reply_to_poll(host, asker, None);
             }
         }
@@ -243,7 +245,9 @@ impl Egress {
             };
             self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
         }
-        while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now) {
+        let Controller { reach, taken_over_until, .. } = &self.controllers[slot];
+        let may_be_shut = reach.is_down() || now < *taken_over_until;
+        while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now, may_be_shut) {
             self.reply_to_poll(host, asker, None);
         }
         let Controller { config, holds, .. } = &mut self.controllers[slot];

@@ -73,9 +73,15 @@ impl Queue {
         }
     }
 
-    pub(in crate::gate) fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
+    /// Patience counts only if the line `may_be_shut`. A sound one also stands still, for its own
+    /// handshakes, pauses and probes.
+    pub(in crate::gate) fn pop_expired_poll(
+        &mut self,
+        now: Instant,
+        may_be_shut: bool,
+    ) -> Option<Asker> {
         let expired = self.polls.pop_front_if(|it| it.expires <= now).or_else(|| {
-            let idle_since = self.in_flight.idle_since(now).filter(|&since| since < now)?;
+            let idle_since = self.in_flight.idle_since(now).filter(|_| may_be_shut)?;
             let is_over = |(came, patience): (Instant, _)| came.max(idle_since) + patience <= now;
             let place = self.polls.iter().position(|it| it.patience.is_some_and(is_over))?;
             self.polls.remove(place)

@@ -205,9 +205,11 @@ fn a_poll_without_ids_waits_for_other_requests_but_not_for_a_line_at_a_standstil
     rig.poll(2, &[3, 0, 2, 0, 1]);
     let expired_after = |rig: &mut Rig, ms: u32| {
         rig.now = rig.now + ms * MS;
-        rig.queue.pop_expired_poll(rig.now).map(|asker| asker.connection)
+        rig.queue.pop_expired_poll(rig.now, true).map(|asker| asker.connection)
     };
     assert_eq!(expired_after(&mut rig, 900), None);
     rig.answer(slow);
+    assert!(rig.queue.pop_expired_poll(rig.now, false).is_none());
+    assert!(rig.queue.pop_expired_poll(rig.now + 900 * MS, false).is_none());
     assert_eq!([0, 299, 1, 900].map(|ms| expired_after(&mut rig, ms)), [None, None, Some(2), None]);
 }
