@@ -14,7 +14,7 @@ Only the cell's devices showed that its nodes had never been told, and the same 
 The roster lists such a cell as abandoned, until the file has two of its nodes again.
 
 ## Test
-`a_cell_that_leaves_with_its_nodes_is_never_taken_for_retired`, in `crates/qgate/tests/node/removed_cells.rs`.
+`a_cell_that_leaves_with_its_nodes_is_retired_only_if_it_was_a_draft`, in `crates/qgate/tests/node/removed_cells.rs`.
 It was seen to fail without the fix, and to pass with it. An older test had taken the second `init` for the right result.
 
 ## Cost

@@ -135,17 +135,20 @@ fn no_chain_begins_before_its_mark_is_on_disk() {
 
 #[test]
 fn a_roster_of_an_older_release_is_no_evidence_that_a_cell_is_new() {
-    let rig = Rig::prepare();
+    let mut rig = Rig::prepare();
     let roster = rig.plant.keys.join("roster");
     let text = fs::read_to_string(&roster).unwrap();
     let released = text.replace(&format!("[new]\n{} = []\n", cell(&rig)), "");
     fs::write(roster, released).unwrap();
-    let running = [0, 1, 2].map(|node| start(&rig, node));
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     assert_waits(&rig, [0, 1, 2]);
+    let status = qgate("status", &rig.plant_file()).output().unwrap();
+    let status = String::from_utf8(status.stdout).unwrap();
+    assert!(status.contains("--forget"), "{status}");
 
-    drop(running);
     init(&rig, &["--forget", cell(&rig)]);
-    run_once(&rig);
+    rig.signal_reload();
+    await_cell(&rig, 0, |it| it.status.writable);
 }
 
 /// Gives the cell to the spares, while no node is running.

@@ -1,6 +1,7 @@
 //! A cell that has left the plant file keeps its one chain.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -277,7 +278,7 @@ fn a_node_with_an_old_bundle_writes_to_no_device_that_both_its_peers_have_given_
 }
 
 #[test]
-fn a_cell_that_leaves_with_its_nodes_is_never_taken_for_retired() {
+fn a_cell_that_leaves_with_its_nodes_is_retired_only_if_it_was_a_draft() {
     let mut rig = Rig::prepare_for("--cells 2 --controllers 1");
     rig.plant.cells[1].nodes = [0, 1, 2].map(|place| add_node(&mut rig.plant, place));
     fs::remove_dir_all(&rig.plant.keys).unwrap();
@@ -290,8 +291,22 @@ fn a_cell_that_leaves_with_its_nodes_is_never_taken_for_retired() {
         Roster::load(&rig.plant.keys).unwrap().unwrap().retired_at(&name).is_some()
     };
     assert!(!is_retired_by(&rig));
+    let whole = rig.plant.clone();
+    let listener = TcpListener::bind(rig.address(3, nodes[3].peer_port)).unwrap();
     rig.plant.cells.pop();
     rig.plant.nodes.truncate(3);
+    assert!(!is_retired_by(&rig) && !is_retired_by(&rig));
+    drop(listener);
+    assert!(is_retired_by(&rig), "nothing shows that it was more than a draft");
+
+    let without = std::mem::replace(&mut rig.plant, whole);
+    assert!(!is_retired_by(&rig));
+    let note_run = |roster: &mut Roster| {
+        roster.note_run(&name);
+        Ok(())
+    };
+    Roster::update(&rig.plant, note_run).unwrap();
+    rig.plant = without;
     assert!(!is_retired_by(&rig) && !is_retired_by(&rig));
 
     // Now its nodes get a file without it.

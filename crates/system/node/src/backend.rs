@@ -114,6 +114,7 @@ impl Backend for AdminBackend {
         for cell in &mut snapshot.cells {
             let history = stats.cells.get(&cell.name).cloned().unwrap_or_default();
             (cell.signed, cell.damage) = (history.signed, Vec::from_iter(history.trouble));
+            cell.is_past_unknown = setup.past_of(&cell.name) == qgate_cell::Past::Unknown;
             cell.awaited = setup.roster.awaited(&cell.name).into_iter().map(Into::into).collect();
         }
         snapshot.cells.sort_by(|one, other| one.name.cmp(&other.name));

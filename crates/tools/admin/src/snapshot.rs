@@ -129,6 +129,9 @@ pub struct CellSnapshot {
     /// The nodes that could show whether the cell is new, while this node doesn't know.
     #[serde(default)]
     pub awaited: Vec<String>,
+    /// Whether this node's roster doesn't say if the cell has run.
+    #[serde(default)]
+    pub is_past_unknown: bool,
     /// Its source address and floating addresses.
     #[serde(default)]
     pub addresses: Vec<AddressStatus>,

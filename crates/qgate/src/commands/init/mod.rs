@@ -42,7 +42,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         (false, false) => keys::init(&plant)?,
     };
     let roster_changed = match change.filter(|_| !args.check) {
-        Some(change) => Roster::update(&plant, |roster| change.make(roster).map(drop))?,
+        Some(change) => Roster::update(&plant, |roster| {
+            change.make(roster)?;
+            roster
+                .retire_drafts(&plant, |roster, node| survey::still_listens(&plant, roster, node));
+            Ok(())
+        })?,
         None => false,
     };
     let keyed = if args.no_node_keys { with_keyed_nodes(&plant) } else { plant.clone() };
@@ -128,7 +133,9 @@ impl<'a> Change<'a> {
         survey.require_unguarded(plant)?;
         for (cell, placement) in stored.cells().filter(|(it, _)| forgotten.iter().any(|f| f == it))
         {
-            if let Some(node) = survey.running().find(|node| node.cell(cell).is_some()) {
+            // Nodes that keep the cell can't begin it beside any others.
+            let stays = plant.cell(cell).is_some_and(|it| stored.is_as_planned(it));
+            if let Some(node) = survey.running().find(|node| !stays && node.cell(cell).is_some()) {
                 let cure = "first remove it from the file, and reload that node";
                 bail!("{} runs cell {cell}, so it can't be forgotten; {cure}", node.name);
             }

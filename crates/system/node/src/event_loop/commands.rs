@@ -158,6 +158,7 @@ impl EventLoop {
                 signed: 0,
                 damage: Vec::new(),
                 awaited: Vec::new(),
+                is_past_unknown: false,
                 addresses: self.addresses.statuses(&self.engine, &self.stations, id),
                 controllers: Vec::from_iter(
                     cell.controllers

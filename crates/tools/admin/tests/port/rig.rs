@@ -158,6 +158,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
         signed: 18,
         damage: Vec::new(),
         awaited: Vec::new(),
+        is_past_unknown: false,
         addresses: Vec::new(),
         controllers: Vec::from_iter(cell.controllers.iter().map(|controller| ControllerSnapshot {
             name: controller.name.clone(),

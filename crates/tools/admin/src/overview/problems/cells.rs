@@ -15,7 +15,7 @@ const LAG_RECORDS_MAX: u64 = 10_000;
 impl Found {
     pub(super) fn unwritable(&mut self, views: &Views<'_>, reports: &Reports) {
         if let nodes @ [_, ..] = views.incomplete_disks() {
-            if views.iter().all(|view| !view.awaited.is_empty()) {
+            if views.iter().all(|view| view.is_past_unknown && view.status.term == 0) {
                 return self.unproven(views);
             }
             let title = "Writes are refused: two disks are empty or damaged";
@@ -73,6 +73,16 @@ impl Found {
     }
 
     fn unproven(&mut self, views: &Views<'_>) {
+        if views.iter().all(|view| view.awaited.is_empty()) {
+            let title =
+                "Writes are refused: the disks are empty, and nothing says that the cell is new";
+            let advice = "An older release planned it. If it has never run, use `qgate init PLANT \
+                          --forget NAME`, hand out the bundles and reload. Otherwise start the nodes \
+                          on their old data folders, or if those are destroyed, run `qgate \
+                          accept-loss PLANT --cell NAME`.";
+            self.add(Critical, title, advice).cell(&views.cell.name);
+            return;
+        }
         let title = "Writes are refused: the cell may have run on other nodes";
         let advice = "These nodes would know, and haven't answered. Give one of them its new bundle, and \
                       start or reload it. If none can be started, see that they stay off, and run \
