@@ -155,7 +155,7 @@ fn accept<Q: RequestSource>(
             let reads = if is_here { 1 } else { step.device.backlog_max() };
             step.device.probe.demand_drain(Some(unit), reads);
         }
-        Dispatch::ProbeAny => step.device.probe.demand_drain(None, step.device.backlog_max()),
+        Dispatch::ProbeAny => step.device.probe.suggest_drain(step.device.backlog_max()),
         Dispatch::Reconnect => step.device.must_reconnect = true,
     }
     None

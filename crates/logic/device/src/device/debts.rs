@@ -52,6 +52,8 @@ struct Owed {
     hurried: u8,
     /// A probe other than the usual one has gone unanswered since then.
     has_ignored_probe: bool,
+    /// The last silence was a refused probe's, and another probe has followed it.
+    has_followed_up: bool,
     /// That of the last withheld reply.
     lead: Lead,
 }
@@ -341,7 +343,7 @@ impl Debts {
         self.takeover
             .take_if(|it| now >= *it.ends_at.get_or_insert(now + timeout * TAKEOVER_TIMEOUTS));
         let Some(silence) = self.silence.take_if(|it| now >= it.ends_at) else { return };
-        let Withheld { debtor: unit, was_probe, is_signed, is_odd, .. } = silence.withheld;
+        let Withheld { debtor: unit, lead, was_probe, is_signed, is_odd, .. } = silence.withheld;
         // A dead unit never proves anything, and mustn't keep the others in doubt.
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
         let Some(owed) = self.by_unit.get_mut(&unit) else { return };
@@ -364,7 +366,11 @@ impl Debts {
             };
             if owed.silences >= needed {
                 return self.clear(unit);
-            } else if was_probe {
+            }
+            // A refused probe is followed by one of another function, and then stations get a turn.
+            let follows_up = was_probe && lead == Lead::Exception && !owed.has_followed_up;
+            owed.has_followed_up = follows_up;
+            if was_probe && !follows_up {
                 return;
             }
         }

@@ -4,7 +4,7 @@
 //! ones: a reset doesn't take back bytes that wait to be read. Many devices serve one request on
 //! each connection in each scan, so an answered read shows only that one of the old requests is
 //! gone. It takes one read after another for each that the old connection may hold. No length of
-//! silence shows anything, so a demand for reads never lapses.
+//! silence shows anything, so a demand for reads never lapses while a write is in question.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -29,6 +29,8 @@ pub(crate) struct Probe {
     turn: u64,
     /// Whether they are owed because of a write that may lie unread.
     is_draining: bool,
+    /// Nothing shows that there is such a write, so a round of failures ends the demand.
+    is_precaution: bool,
     /// The unit of that write, if it's known.
     pub(super) suspect: Option<u8>,
     /// Probes that have gone unanswered since the last answer that helped.
@@ -47,6 +49,7 @@ impl Probe {
     /// Holds writes until a read that is sent from now on is answered on their connection.
     pub(crate) fn demand(&mut self) {
         (self.owed, self.turn) = (self.owed.max(1), self.turn + 1);
+        self.is_precaution = false;
     }
 
     /// Holds them for this many `reads`, since a write to `suspect` may lie unread in the device.
@@ -54,6 +57,13 @@ impl Probe {
         self.demand();
         (self.owed, self.suspect) = (self.owed.max(reads), suspect.or(self.suspect));
         self.is_draining = true;
+    }
+
+    /// The same for a device whose past is unknown. It may never answer a read, and must not be shut out.
+    pub(crate) fn suggest_drain(&mut self, reads: usize) {
+        let is_precaution = !self.is_demanded();
+        self.demand_drain(None, reads);
+        self.is_precaution = is_precaution;
     }
 
     /// Only the answer to a read that was sent in the present turn counts.
@@ -102,7 +112,12 @@ impl Probe {
             self.proven = probed.or(self.proven);
             self.next_at = if self.has_failed() { timeout_at } else { Instant::default() };
         }
+        self.forget_if_done();
+    }
+
+    fn forget_if_done(&mut self) {
         if !self.is_demanded() {
+            self.is_precaution = false;
             (self.suspect, self.failures, self.proven, self.next_at) = Default::default();
             (self.withheld_polls, self.is_draining) = (0, false);
         }
@@ -128,6 +143,10 @@ impl Probe {
 
     pub(crate) fn note_failure(&mut self) {
         (self.failures, self.proven) = (self.failures.checked_add(1).unwrap_or(ROUND), None);
+        if self.is_precaution && self.failures >= ROUND {
+            self.owed = 0;
+            self.forget_if_done();
+        }
     }
 
     /// Notes that there is reason to hope for an answer again.

@@ -125,3 +125,22 @@ fn a_device_that_has_answered_is_never_told_another_protocol() {
         assert!(!diagnosis.contains("protocol") && !diagnosis.contains("nothing"), "{diagnosis}");
     }
 }
+
+#[test]
+fn a_device_that_ignores_the_probe_waits_only_a_while_for_a_write_that_nobody_knows_of() {
+    for (demand, gets_writes) in [(Dispatch::ProbeAny, true), (Dispatch::Probe { unit: 1 }, false)]
+    {
+        let device = Device::on_request(async |peer, request| {
+            if request.pdu[0] == 6 {
+                peer.answer(&request);
+            }
+        });
+        let mut rig = Rig::new(device.address, |_| {});
+        rig.queue.waiting.push_back(demand);
+        let write = rig.queue_write(1, 20 * TIMEOUT);
+        rig.run_for(3 * TIMEOUT);
+        assert!(device.log.receipts(&write).is_empty());
+        rig.run_for(3 * TIMEOUT);
+        assert_eq!(device.log.receipts(&write).len(), usize::from(gets_writes));
+    }
+}

@@ -169,6 +169,22 @@ fn a_probe_that_is_lost_at_a_takeover_does_not_keep_a_refusing_unit_s_writes_wai
 }
 
 #[test]
+fn a_meter_that_refuses_odd_sizes_is_soon_back_after_two_lost_requests() {
+    let lost = Cell::new(0);
+    let bus = Bus::new(RtuOverTcp, true, move |it| {
+        let is_refused = it.pdu[0] != 3 || it.pdu[4] % 2 == 1;
+        let reply = if is_refused { vec![it.pdu[0] | 0x80, 2] } else { answer_to(&it.pdu) };
+        (5 * MS, (!(2..4).contains(&lost.replace(lost.get() + 1))).then_some(reply))
+    });
+    let mut rig = bus.leader(|_| {}).in_step();
+    let fates = Vec::from_iter((0..8).map(|_| {
+        let poll = rig.queue_poll(1, 2);
+        rig.fate(&poll)
+    }));
+    assert!(fates[3..].iter().all(|it| *it == Fate::Answered), "{fates:?}");
+}
+
+#[test]
 fn a_late_exception_does_not_pass_for_the_answer_to_the_probe() {
     for protocol in FRAMINGS {
         let bus = Bus::new(protocol, true, |request| match request.pdu[4] {
