@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qgate_cell::{Instant, WriteResult};
+use qgate_cell::{Instant, WriteResult, drift};
 use qgate_modbus::Frame;
 
 use crate::health::Circumstance;
@@ -106,14 +106,17 @@ impl<Q: RequestSource> Flight<Q> {
     /// Gives back a request that reached the device, with its answer if one came.
     pub(crate) fn finish_arrived(self, step: &mut Step<'_, Q>, answer: Option<&[u8]>) {
         if let Job::Write(permit, _) = &self.job {
-            let due_at = permit.deadline() + step.queue.timing_of(step.key).wire_margin();
+            let timing = step.queue.timing_of(step.key);
+            let due_at = permit.deadline() + timing.wire_margin();
+            // This node's clock may be slow.
+            let sure_by = due_at - drift(timing.deadline);
             let missing_at = self.missing_at.max(self.sent_at);
             if missing_at > due_at {
                 step.queue.handle_late(step.now, step.key, permit, missing_at.since(due_at));
             } else if let arrived_by = self.arrived_by.min(step.sockets.now())
-                && arrived_by > due_at
+                && arrived_by > sure_by
             {
-                step.queue.handle_maybe_late(step.now, permit, arrived_by.since(due_at));
+                step.queue.handle_maybe_late(step.now, permit, arrived_by.since(sure_by));
             }
         }
         let sent_at = self.sent_at;
