@@ -21,7 +21,8 @@ The case `held_poll_is_answered_late` failed without the fix, and passes with it
 
 ## Cost
 Such a station loses the polls that an outage used to delay, even if its timeout is long. Nothing on the wire shows a station's timeout, so one that
-leaves less than 300 ms beyond the device's own time is not protected. Nor is a connection's first request.
+leaves less than 300 ms beyond the device's own time is not protected.
+[Bug 309](309-held-up-poll-is-answered-late.md) has the waits that this fix missed.
 
 ## Attempts
 I first tried to judge an answer by its age at the station's node, against the ages that this connection usually sees. Every variant shut out some

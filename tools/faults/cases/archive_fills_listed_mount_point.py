@@ -17,7 +17,8 @@ def run(trigger: bool) -> None:
     require(plant.takes(write(1)), "a healthy cell took no write")
     share = plant.folder / "the share"
     share.mkdir()
-    listed = f"#old {plant.folder} nfs\nshare {plant.folder}/the\\040share/ tmpfs defaults 0 0\n"
+    (plant.folder / "the link").symlink_to(share)
+    listed = f"#old {plant.folder} nfs\nshare {plant.folder}/the\\040link/ tmpfs defaults 0 0\n"
     (plant.folder / "fstab").write_text(listed)
     shell("mount --bind fstab /etc/fstab", cwd=plant.folder)
 
@@ -27,6 +28,6 @@ def run(trigger: bool) -> None:
     if trigger and (status := archive()) != 2:
         verdict(True, f"`archive` exits with {status} on the bare mount point")
     require(not any(share.iterdir()), "the refused run left files")
-    shell("mount 'the share'", cwd=plant.folder)
+    shell("mount share", cwd=plant.folder)
     is_filled = within(PATIENCE, lambda: archive() == 0 and (share / CELL).exists())
     verdict(not is_filled, f"the mounted share {'gets' if is_filled else 'lacks'} the records")

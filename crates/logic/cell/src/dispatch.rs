@@ -8,6 +8,10 @@ use qgate_consensus::{Instant, PeerId};
 use crate::config::ControllerId;
 use crate::request::Pdu;
 
+/// How long an outage may hold up the poll of a station without ids. Without the gate that poll would
+/// have been lost, and common clients give up after 500 ms.
+pub(crate) const STANDSTILL_MAX: std::time::Duration = std::time::Duration::from_millis(300);
+
 /// What a controller's connection can take at the moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Accepts {

@@ -38,6 +38,7 @@ pub(crate) struct OpenPoll {
     pub(crate) timeout: Duration,
     /// See [`Asker::lacks_ids`](crate::dispatch::Asker::lacks_ids).
     pub(crate) lacks_ids: bool,
+    pub(crate) came_at: Instant,
 }
 
 /// A write, or one of the node's own records.

@@ -185,16 +185,19 @@ fn a_retired_node_of_a_removed_cell_can_be_declared_lost() {
     rig.plant.nodes.pop();
     remove_second_cell(&mut rig);
 
-    rig.cluster.nodes[member].kill();
-    fs::remove_dir_all(&rig.cluster.nodes[member].data).unwrap();
-    rig.cluster.nodes[member].start().unwrap();
-    await_advice(&rig, &format!("{name} waits for {retired}"));
-    eventually(|| {
-        let mut declare = qgate("declare-lost", &rig.plant_file());
-        let output = declare.args(["--node", &retired, "--accept-loss"]).output().unwrap();
-        output.status.success().then_some(()).ok_or(format!("{output:?}"))
-    });
-    await_quorum_of_removed_cell(&rig, member);
+    // The second new disk comes after a declaration, which it doesn't know of.
+    for _ in 0..2 {
+        rig.cluster.nodes[member].kill();
+        fs::remove_dir_all(&rig.cluster.nodes[member].data).unwrap();
+        rig.cluster.nodes[member].start().unwrap();
+        await_advice(&rig, &format!("{name} waits for {retired}"));
+        eventually(|| {
+            let mut declare = qgate("declare-lost", &rig.plant_file());
+            let output = declare.args(["--node", &retired, "--accept-loss"]).output().unwrap();
+            output.status.success().then_some(()).ok_or(format!("{output:?}"))
+        });
+        await_quorum_of_removed_cell(&rig, member);
+    }
 }
 
 /// Waits until the first node's copy ends with three `event`s, as far as releases go.

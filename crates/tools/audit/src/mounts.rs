@@ -9,7 +9,10 @@ use qgate_durable::if_present;
 pub(crate) fn find_unmounted(path: &Path) -> io::Result<Option<PathBuf>> {
     let (meant, mounted) = (points_in("/etc/fstab")?, points_in("/proc/self/mounts")?);
     let is_above = |point: &PathBuf| point.parent().is_some() && path.starts_with(point);
-    Ok(meant.into_iter().filter(is_above).find(|point| !mounted.contains(point)))
+    let unmounted = meant.into_iter().filter(|point| !mounted.contains(point));
+    // The table may name a folder through a symbolic link.
+    let resolved = unmounted.filter_map(|point| point.canonicalize().ok());
+    Ok(resolved.filter(is_above).find(|point| !mounted.contains(point)))
 }
 
 /// The mount points in a table of the form that fstab(5) describes.

@@ -1,21 +1,15 @@
 //! The path of a poll through the node that serves it. It isn't logged, so it needs only its
 //! controller's queue.
 
-use std::time::Duration;
-
 use qgate_chain::Origin;
 use qgate_consensus::{Consensus, PeerId};
 
 use super::Egress;
 use crate::config::ControllerId;
-use crate::dispatch::{Asker, Poll, Requester};
+use crate::dispatch::{Asker, Poll, Requester, STANDSTILL_MAX};
 use crate::host::Host;
 use crate::request::Pdu;
 use crate::wire::{Message, RelayedPoll};
-
-/// How long the poll of a station without ids may wait for a line that is down or being taken over. Without the
-/// gate it would have been lost, and common clients give up after 500 ms.
-const STANDSTILL_MAX: Duration = Duration::from_millis(300);
 
 impl Egress {
     pub(crate) fn handle_poll_result(

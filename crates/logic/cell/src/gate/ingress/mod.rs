@@ -26,7 +26,7 @@ use self::resends::{Knowledge, Resends, Screening};
 use super::egress::Controllers;
 use super::route::{Route, has_ended_peer, has_lost_both_peers};
 use super::untold::Untold;
-use crate::dispatch::{Asker, Requester};
+use crate::dispatch::{Asker, Requester, STANDSTILL_MAX};
 use crate::host::{Host, Input};
 use crate::report::Counters;
 use crate::request::{Access, Event, Pdu, Reply, Request, Ticket};
@@ -44,6 +44,7 @@ pub(crate) struct Ingress {
     /// Nothing can have been committed without it since it last had a leader.
     is_up_to_date: bool,
     is_stranded: bool,
+    rerouted_at: Instant,
     pub(in crate::gate) relay: Relay,
     /// Of the unreported writes.
     pub(in crate::gate) untold: Untold,
@@ -66,6 +67,7 @@ impl Ingress {
             polls_unanswered: 0,
             is_up_to_date: false,
             is_stranded: false,
+            rerouted_at: now,
             relay: Relay::new(cell, now, first_sequence),
             untold: Untold::new(),
             resends: Resends::default(),
@@ -181,10 +183,11 @@ impl Ingress {
             Message::PollReply { term, connection, turn, answer } => {
                 let answered_at = answer.map(|_| host.instant());
                 if self.route().term() == Some(term)
-                    && let Some(ticket) =
+                    && let Some(poll) =
                         self.order.end_poll(&mut host.polls, (connection, turn), answered_at)
                 {
-                    self.answer_poll(host, ticket, answer);
+                    let answer = answer.filter(|_| !self.was_held_up(host, &poll));
+                    self.answer_poll(host, poll.ticket, answer);
                 }
             }
             _ => unreachable!("it's no reply"),
@@ -299,6 +302,7 @@ impl Ingress {
 
     /// Has all that is under way sent again, since the old route may have lost it.
     pub(in crate::gate) fn reroute(&mut self, now: Instant, route: Route) {
+        self.rerouted_at = now;
         self.order.reroute();
         self.relay.reroute(now, route);
     }
@@ -434,6 +438,11 @@ impl Ingress {
         let requester = Requester { peer: None, origin: host.origin(turn) };
         let asker = Asker { requester, host: station, connection, term, lacks_ids };
         Some(Local::Poll { slot, unit, pdu: Pdu::from_slice(pdu), asker })
+    }
+
+    /// Whether a pause or a change of route has made an answer too late for a station without ids.
+    fn was_held_up(&self, host: &Host, poll: &OpenPoll) -> bool {
+        poll.lacks_ids && poll.came_at + STANDSTILL_MAX <= self.rerouted_at.max(host.woke_at)
     }
 
     fn answer_poll(&mut self, host: &mut Host, ticket: Ticket, answer: Option<&[u8]>) {

@@ -152,7 +152,9 @@ impl ConnectionOrder {
             span: Span::read_by(pdu),
             reply_by,
             timeout: 2 * controller.timeout,
-            lacks_ids: request.earlier > 0 && request.counted == 0,
+            // An RTU request has the id 0.
+            lacks_ids: request.counted == 0 && (request.earlier > 0 || ticket.transaction == 0),
+            came_at: request.arrival.instant,
         });
         self.due_at = self.due_at.min(reply_by);
         self.add_to(ticket.connection).polls.push_back((turn, handle));
@@ -212,7 +214,7 @@ impl ConnectionOrder {
         polls: &mut Slab<OpenPoll>,
         (id, turn): (u64, Turn),
         answered_at: Option<Instant>,
-    ) -> Option<Ticket> {
+    ) -> Option<OpenPoll> {
         let at = self.place_of(id)?;
         let connection = &mut self.connections[at];
         let released = &connection.polls[..connection.polls_released];
@@ -231,7 +233,7 @@ impl ConnectionOrder {
         }
         self.len -= 1;
         self.follow_ending(at);
-        Some(poll.ticket)
+        Some(poll)
     }
 
     /// Has every open poll released again, since it must go another way.

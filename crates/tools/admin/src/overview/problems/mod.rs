@@ -102,9 +102,11 @@ pub(super) fn add_pending_move(problems: &mut Vec<Problem>, cell: &str, leaving:
 /// What keeps a cell that has left the `file` from signing and repairing its chain for good.
 pub(super) fn of_removed_cell(file: &Plant, views: &Views<'_>) -> Option<Problem> {
     let (cell, mut found) = (&views.cell.name, Found::default());
-    let recovers = views.by_node.iter().any(|(_, view)| view.status.phase == Phase::Recovering);
+    // A node with a new disk has forgotten any declaration.
+    let waits =
+        views.iter().any(|it| it.status.phase == Phase::Recovering && it.status.lost.is_none());
     let retired = views.cell.nodes.iter().find(|node| file.node(node).is_none());
-    if let Some(node) = retired.filter(|_| recovers && views.lost().is_none()) {
+    if let Some(node) = retired.filter(|_| waits) {
         let title = format!("The removed cell {cell} waits for {node}, which has left the plant");
         let advice = format!("Run `qgate declare-lost PLANT --node {node} --accept-loss`.");
         found.add(Health::Warning, &title, &advice);
