@@ -25,7 +25,7 @@ import zstandard
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-TERM, WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE, MEMBERS = 1, 2, 7, 12, 3, 6, 10
+TERM, WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE = 1, 2, 7, 12, 3, 6
 LOSS_ACCEPTED = 8
 IN_DOUBT, DROPPED = 0, 1
 SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
@@ -358,7 +358,6 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
     longest: dict[str, tuple[int, int | None, int | None]] = {}
     # The same lengths for the nodes that had left the cell by then.
     departed: dict[str, int] = {}
-    members: list[str] = []
     for record in records:
         proof.length, time = record.index + 1, record.time() or time
         start = start or logged_by(record, arrivals)
@@ -367,9 +366,6 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
             lag = max([lag, *(wait or 0 for of, _, wait in outcomes(record.body) if of < first)])
         if record.body[0] == NOTE and record.body[25] == LOSS_ACCEPTED:
             proof.losses.append(record.index)
-        if record.body[0] == MEMBERS:
-            names = Reader(record.body[25:])
-            members = [names.take(names.unsigned(1)).decode() for _ in range(3)]
         while waiting and waiting[-1].length <= proof.length:
             head = waiting.pop()
             if not signers.counts(head) and signers.signed(head):
@@ -383,9 +379,9 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
     if len(longest) < 2:
         raise NotIntact("the records lack the signatures of two nodes")
     proof.signed, start, time = sorted(longest.values(), key=lambda reach: reach[0])[-2]
-    # A reader without keys goes by the heads of the nodes that the records name.
+    # A reader without keys goes by the heads of any two nodes.
     claims = {node: reach[0] for node, reach in longest.items()} | departed
-    if sum(claims.get(node, 0) > proof.signed for node in members or claims) >= 2:
+    if sum(length > proof.signed for length in claims.values()) >= 2:
         raise NotIntact(f"only a former node's head makes record {proof.signed} look signed")
     if start is not None and time is not None:
         proof.first_time, proof.last_time = start, max(start, time)

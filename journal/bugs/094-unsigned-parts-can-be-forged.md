@@ -15,7 +15,7 @@ look just like the forger's. `verify` allows such an end up to 30 busy seconds. 
 A node [signs all that it stores](../own-signatures.md), so `verify` fails a folder whose end not even its own node has signed. What still passes without two signatures is marked by `log`:
 
 - The note on unsigned records now also covers a signed write whose outcome is unsigned, and a write that such an outcome takes out of the answer. `--follow` gives it once, in whichever round it first applies.
-- Only the heads of the nodes that the chain names count. A node that had left could be the second signer. Both verifiers fail a copy whose records name such a node in order to look signed.
+- A node that had left the cell could be the second signer, since `log` has no roster. Both verifiers now fail such a copy.
 - Each line of an export says whether its old values or tags are unsigned, and a note does too. An unsigned old value no longer hides a write from `--changes`.
 
 ## Test
@@ -23,7 +23,7 @@ A node [signs all that it stores](../own-signatures.md), so `verify` fails a fol
 The second case used to demand that the value isn't shown, and now that it isn't shown unmarked.
 
 ## Cost
-`--changes` on an export shows the first write to each address even if it is a repeat. A search of an archive skims its last segment for the cell's nodes.
+`--changes` on an export shows the first write to each address even if it is a repeat.
 
 ## Attempts
 An edited export still passes, and so does an end that was invented with the node's key or in an archive. These ways to fail them were weighed and dropped:

@@ -95,6 +95,11 @@ impl Folder {
         self.0.join(name.to_string())
     }
 
+    /// An archive has a part, or the heads of each segment. A history without records has neither.
+    pub fn has_archived_files(&self) -> Result<bool, Error> {
+        Ok(self.list()?.iter().any(|name| matches!(name, FileName::Part(..) | FileName::Heads(_))))
+    }
+
     /// The index below which records have been moved to an archive.
     pub fn released(&self) -> Result<u64, Error> {
         Ok(self.read(FileName::Released)?.and_then(|file| parse_released(&file)).unwrap_or(0))

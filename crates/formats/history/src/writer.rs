@@ -64,7 +64,7 @@ impl History {
         let Some(parsed) = Tail::parse_salvaged(&salvaged) else { return Self::salvage(folder) };
         let file = salvaged.bytes;
         // A node that started before an archive was copied here has left a tail without records.
-        if parsed.records.range().end == 0 && has_archived_files(&folder)? {
+        if parsed.records.range().end == 0 && folder.has_archived_files()? {
             folder.remove(FileName::Tail)?;
             return Self::salvage(folder);
         }
@@ -439,11 +439,6 @@ impl History {
         self.folder_unsynced |= offset == 0;
         Ok(())
     }
-}
-
-/// An archive has a part, or the heads of each segment. A history without records has neither.
-fn has_archived_files(folder: &Folder) -> Result<bool, Error> {
-    Ok(folder.list()?.iter().any(|name| matches!(name, FileName::Part(..) | FileName::Heads(_))))
 }
 
 /// Whether the folder's segments hold more than `tail` accounts for.

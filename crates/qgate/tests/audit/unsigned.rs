@@ -54,9 +54,8 @@ fn a_signed_write_is_marked_if_its_outcome_is_not() {
     }
 }
 
-/// The cell has moved from `d` to `c`. Only `a` and `d` have signed its last write, after which a
-/// record names `nodes`.
-fn signed_by_a_former_node(nodes: [&str; 3]) -> Site {
+/// The cell has moved from `d` to `c`. Only `a` and `d` have signed its last write.
+fn signed_by_a_former_node() -> Site {
     let (mut bodies, mut site): (Bodies, _) = (traffic(10), Site::new());
     site.add_nodes(&["d"]);
     let roster = fs::read_to_string(site.path("keys/roster")).unwrap();
@@ -65,7 +64,6 @@ fn signed_by_a_former_node(nodes: [&str; 3]) -> Site {
     bodies.push(Record::Members { origin: ORIGIN, time: WallTime(0), nodes: NODES }.to_body());
     let mut heads = site.sign(&NODES, &bodies);
     settle(&mut bodies, command("oven", SECOND, SET_40), CONFIRMED);
-    bodies.push(Record::Members { origin: ORIGIN, time: WallTime(0), nodes }.to_body());
     heads.extend(site.sign(&["a", "d"], &bodies));
     site.fill("a", &bodies, &heads);
     crate::forgeries::shelved(site)
@@ -73,20 +71,24 @@ fn signed_by_a_former_node(nodes: [&str; 3]) -> Site {
 
 #[test]
 fn a_node_that_has_left_the_cell_does_not_make_a_write_look_signed() {
-    let [site, disguised] = [NODES, ["a", "b", "d"]].map(signed_by_a_former_node);
+    let site = signed_by_a_former_node();
     for place in ["a", "shelf"] {
-        site.qgate(&format!("verify plant {place}")).expect(0, "Intact");
-        site.qgate(&format!("log {place}")).expect(0, UNSIGNED);
-        disguised.qgate(&format!("verify plant {place}")).expect(1, "d has left the cell");
+        site.qgate(&format!("verify plant {place}")).expect(1, "d has left the cell");
     }
+}
+
+#[test]
+fn a_restored_chain_that_still_names_former_nodes_is_not_marked() {
+    let (mut bodies, nodes) = (traffic(10), ["a", "x", "y"]);
+    bodies.push(Record::Members { origin: ORIGIN, time: WallTime(0), nodes }.to_body());
+    let site = Site::honest(&["a"], &bodies);
+    assert!(!site.qgate("log a").expect(0, "forwarded").err.contains(UNSIGNED));
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_lets_no_former_node_make_a_write_look_signed() {
-    let check = |nodes| signed_by_a_former_node(nodes).python("shelf/paint --keys keys");
-    check(NODES).expect(0, "Intact");
-    check(["a", "b", "d"]).expect(1, "former node's head");
+    signed_by_a_former_node().python("shelf/paint --keys keys").expect(1, "former node's head");
 }
 
 #[test]

@@ -8,6 +8,16 @@ use crate::rig::{QGATE, Rig, eventually};
 
 #[test]
 fn a_cell_goes_on_from_its_archive_after_all_three_disks_are_lost() {
+    restore(false);
+}
+
+#[test]
+fn no_loss_is_accepted_while_an_archive_lies_unread_beside_a_running_node() {
+    restore(true);
+}
+
+/// If it `starts_early`, the nodes already run when the archive is copied.
+fn restore(starts_early: bool) {
     let mut rig = Rig::start();
     let mut station = rig.station(0, 0);
     (1..=5).for_each(|value| station.set(value));
@@ -31,12 +41,23 @@ fn a_cell_goes_on_from_its_archive_after_all_three_disks_are_lost() {
         node.kill();
         fs::remove_dir_all(&node.data).unwrap();
     }
-    for node in &mut rig.cluster.nodes {
+    if starts_early {
+        rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+        for node in 0..3 {
+            rig.await_snapshot(node, |it| it.cells[0].status.incomplete_disks.len() == 3);
+        }
+    }
+    for node in &rig.cluster.nodes {
         let histories = node.data.join("history");
         fs::create_dir_all(&histories).unwrap();
         run(Command::new("cp").arg("-r").arg(archive.path().join(&cell)).arg(histories)).unwrap();
-        node.start().unwrap();
     }
+    if starts_early {
+        let refusal = run(qgate("accept-loss", &plant).args(["--cell", &cell])).unwrap_err();
+        assert!(refusal.contains("restart the node"), "{refusal}");
+        rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    }
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     eventually(|| run(qgate("accept-loss", &plant).args(["--cell", &cell])).map(drop));
     rig.cluster.wait_until_ready().unwrap();
     rig.station(1, 0).set(6);

@@ -170,6 +170,26 @@ fn one_peers_word_on_a_release_is_enough_even_for_a_node_that_is_killed_at_once(
 }
 
 #[test]
+fn a_release_that_a_node_has_only_just_heard_of_can_be_ended() {
+    let mut rig = Rig::start();
+    assert_eq!(release(&rig, &[]).0, Some(0));
+    rig.cluster.nodes[2].kill();
+    std::fs::remove_dir_all(&rig.cluster.nodes[2].data).unwrap();
+    rig.cluster.nodes[2].start().unwrap();
+    rig.await_snapshot(2, |it| it.cells[0].status.committed > 0);
+    // With this plant's long deadline, the node may refuse at first. It must not claim success.
+    eventually(|| match release(&rig, &["--undo"]) {
+        (Some(0), _) => Ok(()),
+        (_, said) => Err(said),
+    });
+    eventually(|| {
+        let notes = notes(&rig, 2);
+        notes.last().is_some_and(|it| it == "resumed").then_some(()).ok_or(format!("{notes:?}"))
+    });
+    rig.station(2, 0).set(1);
+}
+
+#[test]
 fn a_peer_that_missed_the_end_of_a_release_does_not_pass_it_on() {
     let mut rig = Rig::start();
     assert_eq!(release(&rig, &[]).0, Some(0));

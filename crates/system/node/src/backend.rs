@@ -143,6 +143,9 @@ impl Backend for AdminBackend {
     }
 
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
+        if self.surroundings.store.has_unread_archive(CellId::of(cell)).map_err(refused)? {
+            return Err(refused("it has not read the archive in its folder; restart the node"));
+        }
         let (handle, cell) = (self.loops.of(cell), cell.to_owned());
         answer(&handle.with_engine(move |engine, now| {
             engine.accept_loss(now, CellId::of(&cell)).map_err(refused)?;

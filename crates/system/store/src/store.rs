@@ -9,6 +9,7 @@ use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
+use qgate_history::Folder;
 
 use crate::error::{Context, Error};
 use crate::file_pool::FilePool;
@@ -196,6 +197,15 @@ impl Store {
     /// Stops the notices about a cell that has left the engine. All that is stored of it stays.
     pub fn release(&self, cell: CellId) {
         self.0.shared.cells.lock().get(&cell).inspect(|stored| stored.release());
+    }
+
+    /// Whether an archive was copied into a cell's empty history after that was opened.
+    pub fn has_unread_archive(&self, cell: CellId) -> Result<bool, Error> {
+        let stored = self.0.shared.cells.lock().get(&cell).cloned();
+        let Some(stored) = stored.filter(|it| it.history.lock().summary().is_empty()) else {
+            return Ok(false);
+        };
+        Ok(Folder(stored.path.clone()).has_archived_files()?)
     }
 
     /// The data folder.

@@ -380,20 +380,6 @@ impl Chain {
         })
     }
 
-    /// The cell's nodes, if its records name them.
-    pub(crate) fn members(&self) -> Result<Option<[String; 3]>, Error> {
-        let summary = self.last_summary()?;
-        let mut members = summary.members().map(|members| members.nodes.clone());
-        for run in self.runs_with(summary.len(), |it| matches!(it, Record::Members { .. })) {
-            for linked in run?.iter() {
-                if let Record::Members { nodes, .. } = linked.record() {
-                    members = Some(nodes.map(String::from));
-                }
-            }
-        }
-        Ok(members)
-    }
-
     /// The newest format of its records, if it is a node's own copy.
     pub(crate) fn version(&self) -> u16 {
         self.recent.iter().map(|run| run.version()).fold(self.snapshot.version(), u16::max)

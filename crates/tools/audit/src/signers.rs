@@ -140,17 +140,13 @@ pub(crate) fn reach(lens: impl IntoIterator<Item = u64>) -> u64 {
     lens.into_iter().nth_back(SIGNERS_MIN - 1).unwrap_or(0)
 }
 
-/// The longest stored head under each member's name that lies within the chain, with its signature
+/// The longest stored head under each node's name that lies within the chain, with its signature
 /// unchecked. A reader without keys goes by these, and `verify` makes sure that it may.
 pub(crate) fn claimed_heads(chain: &Chain) -> Result<Vec<SignedHead>, Error> {
     let (mut longest, len) = (BTreeMap::new(), chain.range().end);
     for first in chain.segments(len.saturating_sub(qgate_history::SEGMENT_RECORDS)..len) {
         let heads = chain.heads(first)?.into_iter().filter(|head| head.len <= len);
         longest.extend(heads.map(|head| (head.node.clone(), head)));
-    }
-    // A node that has left goes on signing for a moment, and keeps its key.
-    if let Some(members) = chain.members()? {
-        longest.retain(|node, _| members.contains(node));
     }
     Ok(longest.into_values().collect())
 }

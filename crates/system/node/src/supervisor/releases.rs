@@ -25,6 +25,8 @@ const DORMANT: &str = "removed ";
 const REMINDER_GAP: Duration = Duration::from_secs(RELEASE_REMINDER_SECONDS as u64);
 /// How long the note that ends a release may take to commit.
 const COMMIT_TIME_MAX: Duration = Duration::from_secs(3);
+/// A node that has just taken up a release reaches no leader for one deadline.
+const ADOPTION_TIME_MAX: Duration = Duration::from_millis(500);
 const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 
 /// The cells that an operator has released on this node.
@@ -154,6 +156,12 @@ fn release(node: &mut Supervisor, cell: &str, since: WallTime) -> Result<(), Bac
 }
 
 fn undo(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
+    // A release that the node has only just heard of would otherwise begin after its end.
+    adopt_heard(node);
+    let give_up_at = Instant::now() + ADOPTION_TIME_MAX;
+    while node.releases.contains(cell) && !is_writable(node, cell) && Instant::now() < give_up_at {
+        thread::sleep(COMMIT_CHECK_GAP);
+    }
     let Some(since) = node.releases.since.remove(cell) else { return Ok(()) };
     let text = format!("an operator ended the release that began at {}", Utc(since));
     let ended = commit_resumption(node, cell, text)
@@ -169,6 +177,12 @@ fn undo(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
         }
     }
     ended
+}
+
+fn is_writable(node: &Supervisor, cell: &str) -> bool {
+    let id = CellId::of(cell);
+    let status = node.loops().of(cell).with_engine(move |engine, _| engine.cell_status(id));
+    status.recv().ok().flatten().is_some_and(|status| status.writable)
 }
 
 fn note_release(node: &Supervisor, cell: &str, since: WallTime) {
