@@ -144,3 +144,15 @@ fn a_device_that_ignores_the_probe_waits_only_a_while_for_a_write_that_nobody_kn
         assert_eq!(device.log.receipts(&write).len(), usize::from(gets_writes));
     }
 }
+
+/// This is a known issue. A write from before the upgrade may still lie unread in that device.
+#[test]
+#[should_panic(expected = "a write was sent to the stalled device")]
+fn a_device_that_is_stalled_from_the_upgrade_on_gets_no_write() {
+    let device = Device::on_request(async |_, _| {});
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.waiting.push_back(Dispatch::ProbeAny);
+    let write = rig.queue_write(1, 20 * TIMEOUT);
+    rig.run_for(10 * TIMEOUT);
+    assert!(device.log.receipts(&write).is_empty(), "a write was sent to the stalled device");
+}
