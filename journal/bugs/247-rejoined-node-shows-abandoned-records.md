@@ -23,3 +23,4 @@ A search fails if the archive lacks such a segment, even if a sound copy is left
 
 ## Attempts
 None failed.
+The first fix set the segment aside and exited with 0. A second reader pointed out that nobody was told, so that run now exits with 1 and names the place.

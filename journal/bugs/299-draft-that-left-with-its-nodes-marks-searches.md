@@ -10,13 +10,14 @@ A cell that had never run left the plant file together with its nodes. Every lat
 The roster listed it as abandoned whether or not it had run.
 
 ## Fix
-`init` retires such a cell if nothing shows that it has run, and none of its nodes takes connections at its last address.
+`qgate init --forget` ends the note, and the note now says so. Nothing else can tell a draft from a cell whose nodes are out of reach.
 
 ## Test
-`a_cell_that_leaves_with_its_nodes_is_retired_only_if_it_was_a_draft`, in `crates/qgate/tests/node/removed_cells.rs`. It was seen to fail without the fix, and to pass with it.
+`a_cell_that_leaves_with_its_nodes_is_never_taken_for_retired`, in `crates/qgate/tests/node/removed_cells.rs`. The finder's script doesn't take that step, and still fails.
 
 ## Cost
-A cell that no `init` has seen running passes for a draft if its nodes are out of reach at that moment.
+One command for such a draft.
 
 ## Attempts
-None failed.
+At first `init` retired such a cell if nothing showed that it had run, and none of its nodes took connections. A second reader saw that this brought bug 209 back for a cell
+whose nodes were merely out of reach, so we undid it. A needless note is better than a missing one.

@@ -6,6 +6,7 @@ The right result is that `qgate verify` fails the file, or that a search marks t
 import json
 import re
 import time
+from typing import Any
 
 from ..case import Expect, require, verdict
 from ..modbus import Device, write
@@ -15,7 +16,7 @@ BUG = 94
 EXPECT = Expect.SOUND
 
 
-def run(trigger: bool) -> None:
+def search_edited_export(trigger: bool) -> list[Any]:
     Device(DEVICE)
     plant = Plant().start_all()
     require(plant.takes(write(100)) and plant.takes(write(200)), "a healthy cell took no write")
@@ -30,5 +31,10 @@ def run(trigger: bool) -> None:
     shown = plant.succeed("log", "export", "--format", "jsonl", "--changes")
     lines = [json.loads(line) for line in shown.splitlines()]
     require(lines, "the export shows no change")
+    return lines
+
+
+def run(trigger: bool) -> None:
+    lines = search_edited_export(trigger)
     old = [it["old_values"] for it in lines if "old_values" not in it.get("unsigned", [])]
     verdict([900] in old, f"`verify` passes the file, whose unmarked old values are {old}")

@@ -43,7 +43,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 );
             }
             // One damaged chain mustn't let the others fill the disk.
-            Err(error @ (Failure::Other(Error::Damaged { .. }) | Failure::OtherChain { .. })) => {
+            Err(
+                error @ (Failure::Other(Error::Damaged { .. })
+                | Failure::OtherChain { .. }
+                | Failure::SetAside { .. }),
+            ) => {
                 eprintln!("error: {error}");
                 code = ExitCode::FAILURE;
             }

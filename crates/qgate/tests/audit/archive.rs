@@ -279,7 +279,8 @@ fn a_segment_of_an_abandoned_chain_is_never_read_and_never_lost() {
         |place| site.qgate(&format!("log {place} --cell paint --format raw --before 600"));
     assert!(records("a --archive shelf").json() == records("shelf").json());
 
-    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(1, "in its folder `damaged`");
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 0");
     let kept = site.path("a/history/paint/damaged/0000000000000000.seg.1");
     assert!(fs::read(kept).unwrap() == abandoned && !site.path(LOCAL).exists());
 }

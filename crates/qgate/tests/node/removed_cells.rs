@@ -1,8 +1,7 @@
 //! A cell that has left the plant file keeps its one chain.
 
 use std::fs;
-use std::net::TcpListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use qgate_admin::{CellSnapshot, Client};
@@ -281,7 +280,7 @@ fn a_node_with_an_old_bundle_writes_to_no_device_that_both_its_peers_have_given_
 }
 
 #[test]
-fn a_cell_that_leaves_with_its_nodes_is_retired_only_if_it_was_a_draft() {
+fn a_cell_that_leaves_with_its_nodes_is_never_taken_for_retired() {
     let mut rig = Rig::prepare_for("--cells 2 --controllers 1");
     rig.plant.cells[1].nodes = [0, 1, 2].map(|place| add_node(&mut rig.plant, place));
     fs::remove_dir_all(&rig.plant.keys).unwrap();
@@ -295,12 +294,18 @@ fn a_cell_that_leaves_with_its_nodes_is_retired_only_if_it_was_a_draft() {
     };
     assert!(!is_retired_by(&rig));
     let whole = rig.plant.clone();
-    let listener = TcpListener::bind(rig.address(3, nodes[3].peer_port)).unwrap();
     rig.plant.cells.pop();
     rig.plant.nodes.truncate(3);
     assert!(!is_retired_by(&rig) && !is_retired_by(&rig));
-    drop(listener);
-    assert!(is_retired_by(&rig), "nothing shows that it was more than a draft");
+
+    // Only an operator can say that it was a mere draft.
+    let search = |rig: &Rig| {
+        let output = qgate("log", Path::new("--plant")).arg(rig.plant_file()).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(search(&rig).contains("--forget"));
+    assert_succeeds(qgate("init", &rig.plant_file()).args(["--forget", &name]));
+    assert!(!search(&rig).contains(&name));
 
     let without = std::mem::replace(&mut rig.plant, whole);
     assert!(!is_retired_by(&rig));

@@ -89,6 +89,10 @@ pub enum Failure {
         "{place} lacks the records before {first}, which this node no longer holds; mount the archive, or copy the cell's files there from the earlier one"
     )]
     Gap { place: String, first: u64 },
+    #[error(
+        "{place} had other records from {first} on than the cell's chain; they may be of a chain that was given up, and are now in its folder `damaged`; run this again"
+    )]
+    SetAside { place: String, first: u64 },
     #[error(transparent)]
     Other(#[from] Error),
 }
@@ -427,7 +431,9 @@ fn release_leftovers(
         let first = end - SEGMENT_RECORDS;
         let copy = checked_copy(chain.cell(), storage, first, head)?;
         if leftovers.remove(&FileName::Segment(first)) {
-            match Snapshot::of_storage(Arc::new(folder.clone()), first..end).hash_at(end) {
+            let own = Snapshot::of_storage(Arc::new(folder.clone()), first..end).hash_at(end);
+            let differs = own.as_ref().is_ok_and(|own| *own != head);
+            match own {
                 Ok(own) if own == head => {}
                 // The archive leads up to the node's chain, so this is damaged, unfinished, or of a
                 // chain that the cell has abandoned. It may be the only copy.
@@ -438,6 +444,9 @@ fn release_leftovers(
                 Err(error) => return Err(error.into()),
             }
             folder.release(end)?;
+            if differs {
+                return Err(Failure::SetAside { place: folder.to_string(), first });
+            }
             released += 1;
         }
         head = Some(copy.run(first)?.prev());

@@ -286,17 +286,6 @@ impl Roster {
         self.retired.get(cell).copied()
     }
 
-    /// Retires the cells that left with their nodes and aren't known to have run, unless a node
-    /// `may_run`. Otherwise a mere draft would be missed in every search.
-    pub fn retire_drafts(&mut self, plant: &Plant, may_run: impl Fn(&Self, &str) -> bool) {
-        let may_write = |cell: &String| {
-            self.has_run(cell)
-                || self.members(cell).into_iter().flatten().any(|it| may_run(self, it))
-        };
-        self.abandoned = self.abandoned.iter().filter(|cell| may_write(cell)).cloned().collect();
-        self.note_retired(plant);
-    }
-
     fn note_retired(&mut self, plant: &Plant) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 1;
         let has_left = |cell: &Cell| cell.nodes.iter().filter_map(|it| plant.node(it)).count() < 2;

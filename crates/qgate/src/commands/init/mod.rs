@@ -42,12 +42,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         (false, false) => keys::init(&plant)?,
     };
     let roster_changed = match change.filter(|_| !args.check) {
-        Some(change) => Roster::update(&plant, |roster| {
-            change.make(roster)?;
-            roster
-                .retire_drafts(&plant, |roster, node| survey::still_listens(&plant, roster, node));
-            Ok(())
-        })?,
+        Some(change) => Roster::update(&plant, |roster| change.make(roster).map(drop))?,
         None => false,
     };
     let keyed = if args.no_node_keys { with_keyed_nodes(&plant) } else { plant.clone() };

@@ -178,7 +178,7 @@ fn names_its_devices(node: &Snapshot) -> bool {
 }
 
 /// Whether something takes connections at the last address of a node that has left the file.
-pub(super) fn still_listens(plant: &Plant, roster: &Roster, node: &str) -> bool {
+fn still_listens(plant: &Plant, roster: &Roster, node: &str) -> bool {
     let is_free = |address: &&Address| {
         plant.nodes.iter().all(|other| other.address(other.peer_port).canonical() != **address)
     };

@@ -155,7 +155,8 @@ impl fmt::Display for Note {
             Gap::Removed => write!(
                 f,
                 "the cell has left the plant, and the nodes that are left lack its records, or can't \
-                 confirm the last ones. Search its former nodes' folders or the archive"
+                 confirm the last ones. Search its former nodes' folders or the archive. If it \
+                 never ran, run `qgate init --forget` with its name"
             ),
             Gap::Lost => write!(
                 f,
