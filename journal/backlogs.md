@@ -54,7 +54,7 @@ A stalled link may keep old answers ahead of the command, and nothing in an answ
 
 **Silence counts only from a machine that has answered a probe.** The first version assumed that all do, and dropped writes on a healthy plant where a route or a filter lost the probes.
 Most stacks report the probe's byte as a duplicate, which the kernel counts in `tcpi_dsack_dups`. Others show it by a bare segment in each of two rounds in which nothing else called for one.
-A machine that then shows only brief signs of life after three silences has stopped answering or dozes, and is left to the slower rules until it has answered steadily for half a second.
+A machine that then shows only brief signs of life after three silences has stopped answering or dozes, and is left to the slower rules until it has answered steadily for five seconds.
 
 Only one connection of each machine is probed, and another takes over as soon as that one misses a probe. A server that talks to a hall has 168 connections to a node, and probing each would cost it 2,200 packets a second for every such server.
 

@@ -16,7 +16,7 @@ Six rounds in a row with any sign of life reset it.
 `cuts_do_not_add_up_on_a_busy_connection` in `qgate-backlog`, which was not run on the old code. The first script passes.
 
 ## Cost
-Three cuts with less than half a second between them still switch the watch off, until the link has been steady for that long.
+Three cuts with less than half a second between them still switch the watch off, until the link has been steady for five seconds.
 
 ## Attempts
 None failed.

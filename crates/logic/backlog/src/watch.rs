@@ -15,6 +15,8 @@ const LAPSE_PROBES: u32 = 2;
 const LAPSES_MAX: u32 = 3;
 /// So many rounds in a row with a sign of life are more than brief.
 const STEADY_ROUNDS: u32 = 6;
+/// Once it has been left alone it takes this many, which no run of beacons and requests reaches.
+const REFORMED_ROUNDS: u32 = 64;
 /// One segment on an idle connection may be a keepalive. So many rounds in a row with one are answers.
 const IDLE_ANSWERS: u32 = 2;
 
@@ -101,7 +103,7 @@ impl PathWatch {
             true => self.handle_seen(sent_at.max(after.heard_at)),
             false => self.unanswered = self.unanswered.saturating_add(1),
         }
-        if self.lively >= STEADY_ROUNDS {
+        if self.lively >= if self.lapses < LAPSES_MAX { STEADY_ROUNDS } else { REFORMED_ROUNDS } {
             self.lapses = 0;
         }
         self.answers_probes |= self.idle_answers >= IDLE_ANSWERS && self.lapses < LAPSES_MAX;
@@ -187,7 +189,8 @@ mod tests {
 
     #[test]
     fn a_machine_that_stops_answering_probes_is_left_alone_until_it_answers_again() {
-        assert_eq!(run("d---k---k---k-----aaaaaa---"), "...!!..!!..!!.............!");
+        assert_eq!(run("d---k---k---k-----aaaaaa---"), "...!!..!!..!!..............");
+        assert!(run(&format!("d---k---k---k{}---", "a".repeat(64))).ends_with('!'));
     }
 
     #[test]
